@@ -1,0 +1,1 @@
+//! What a Stencil job means, and the single-process reference run.
