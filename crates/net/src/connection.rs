@@ -1,0 +1,97 @@
+//! An authenticated connection.
+
+use std::net::SocketAddr;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+use crate::{Error, Frame, Receiver, Role, Sender, Service, halves, tls};
+
+/// An ordered, two-way stream of frames to an authenticated peer. Dropping it closes it.
+pub struct Connection {
+    sender: Sender,
+    receiver: Receiver,
+    service: Service,
+    role: Role,
+    peer_addr: SocketAddr,
+    local_addr: SocketAddr,
+}
+
+impl Connection {
+    pub(crate) fn new(stream: TlsStream<TcpStream>, service: Service) -> Result<Self, Error> {
+        let (socket, session) = stream.get_ref();
+        let (peer_addr, local_addr) = (socket.peer_addr()?, socket.local_addr()?);
+        let role = tls::peer_role(session);
+        let (sender, receiver) = halves::split(stream);
+        Ok(Self { sender, receiver, service, role, peer_addr, local_addr })
+    }
+
+    /// The service that the dialer named.
+    pub fn service(&self) -> Service {
+        self.service
+    }
+
+    /// The role in the peer's certificate.
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    /// The other end's address.
+    pub fn peer_addr(&self) -> SocketAddr {
+        self.peer_addr
+    }
+
+    /// This end's address, which shows by which interface the peer is reached.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.local_addr
+    }
+
+    /// Sets the longest payload that this end sends or receives.
+    pub fn set_frame_limit(&mut self, bytes: usize) {
+        self.sender.limit = bytes;
+        self.receiver.deframer.limit = bytes;
+    }
+
+    /// See [`Sender::send`].
+    pub async fn send(&mut self, message: &(impl Serialize + ?Sized)) -> Result<(), Error> {
+        self.sender.send(message).await
+    }
+
+    /// See [`Sender::send_bytes`].
+    pub async fn send_bytes(&mut self, payload: &[u8]) -> Result<(), Error> {
+        self.sender.send_bytes(payload).await
+    }
+
+    /// See [`Sender::queue`].
+    pub fn queue(&mut self, frame: Frame) -> Result<(), Error> {
+        self.sender.queue(frame)
+    }
+
+    /// See [`Sender::flush`].
+    pub async fn flush(&mut self) -> Result<(), Error> {
+        self.sender.flush().await
+    }
+
+    /// See [`Receiver::recv`].
+    pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
+        self.receiver.recv().await
+    }
+
+    /// See [`Receiver::recv_bytes`].
+    pub async fn recv_bytes(&mut self) -> Result<Vec<u8>, Error> {
+        self.receiver.recv_bytes().await
+    }
+
+    /// Separates the directions, for use by different tasks. The socket closes when both are gone.
+    pub fn split(self) -> (Sender, Receiver) {
+        (self.sender, self.receiver)
+    }
+}
+
+impl std::fmt::Debug for Connection {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Connection({:?} with {})", self.service, self.peer_addr)
+    }
+}

@@ -1,0 +1,107 @@
+//! The first bytes inside TLS: the dialer names a service, and the listener answers.
+//!
+//! The layout is the same in both directions and must never change, so that any two releases
+//! can tell each other's version.
+
+use crate::{Error, Role};
+
+/// Raise this whenever the encoding or meaning of any message changes.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+const MAGIC: [u8; 7] = *b"stencil";
+const ACCEPTED: u8 = 0;
+const REFUSED: u8 = 1;
+const FORBIDDEN: u8 = 2;
+
+/// The magic word, a service or a verdict, and the version.
+pub(crate) type Greeting = [u8; 12];
+
+/// What a dialer wants to talk about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Service {
+    /// Consensus among controllers.
+    Raft = 1,
+    /// A client to a controller. The only service open to [`Role::Client`].
+    Driver = 2,
+    /// A worker to a controller.
+    Worker = 3,
+    /// A node to a controller.
+    Node = 4,
+    /// To a node's checkpoint store.
+    Store = 5,
+    /// A worker to the node that supervises it.
+    Supervisor = 6,
+    /// A worker to another worker.
+    Peer = 7,
+}
+
+impl Service {
+    /// Every service.
+    pub const ALL: [Self; 7] = [
+        Self::Raft,
+        Self::Driver,
+        Self::Worker,
+        Self::Node,
+        Self::Store,
+        Self::Supervisor,
+        Self::Peer,
+    ];
+}
+
+/// The dialer's greeting.
+pub(crate) fn request(service: Service) -> Greeting {
+    encode(service as u8)
+}
+
+/// Decides on the request of a dialer with this role.
+pub(crate) fn judge(request: &Greeting, role: Role, offered: &[Service]) -> Result<Service, Error> {
+    let code = decode(request)?;
+    let service = Service::ALL
+        .into_iter()
+        .find(|service| *service as u8 == code)
+        .ok_or_else(|| Error::Garbage(format!("unknown service {code}")))?;
+    if role != Role::Cluster && service != Service::Driver {
+        return Err(Error::Forbidden);
+    }
+    if !offered.contains(&service) {
+        return Err(Error::NotOffered(service));
+    }
+    Ok(service)
+}
+
+/// The listener's greeting, which tells the dialer what [`judge`] decided.
+pub(crate) fn answer(verdict: &Result<Service, Error>) -> Greeting {
+    encode(match verdict {
+        Ok(_) => ACCEPTED,
+        Err(Error::Forbidden) => FORBIDDEN,
+        Err(_) => REFUSED,
+    })
+}
+
+/// Reads the answer to a request for `service`.
+pub(crate) fn check_answer(answer: &Greeting, service: Service) -> Result<(), Error> {
+    match decode(answer)? {
+        ACCEPTED => Ok(()),
+        FORBIDDEN => Err(Error::Forbidden),
+        _ => Err(Error::NotOffered(service)),
+    }
+}
+
+fn encode(code: u8) -> Greeting {
+    let mut greeting = Greeting::default();
+    greeting[..7].copy_from_slice(&MAGIC);
+    greeting[7] = code;
+    greeting[8..].copy_from_slice(&PROTOCOL_VERSION.to_le_bytes());
+    greeting
+}
+
+fn decode(greeting: &Greeting) -> Result<u8, Error> {
+    let [magic @ .., code, a, b, c, d] = *greeting;
+    if magic != MAGIC {
+        return Err(Error::Garbage("no greeting".into()));
+    }
+    match u32::from_le_bytes([a, b, c, d]) {
+        PROTOCOL_VERSION => Ok(code),
+        theirs => Err(Error::Version { ours: PROTOCOL_VERSION, theirs }),
+    }
+}

@@ -1,0 +1,40 @@
+//! Authenticated connections between Stencil's processes.
+//!
+//! Every connection is mutual TLS 1.3 under an [`Access`] file, opens with a versioned greeting
+//! that names a [`Service`], and then carries length-prefixed frames. [`Listener`], [`connect`]
+//! and [`Connection`] run on tokio and serve everything except halos.
+//!
+//! ```
+//! # #[tokio::main] async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! use stencil_net::{Access, Listener, Service, connect};
+//!
+//! let (cluster, client) = Access::generate()?;
+//! let mut listener = Listener::bind("127.0.0.1:0", &cluster).await?;
+//! let mut driver = connect(&listener.local_addr().to_string(), &client, Service::Driver).await?;
+//! driver.send(&42_u32).await?;
+//! assert_eq!(listener.accept().await.recv::<u32>().await?, 42);
+//! # Ok(()) }
+//! ```
+
+mod access;
+mod connection;
+mod error;
+mod frame;
+mod greeting;
+mod halves;
+mod handshake;
+mod listener;
+mod outbox;
+mod socket;
+mod tls;
+
+pub use access::{Access, AccessError, Role};
+pub use connection::Connection;
+pub use error::Error;
+pub use frame::{DEFAULT_FRAME_LIMIT, Frame};
+pub use greeting::{PROTOCOL_VERSION, Service};
+pub use halves::{Receiver, Sender};
+pub use handshake::{CONNECT_TIMEOUT, connect, connect_within};
+pub use listener::Listener;
+pub use outbox::Outbox;
+pub use socket::raise_file_limit;

@@ -1,0 +1,136 @@
+//! Accepting connections without letting one dialer hold up the others.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream, ToSocketAddrs};
+use tokio::sync::mpsc;
+use tokio::task::{AbortHandle, JoinSet};
+
+use crate::{Access, CONNECT_TIMEOUT, Connection, Error, Role, handshake, socket};
+
+/// More than the largest cluster. At the cap the oldest handshake makes way, so that strangers
+/// who connect and say nothing cannot lock anyone out.
+const HANDSHAKES_MAX: usize = 16_384;
+const ADMITTED_MAX: usize = 1024;
+/// The rest after a failed accept, which usually means that the process is out of files.
+const RETRY_DELAY: Duration = Duration::from_millis(5);
+
+/// A port on which any [`Service`](crate::Service) can be opened. Dropping it stops listening.
+#[derive(Debug)]
+pub struct Listener {
+    local_addr: SocketAddr,
+    admitted: mpsc::Receiver<Connection>,
+}
+
+impl Listener {
+    /// Listens on `addr`, a `SocketAddr` or `host:port`. Needs [`Role::Cluster`].
+    pub async fn bind(addr: impl ToSocketAddrs + Display, access: &Access) -> Result<Self, Error> {
+        if access.role() != Role::Cluster {
+            return Err(Error::Forbidden);
+        }
+        let name = addr.to_string();
+        let listener = open(addr).await.map_err(|cause| Error::Bind { addr: name, cause })?;
+        let local_addr = listener.local_addr()?;
+        let (queue, admitted) = mpsc::channel(ADMITTED_MAX);
+        tokio::spawn(serve(listener, access.clone(), queue));
+        Ok(Self { local_addr, admitted })
+    }
+
+    /// The address listened on, with the port that the system chose if it was 0.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.local_addr
+    }
+
+    /// Waits for a dialer that has authenticated and may use the service it named. All others are
+    /// logged and dropped. Cancel-safe.
+    pub async fn accept(&mut self) -> Connection {
+        match self.admitted.recv().await {
+            Some(connection) => connection,
+            // The runtime is shutting down, and will drop the caller too.
+            None => std::future::pending().await,
+        }
+    }
+}
+
+async fn open(addr: impl ToSocketAddrs) -> io::Result<TcpListener> {
+    let mut failure = io::ErrorKind::AddrNotAvailable.into();
+    for addr in tokio::net::lookup_host(addr).await? {
+        match socket::listen(addr) {
+            Ok(listener) => return TcpListener::from_std(listener),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+async fn serve(listener: TcpListener, access: Access, queue: mpsc::Sender<Connection>) {
+    let mut handshakes = Handshakes::default();
+    let mut failing = false;
+    loop {
+        tokio::select! {
+            () = queue.closed() => return,
+            Some(Ok(number)) = handshakes.tasks.join_next() => {
+                handshakes.by_age.remove(&number);
+            }
+            accepted = listener.accept() => match accepted {
+                Ok((socket, peer)) => {
+                    failing = false;
+                    handshakes.start(admit(socket, peer, access.clone(), queue.clone()));
+                }
+                Err(error) => {
+                    if !std::mem::replace(&mut failing, true) {
+                        tracing::warn!(%error, "cannot accept connections; raise `ulimit -n`");
+                    }
+                    handshakes.drop_oldest();
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+            },
+        }
+    }
+}
+
+async fn admit(
+    socket: TcpStream,
+    peer: SocketAddr,
+    access: Access,
+    queue: mpsc::Sender<Connection>,
+) {
+    let outcome = tokio::time::timeout(CONNECT_TIMEOUT, handshake::admit(socket, &access)).await;
+    match outcome.unwrap_or(Err(Error::TimedOut(CONNECT_TIMEOUT))) {
+        Ok(connection) => drop(queue.send(connection).await),
+        Err(error) => error.log_refusal(peer),
+    }
+}
+
+#[derive(Default)]
+struct Handshakes {
+    tasks: JoinSet<u64>,
+    by_age: BTreeMap<u64, AbortHandle>,
+    started: u64,
+}
+
+impl Handshakes {
+    fn start(&mut self, handshake: impl Future<Output = ()> + Send + 'static) {
+        if self.by_age.len() >= HANDSHAKES_MAX {
+            self.drop_oldest();
+        }
+        self.started += 1;
+        let number = self.started;
+        let task = self.tasks.spawn(async move {
+            handshake.await;
+            number
+        });
+        self.by_age.insert(number, task);
+    }
+
+    fn drop_oldest(&mut self) {
+        if let Some((_, task)) = self.by_age.pop_first() {
+            tracing::debug!("dropped the oldest unfinished handshake to make room");
+            task.abort();
+        }
+    }
+}

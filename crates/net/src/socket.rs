@@ -1,0 +1,41 @@
+//! Socket options and the limit on open files.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+
+/// How long a connection outlives its peer's machine. This is only a backstop that frees
+/// resources: protocols that must notice sooner have heartbeats.
+pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(30);
+
+/// Raises this process's limit on open files as far as it is allowed, and returns the new limit.
+/// The usual default of 1,024 is too low for a controller.
+pub fn raise_file_limit() -> io::Result<u64> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(maximum.unwrap_or(u64::MAX))
+}
+
+/// Opens a non-blocking listener that a restarted process can reopen at once.
+pub(crate) fn listen(addr: SocketAddr) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(addr), Type::STREAM.nonblocking(), None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&addr.into())?;
+    // The kernel lowers this to the longest queue that it allows.
+    socket.listen(i32::MAX)?;
+    Ok(socket.into())
+}
+
+/// Sends without delay, and fails the socket once the peer has taken nothing for `silence_max`,
+/// whether or not we are sending.
+pub(crate) fn tune(socket: &impl AsFd, silence_max: Duration) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    let probe_gap = (silence_max / 6).max(Duration::from_secs(1));
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(probe_gap).with_interval(probe_gap))?;
+    socket.set_tcp_user_timeout(Some(silence_max))
+}

@@ -1,0 +1,149 @@
+//! Certificates and TLS settings.
+//!
+//! A cluster is a certificate authority that signs two certificates and then forgets its key.
+//! A certificate's only name is its role, so host names play no part.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair, KeyUsagePurpose,
+};
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
+use rustls::{AlertDescription, ClientConfig, CommonState, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+
+use crate::Role;
+
+const CLUSTER_NAME: &str = "cluster.stencil.invalid";
+const CLIENT_NAME: &str = "client.stencil.invalid";
+
+/// What one role needs to authenticate, as PEM text.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Credentials {
+    pub cluster_id: String,
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+impl Credentials {
+    /// Founds a cluster, and returns its own credentials and its clients'.
+    pub fn generate() -> Result<(Self, Self), rcgen::Error> {
+        let mut id = [0; 8];
+        provider().secure_random.fill(&mut id).map_err(|_| rcgen::Error::RingUnspecified)?;
+        let cluster_id = format!("{:016x}", u64::from_le_bytes(id));
+
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, format!("Stencil {cluster_id}"));
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let authority = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
+
+        let issue = |name: &str, purposes: &[ExtendedKeyUsagePurpose]| {
+            let mut params = CertificateParams::new([name.to_owned()])?;
+            params.distinguished_name.push(DnType::CommonName, name);
+            params.extended_key_usages = purposes.to_vec();
+            let key = KeyPair::generate()?;
+            Ok::<_, rcgen::Error>(Self {
+                cluster_id: cluster_id.clone(),
+                authority: authority.pem(),
+                certificate: params.signed_by(&key, &authority)?.pem(),
+                key: key.serialize_pem(),
+            })
+        };
+        use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+        Ok((issue(CLUSTER_NAME, &[ClientAuth, ServerAuth])?, issue(CLIENT_NAME, &[ClientAuth])?))
+    }
+}
+
+/// Credentials in the form that rustls uses.
+pub(crate) struct Settings {
+    pub role: Role,
+    pub dialer: Arc<ClientConfig>,
+    pub acceptor: Arc<ServerConfig>,
+}
+
+impl Settings {
+    /// Parses the credentials, and checks that authority, certificate and key belong together.
+    pub fn new(credentials: &Credentials) -> Result<Self, Box<dyn std::error::Error>> {
+        let certificate = CertificateDer::from_pem_slice(credentials.certificate.as_bytes())?;
+        let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())?;
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(credentials.authority.as_bytes())?)?;
+        let roots = Arc::new(roots);
+        let provider = Arc::new(provider());
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        verifier.verify_client_cert(&certificate, &[], FixedTime::now())?;
+
+        let mut dialer = ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedTime))
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        dialer.resumption = Resumption::disabled();
+
+        let role = role_of(&certificate);
+        let mut acceptor = ServerConfig::builder_with_details(provider, Arc::new(FixedTime))
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![certificate], key)?;
+        acceptor.session_storage = Arc::new(NoServerSessionStorage {});
+        acceptor.send_tls13_tickets = 0;
+        Ok(Self { role, dialer: Arc::new(dialer), acceptor: Arc::new(acceptor) })
+    }
+}
+
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds almost anywhere")]
+fn provider() -> CryptoProvider {
+    use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
+    let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
+    CryptoProvider { cipher_suites, ..ring::default_provider() }
+}
+
+/// The name that a dialer demands of every listener.
+pub(crate) fn cluster_name() -> ServerName<'static> {
+    ServerName::try_from(CLUSTER_NAME).expect("the constant is a valid name")
+}
+
+/// The role of the peer of a finished handshake.
+pub(crate) fn peer_role(session: &CommonState) -> Role {
+    session.peer_certificates().and_then(<[_]>::first).map_or(Role::Client, role_of)
+}
+
+fn role_of(certificate: &CertificateDer<'_>) -> Role {
+    ParsedCertificate::try_from(certificate)
+        .and_then(|parsed| rustls::client::verify_server_name(&parsed, &cluster_name()))
+        .map_or(Role::Client, |()| Role::Cluster)
+}
+
+/// Whether a peer that sends this alert is saying that it does not trust us.
+pub(crate) fn refuses_certificate(alert: AlertDescription) -> bool {
+    use AlertDescription::*;
+    matches!(
+        alert,
+        BadCertificate | UnsupportedCertificate | CertificateRequired | DecryptError | UnknownCA
+    )
+}
+
+/// Certificates never expire, so they are checked at a fixed date: a host's clock cannot matter.
+#[derive(Debug)]
+struct FixedTime;
+
+impl FixedTime {
+    fn now() -> UnixTime {
+        UnixTime::since_unix_epoch(Duration::from_secs(2_000_000_000))
+    }
+}
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(Self::now())
+    }
+}
