@@ -56,6 +56,9 @@ pub enum Error {
         /// The most that is allowed.
         limit: usize,
     },
+    /// More was pushed to a link than it may hold.
+    #[error("{0} bytes are waiting to be sent; pace pushes by the link's backlog")]
+    Backlog(usize),
     /// A value's `Serialize` implementation failed.
     #[error("cannot encode a message: {0}")]
     Encode(postcard::Error),

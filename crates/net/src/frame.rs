@@ -12,6 +12,8 @@ pub const DEFAULT_FRAME_LIMIT: usize = 256 << 20;
 pub(crate) const HEADER_BYTES: usize = 4;
 /// How far a buffer may run ahead of the first bytes received for it.
 const RESERVE_BYTES_MIN: usize = 64 << 10;
+/// The largest empty buffer that is kept for reuse.
+const SPARE_BYTES_MAX: usize = 8 << 20;
 
 /// A message encoded once, to be sent on any number of connections. Clones share the bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,8 +85,7 @@ impl Deframer {
         if self.header_len < HEADER_BYTES {
             return Ok(false);
         }
-        let len = check_len(u32::from_le_bytes(self.header) as usize, self.limit)?;
-        let missing = len - self.payload.len();
+        let missing = self.claimed_len(self.header)? - self.payload.len();
         let (piece, rest) = input.split_at(missing.min(input.len()));
         *input = rest;
         if piece.len() > self.payload.capacity() - self.payload.len() {
@@ -100,6 +101,29 @@ impl Deframer {
         self.header_len = 0;
         std::mem::take(&mut self.payload)
     }
+
+    /// Consumes all of `input`, and delivers each frame that it completes. A frame that lies
+    /// wholly within `input` is not copied, and the others reuse one buffer.
+    pub fn feed(&mut self, mut input: &[u8], deliver: &mut impl FnMut(&[u8])) -> Result<(), Error> {
+        while !input.is_empty() {
+            if self.header_len == 0
+                && let Some((header, rest)) = input.split_first_chunk()
+                && let Some((payload, rest)) = rest.split_at_checked(self.claimed_len(*header)?)
+            {
+                deliver(payload);
+                input = rest;
+            } else if self.absorb(&mut input)? {
+                deliver(&self.payload);
+                self.header_len = 0;
+                recycle(&mut self.payload);
+            }
+        }
+        Ok(())
+    }
+
+    fn claimed_len(&self, header: [u8; HEADER_BYTES]) -> Result<usize, Error> {
+        check_len(u32::from_le_bytes(header) as usize, self.limit)
+    }
 }
 
 /// Moves as many bytes as fit from the front of `input` to `target`, and returns their number.
@@ -108,4 +132,12 @@ pub(crate) fn fill(target: &mut [u8], input: &mut &[u8]) -> usize {
     target[..piece.len()].copy_from_slice(piece);
     *input = rest;
     piece.len()
+}
+
+/// Empties a buffer, keeping its memory unless some rare, huge frame made it grow.
+pub(crate) fn recycle(buffer: &mut Vec<u8>) {
+    buffer.clear();
+    if buffer.capacity() > SPARE_BYTES_MAX {
+        *buffer = Vec::new();
+    }
 }

@@ -3,7 +3,7 @@
 //! The layout is the same in both directions and must never change, so that any two releases
 //! can tell each other's version.
 
-use crate::{Error, Role};
+use crate::{Error, Role, frame};
 
 /// Raise this whenever the encoding or meaning of any message changes.
 pub const PROTOCOL_VERSION: u32 = 1;
@@ -46,6 +46,26 @@ impl Service {
         Self::Supervisor,
         Self::Peer,
     ];
+}
+
+/// A greeting that may arrive in pieces.
+#[derive(Default)]
+pub(crate) struct PartialGreeting {
+    bytes: Greeting,
+    len: usize,
+}
+
+impl PartialGreeting {
+    /// Consumes the front of `input`. Returns the greeting once, on the call that completes it.
+    pub fn absorb(&mut self, input: &mut &[u8]) -> Option<&Greeting> {
+        let taken = frame::fill(&mut self.bytes[self.len..], input);
+        self.len += taken;
+        (taken > 0 && self.is_complete()).then_some(&self.bytes)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.len == self.bytes.len()
+    }
 }
 
 /// The dialer's greeting.

@@ -2,7 +2,7 @@
 //!
 //! Every connection is mutual TLS 1.3 under an [`Access`] file, opens with a versioned greeting
 //! that names a [`Service`], and then carries length-prefixed frames. [`Listener`], [`connect`]
-//! and [`Connection`] run on tokio and serve everything except halos.
+//! and [`Connection`] run on tokio and serve everything except halos, which go through a [`Mesh`].
 //!
 //! ```
 //! # #[tokio::main] async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -24,6 +24,7 @@ mod greeting;
 mod halves;
 mod handshake;
 mod listener;
+mod mesh;
 mod outbox;
 mod socket;
 mod tls;
@@ -36,5 +37,6 @@ pub use greeting::{PROTOCOL_VERSION, Service};
 pub use halves::{Receiver, Sender};
 pub use handshake::{CONNECT_TIMEOUT, connect, connect_within};
 pub use listener::Listener;
+pub use mesh::{Event, LINK_TIMEOUT, Link, MESH_FRAME_LIMIT, Mesh};
 pub use outbox::Outbox;
 pub use socket::raise_file_limit;

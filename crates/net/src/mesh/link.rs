@@ -1,0 +1,181 @@
+//! The handle through which any thread sends to one peer.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use mio::Token;
+use parking_lot::Mutex;
+
+use super::MESH_FRAME_LIMIT;
+use super::outbound::Outbound;
+use super::switchboard::{Notice, Switchboard};
+use crate::Error;
+use crate::frame::{self, HEADER_BYTES};
+
+/// A last defence for this process's memory; senders are meant to pace themselves far below it.
+const BACKLOG_BYTES_MAX: usize = 4 * MESH_FRAME_LIMIT;
+
+/// An ordered stream of frames to one peer's [`Mesh`](super::Mesh).
+///
+/// The peer receives a prefix of the frames pushed, each whole and once: all of them, unless the
+/// link breaks. Nothing is ever sent again.
+pub struct Link {
+    pub(super) token: Token,
+    addr: SocketAddr,
+    board: Arc<Switchboard>,
+    queue: Mutex<Vec<u8>>,
+    backlog: AtomicUsize,
+    /// Calls of `drive` not yet served. The thread that raises this from zero serves them all.
+    requests: AtomicUsize,
+    /// Locked only by that thread, so never waited for. `None` once the link is broken.
+    outbound: Mutex<Option<Outbound>>,
+    /// The poller saw an event, so the socket may have something to read.
+    signalled: AtomicBool,
+    established: AtomicBool,
+    broken: AtomicBool,
+}
+
+impl Link {
+    pub(super) fn dial(addr: SocketAddr, board: Arc<Switchboard>) -> Self {
+        let token = board.new_token();
+        let dialed = Outbound::dial(addr, &board, token);
+        let link = Self {
+            token,
+            addr,
+            board,
+            queue: Mutex::default(),
+            backlog: AtomicUsize::new(0),
+            requests: AtomicUsize::new(0),
+            outbound: Mutex::new(None),
+            signalled: AtomicBool::new(false),
+            established: AtomicBool::new(false),
+            broken: AtomicBool::new(false),
+        };
+        link.board.notify(Notice::Dialed(token));
+        match dialed {
+            Ok(outbound) => *link.outbound.lock() = Some(outbound),
+            Err(error) => link.fail(&error),
+        }
+        link
+    }
+
+    /// The peer's address.
+    pub fn addr(&self) -> SocketAddr {
+        self.addr
+    }
+
+    /// Queues one frame, made of `parts` joined, for the next [`Self::flush`]. A broken link
+    /// discards it. A frame over [`MESH_FRAME_LIMIT`], or a backlog of four times that, breaks
+    /// the link.
+    pub fn push(&self, parts: &[&[u8]]) {
+        if let Err(error) = self.enqueue(parts) {
+            self.fail(&error);
+        }
+    }
+
+    /// Encrypts and writes what is queued, waiting for neither the socket nor another thread.
+    /// Later polls finish whatever this leaves, as they do before the link is established.
+    pub fn flush(&self) {
+        self.drive();
+    }
+
+    /// Bytes pushed and not yet handed to the operating system. Zero if the link is broken.
+    pub fn backlog(&self) -> usize {
+        let backlog = self.backlog.load(Acquire);
+        if self.is_broken() { 0 } else { backlog }
+    }
+
+    /// Whether the peer has accepted the link. It stays true if the link then breaks.
+    pub fn is_established(&self) -> bool {
+        self.established.load(Acquire)
+    }
+
+    /// Whether the link has failed or been closed. It never recovers.
+    pub fn is_broken(&self) -> bool {
+        self.broken.load(Acquire)
+    }
+
+    pub(super) fn on_socket_event(&self) {
+        self.signalled.store(true, Release);
+        self.drive();
+    }
+
+    pub(super) fn fail(&self, error: &Error) {
+        if !self.close() {
+            return;
+        }
+        match error {
+            // Peers come and go; the caller decides whether that matters.
+            Error::Closed | Error::Io(_) => {
+                tracing::debug!(peer = %self.addr, %error, "link broke")
+            }
+            _ => tracing::warn!(peer = %self.addr, %error, "link broke"),
+        }
+        self.board.notify(Notice::Failed(self.token));
+    }
+
+    /// Returns whether the link was still unbroken.
+    pub(super) fn close(&self) -> bool {
+        let was_broken = self.broken.swap(true, AcqRel);
+        *self.queue.lock() = Vec::new();
+        self.drive();
+        !was_broken
+    }
+
+    fn enqueue(&self, parts: &[&[u8]]) -> Result<(), Error> {
+        let len = parts.iter().map(|part| part.len()).sum();
+        let header = frame::header(len, MESH_FRAME_LIMIT)?;
+        let mut queue = self.queue.lock();
+        if self.is_broken() {
+            return Ok(());
+        }
+        let backlog = self.backlog.fetch_add(HEADER_BYTES + len, Relaxed);
+        if backlog + len > BACKLOG_BYTES_MAX {
+            return Err(Error::Backlog(backlog));
+        }
+        queue.reserve(HEADER_BYTES + len);
+        queue.extend_from_slice(&header);
+        for part in parts {
+            queue.extend_from_slice(part);
+        }
+        Ok(())
+    }
+
+    /// Makes sure that some thread runs `serve` after this call began. A plain `try_lock` would
+    /// strand a frame that was pushed just as the lock's holder was leaving.
+    fn drive(&self) {
+        if self.requests.fetch_add(1, AcqRel) > 0 {
+            return;
+        }
+        let mut pending = 1;
+        while pending > 0 {
+            if let Err(error) = self.serve() {
+                self.fail(&error);
+            }
+            pending = self.requests.fetch_sub(pending, AcqRel) - pending;
+        }
+    }
+
+    fn serve(&self) -> Result<(), Error> {
+        let mut slot = self.outbound.lock();
+        if self.is_broken() {
+            *slot = None;
+        }
+        let Some(outbound) = slot.as_mut() else { return Ok(()) };
+        if self.signalled.swap(false, AcqRel) {
+            outbound.converse()?;
+            self.established.store(outbound.is_established(), Release);
+        }
+        let refill = |batch: &mut Vec<u8>| std::mem::swap(batch, &mut self.queue.lock());
+        self.backlog.fetch_sub(outbound.send(&self.board, refill)?, Release);
+        Ok(())
+    }
+}
+
+impl std::fmt::Debug for Link {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Link({})", self.addr)
+    }
+}

@@ -1,0 +1,130 @@
+//! The worker-to-worker transport, driven by the threads that compute.
+//!
+//! Each [`Link`] is a TCP connection that carries frames one way. So sending, which any thread
+//! does, shares no state with receiving, which only the polling thread does.
+
+mod inbound;
+mod link;
+mod outbound;
+mod poller;
+mod session;
+mod switchboard;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+pub use self::link::Link;
+use self::poller::Poller;
+use self::switchboard::Switchboard;
+use crate::{Access, Error, Role, socket};
+
+/// The longest frame that a [`Link`] carries.
+pub const MESH_FRAME_LIMIT: usize = 1 << 30;
+
+/// A [`Link`] breaks if it is not established, or its peer takes no data, for this long.
+pub const LINK_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// What [`Mesh::poll`] reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event<'a> {
+    /// A frame from some peer: the parts that it pushed, joined. The bytes have no alignment.
+    Frame(&'a [u8]),
+    /// A link to this address failed, and frames pushed to it may be lost. Reported once a link.
+    Broken(SocketAddr),
+}
+
+/// One worker's end of the halo network.
+///
+/// It has no thread of its own. Nothing is accepted or received except in [`Self::poll`], so some
+/// thread must poll well within every [`LINK_TIMEOUT`], or peers may take this end for dead.
+///
+/// ```
+/// # fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// use stencil_net::{Access, Event, Mesh};
+///
+/// let mesh = Mesh::bind("127.0.0.1:0".parse()?, &Access::generate()?.0)?;
+/// let link = mesh.link(mesh.local_addr());
+/// link.push(&[b"stamp", b"halo"]);
+/// link.flush();
+/// let mut arrived = false;
+/// while !arrived {
+///     mesh.poll(None, &mut |event| {
+///         assert_eq!(event, Event::Frame(b"stamphalo"));
+///         arrived = true;
+///     });
+/// }
+/// # Ok(()) }
+/// ```
+pub struct Mesh {
+    local_addr: SocketAddr,
+    board: Arc<Switchboard>,
+    poller: Mutex<Poller>,
+}
+
+impl Mesh {
+    /// Listens on `addr`. Needs [`Role::Cluster`].
+    pub fn bind(addr: SocketAddr, access: &Access) -> Result<Self, Error> {
+        if access.role() != Role::Cluster {
+            return Err(Error::Forbidden);
+        }
+        let listener =
+            socket::listen(addr).map_err(|cause| Error::Bind { addr: addr.to_string(), cause })?;
+        let local_addr = listener.local_addr()?;
+        let poll = mio::Poll::new()?;
+        let board = Arc::new(Switchboard::new(poll.registry(), access.clone())?);
+        let poller = Mutex::new(Poller::new(poll, listener, board.clone())?);
+        Ok(Self { local_addr, board, poller })
+    }
+
+    /// The address listened on, with the port that the system chose if it was 0.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.local_addr
+    }
+
+    /// The link to the mesh at `addr`. If there is none, or it is broken, this starts to dial a new
+    /// one without waiting. It takes a lock, so keep the result rather than asking for each frame.
+    pub fn link(&self, addr: SocketAddr) -> Arc<Link> {
+        self.board.link(addr)
+    }
+
+    /// Drops a link for all who hold it, **abandoning its backlog**. It counts as broken from now
+    /// on, but no [`Event::Broken`] follows, even if it had already failed.
+    pub fn close(&self, link: &Link) {
+        self.board.forget(link.token);
+        link.close();
+    }
+
+    /// Waits until there is something to do or `timeout` passes, and does a bounded amount of it.
+    /// It may return early, and without an event. A timeout other than zero is rounded up to whole
+    /// milliseconds. If another thread is polling, this first waits for it.
+    ///
+    /// `on_event` may use the mesh and its links freely, except to call `poll`.
+    pub fn poll(&self, timeout: Option<Duration>, on_event: &mut impl FnMut(Event<'_>)) {
+        self.poller.lock().poll(timeout, on_event);
+    }
+
+    /// Like [`Self::poll`], but returns false at once if another thread is polling.
+    pub fn try_poll(
+        &self,
+        timeout: Option<Duration>,
+        on_event: &mut impl FnMut(Event<'_>),
+    ) -> bool {
+        self.poller.try_lock().map(|mut poller| poller.poll(timeout, on_event)).is_some()
+    }
+
+    /// Makes the poll that is waiting return, or the next one if none is.
+    pub fn wake(&self) {
+        self.board.wake();
+    }
+}
+
+impl Drop for Mesh {
+    fn drop(&mut self) {
+        for link in self.board.forget_all() {
+            link.close();
+        }
+    }
+}

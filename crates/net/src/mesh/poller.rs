@@ -1,0 +1,158 @@
+//! The polling thread's work: accepting, receiving, finishing writes and timing out handshakes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::net::TcpListener;
+use mio::{Events, Interest, Poll, Token};
+
+use super::inbound::Inbound;
+use super::switchboard::{LISTENER, Notice, Switchboard, WAKER};
+use super::{Event, LINK_TIMEOUT};
+use crate::Error;
+
+/// The most sockets served, and the most accepted, in one poll.
+const BATCH_MAX: usize = 64;
+/// At this many recent handshakes the oldest makes way, so that strangers who connect and say
+/// nothing cannot lock anyone out.
+const HANDSHAKES_MAX: usize = 16_384;
+/// The rest after a failed accept, which usually means that the process is out of files.
+const RETRY_DELAY: Duration = Duration::from_millis(5);
+
+pub(super) struct Poller {
+    poll: Poll,
+    events: Events,
+    sockets: Sockets,
+}
+
+struct Sockets {
+    board: Arc<Switchboard>,
+    listener: TcpListener,
+    /// When to accept again, if dialers may be waiting that no event will announce.
+    accept_at: Option<Instant>,
+    inbound: BTreeMap<Token, Inbound>,
+    /// When each recent connection, in or out, must be established. Earliest first.
+    deadlines: VecDeque<(Instant, Token)>,
+}
+
+impl Poller {
+    pub fn new(
+        poll: Poll,
+        listener: std::net::TcpListener,
+        board: Arc<Switchboard>,
+    ) -> io::Result<Self> {
+        let mut listener = TcpListener::from_std(listener);
+        poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let (inbound, deadlines) = Default::default();
+        let sockets = Sockets { board, listener, accept_at: None, inbound, deadlines };
+        Ok(Self { poll, events: Events::with_capacity(BATCH_MAX), sockets })
+    }
+
+    pub fn poll(&mut self, timeout: Option<Duration>, on_event: &mut impl FnMut(Event<'_>)) {
+        let timer = self.sockets.next_timer();
+        let until_timer = timer.map(|at| at.saturating_duration_since(Instant::now()));
+        match self.poll.poll(&mut self.events, timeout.into_iter().chain(until_timer).min()) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => return,
+            outcome => outcome.expect("waiting on our own epoll cannot fail"),
+        }
+        for event in &self.events {
+            match event.token() {
+                WAKER => self.sockets.read_notices(on_event),
+                LISTENER => self.sockets.accept(),
+                token => {
+                    let hangup = event.is_read_closed() || event.is_error();
+                    self.sockets.serve(token, hangup, on_event);
+                }
+            }
+        }
+        if until_timer == Some(Duration::ZERO) {
+            self.sockets.run_timers();
+        }
+    }
+}
+
+impl Sockets {
+    fn serve(&mut self, token: Token, hangup: bool, on_event: &mut impl FnMut(Event<'_>)) {
+        if let Some(inbound) = self.inbound.get_mut(&token) {
+            let mut deliver = |frame: &[u8]| on_event(Event::Frame(frame));
+            if let Err(error) = inbound.receive(&self.board, hangup, &mut deliver) {
+                error.log_refusal(inbound.peer);
+                self.inbound.remove(&token);
+            }
+        } else if let Some(link) = self.board.find(token) {
+            link.on_socket_event();
+        }
+    }
+
+    fn read_notices(&mut self, on_event: &mut impl FnMut(Event<'_>)) {
+        for notice in self.board.take_notices() {
+            match notice {
+                Notice::Dialed(token) => self.start_deadline(token),
+                Notice::Failed(token) => {
+                    if let Some(link) = self.board.forget(token) {
+                        on_event(Event::Broken(link.addr()));
+                    }
+                }
+            }
+        }
+    }
+
+    fn accept(&mut self) {
+        let was_retrying = self.accept_at.take().is_some();
+        for _ in 0..BATCH_MAX {
+            match self.listener.accept() {
+                Ok((socket, peer)) => {
+                    if self.deadlines.len() >= HANDSHAKES_MAX {
+                        self.expire_oldest();
+                    }
+                    let token = self.board.new_token();
+                    match Inbound::new(socket, peer, &self.board, token) {
+                        Ok(inbound) => drop(self.inbound.insert(token, inbound)),
+                        Err(error) => error.log_refusal(peer),
+                    }
+                    self.start_deadline(token);
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) => {
+                    if !was_retrying {
+                        tracing::warn!(%error, "cannot accept links; raise `ulimit -n`");
+                    }
+                    self.accept_at = Some(Instant::now() + RETRY_DELAY);
+                    return;
+                }
+            }
+        }
+        self.accept_at = Some(Instant::now());
+    }
+
+    fn start_deadline(&mut self, token: Token) {
+        self.deadlines.push_back((Instant::now() + LINK_TIMEOUT, token));
+    }
+
+    fn next_timer(&self) -> Option<Instant> {
+        self.deadlines.front().map(|&(at, _)| at).into_iter().chain(self.accept_at).min()
+    }
+
+    fn run_timers(&mut self) {
+        let now = Instant::now();
+        while self.deadlines.front().is_some_and(|&(at, _)| at <= now) {
+            self.expire_oldest();
+        }
+        if self.accept_at.is_some_and(|at| at <= now) {
+            self.accept();
+        }
+    }
+
+    fn expire_oldest(&mut self) {
+        let Some((_, token)) = self.deadlines.pop_front() else { return };
+        let error = Error::TimedOut(LINK_TIMEOUT);
+        if let Some(inbound) = self.inbound.get(&token).filter(|peer| !peer.is_established()) {
+            error.log_refusal(inbound.peer);
+            self.inbound.remove(&token);
+        } else if let Some(link) = self.board.find(token).filter(|link| !link.is_established()) {
+            link.fail(&error);
+        }
+    }
+}
