@@ -1,1 +1,36 @@
-//! What a Stencil job means, and the single-process reference run.
+//! What a Stencil job means.
+//!
+//! A job is a stream of [`Statement`]s issued by a driver. Its meaning is those statements run one
+//! after another, each [`Launch`] reading the state from before it. This crate defines the
+//! statements, says which are valid, and defines what a [`Kernel`] sees. It knows nothing of
+//! workers, templates or time.
+
+mod buffer;
+mod check;
+mod error;
+mod exact_sum;
+mod grid;
+pub mod halo;
+mod ids;
+mod kernel;
+pub mod messages;
+mod program;
+mod reduction;
+mod scalar;
+mod schema;
+mod structure;
+mod tile;
+
+pub use buffer::Buffer;
+pub use error::{Failure, ModelError, Place};
+pub use exact_sum::ExactSum;
+pub use grid::{Grid, Side};
+pub use halo::{Halo, Link};
+pub use ids::*;
+pub use kernel::{Kernel, KernelError, KernelLoader, Registry, Task};
+pub use program::*;
+pub use reduction::{Accumulator, Reduce};
+pub use scalar::{Arithmetic, Scalar};
+pub use schema::*;
+pub use structure::{Change, Edge, Edit, Structure};
+pub use tile::Tile;

@@ -1,0 +1,220 @@
+//! Which statements are valid. The client checks at each call, and the controller checks again.
+
+use std::collections::BTreeSet;
+
+use crate::*;
+
+type Checked = Result<(), ModelError>;
+
+/// No one partition's field may be larger, which keeps size arithmetic far from overflow.
+const FIELD_BYTES_MAX: u64 = 1 << 40;
+
+fn declared(kind: &'static str, id: impl Into<u64>, count: usize) -> Checked {
+    let id = id.into();
+    if id < count as u64 { Ok(()) } else { Err(ModelError::Undeclared { kind, id }) }
+}
+
+fn require(holds: bool, error: impl FnOnce() -> ModelError) -> Checked {
+    if holds { Ok(()) } else { Err(error()) }
+}
+
+impl Structure {
+    /// Checks a statement that follows blocks whose next value would be `next_value`.
+    pub fn check(&self, statement: &Statement, next_value: ValueId) -> Checked {
+        match statement {
+            Statement::Change(change) => self.check_change(change),
+            Statement::Upload(field, pieces) => self.check_upload(*field, pieces),
+            Statement::Block(block) => self.check_block(block, next_value),
+            Statement::Fetched(field, _) => self.check_field(*field),
+            Statement::Finish => Ok(()),
+        }
+    }
+
+    /// Checks that `field` is declared.
+    pub fn check_field(&self, field: FieldId) -> Checked {
+        declared("field", field.0, self.schema().fields.len())
+    }
+
+    /// Checks that `partition` is in the job.
+    pub fn check_partition(&self, partition: PartitionId) -> Checked {
+        require(self.partitions().contains(&partition), || ModelError::UnknownPartition(partition))
+    }
+
+    /// Checks a change before it is applied.
+    pub fn check_change(&self, change: &Change) -> Checked {
+        match change {
+            Change::Declare(Declaration::Field(field)) => self.check_new_field(field),
+            Change::Declare(Declaration::Topology(Topology::Grid(grid))) => check_grid(grid),
+            Change::Declare(Declaration::Kernel(spec)) => match &spec.source {
+                KernelSource::Builtin => Ok(()),
+                KernelSource::Native(hash) | KernelSource::Python(hash) => {
+                    let shipped = self.schema().code.contains_key(hash);
+                    require(shipped, || ModelError::MissingCode(spec.name.clone()))
+                }
+            },
+            Change::Edit(edit) => self.check_edit(edit),
+            Change::Declare(_) | Change::Set(_) => Ok(()),
+        }
+    }
+
+    /// Checks everything about a launch but its operands.
+    pub fn check_launch(&self, launch: &Launch) -> Checked {
+        let schema = self.schema();
+        declared("kernel", launch.kernel.0, schema.kernels.len())?;
+        launch.over.map_or(Ok(()), |set| declared("set", set.0, self.sets().len()))?;
+        launch.reads.iter().chain(&launch.writes).try_for_each(|&field| self.check_field(field))?;
+        let kernel = || schema.kernel(launch.kernel).name.clone();
+        for (index, written) in launch.writes.iter().enumerate() {
+            let field = || schema.field(*written).name.clone();
+            let twice = || ModelError::WrittenTwice { kernel: kernel(), field: field() };
+            require(!launch.writes[..index].contains(written), twice)?;
+            let both = || ModelError::ReadAndWritten { kernel: kernel(), field: field() };
+            require(!launch.reads.contains(written), both)?;
+        }
+        for (index, channel) in launch.halos.iter().enumerate() {
+            self.check_field(channel.field)?;
+            declared("topology", channel.topology.0, schema.topologies.len())?;
+            let field = || schema.field(channel.field).name.clone();
+            let twice = || ModelError::HaloTwice { kernel: kernel(), field: field() };
+            require(!launch.halos[..index].contains(channel), twice)?;
+            if let Layout::Tiled { grid, .. } = schema.field(channel.field).layout {
+                let foreign = || ModelError::ForeignGrid { kernel: kernel(), field: field() };
+                require(grid == channel.topology, foreign)?;
+                let listed = launch.reads.iter().chain(&launch.writes).any(|&f| f == channel.field);
+                require(listed, || ModelError::HaloWithoutField {
+                    kernel: kernel(),
+                    field: field(),
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that each piece fits `field`.
+    pub fn check_upload(&self, field: FieldId, pieces: &Pieces) -> Checked {
+        self.check_field(field)?;
+        let sorted = pieces.is_sorted_by(|a, b| a.0 < b.0);
+        require(sorted, || ModelError::Malformed("pieces are not in ascending order"))?;
+        let Field { name, layout } = self.schema().field(field);
+        for (partition, piece) in pieces {
+            self.check_partition(*partition)?;
+            let (partition, given) = (*partition, piece.len());
+            let interior = self.schema().tile(field, partition).map(|tile| tile.interior_bytes());
+            let expected = match (interior.or(self.schema().stored_bytes(field, partition)), layout)
+            {
+                (Some(bytes), _) if bytes != given => format!("{bytes} bytes"),
+                (_, Layout::List(dtype)) if given % dtype.bytes() != 0 => {
+                    format!("whole {dtype:?}s")
+                }
+                _ => continue,
+            };
+            return Err(ModelError::WrongSize { field: name.clone(), partition, expected, given });
+        }
+        Ok(())
+    }
+
+    fn check_block(&self, block: &Block, next_value: ValueId) -> Checked {
+        for arg in &block.args {
+            if let Arg::Value(value) = arg {
+                declared("value", value.0, next_value.index())?;
+            }
+        }
+        block.body.launches().try_for_each(|launch| self.check_launch(launch))?;
+        check_scalars(&block.body, block.args.len())
+    }
+
+    fn check_new_field(&self, Field { name, layout }: &Field) -> Checked {
+        let schema = self.schema();
+        let unique = schema.fields.iter().all(|field| field.name != *name);
+        require(unique, || ModelError::DuplicateField(name.clone()))?;
+        let bad = |why| ModelError::BadShape { field: name.clone(), why };
+        let (dtype, mut stored) = match layout {
+            Layout::List(_) | Layout::Messages => return Ok(()),
+            Layout::Array { dtype, shape } | Layout::Tiled { dtype, shape, .. } => {
+                (dtype, shape.clone())
+            }
+        };
+        if let Layout::Tiled { grid, .. } = layout {
+            declared("topology", grid.0, schema.topologies.len())?;
+            let Topology::Grid(grid) = schema.topology(*grid) else {
+                return Err(bad("only a grid can tile an array"));
+            };
+            require(stored.len() >= grid.tiles.len(), || bad("it has fewer axes than its grid"))?;
+            for (cells, &tiles) in stored.iter_mut().zip(&grid.tiles) {
+                let thick = *cells / u64::from(tiles) >= grid.width.max(1).into();
+                require(thick, || bad("a tile would be thinner than its halo; use fewer tiles"))?;
+                *cells = cells.div_ceil(tiles.into()).saturating_add(2 * u64::from(grid.width));
+            }
+        }
+        let bytes =
+            stored.iter().fold(dtype.bytes() as u64, |n, &len| n.saturating_mul(len.max(1)));
+        require(bytes <= FIELD_BYTES_MAX, || {
+            bad("it is over 1 TiB a partition; use more partitions")
+        })
+    }
+
+    fn check_edit(&self, edit: &Edit) -> Checked {
+        let mut touched = BTreeSet::new();
+        for &partition in &edit.remove {
+            self.check_partition(partition)?;
+            require(touched.insert(partition), || ModelError::UnknownPartition(partition))?;
+        }
+        for &partition in &edit.add {
+            let new = !self.partitions().contains(&partition) && touched.insert(partition);
+            require(new, || ModelError::DuplicatePartition(partition))?;
+        }
+        for edge in edit.remove_edges.iter().chain(&edit.add_edges) {
+            declared("topology", edge.topology.0, self.schema().topologies.len())?;
+            let on_graph = *self.schema().topology(edge.topology) == Topology::Graph;
+            require(on_graph, || ModelError::EdgeOnGrid)?;
+        }
+        edit.add_edges.iter().flat_map(|edge| [edge.from, edge.to]).try_for_each(|end| {
+            let exists = self.partitions().contains(&end) != touched.contains(&end);
+            require(exists, || ModelError::UnknownPartition(end))
+        })
+    }
+}
+
+fn check_grid(grid: &Grid) -> Checked {
+    let axes = grid.tiles.len();
+    let rules = [
+        ((1..=Grid::AXES_MAX).contains(&axes), "it needs one to six axes"),
+        (grid.periodic.len() == axes, "say for each axis whether it is periodic"),
+        ((1..=u32::MAX.into()).contains(&grid.count()), "it needs 1 to 2^32 - 1 tiles"),
+    ];
+    rules.into_iter().try_for_each(|(holds, why)| require(holds, || ModelError::BadGrid(why)))
+}
+
+/// Checks that loops are balanced and that every register is set before it is used.
+fn check_scalars(body: &Body, args: usize) -> Checked {
+    let malformed = |holds, why| require(holds, || ModelError::Malformed(why));
+    let mut set = BTreeSet::new();
+    let readable = |set: &BTreeSet<Register>, operands: &[Operand]| {
+        let is_readable = |operand: &Operand| match operand {
+            Operand::Arg(index) => (*index as usize) < args,
+            Operand::Register(register) => set.contains(register),
+        };
+        malformed(operands.iter().all(is_readable), "a scalar is used before it is set")
+    };
+    let mut depth = 0;
+    for op in &body.ops {
+        match op {
+            Op::Launch(launch) => {
+                readable(&set, &launch.params)?;
+                set.extend(launch.reductions.iter().map(|&(_, register)| register));
+            }
+            Op::Compute(compute) => {
+                readable(&set, &compute.operands)?;
+                set.insert(compute.out);
+            }
+            Op::Repeat => depth += 1,
+            Op::Until(until) => {
+                readable(&set, &[until.done])?;
+                malformed(depth > 0, "a loop ends that never began")?;
+                depth -= 1;
+            }
+        }
+    }
+    malformed(depth == 0, "a loop never ends")?;
+    malformed(set.into_iter().eq((0..body.registers).map(Register)), "a register is never set")
+}

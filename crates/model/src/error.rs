@@ -1,0 +1,90 @@
+//! What can be wrong with a statement, and what can go wrong when it runs.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Iteration, PartitionId};
+
+/// Why a statement is rejected. It has changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ModelError {
+    #[error("{kind} {id} is not declared in this job; declare it on this job before using it")]
+    Undeclared { kind: &'static str, id: u64 },
+    #[error("the kernel `{0}` names code that was not shipped; ship the code first")]
+    MissingCode(String),
+    #[error("the job already has a field called `{0}`; reuse it, or pick another name")]
+    DuplicateField(String),
+    #[error("`{kernel}` writes `{field}` twice; list it once")]
+    WrittenTwice { kernel: String, field: String },
+    #[error(
+        "`{kernel}` both reads and writes `{field}`; list it only as written, which can be read too"
+    )]
+    ReadAndWritten { kernel: String, field: String },
+    #[error("`{kernel}` lists the halos of `{field}` twice; list them once")]
+    HaloTwice { kernel: String, field: String },
+    #[error(
+        "`{kernel}` reads halos of the tiled field `{field}` through another topology; use the grid that it is tiled on"
+    )]
+    ForeignGrid { kernel: String, field: String },
+    #[error(
+        "`{kernel}` reads halos of the tiled field `{field}`, which arrive in its margins; list it as read or written too"
+    )]
+    HaloWithoutField { kernel: String, field: String },
+    #[error("bad grid: {0}")]
+    BadGrid(&'static str),
+    #[error("bad shape for `{field}`: {why}")]
+    BadShape { field: String, why: &'static str },
+    #[error("partition {0} is not in the job; add it first")]
+    UnknownPartition(PartitionId),
+    #[error("partition {0} is in the job already, or is listed twice")]
+    DuplicatePartition(PartitionId),
+    #[error("a grid's edges follow from its tiles; add or remove partitions, or use a graph")]
+    EdgeOnGrid,
+    #[error("`{field}` needs {expected} in partition {partition}, but was given {given} bytes")]
+    WrongSize { field: String, partition: PartitionId, expected: String, given: usize },
+    #[error("malformed statement: {0}")]
+    Malformed(&'static str),
+}
+
+/// A task, or a whole launch, as a person would name it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    /// The kernel's name.
+    pub kernel: String,
+    /// The partition, unless the whole launch is meant.
+    pub partition: Option<PartitionId>,
+    /// The iteration.
+    pub iteration: Iteration,
+}
+
+impl std::fmt::Display for Place {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "kernel `{}`", self.kernel)?;
+        if let Some(partition) = self.partition {
+            write!(f, " in partition {partition}")?;
+        }
+        write!(f, " at iteration {}", self.iteration)
+    }
+}
+
+/// Why a job failed. Running it again would fail the same way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Failure {
+    #[error("{place} failed: {message}")]
+    Kernel { place: Place, message: String },
+    #[error("{place} crashed its worker {times} times ({how})")]
+    Crashes { place: Place, times: u32, how: String },
+    #[error(
+        "{place} is not deterministic, or reads from a kernel that is not: a replay gave another reduced value"
+    )]
+    NotDeterministic { place: Place },
+    #[error(
+        "a loop at iteration {iteration} had not converged after {rounds} rounds; loosen its test or raise its limit"
+    )]
+    NotConverged { iteration: Iteration, rounds: u32 },
+    #[error("the driver issued an invalid statement: {0}")]
+    Invalid(String),
+    #[error("the driver failed: {0}")]
+    Driver(String),
+}

@@ -1,0 +1,131 @@
+//! What a kernel is, and what one of its tasks sees.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use crate::{
+    Accumulator, Buffer, Halo, Iteration, KernelSource, KernelSpec, Launch, Link, PartitionId,
+    Scalar, Schema,
+};
+
+/// Why a kernel could not be loaded, or why its task failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct KernelError(pub String);
+
+impl From<String> for KernelError {
+    fn from(message: String) -> Self {
+        Self(message)
+    }
+}
+
+impl From<&str> for KernelError {
+    fn from(message: &str) -> Self {
+        Self(message.to_owned())
+    }
+}
+
+/// One launch in one partition. The lists follow the order of the same lists in the [`Launch`].
+pub struct Task<'a> {
+    /// Where it runs.
+    pub partition: PartitionId,
+    /// When it runs.
+    pub iteration: Iteration,
+    /// The launch's parameters.
+    pub params: &'a [Scalar],
+    /// The fields that it only reads.
+    pub reads: &'a [Arc<Buffer>],
+    /// The fields that it changes in place. Only lists and outboxes may change size.
+    pub writes: &'a mut [Buffer],
+    /// For each channel, a halo from each neighbour that this partition reads, in key order.
+    pub halos: &'a [Vec<Halo>],
+    /// Takes its contributions.
+    pub reductions: &'a mut [Accumulator],
+    /// The partition's links in every topology, by [`TopologyId`](crate::TopologyId).
+    pub links: &'a [Vec<Link>],
+    /// Says which fields these are.
+    pub launch: &'a Launch,
+    /// Says what shape they have.
+    pub schema: &'a Schema,
+}
+
+impl Task<'_> {
+    /// Runs `kernel`. A panic, a bad contribution or a resized array is an error like any other.
+    pub fn run(&mut self, kernel: &dyn Kernel) -> Result<(), KernelError> {
+        catch_unwind(AssertUnwindSafe(|| kernel.run(self))).map_err(panic_message)??;
+        for (&field, buffer) in self.launch.writes.iter().zip(&*self.writes) {
+            if self.schema.stored_bytes(field, self.partition).is_some_and(|n| n != buffer.len()) {
+                let name = &self.schema.field(field).name;
+                return Err(format!("it resized the array `{name}`; declare that as a list").into());
+            }
+        }
+        self.reductions.iter().try_for_each(Accumulator::check)
+    }
+}
+
+fn panic_message(panic: Box<dyn std::any::Any + Send>) -> KernelError {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+    format!("it panicked: {text}").into()
+}
+
+/// User code. Given the same task it must give the same bits, on any machine and any number of times.
+pub trait Kernel: Send + Sync {
+    /// Runs one task. Many threads call this at once.
+    fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError>;
+}
+
+impl<F: Fn(&mut Task<'_>) -> Result<(), KernelError> + Send + Sync> Kernel for F {
+    fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
+        self(task)
+    }
+}
+
+/// Turns a declared kernel into one that runs.
+pub trait KernelLoader: Send + Sync {
+    /// Loads `spec`, whose code is in `schema`. It may be slow, and is called again after a rollback.
+    fn load(&self, spec: &KernelSpec, schema: &Schema) -> Result<Arc<dyn Kernel>, KernelError>;
+
+    /// The names that [`KernelSource::Builtin`] can have.
+    fn builtins(&self) -> Vec<String>;
+}
+
+type Factory = dyn Fn(&[u8]) -> Result<Arc<dyn Kernel>, KernelError> + Send + Sync;
+
+/// Kernels that are compiled in, by name.
+#[derive(Clone, Default)]
+pub struct Registry {
+    factories: BTreeMap<String, Arc<Factory>>,
+}
+
+impl Registry {
+    /// Adds a kernel that has no settings.
+    pub fn add(&mut self, name: &str, kernel: impl Kernel + 'static) {
+        let kernel: Arc<dyn Kernel> = Arc::new(kernel);
+        self.factories.insert(name.to_owned(), Arc::new(move |_| Ok(kernel.clone())));
+    }
+
+    /// Adds a kernel that is made from its [`KernelSpec::config`].
+    pub fn add_configured<K: Kernel + 'static>(
+        &mut self,
+        name: &str,
+        make: impl Fn(&[u8]) -> Result<K, KernelError> + Send + Sync + 'static,
+    ) {
+        let factory = move |config: &[u8]| Ok(Arc::new(make(config)?) as Arc<dyn Kernel>);
+        self.factories.insert(name.to_owned(), Arc::new(factory));
+    }
+}
+
+impl KernelLoader for Registry {
+    fn load(&self, spec: &KernelSpec, _: &Schema) -> Result<Arc<dyn Kernel>, KernelError> {
+        match self.factories.get(&spec.name) {
+            Some(make) if spec.source == KernelSource::Builtin => make(&spec.config),
+            _ => Err("it is not built into this program".into()),
+        }
+    }
+
+    fn builtins(&self) -> Vec<String> {
+        self.factories.keys().cloned().collect()
+    }
+}

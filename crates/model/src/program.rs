@@ -1,0 +1,137 @@
+//! The statements that a driver issues.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Arithmetic, Change, FieldId, KernelId, PartitionId, Reduce, Register, Scalar, SetId,
+    TopologyId, ValueId,
+};
+
+/// One field's value in some partitions, in ascending order. Tiles come without their margins.
+pub type Pieces = Vec<(PartitionId, Bytes)>;
+
+/// One entry in a job's stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Statement {
+    /// Declares something, or edits the graph.
+    Change(Change),
+    /// Overwrites a field in some partitions.
+    Upload(FieldId, Pieces),
+    /// Runs launches.
+    Block(Block),
+    /// Records what the driver fetched here, for a driver that is run again; `None` if that was
+    /// too large to keep. It changes nothing.
+    Fetched(FieldId, Option<Pieces>),
+    /// Ends the job.
+    Finish,
+}
+
+/// The launches between two cuts: iteration ends, blocking reads, or statements of other kinds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// What stays the same when the block recurs.
+    pub body: Body,
+    /// What may differ each time.
+    pub args: Vec<Arg>,
+    /// Whether an iteration ends with this block.
+    pub ends_iteration: bool,
+}
+
+/// A block's structure.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Body {
+    /// In order.
+    pub ops: Vec<Op>,
+    /// How many registers the ops set. When the block ends they become the job's next values.
+    pub registers: u32,
+}
+
+/// An input to a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Arg {
+    /// Given by the driver.
+    Literal(Scalar),
+    /// Made by an earlier block, and passed on unread.
+    Value(ValueId),
+}
+
+/// Where an op finds a scalar.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Operand {
+    /// An index into [`Block::args`].
+    Arg(u32),
+    /// Set by an earlier op of this block.
+    Register(Register),
+}
+
+/// One thing that a block does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Op {
+    /// Runs a kernel over partitions.
+    Launch(Launch),
+    /// Sets a register.
+    Compute(Compute),
+    /// Begins a loop, which runs at least once. Loops nest like brackets.
+    Repeat,
+    /// Ends the innermost open loop.
+    Until(Until),
+}
+
+/// One kernel over a set of partitions. Every task reads the state from before the launch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Launch {
+    /// What to run.
+    pub kernel: KernelId,
+    /// Where to run it; everywhere if `None`.
+    pub over: Option<SetId>,
+    /// Fields that it only reads.
+    pub reads: Vec<FieldId>,
+    /// Fields that it reads and changes in place.
+    pub writes: Vec<FieldId>,
+    /// Fields that it reads from neighbours. A tiled one must also be in `reads` or `writes`,
+    /// and has its margins filled. Otherwise margins hold nothing that can be relied on.
+    pub halos: Vec<Channel>,
+    /// Scalars that every task is given.
+    pub params: Vec<Operand>,
+    /// What its tasks contribute to, and where each result goes.
+    pub reductions: Vec<(Reduce, Register)>,
+}
+
+/// A field as seen through a topology.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Channel {
+    /// What is read.
+    pub field: FieldId,
+    /// From whom.
+    pub topology: TopologyId,
+}
+
+/// Arithmetic on scalars, so that a reduced value can be used without the driver reading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Compute {
+    /// The operation.
+    pub arithmetic: Arithmetic,
+    /// Its inputs. One that takes a single input ignores the second.
+    pub operands: [Operand; 2],
+    /// Where the result goes.
+    pub out: Register,
+}
+
+/// The test at the end of a loop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Until {
+    /// The loop ends when this [is true](Scalar::is_true).
+    pub done: Operand,
+    /// The job fails if the loop has not ended after this many rounds.
+    pub rounds_max: u32,
+}
+
+impl Body {
+    /// The launches, in order of appearance.
+    pub fn launches(&self) -> impl Iterator<Item = &Launch> {
+        self.ops
+            .iter()
+            .filter_map(|op| if let Op::Launch(launch) = op { Some(launch) } else { None })
+    }
+}

@@ -1,0 +1,212 @@
+//! What a job has declared. None of it grows with the number of partitions.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Buffer, FieldId, Grid, KernelId, PartitionId, Side, Tile, TopologyId};
+
+/// The type of an array's items, all little-endian.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Dtype {
+    U8,
+    I32,
+    U32,
+    I64,
+    U64,
+    F32,
+    F64,
+}
+
+impl Dtype {
+    /// The size of one item.
+    pub fn bytes(self) -> usize {
+        match self {
+            Self::U8 => 1,
+            Self::I32 | Self::U32 | Self::F32 => 4,
+            Self::I64 | Self::U64 | Self::F64 => 8,
+        }
+    }
+}
+
+/// What a field holds in each partition, which decides what its halos are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Layout {
+    /// Any number of items, none at first. A halo is all of them.
+    List(Dtype),
+    /// An array of one shape in every partition, zero at first. A halo is all of it.
+    Array {
+        /// The type of its items.
+        dtype: Dtype,
+        /// Its length on each axis.
+        shape: Vec<u64>,
+    },
+    /// A [`Tile`] of one global array, zero at first. A halo is a strip along an edge.
+    Tiled {
+        /// The type of its items.
+        dtype: Dtype,
+        /// The grid that splits its leading axes.
+        grid: TopologyId,
+        /// The global length on each axis.
+        shape: Vec<u64>,
+    },
+    /// An outbox (see [`crate::messages`]), empty at first. A halo is what is addressed to the reader.
+    Messages,
+}
+
+/// One mutable object in every partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Field {
+    /// Unique in its job.
+    pub name: String,
+    /// What it holds.
+    pub layout: Layout,
+}
+
+/// Who reads from whom.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Topology {
+    /// Adjacent tiles read from each other.
+    Grid(Grid),
+    /// A directed graph, whose edges come from [`Edit`](crate::Edit)s.
+    Graph,
+}
+
+impl Topology {
+    /// The side from which the neighbour on `side` sees us.
+    pub fn opposite(&self, side: Side) -> Side {
+        match self {
+            Self::Grid(grid) => grid.opposite(side),
+            Self::Graph => side,
+        }
+    }
+}
+
+/// The BLAKE3 hash of a piece of shipped code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CodeHash(pub [u8; 32]);
+
+impl CodeHash {
+    /// The hash of `code`.
+    pub fn of(code: &[u8]) -> Self {
+        Self(blake3::hash(code).into())
+    }
+}
+
+/// Where a kernel's code comes from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KernelSource {
+    /// Compiled into the worker, and found by the kernel's name.
+    Builtin,
+    /// A shared library that exports the kernel's name.
+    Native(CodeHash),
+    /// A serialised Python function.
+    Python(CodeHash),
+}
+
+/// How to load a kernel.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KernelSpec {
+    /// What messages call it.
+    pub name: String,
+    /// Where its code comes from.
+    pub source: KernelSource,
+    /// Settings that stay the same for the whole job, in a form of the kernel's choosing.
+    pub config: Bytes,
+}
+
+/// An addition to the [`Schema`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Declaration {
+    /// The next field.
+    Field(Field),
+    /// The next topology.
+    Topology(Topology),
+    /// The next kernel.
+    Kernel(KernelSpec),
+    /// Code for later kernels. It stays with the job, so every worker runs the same bytes.
+    Code(Bytes),
+}
+
+/// Everything declared so far. Looking up an id that was never declared panics.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    /// By [`FieldId`].
+    pub fields: Vec<Field>,
+    /// By [`TopologyId`].
+    pub topologies: Vec<Topology>,
+    /// By [`KernelId`].
+    pub kernels: Vec<KernelSpec>,
+    /// Shipped code.
+    pub code: BTreeMap<CodeHash, Bytes>,
+}
+
+impl Schema {
+    /// Adds a declaration that has been checked.
+    pub fn declare(&mut self, declaration: Declaration) {
+        match declaration {
+            Declaration::Field(field) => self.fields.push(field),
+            Declaration::Topology(topology) => self.topologies.push(topology),
+            Declaration::Kernel(kernel) => self.kernels.push(kernel),
+            Declaration::Code(code) => drop(self.code.insert(CodeHash::of(&code), code)),
+        }
+    }
+
+    /// The field with this id.
+    pub fn field(&self, id: FieldId) -> &Field {
+        &self.fields[id.index()]
+    }
+
+    /// The topology with this id.
+    pub fn topology(&self, id: TopologyId) -> &Topology {
+        &self.topologies[id.index()]
+    }
+
+    /// The kernel with this id.
+    pub fn kernel(&self, id: KernelId) -> &KernelSpec {
+        &self.kernels[id.index()]
+    }
+
+    /// The geometry of `field` in `partition`, if the field is tiled and the partition on its grid.
+    pub fn tile(&self, field: FieldId, partition: PartitionId) -> Option<Tile> {
+        let Layout::Tiled { dtype, grid, shape } = &self.field(field).layout else { return None };
+        let Topology::Grid(grid) = self.topology(*grid) else { return None };
+        grid.contains(partition).then(|| Tile::new(grid, shape, dtype.bytes(), partition))
+    }
+
+    /// The size of `field` as stored in `partition`, unless kernels may change it.
+    pub fn stored_bytes(&self, field: FieldId, partition: PartitionId) -> Option<usize> {
+        match &self.field(field).layout {
+            Layout::List(_) | Layout::Messages => None,
+            Layout::Array { dtype, shape } => {
+                Some(shape.iter().product::<u64>() as usize * dtype.bytes())
+            }
+            Layout::Tiled { .. } => {
+                Some(self.tile(field, partition).map_or(0, |t| t.stored_bytes()))
+            }
+        }
+    }
+
+    /// What `field` holds in `partition` before anything writes it.
+    pub fn initial(&self, field: FieldId, partition: PartitionId) -> Buffer {
+        Buffer::zeroed(self.stored_bytes(field, partition).unwrap_or(0))
+    }
+
+    /// The stored form of an uploaded value, whose size has been checked.
+    pub fn import(&self, field: FieldId, partition: PartitionId, value: &[u8]) -> Buffer {
+        let Some(tile) = self.tile(field, partition) else { return value.into() };
+        let mut stored = Buffer::zeroed(tile.stored_bytes());
+        tile.write_interior(&mut stored, value);
+        stored
+    }
+
+    /// A stored field as the driver fetches it: without margins.
+    pub fn export(&self, field: FieldId, partition: PartitionId, stored: &[u8]) -> Bytes {
+        let Some(tile) = self.tile(field, partition) else { return Bytes::copy_from_slice(stored) };
+        let mut interior = Buffer::default();
+        tile.read_interior(stored, &mut interior);
+        Bytes::copy_from_slice(&interior)
+    }
+}

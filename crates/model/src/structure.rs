@@ -1,0 +1,135 @@
+//! A job's partitions and the links between them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Declaration, Link, PartitionId, Schema, SetId, Side, Topology, TopologyId};
+
+/// A change to a job's [`Structure`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Adds to the schema.
+    Declare(Declaration),
+    /// Declares the next set. It is a set of ids: one counts whenever it is a partition of the job.
+    Set(BTreeSet<PartitionId>),
+    /// Adds and removes partitions and edges.
+    Edit(Edit),
+}
+
+/// An edge of a graph: `to` reads from `from`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edge {
+    /// The graph.
+    pub topology: TopologyId,
+    /// The partition that is read.
+    pub from: PartitionId,
+    /// The reader.
+    pub to: PartitionId,
+}
+
+/// A change of graph. Its parts apply in the order listed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edit {
+    /// Edges to drop, if they exist.
+    pub remove_edges: Vec<Edge>,
+    /// Partitions to drop, with their data and edges.
+    pub remove: Vec<PartitionId>,
+    /// New partitions, whose fields start as declared. None may also be in `remove`.
+    pub add: Vec<PartitionId>,
+    /// Edges to add, unless they exist.
+    pub add_edges: Vec<Edge>,
+}
+
+/// Everything about a job but its data. A change costs time in proportion to its own size.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Structure {
+    schema: Schema,
+    partitions: BTreeSet<PartitionId>,
+    sets: Vec<BTreeSet<PartitionId>>,
+    /// The links of graphs, by owner, topology and neighbour. Those of grids are worked out.
+    graph_links: BTreeMap<(PartitionId, TopologyId, PartitionId), Link>,
+}
+
+impl Structure {
+    /// What has been declared.
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    /// The partitions now in the job.
+    pub fn partitions(&self) -> &BTreeSet<PartitionId> {
+        &self.partitions
+    }
+
+    /// The declared sets, by [`SetId`].
+    pub fn sets(&self) -> &[BTreeSet<PartitionId>] {
+        &self.sets
+    }
+
+    /// The sets that hold `partition`, in ascending order.
+    pub fn sets_of(&self, partition: PartitionId) -> Vec<SetId> {
+        let ids = (0..self.sets.len() as u32).map(SetId);
+        ids.filter(|id| self.sets[id.index()].contains(&partition)).collect()
+    }
+
+    /// The id of every topology.
+    pub fn topologies(&self) -> impl Iterator<Item = TopologyId> + use<> {
+        (0..self.schema.topologies.len() as u32).map(TopologyId)
+    }
+
+    /// The links of `partition` in `topology`, in key order.
+    pub fn links(&self, partition: PartitionId, topology: TopologyId) -> Vec<Link> {
+        match self.schema.topology(topology) {
+            Topology::Grid(grid) if grid.contains(partition) => grid
+                .sides()
+                .filter_map(|side| Some((side, grid.neighbour(partition, side)?)))
+                .filter(|(_, neighbour)| self.partitions.contains(neighbour))
+                .map(|(side, neighbour)| Link { side, neighbour, sends: true, receives: true })
+                .collect(),
+            Topology::Grid(_) => Vec::new(),
+            Topology::Graph => {
+                let key = |neighbour| (partition, topology, PartitionId(neighbour));
+                self.graph_links.range(key(0)..=key(u32::MAX)).map(|(_, link)| *link).collect()
+            }
+        }
+    }
+
+    /// Makes a change that has passed [`Structure::check_change`].
+    pub fn apply(&mut self, change: &Change) {
+        match change {
+            Change::Declare(declaration) => self.schema.declare(declaration.clone()),
+            Change::Set(partitions) => self.sets.push(partitions.clone()),
+            Change::Edit(edit) => {
+                edit.remove_edges.iter().for_each(|&edge| self.set_edge(edge, false));
+                edit.remove.iter().for_each(|&partition| self.remove(partition));
+                self.partitions.extend(&edit.add);
+                edit.add_edges.iter().for_each(|&edge| self.set_edge(edge, true));
+            }
+        }
+    }
+
+    fn remove(&mut self, partition: PartitionId) {
+        for topology in self.topologies() {
+            for Link { neighbour, .. } in self.links(partition, topology) {
+                self.graph_links.remove(&(partition, topology, neighbour));
+                self.graph_links.remove(&(neighbour, topology, partition));
+            }
+        }
+        self.partitions.remove(&partition);
+    }
+
+    fn set_edge(&mut self, Edge { topology, from, to }: Edge, present: bool) {
+        self.update_link((from, topology, to), |link| link.sends = present);
+        self.update_link((to, topology, from), |link| link.receives = present);
+    }
+
+    fn update_link(&mut self, key: (PartitionId, TopologyId, PartitionId), f: impl Fn(&mut Link)) {
+        let idle = Link { side: Side(0), neighbour: key.2, sends: false, receives: false };
+        let link = self.graph_links.entry(key).or_insert(idle);
+        f(link);
+        if *link == idle {
+            self.graph_links.remove(&key);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! One partition's piece of a global array, and the strips of it that are halos.
+
+use std::ops::Range;
+
+use crate::{Buffer, Grid, PartitionId, Side};
+
+type PerAxis<T> = [T; Grid::AXES_MAX];
+
+/// The geometry of one partition's piece of a tiled field.
+///
+/// The piece is stored row-major with a margin of `width` cells around each of the grid's axes, so
+/// that a kernel sees its halos in place. The array's further axes are not split, and form a cell.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tile {
+    /// How many axes are split.
+    pub axes: usize,
+    /// The global index of the first interior cell.
+    pub origin: PerAxis<usize>,
+    /// The number of interior cells.
+    pub extent: PerAxis<usize>,
+    /// The depth of the margin.
+    pub width: usize,
+    /// The size of one cell.
+    pub cell_bytes: usize,
+}
+
+impl Tile {
+    /// The piece of an array of `shape` that `partition` holds. Axes are split as evenly as can be.
+    pub fn new(grid: &Grid, shape: &[u64], item_bytes: usize, partition: PartitionId) -> Self {
+        let (axes, coordinates) = (grid.tiles.len(), grid.coordinates(partition));
+        let (mut origin, mut extent) = (PerAxis::default(), PerAxis::default());
+        for axis in 0..axes {
+            let start = |tile: u32| {
+                (u128::from(shape[axis]) * u128::from(tile) / u128::from(grid.tiles[axis])) as usize
+            };
+            origin[axis] = start(coordinates[axis]);
+            extent[axis] = start(coordinates[axis] + 1) - origin[axis];
+        }
+        let cell_bytes = shape[axes..].iter().product::<u64>() as usize * item_bytes;
+        Self { axes, origin, extent, width: grid.width as usize, cell_bytes }
+    }
+
+    /// The number of cells stored along `axis`, margins included.
+    pub fn padded(&self, axis: usize) -> usize {
+        self.extent[axis] + 2 * self.width
+    }
+
+    /// The size as stored.
+    pub fn stored_bytes(&self) -> usize {
+        (0..self.axes).map(|axis| self.padded(axis)).product::<usize>() * self.cell_bytes
+    }
+
+    /// The size without margins, as uploaded and fetched.
+    pub fn interior_bytes(&self) -> usize {
+        self.extent[..self.axes].iter().product::<usize>() * self.cell_bytes
+    }
+
+    /// Appends the interior of `stored` to `out`.
+    pub fn read_interior(&self, stored: &[u8], out: &mut Buffer) {
+        self.rows(&self.inside(PerAxis::default()), &mut |row| out.append(&stored[row]));
+    }
+
+    /// Overwrites the interior of `stored`.
+    pub fn write_interior(&self, stored: &mut [u8], interior: &[u8]) {
+        self.write(&self.inside(PerAxis::default()), stored, interior);
+    }
+
+    /// Appends to `out` the strip of interior that the neighbour on `side` reads.
+    pub fn read_strip(&self, grid: &Grid, side: Side, stored: &[u8], out: &mut Buffer) {
+        self.rows(&self.inside(grid.offsets(side)), &mut |row| out.append(&stored[row]));
+    }
+
+    /// Overwrites the margin on `side` with a neighbour's strip, or with zeros if there is none.
+    pub fn write_margin(&self, grid: &Grid, side: Side, stored: &mut [u8], strip: Option<&[u8]>) {
+        let margin = self.outside(grid.offsets(side));
+        match strip {
+            Some(strip) => self.write(&margin, stored, strip),
+            None => self.rows(&margin, &mut |row| stored[row].fill(0)),
+        }
+    }
+
+    fn inside(&self, offsets: PerAxis<i8>) -> PerAxis<Range<usize>> {
+        std::array::from_fn(|axis| match (offsets[axis], self.width, self.extent[axis]) {
+            (-1, width, _) => width..2 * width,
+            (1, width, extent) => extent..extent + width,
+            (_, width, extent) => width..width + extent,
+        })
+    }
+
+    fn outside(&self, offsets: PerAxis<i8>) -> PerAxis<Range<usize>> {
+        std::array::from_fn(|axis| match (offsets[axis], self.width, self.extent[axis]) {
+            (-1, width, _) => 0..width,
+            (1, width, extent) => width + extent..2 * width + extent,
+            (_, width, extent) => width..width + extent,
+        })
+    }
+
+    fn write(&self, region: &PerAxis<Range<usize>>, stored: &mut [u8], mut source: &[u8]) {
+        self.rows(region, &mut |row| {
+            let (head, tail) = source.split_at(row.len());
+            stored[row].copy_from_slice(head);
+            source = tail;
+        });
+    }
+
+    /// Visits the contiguous runs of bytes that make up `region`, in order.
+    fn rows(&self, region: &PerAxis<Range<usize>>, visit: &mut impl FnMut(Range<usize>)) {
+        self.rows_from(0, 0, region, visit);
+    }
+
+    fn rows_from(
+        &self,
+        axis: usize,
+        outer: usize,
+        region: &PerAxis<Range<usize>>,
+        visit: &mut impl FnMut(Range<usize>),
+    ) {
+        let (base, Range { start, end }) = (outer * self.padded(axis), region[axis].clone());
+        if axis + 1 == self.axes {
+            return visit((base + start) * self.cell_bytes..(base + end) * self.cell_bytes);
+        }
+        for cell in start..end {
+            self.rows_from(axis + 1, base + cell, region, visit);
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! Which worker holds which partition, and the patches that change it.
+
+mod share;
+
+pub use share::*;

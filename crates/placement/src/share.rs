@@ -1,0 +1,79 @@
+//! A worker's share of a job, as the changes that build it.
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{Link, PartitionId, SetId, id_type};
+
+id_type! {
+    /// A worker's number within one job. Never reused: a worker that leaves and comes back gets another.
+    MemberId(u32)
+}
+id_type! {
+    /// The version of a job's placement and graph. It rises at each patch.
+    Epoch(u64)
+}
+
+/// One member's part in a patch. Only sources, destinations and their neighbours get one.
+///
+/// A patch either moves partitions or follows one change of structure, never both. It costs the
+/// same however many templates are installed, since templates hold no routes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharePatch {
+    /// Partitions that this member gains.
+    pub arrivals: Vec<Arrival>,
+    /// Partitions that it loses, and to whom; to nobody if they were removed from the job.
+    pub departures: Vec<(PartitionId, Option<MemberId>)>,
+    /// Neighbours that moved, of partitions that stay.
+    pub reroutes: Vec<Reroute>,
+    /// Partitions that stay, but whose links or sets changed.
+    pub relinks: Vec<(PartitionId, Routes)>,
+    /// Its new place in the reduction tree. A member that leaves the job is given `Branch::Outside`.
+    pub branch: Option<Branch>,
+}
+
+/// A partition that a member gains.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    /// The partition.
+    pub partition: PartitionId,
+    /// Who sends its data. If nobody, it is restored from a checkpoint or starts as declared.
+    pub from: Option<MemberId>,
+    /// Its routes once the whole patch has been made.
+    pub routes: Routes,
+}
+
+/// All that a worker needs to know of one partition's place in the job.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Routes {
+    /// Its links, for every declared topology.
+    pub links: Vec<Vec<Link>>,
+    /// The owner of the neighbour on each of those links.
+    pub owners: Vec<Vec<MemberId>>,
+    /// The sets that hold it, in ascending order.
+    pub sets: Vec<SetId>,
+}
+
+/// Says that every link from `partition` to `neighbour` now leads to `owner`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reroute {
+    /// The partition that stays.
+    pub partition: PartitionId,
+    /// The one that moved.
+    pub neighbour: PartitionId,
+    /// Where it went.
+    pub owner: MemberId,
+}
+
+/// A member's place in the tree that reductions go up and results come down.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Branch {
+    /// It is not in the tree, and holds no partitions.
+    #[default]
+    Outside,
+    /// It is in the tree.
+    Inside {
+        /// `None` at the root, which reports values to the controller.
+        parent: Option<MemberId>,
+        /// Those that it waits for.
+        children: Vec<MemberId>,
+    },
+}

@@ -1,0 +1,93 @@
+//! Names of things, and the counters that fence off stale ones.
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{FieldId, id_type};
+use stencil_placement::MemberId;
+
+id_type! {
+    /// A job. Never reused in one cluster, unlike its name.
+    JobId(u64)
+}
+id_type! {
+    /// Rises with each new leader.
+    Term(u64)
+}
+id_type! {
+    /// Rises at each rollback of one job.
+    Attempt(u32)
+}
+id_type! {
+    /// Tells one run of a worker or node process from another. Random, so a lost disk cannot repeat one.
+    Incarnation(u64)
+}
+id_type! {
+    /// A place in one attempt's sequence of orders.
+    Position(u64)
+}
+id_type! {
+    /// A checkpoint of one job. It rises across attempts too, so a failed one is never retried.
+    CheckpointId(u64)
+}
+id_type! {
+    /// One member's partitions in one checkpoint.
+    ShardId(u32)
+}
+
+/// A machine's name. Copies count as distinct only if their machines' names differ.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct MachineName(pub String);
+
+impl std::fmt::Display for MachineName {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// One of a machine's workers, across restarts.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerName {
+    /// Where it runs.
+    pub machine: MachineName,
+    /// Which of the machine's workers it is.
+    pub index: u32,
+}
+
+impl std::fmt::Display for WorkerName {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}/{}", self.machine, self.index)
+    }
+}
+
+/// One worker's part in one attempt at one job. Every message about a job's data is stamped with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Seat {
+    /// The job.
+    pub job: JobId,
+    /// The attempt.
+    pub attempt: Attempt,
+    /// The worker.
+    pub member: MemberId,
+}
+
+/// One step of an attempt, with loops unrolled. It is the same on every worker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tick {
+    /// The order that it belongs to.
+    pub position: Position,
+    /// How many of that order's steps came before.
+    pub step: u64,
+}
+
+/// The unit of checkpoint storage: one field of one shard. Its contents never change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PackId {
+    /// The job.
+    pub job: JobId,
+    /// The checkpoint that wrote it. Later ones go on using it until the field is written.
+    pub checkpoint: CheckpointId,
+    /// The shard.
+    pub shard: ShardId,
+    /// The field.
+    pub field: FieldId,
+}

@@ -1,0 +1,14 @@
+//! The messages that Stencil's processes exchange, and the stamps on them. Data only: no logic.
+//!
+//! There is one module for each kind of connection. A connection delivers in order until it breaks,
+//! and every protocol starts afresh on a new one.
+
+pub mod client;
+mod ids;
+pub mod node;
+pub mod peer;
+pub mod status;
+pub mod worker;
+
+pub use ids::*;
+pub use stencil_placement::{Epoch, MemberId};

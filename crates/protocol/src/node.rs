@@ -1,0 +1,116 @@
+//! Between a node and the leader. Heartbeats are here, so that their cost grows with machines.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stencil_model::Place;
+
+use crate::*;
+
+/// How often each side sends a heartbeat.
+pub const HEARTBEAT_MS: u64 = 200;
+
+/// From a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromNode {
+    /// The first message of a session.
+    Hello(Box<Hello>),
+    /// It is alive.
+    Heartbeat,
+    /// Its workers, whenever they change. A run of a worker that is not listed has ended.
+    Workers(Vec<WorkerProcess>),
+    /// A worker ended, or stopped answering and was killed. Sent before the list that lacks it.
+    WorkerEnded(WorkerEnd),
+    /// This pack, of this many bytes, is now synced to its disk.
+    Stored(PackId, u64),
+    /// This pack turned out to be damaged or missing.
+    Lost(PackId),
+    /// It could not store this pack, and why.
+    NotStored(PackId, String),
+    /// The driver that it ran for this job ended.
+    DriverEnded(JobId, DriverEnd),
+}
+
+/// Who a node is, and what it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// Its machine.
+    pub machine: MachineName,
+    /// Which run this is.
+    pub incarnation: Incarnation,
+    /// Where its checkpoint store listens.
+    pub store: SocketAddr,
+    /// Its process id.
+    pub pid: u32,
+    /// Its folder.
+    pub data_dir: String,
+    /// Its workers.
+    pub workers: Vec<WorkerProcess>,
+    /// Every pack that is synced to its disk, with its size.
+    pub packs: Vec<(PackId, u64)>,
+    /// The jobs whose drivers it runs.
+    pub drivers: Vec<JobId>,
+}
+
+/// A worker as its node sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerProcess {
+    /// Which of the machine's workers it is.
+    pub index: u32,
+    /// Which run this is.
+    pub incarnation: Incarnation,
+    /// Its process id.
+    pub pid: u32,
+}
+
+/// How a worker ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerEnd {
+    /// The worker.
+    pub process: WorkerProcess,
+    /// The signal or exit code, in words.
+    pub how: String,
+    /// The tasks that may have caused it: the one that raised the signal if that is known, else all
+    /// that were running. None if the node killed it.
+    pub suspects: Vec<(JobId, Place)>,
+}
+
+/// How a driver ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DriverEnd {
+    /// By a signal, so running it again may work.
+    Killed,
+    /// By itself, with this code and the end of its output.
+    Exited(i32, String),
+}
+
+/// From the leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToNode {
+    /// Try this address, or else another controller.
+    NotLeader(Option<String>),
+    /// The first message of a session. A node hangs up on a term below one that it has seen.
+    Welcome(Term),
+    /// The node may not join, and why.
+    Rejected(String),
+    /// It still leads.
+    Heartbeat,
+    /// Copy this pack from one of these stores.
+    Copy(PackId, Vec<SocketAddr>),
+    /// Delete these packs, which no checkpoint will ever need again.
+    Delete(Vec<PackId>),
+    /// Run the driver of the job with this id and name, unless it is running here already.
+    StartDriver(JobId, String, Driver),
+    /// Kill this job's driver.
+    StopDriver(JobId),
+}
+
+/// A driver that the cluster runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Driver {
+    /// Written to a fresh folder, in which the command runs.
+    pub files: Vec<(String, Bytes)>,
+    /// The program and its arguments.
+    pub command: Vec<String>,
+}

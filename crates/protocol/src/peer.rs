@@ -1,0 +1,46 @@
+//! Between two workers of one job. There is no resending: a broken link means a rollback.
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{Accumulator, PartitionId, Scalar, Side};
+
+use crate::*;
+
+/// The start of a frame. Bulk bytes follow it unencoded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Header {
+    /// The receiver. A worker in any other seat never acts on it.
+    pub to: Seat,
+    /// The step that it belongs to.
+    pub tick: Tick,
+    /// The sender's epoch at that step, which must be the receiver's too.
+    pub epoch: Epoch,
+    /// What it is.
+    pub content: Content,
+}
+
+/// What a frame carries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Content {
+    /// A halo, whose bytes follow.
+    Halo {
+        /// The reader.
+        to: PartitionId,
+        /// The partition that it was cut from.
+        from: PartitionId,
+        /// Where that lies, as the reader sees it.
+        side: Side,
+    },
+    /// The reductions of one launch over a child and everything below it.
+    Partials(MemberId, Vec<Accumulator>),
+    /// Their results, from the parent.
+    Totals(Vec<Scalar>),
+    /// A piece of a moving partition, whose bytes follow.
+    Parcel {
+        /// The partition.
+        partition: PartitionId,
+        /// Where this piece begins.
+        offset: u64,
+        /// The size of all the pieces.
+        total: u64,
+    },
+}

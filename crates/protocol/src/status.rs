@@ -1,0 +1,156 @@
+//! What a cluster tells people about itself.
+
+use serde::{Deserialize, Serialize};
+use stencil_model::Iteration;
+
+use crate::client::Outcome;
+use crate::*;
+
+/// One controller's view of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The controller that answered.
+    pub controller: Process,
+    /// The leader's address, if it knows one.
+    pub leader: Option<String>,
+    /// The nodes and workers that are connected to it.
+    pub processes: Vec<Process>,
+    /// Live jobs, and the latest that ended.
+    pub jobs: Vec<JobStatus>,
+    /// Machines that get no work, and why.
+    pub excluded: Vec<(MachineName, String)>,
+}
+
+/// What a process is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum Role {
+    Controller,
+    Node,
+    Worker,
+}
+
+/// One process of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    /// What it is for.
+    pub role: Role,
+    /// Where it runs.
+    pub machine: MachineName,
+    /// Its process id there.
+    pub pid: u32,
+    /// Its folder there; for a worker, its node's.
+    pub data_dir: String,
+    /// Whether it is the controller that leads.
+    pub leader: bool,
+    /// Where it listens.
+    pub address: String,
+    /// For a worker, which of its machine's it is.
+    pub index: Option<u32>,
+    /// For a worker, its cores.
+    pub cores: Option<u32>,
+    /// For a worker, the job that holds it.
+    pub job: Option<String>,
+}
+
+/// One job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobStatus {
+    /// Its id.
+    pub id: JobId,
+    /// Its name.
+    pub name: String,
+    /// What it is doing.
+    pub state: JobState,
+    /// How many iterations are committed.
+    pub iteration: Iteration,
+    /// How many the driver expects.
+    pub iterations: Option<Iteration>,
+    /// How many partitions it has.
+    pub partitions: u64,
+    /// The workers that run it, and how many partitions each holds.
+    pub workers: Vec<(WorkerName, u64)>,
+    /// How many spares it holds.
+    pub spares: u32,
+    /// The current attempt.
+    pub attempt: Attempt,
+    /// The current epoch.
+    pub epoch: Epoch,
+    /// The iteration of its newest saved checkpoint.
+    pub checkpoint: Option<Iteration>,
+    /// How often it checkpoints and why, or why it cannot.
+    pub checkpoint_policy: String,
+    /// Its traffic under this leader.
+    pub traffic: Traffic,
+}
+
+/// What a job is doing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobState {
+    /// It waits for workers.
+    Queued,
+    /// It has them.
+    Running,
+    /// It needs one of these machines for a copy of its checkpoint.
+    WaitingForMachines(Vec<MachineName>),
+    /// It is over.
+    Ended(Outcome),
+}
+
+/// What a leader has exchanged with one job's workers, in both directions, and how it ran blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// The leader that counted. Counts start from zero under each.
+    pub term: Term,
+    /// Messages.
+    pub messages: u64,
+    /// Their encoded size.
+    pub bytes: u64,
+    /// Blocks run from a template.
+    pub blocks_replayed: u64,
+    /// Blocks sent whole.
+    pub blocks_sent: u64,
+    /// Preconditions that failed.
+    pub fixups: u64,
+}
+
+/// Something that happened to a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// Rises with each event of the job.
+    pub index: u64,
+    /// The leader's wall clock, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// The iteration that it concerns.
+    pub iteration: Iteration,
+    /// What happened.
+    pub kind: EventKind,
+}
+
+/// What happened. Its tag in `stencil events` is the variant's name in snake case.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum EventKind {
+    /// The job got its workers.
+    Started { workers: u32 },
+    /// Every worker has finished this many iterations. Strictly increasing.
+    Committed,
+    /// The state after this many iterations is safe. `machines_min` is the fewest distinct machines
+    /// that hold any partition, and `policy` says when the next is due and why.
+    CheckpointSaved { checkpoint: CheckpointId, machines_min: u32, bytes: u64, policy: String },
+    /// A checkpoint was given up, or none can be saved. The one before it stays.
+    CheckpointFailed { reason: String },
+    /// The job rolled back to this iteration.
+    Resumed { attempt: Attempt, reason: String },
+    /// Placement or graph changed, from this iteration on.
+    Patched { epoch: Epoch, partitions: u64, reason: String },
+    /// The job cannot resume without one of these machines.
+    Waiting { machines: Vec<MachineName> },
+    /// Another controller took over.
+    LeaderChanged { term: Term },
+    /// The job ran to its end.
+    Finished,
+    /// The job failed or was cancelled.
+    Failed { reason: String },
+}
