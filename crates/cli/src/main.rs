@@ -1,0 +1,5 @@
+//! The `stencil` command.
+
+fn main() -> std::process::ExitCode {
+    stencil_cli::main(std::env::args_os(), stencil_cli::Registry::default()).into()
+}

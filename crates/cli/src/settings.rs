@@ -1,0 +1,103 @@
+//! Options, from the command line, then the environment, then the config file.
+//!
+//! The last two only supply defaults, so they serve every subcommand with no code of its own, and
+//! never conflict with an option that was typed.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use clap::error::ErrorKind;
+use clap::{Command, CommandFactory, FromArgMatches};
+use toml::{Table, Value};
+
+use crate::commands::CommandLine;
+
+/// Parses `args`, filling in what they leave out.
+pub(crate) fn parse(args: Vec<OsString>) -> Result<CommandLine, clap::Error> {
+    let mut command = CommandLine::command();
+    if let Some(path) = config_path(&args) {
+        command = apply_file(command, &path).map_err(|why| {
+            clap::Error::raw(ErrorKind::InvalidValue, format!("in {}: {why}\n", path.display()))
+        })?;
+    }
+    if let Some(cluster) = std::env::var_os("STENCIL_CLUSTER").filter(|value| !value.is_empty()) {
+        command = default_everywhere(command, "cluster", &[cluster]);
+    }
+    CommandLine::from_arg_matches(&command.try_get_matches_from(args)?)
+}
+
+/// Found by hand, since the file shapes the parser.
+fn config_path(args: &[OsString]) -> Option<PathBuf> {
+    let mut words = args.iter().take_while(|word| *word != "--");
+    while let Some(word) = words.next() {
+        if word == "--config" {
+            return words.next().map(PathBuf::from);
+        }
+        if let Some(path) = word.to_str().and_then(|word| word.strip_prefix("--config=")) {
+            return Some(path.into());
+        }
+    }
+    if let Some(path) = std::env::var_os("STENCIL_CONFIG") {
+        return (!path.is_empty()).then(|| path.into());
+    }
+    let folder = std::env::var_os("XDG_CONFIG_HOME").map(PathBuf::from);
+    let folder = folder.or_else(|| Some(std::env::home_dir()?.join(".config")))?;
+    Some(folder.join("stencil/config.toml")).filter(|path| path.exists())
+}
+
+fn apply_file(mut command: Command, path: &Path) -> Result<Command, String> {
+    let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
+    let mut table: Table = text.parse().map_err(|error| format!("{error}"))?;
+    if let Some(cluster) = table.remove("cluster") {
+        command = default_everywhere(command, "cluster", &words(&cluster));
+    }
+    apply_table(command, &table)
+}
+
+/// Each key is an option of `command`, and each table a subcommand.
+fn apply_table(mut command: Command, table: &Table) -> Result<Command, String> {
+    for (key, value) in table {
+        command = match value {
+            Value::Table(inner) => {
+                let Some(subcommand) = command.find_subcommand(key) else {
+                    return Err(format!("[{key}] is not a subcommand of `{}`", command.get_name()));
+                };
+                let subcommand = apply_table(subcommand.clone(), inner)?;
+                command.mut_subcommand(key, |_| subcommand)
+            }
+            _ if options(&command).any(|name| name == key) => {
+                default_here(command, key, &words(value))
+            }
+            _ => {
+                let known = options(&command).collect::<Vec<_>>().join(", ");
+                let name = command.get_name();
+                return Err(format!("`{key}` is not an option of `{name}`, which has: {known}"));
+            }
+        };
+    }
+    Ok(command)
+}
+
+fn options(command: &Command) -> impl Iterator<Item = &str> {
+    command.get_arguments().filter(|arg| !arg.is_hide_set()).filter_map(clap::Arg::get_long)
+}
+
+fn words(value: &Value) -> Vec<OsString> {
+    match value {
+        Value::String(text) => vec![text.into()],
+        Value::Array(values) => values.iter().flat_map(words).collect(),
+        other => vec![other.to_string().into()],
+    }
+}
+
+fn default_here(command: Command, option: &str, values: &[OsString]) -> Command {
+    command.mut_args(|arg| match arg.get_long() {
+        Some(name) if name == option => arg.required(false).default_values(values.to_vec()),
+        _ => arg,
+    })
+}
+
+fn default_everywhere(command: Command, option: &str, values: &[OsString]) -> Command {
+    default_here(command, option, values)
+        .mut_subcommands(|subcommand| default_everywhere(subcommand, option, values))
+}
