@@ -1,0 +1,109 @@
+//! What a member needs to start.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use stencil_net::Access;
+
+use crate::{Address, OpenError};
+
+/// The settings of one member.
+#[derive(Clone)]
+pub struct Config {
+    /// A folder for the log alone; made if missing.
+    pub dir: PathBuf,
+    /// Where the others reach this member. The folder is bound to it for good.
+    pub address: Address,
+    /// All 1, 3 or 5 controllers, this one included. Once a cluster has formed, its log says who
+    /// the members are, and this list only helps to find them.
+    pub controllers: Vec<Address>,
+    /// The cluster's credentials.
+    pub access: Access,
+    /// How quickly a silent leader is replaced.
+    pub timing: Timing,
+    /// When the log is replaced by a snapshot.
+    pub compaction: Compaction,
+}
+
+impl Config {
+    /// Settings with the default timing and compaction.
+    pub fn new(dir: PathBuf, address: Address, controllers: Vec<Address>, access: Access) -> Self {
+        let (timing, compaction) = Default::default();
+        Self { dir, address, controllers, access, timing, compaction }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), OpenError> {
+        let distinct: BTreeSet<_> = self.controllers.iter().collect();
+        if distinct.len() != self.controllers.len() || ![1, 3, 5].contains(&distinct.len()) {
+            return Err(OpenError::ControllerCount(self.controllers.clone()));
+        }
+        if !distinct.contains(&self.address) {
+            return Err(OpenError::NotListed(self.address.clone()));
+        }
+        Ok(())
+    }
+}
+
+/// Failure detection. The same on all members.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// Followers stay loyal to a silent leader for this long, and campaign after 1.4 to 2 times
+    /// this. A leader gives up after 1.5 times this without a quorum. At least 40 ms is used.
+    pub lease: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self { lease: Duration::from_millis(400) }
+    }
+}
+
+impl Timing {
+    /// The silence after which a leader and its followers count as out of touch.
+    pub(crate) fn lapse(&self) -> Duration {
+        self.lease * 3 / 2
+    }
+
+    pub(crate) fn raft_config(&self) -> openraft::Config {
+        let lease_ms = (self.lease.as_millis() as u64).max(40);
+        openraft::Config {
+            heartbeat_interval: lease_ms / 8,
+            election_timeout_min: lease_ms * 3 / 8,
+            election_timeout_max: lease_ms,
+            enable_pre_vote: Some(true),
+            // Turned on once this member has caught up.
+            enable_elect: false,
+            enable_leader_restore: Some(false),
+            // A follower may come back with an old disk; admission makes that safe.
+            allow_log_reversion: Some(true),
+            backoff: Some(format!("{}ms", lease_ms / 4)),
+            max_payload_entries: 4096,
+            broadcast_submitted_on_append: Some(true),
+            // A slow owner must not stop heartbeats. The buffer holds only ranges of the log.
+            enable_unbounded_state_machine_buffer: Some(true),
+            // We compact by bytes as well as by entries, so we trigger both steps ourselves.
+            snapshot_policy: openraft::SnapshotPolicy::Never,
+            max_in_snapshot_log_to_keep: u64::MAX,
+            install_snapshot_timeout: 3_600_000,
+            ..Default::default()
+        }
+    }
+}
+
+/// A snapshot is taken when the log since the last one passes either limit. The log back to the
+/// snapshot before is kept, in memory too, for followers that lag.
+#[derive(Clone, Copy, Debug)]
+pub struct Compaction {
+    /// The limit in entries.
+    pub entries: u64,
+    /// The limit in bytes; raised to the size of the last snapshot, which keeps its cost in
+    /// proportion.
+    pub bytes: u64,
+}
+
+impl Default for Compaction {
+    fn default() -> Self {
+        Self { entries: 50_000, bytes: 64 << 20 }
+    }
+}

@@ -1,0 +1,61 @@
+//! What can go wrong, and how to mend it.
+
+use std::path::PathBuf;
+
+use crate::Address;
+
+/// Why a log could not be opened. The folder is left as it was.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum OpenError {
+    #[error("list 1, 3 or 5 distinct controllers, not {0:?}")]
+    ControllerCount(Vec<Address>),
+    #[error("this controller's address, {0}, must be in the list of controllers, spelled alike")]
+    NotListed(Address),
+    #[error("{0} is in use by another controller; stop that one, or choose another folder")]
+    InUse(PathBuf),
+    #[error("{0} belongs to another cluster; use that cluster's access file, or an empty folder")]
+    OtherCluster(PathBuf),
+    #[error(
+        "{dir} belongs to the controller at {address}; listen there, or use an empty folder and \
+         replace that controller"
+    )]
+    OtherAddress { dir: PathBuf, address: Address },
+    #[error("{dir} has format {found}, and this program reads format {known}; upgrade it")]
+    NewerFormat { dir: PathBuf, found: u32, known: u32 },
+    #[error(
+        "{dir} is damaged ({reason}); if the other controllers are well, move it away and start \
+         again, and this one will copy their log"
+    )]
+    Damaged { dir: PathBuf, reason: String },
+    #[error("cannot use {dir}: {source}")]
+    Io { dir: PathBuf, source: std::io::Error },
+}
+
+/// Why a command was refused. It will never be applied, nor will any later one of its term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum ProposeError {
+    #[error("this controller does not lead in that term; ask the leader")]
+    NotLeading,
+    #[error("a command of {0} bytes is too large for the log; split it")]
+    TooLarge(usize),
+    #[error("too many commands await their commit; check the controllers' disks and network")]
+    Backlog,
+}
+
+/// Why a controller was not replaced. Trying again is always safe.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum ReplaceError {
+    #[error("this controller does not lead, or no longer does; ask the leader")]
+    NotLeading,
+    #[error("no voting controller has the address {0}; see the status for the list")]
+    UnknownMember(Address),
+    #[error("{0} already votes; choose a new address")]
+    AlreadyMember(Address),
+    #[error("no controller answers at {0}; start it there first, with an empty folder")]
+    Unreachable(Address),
+    #[error("the controller at {0} is still copying the log; try again")]
+    CatchingUp(Address),
+}

@@ -1,0 +1,37 @@
+//! The controllers' replicated log: Raft (openraft) over redb. It knows nothing about scheduling.
+//!
+//! The owner opens a [`Log`], hands it the connections of other controllers, and reads
+//! [`Update`]s in order. Its state is a function of those updates alone, so it needs no locks.
+//!
+//! - `store`: the folder, the log and the snapshot.
+//! - `rpc`: what members say to each other.
+//! - `machine`, `tenure`, `proposer`: from proposals to updates.
+//! - `admission`, `standing`, `roster`: who may vote, given that any disk may be empty or old
+//!   (`journal/old-disks.md`).
+//! - `member`: ties these together.
+
+mod admission;
+mod config;
+mod error;
+mod log;
+mod machine;
+mod member;
+mod proposer;
+mod roster;
+mod rpc;
+mod standing;
+mod status;
+mod store;
+mod tenure;
+#[cfg(test)]
+mod tests;
+mod types;
+mod update;
+
+pub use config::{Compaction, Config, Timing};
+pub use error::{OpenError, ProposeError, ReplaceError};
+pub use log::Log;
+pub use status::{MemberStatus, Role, Status, Waiting};
+pub use tenure::MAX_COMMAND_BYTES;
+pub use types::{Address, MemberId, Term};
+pub use update::{SnapshotReply, Update};

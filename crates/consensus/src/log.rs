@@ -1,0 +1,137 @@
+//! The owner's handle.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::ReadPolicy;
+use stencil_net::Connection;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
+
+use crate::admission::Report;
+use crate::member::Member;
+use crate::rpc::{self, Request};
+use crate::tenure::{Proposal, Tenure};
+use crate::{Config, OpenError, ProposeError, ReplaceError, Role, Status, Term, Update};
+use crate::{roster, store};
+
+const UPDATES_QUEUED: usize = 1024;
+
+/// One member of a replicated log. Cheap to clone; the member stops when the last clone is dropped.
+///
+/// It runs on the Tokio runtime that opened it, whose threads must not be blocked: a late
+/// heartbeat causes an election.
+#[derive(Clone)]
+pub struct Log {
+    pub(crate) member: Arc<Member>,
+    runtime: Handle,
+    stop: watch::Sender<()>,
+    /// Closes when the member has stopped and released its folder.
+    running: watch::Receiver<()>,
+}
+
+impl Log {
+    /// Opens the folder and starts the member, without waiting for the others.
+    pub async fn open(config: Config) -> Result<(Self, mpsc::Receiver<Update>), OpenError> {
+        config.check()?;
+        let (dir, address) = (config.dir.clone(), config.address.clone());
+        let cluster = config.access.cluster_id().to_string();
+        let opened = tokio::task::spawn_blocking(move || store::open(&dir, &cluster, &address));
+        let (store, snapshots) = opened.await.map_err(|panic| OpenError::Damaged {
+            dir: config.dir.clone(),
+            reason: panic.to_string(),
+        })??;
+        let (updates, receiver) = mpsc::channel(UPDATES_QUEUED);
+        let (tenure, proposals) = Tenure::new(updates);
+        let member = Arc::new(Member::new(config, store, snapshots, tenure));
+        let ((stop, stopped), (alive, running)) = (watch::channel(()), watch::channel(()));
+        tokio::spawn(supervise(member.clone(), proposals, stopped, alive));
+        Ok((Self { member, runtime: Handle::current(), stop, running }, receiver))
+    }
+
+    /// Serves another controller's `Service::Raft` connection, in the background.
+    pub fn serve(&self, connection: Connection) {
+        let (member, mut running) = (self.member.clone(), self.running.clone());
+        self.runtime.spawn(async move {
+            tokio::select! {
+                biased;
+                _ = running.changed() => {}
+                Err(error) = rpc::serve(&member, connection) => {
+                    tracing::debug!(%error, "a controller's connection ended");
+                }
+            }
+        });
+    }
+
+    /// Queues a command, without blocking, for a `term` named by [`Update::Leading`].
+    ///
+    /// The commands of a term that are ever applied are a prefix of those proposed. The outcome
+    /// is [`Update::Apply`], or unknown once [`Update::Following`] arrives. After an error the term
+    /// is over, so an owner may just as well ignore it and wait for `Following`.
+    pub fn propose(&self, term: Term, command: impl Into<Bytes>) -> Result<(), ProposeError> {
+        self.member.tenure.propose(term, command.into())
+    }
+
+    /// True only if a quorum still followed this member, in `term`, after the call began. Takes a
+    /// round trip and no disk write; concurrent calls share it. Gives up after about a lease.
+    pub async fn confirm(&self, term: Term) -> bool {
+        let member = &self.member;
+        let (Some(raft), Some(raft_term)) = (member.raft(), member.tenure.raft_term(term)) else {
+            return false;
+        };
+        let read = raft.get_read_linearizer(ReadPolicy::ReadIndex);
+        let read = tokio::time::timeout(member.config.timing.lapse(), read).await;
+        matches!(read, Ok(Ok(read)) if read.noop_log_id().leader_id.term == raft_term)
+            && member.tenure.raft_term(term).is_some()
+    }
+
+    /// This member's view, without asking the others.
+    pub fn status(&self) -> Status {
+        let status = self.member.status();
+        if self.running.has_changed().is_err() {
+            return Status { role: Role::Stopped, leader: None, waiting: None, ..status };
+        }
+        status
+    }
+
+    /// Ends [`crate::Waiting::ForWitnesses`] on the operator's word that this disk was never
+    /// restored from a copy. If it was, committed commands can be lost. Holds for this run only.
+    pub fn trust_disk(&self) {
+        self.member.disk_trusted.store(true, Ordering::Relaxed);
+    }
+
+    /// On the leader: gives the seat of the controller at `old` to the one running at `new`, once
+    /// that has copied the log. A wiped controller that keeps its address needs no such call.
+    pub async fn replace(&self, old: &str, new: &str) -> Result<(), ReplaceError> {
+        const PATIENCE: Duration = Duration::from_secs(60);
+        let report = self.member.dialer.link(new).call::<Report>(&Request::Report).await;
+        let report = report.map_err(|_| ReplaceError::Unreachable(new.into()))?;
+        roster::seat(&self.member, (report.id, new), old, PATIENCE).await
+    }
+
+    /// Stops the member, and returns once its folder can be opened again.
+    pub async fn shutdown(&self) {
+        self.stop.send_replace(());
+        let _ = self.running.clone().changed().await;
+    }
+}
+
+async fn supervise(
+    member: Arc<Member>,
+    proposals: mpsc::UnboundedReceiver<Proposal>,
+    mut stopped: watch::Receiver<()>,
+    alive: watch::Sender<()>,
+) {
+    let outcome = tokio::select! {
+        outcome = member.run(proposals) => outcome,
+        _ = stopped.changed() => Ok(()),
+    };
+    member.close().await;
+    drop(alive);
+    if let Err(fault) = outcome {
+        tracing::error!(%fault, "this controller's log has stopped");
+        member.tenure.fail(fault.to_string()).await;
+    }
+}

@@ -1,0 +1,161 @@
+//! Raft's state machine. The state itself is the owner's; this turns entries into its updates.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use futures_util::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
+use openraft::{EntryPayload, LogIdOptionExt};
+use tokio::sync::oneshot;
+
+use crate::store::Snapshots;
+use crate::tenure::Tenure;
+use crate::types::{Entry, Image, LogId, Membership, Metrics, Raft, Record, Snapshot};
+use crate::types::{SnapshotMeta, Types, entry_weight};
+use crate::{Compaction, SnapshotReply, Term, Update};
+
+pub(crate) struct Machine {
+    tenure: Arc<Tenure>,
+    snapshots: Arc<Snapshots>,
+    applied: SnapshotMeta,
+    term: Term,
+    bytes_since_snapshot: Arc<AtomicU64>,
+}
+
+impl Machine {
+    /// Starts from the stored snapshot, which it sends to the owner.
+    pub async fn start(tenure: Arc<Tenure>, snapshots: Arc<Snapshots>) -> Self {
+        let (applied, bytes_since_snapshot) = Default::default();
+        let mut machine = Self { tenure, snapshots, applied, term: 0, bytes_since_snapshot };
+        if let Some(snapshot) = machine.snapshots.newest() {
+            machine.restore(snapshot).await;
+        }
+        machine
+    }
+
+    pub fn compactor(&self, limits: Compaction) -> Compactor {
+        Compactor {
+            limits,
+            snapshots: self.snapshots.clone(),
+            bytes_since_snapshot: self.bytes_since_snapshot.clone(),
+            newest: self.applied.last_log_id,
+        }
+    }
+
+    async fn restore(&mut self, Snapshot { meta, snapshot }: Snapshot) {
+        (self.applied, self.term) = (meta, snapshot.term);
+        self.bytes_since_snapshot.store(0, Ordering::Relaxed);
+        self.tenure.restore(snapshot.term, snapshot.state).await;
+    }
+
+    async fn apply_entry(&mut self, entry: Entry) {
+        let (log_id, weight) = (entry.log_id, entry_weight(&entry));
+        self.applied.last_log_id = Some(log_id);
+        self.bytes_since_snapshot.fetch_add(weight as u64, Ordering::Relaxed);
+        match entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Membership(new) => {
+                self.applied.last_membership = Membership::new(Some(log_id), new);
+            }
+            EntryPayload::Normal(Record::Begin) => {
+                self.term += 1;
+                self.tenure.begun(self.term, log_id.leader_id.term).await;
+            }
+            EntryPayload::Normal(Record::Command { term, bytes }) if term == self.term => {
+                self.tenure.apply(log_id.index(), bytes, weight).await;
+            }
+            EntryPayload::Normal(stale) => tracing::warn!(%stale, "skipping a stale command"),
+        }
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Image;
+    type SnapshotBuilder = PendingSnapshot;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.apply_entry(entry).await;
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> PendingSnapshot {
+        let (reply, state) = oneshot::channel();
+        self.bytes_since_snapshot.store(0, Ordering::Relaxed);
+        self.tenure.deliver(Update::TakeSnapshot(SnapshotReply(reply))).await;
+        let snapshots = self.snapshots.clone();
+        PendingSnapshot { meta: self.applied.clone(), term: self.term, state, snapshots }
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
+        let snapshot = Snapshot { meta: meta.clone(), snapshot: image };
+        self.snapshots.save(snapshot.clone()).await?;
+        self.restore(snapshot).await;
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.snapshots.newest())
+    }
+}
+
+/// A snapshot that the owner has been asked for.
+pub(crate) struct PendingSnapshot {
+    meta: SnapshotMeta,
+    term: Term,
+    state: oneshot::Receiver<Bytes>,
+    snapshots: Arc<Snapshots>,
+}
+
+impl RaftSnapshotBuilder<Types> for PendingSnapshot {
+    type SnapshotData = Image;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let state = (&mut self.state).await;
+        let state =
+            state.map_err(|_| io::Error::other("the request for a snapshot was dropped"))?;
+        let image = Image { term: self.term, state };
+        let snapshot = Snapshot { meta: self.meta.clone(), snapshot: image };
+        self.snapshots.save(snapshot.clone()).await?;
+        Ok(snapshot)
+    }
+}
+
+/// Decides when to take snapshots and drop entries.
+pub(crate) struct Compactor {
+    limits: Compaction,
+    snapshots: Arc<Snapshots>,
+    bytes_since_snapshot: Arc<AtomicU64>,
+    newest: Option<LogId>,
+}
+
+impl Compactor {
+    /// Call often. Errors mean that Raft has stopped, which the caller sees in the metrics.
+    pub async fn poll(&mut self, raft: &Raft, metrics: &Metrics) {
+        if metrics.snapshot > self.newest
+            && let Some(previous) = std::mem::replace(&mut self.newest, metrics.snapshot)
+        {
+            let _ = raft.trigger().purge_log(previous.index()).await;
+        }
+        let entries = metrics.last_applied.next_index().saturating_sub(self.newest.next_index());
+        let snapshot_bytes = self.snapshots.newest().map_or(0, |s| s.snapshot.state.len() as u64);
+        let bytes = self.bytes_since_snapshot.load(Ordering::Relaxed);
+        if entries > self.limits.entries || bytes > self.limits.bytes.max(snapshot_bytes) {
+            // Ignored while one is being built.
+            let _ = raft.trigger().snapshot().await;
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! One member's shared state, and the task that runs it.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use openraft::Instant as _;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use crate::admission::Report;
+use crate::machine::{Compactor, Machine};
+use crate::rpc::{Dialer, Network};
+use crate::store::{Identity, LogStore, Snapshots};
+use crate::tenure::{Proposal, Sighting, Tenure};
+use crate::types::{Lineage, LogId, Membership, Metrics, Raft};
+use crate::{Config, MemberId, MemberStatus, Role, Status, Waiting, proposer, standing};
+
+/// How often leadership, catching up and compaction are looked at.
+const TICK: Duration = Duration::from_millis(20);
+
+/// A reason for this member to stop for good.
+pub(crate) type Fault = Box<dyn std::error::Error + Send + Sync>;
+
+pub(crate) struct Member {
+    pub config: Config,
+    pub store: LogStore,
+    pub snapshots: Arc<Snapshots>,
+    pub tenure: Arc<Tenure>,
+    pub dialer: Dialer,
+    /// This member helps to elect nobody, itself included, whose log ends below this.
+    pub floor: Mutex<Option<LogId>>,
+    pub disk_trusted: AtomicBool,
+    pub roster_change: tokio::sync::Mutex<()>,
+    /// Unset until this member is admitted; until then it only gives reports.
+    raft: OnceLock<Raft>,
+    waiting: Mutex<Option<Waiting>>,
+    /// Its identity was drawn in this run, so it has no past to forget.
+    newborn: bool,
+}
+
+pub(crate) fn metrics(raft: &Raft) -> Metrics {
+    raft.metrics().borrow_watched().clone()
+}
+
+impl Member {
+    pub fn new(config: Config, store: LogStore, snapshots: Arc<Snapshots>, tenure: Tenure) -> Self {
+        let stored = store.identity();
+        let blank = store.raft_term() == 0 && store.last_log_id().is_none();
+        // A lineage with nothing to show for it is left from a founding that was cut short.
+        store.update_identity(|_| Identity {
+            id: stored.map_or_else(MemberId::random, |identity| identity.id),
+            lineage: stored.and_then(|identity| identity.lineage).filter(|_| !blank),
+        });
+        Self {
+            dialer: Dialer::new(config.access.clone()),
+            config,
+            store,
+            snapshots,
+            tenure: Arc::new(tenure),
+            floor: Mutex::default(),
+            disk_trusted: AtomicBool::new(false),
+            roster_change: tokio::sync::Mutex::default(),
+            raft: OnceLock::new(),
+            waiting: Mutex::default(),
+            newborn: stored.is_none(),
+        }
+    }
+
+    /// Runs until something fails.
+    pub async fn run(&self, proposals: mpsc::UnboundedReceiver<Proposal>) -> Result<(), Fault> {
+        self.store.flush().await?;
+        let machine = Machine::start(self.tenure.clone(), self.snapshots.clone()).await;
+        let compactor = machine.compactor(self.config.compaction);
+        if !self.newborn {
+            standing::readmit(self).await?;
+        }
+        let settings = Arc::new(self.config.timing.raft_config().validate()?);
+        let network = Network { dialer: self.dialer.clone(), store: self.store.clone() };
+        let raft = Raft::new(self.id(), settings, network, self.store.clone(), machine).await?;
+        let raft = self.raft.get_or_init(|| raft);
+        tokio::select! {
+            outcome = self.watch(raft, compactor) => outcome,
+            outcome = standing::maintain(self, raft) => outcome,
+            outcome = proposer::run(raft, proposals) => Ok(outcome?),
+        }
+    }
+
+    /// Stops Raft and releases the folder.
+    pub async fn close(&self) {
+        self.tenure.resign();
+        if let Some(raft) = self.raft() {
+            let _ = raft.shutdown().await;
+        }
+        self.snapshots.close().await;
+        self.store.close().await;
+    }
+
+    async fn watch(&self, raft: &Raft, mut compactor: Compactor) -> Result<(), Fault> {
+        loop {
+            let metrics = metrics(raft);
+            metrics.running_state.clone()?;
+            if !raft.runtime_config().is_elect_enabled() && self.reached_floor() {
+                raft.runtime_config().elect(true);
+            }
+            self.tenure.observe(self.sighting(&metrics)).await;
+            compactor.poll(raft, &metrics).await;
+            tokio::time::sleep(TICK).await;
+        }
+    }
+
+    fn sighting(&self, metrics: &Metrics) -> Sighting {
+        let lapse = self.config.timing.lapse();
+        if metrics.state.is_leader() {
+            let alone = metrics.membership_config.voter_ids().eq([metrics.id]);
+            let answered = metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < lapse);
+            return Sighting::Me { raft_term: metrics.current_term, has_quorum: alone || answered };
+        }
+        let heard = metrics.last_leader_contact.is_some_and(|at| at.elapsed() < lapse);
+        let leader = metrics.current_leader.filter(|leader| heard && *leader != metrics.id);
+        let node = leader.and_then(|leader| metrics.membership_config.get_node(&leader));
+        Sighting::Other(node.map(|node| node.addr.clone()))
+    }
+
+    fn current_sighting(&self) -> Sighting {
+        self.raft().map_or(Sighting::Other(None), |raft| self.sighting(&metrics(raft)))
+    }
+
+    pub fn raft(&self) -> Option<&Raft> {
+        self.raft.get()
+    }
+
+    fn identity(&self) -> Identity {
+        self.store.identity().expect("set when the member was made")
+    }
+
+    pub fn id(&self) -> MemberId {
+        self.identity().id
+    }
+
+    /// Takes on `lineage` if this member is blank. Returns whether it has that lineage now.
+    pub fn adopt(&self, lineage: Lineage) -> bool {
+        let mut identity = self.identity();
+        if identity.lineage.is_none() {
+            identity = self.store.update_identity(|latest| {
+                let latest = latest.unwrap_or(identity);
+                Identity { lineage: latest.lineage.or(Some(lineage)), ..latest }
+            });
+        }
+        identity.lineage == Some(lineage)
+    }
+
+    fn last_log_id(&self) -> Option<LogId> {
+        self.store.last_log_id().max(self.snapshots.meta().last_log_id)
+    }
+
+    fn membership(&self) -> Membership {
+        // In this order, compaction cannot move the newest one out of sight between the reads.
+        let logged = self.store.membership().unwrap_or_default();
+        let compacted = self.snapshots.meta().last_membership;
+        if logged.log_id() > compacted.log_id() { logged } else { compacted }
+    }
+
+    fn reached_floor(&self) -> bool {
+        let floor = *self.floor.lock();
+        self.last_log_id() >= floor
+    }
+
+    pub fn is_full_voter(&self) -> bool {
+        let votes = |raft: &Raft| raft.voter_ids().any(|voter| voter == *raft.node_id());
+        self.raft().is_some_and(votes) && self.reached_floor()
+    }
+
+    /// Whether it has nothing to ask of the others.
+    pub fn is_settled(&self) -> bool {
+        let changing = |raft| metrics(raft).membership_config.get_joint_config().len() > 1;
+        match self.current_sighting() {
+            Sighting::Me { .. } => true,
+            Sighting::Other(None) => false,
+            Sighting::Other(Some(_)) => self.is_full_voter() && !self.raft().is_some_and(changing),
+        }
+    }
+
+    pub fn set_waiting(&self, waiting: Option<Waiting>) {
+        let mut current = self.waiting.lock();
+        if *current != waiting {
+            match &waiting {
+                Some(reason @ (Waiting::ForWitnesses(_) | Waiting::ToBeAdded)) => {
+                    tracing::warn!("{reason}");
+                }
+                Some(reason) => tracing::info!("{reason}"),
+                None => tracing::info!("this controller is a full member"),
+            }
+            *current = waiting;
+        }
+    }
+
+    pub async fn report(&self) -> std::io::Result<Report> {
+        let Identity { id, lineage } = self.identity();
+        let report = Report {
+            id,
+            lineage,
+            raft_term: self.store.raft_term(),
+            last_log_id: self.last_log_id(),
+            membership: self.membership(),
+            listed: self.config.controllers.iter().cloned().collect(),
+            leading: matches!(self.current_sighting(), Sighting::Me { has_quorum: true, .. }),
+        };
+        self.store.flush().await?;
+        Ok(report)
+    }
+
+    pub fn status(&self) -> Status {
+        let metrics = self.raft().map(metrics);
+        let membership = (metrics.as_ref())
+            .map_or_else(|| Arc::new(self.membership()), |known| known.membership_config.clone());
+        let members = membership.nodes().map(|(id, node)| MemberStatus {
+            id: *id,
+            address: node.addr.clone(),
+            voter: membership.voter_ids().any(|voter| voter == *id),
+        });
+        let (address, term) = (self.config.address.clone(), self.tenure.last_begun());
+        let waiting = self.waiting.lock().clone();
+        let (role, leader) = match self.current_sighting() {
+            _ if self.tenure.raft_term(term).is_some() => (Role::Leader, Some(address.clone())),
+            Sighting::Me { .. } => (Role::Follower, None),
+            Sighting::Other(Some(leader)) if self.is_full_voter() => (Role::Follower, Some(leader)),
+            Sighting::Other(None) if self.is_full_voter() && waiting.is_none() => {
+                (Role::Follower, None)
+            }
+            Sighting::Other(leader) => (Role::Joining, leader),
+        };
+        Status {
+            id: self.id(),
+            address,
+            role,
+            term,
+            leader,
+            members: members.collect(),
+            applied: metrics.and_then(|known| known.last_applied).map_or(0, |id| id.index()),
+            waiting: waiting.filter(|_| role == Role::Joining),
+        }
+    }
+}

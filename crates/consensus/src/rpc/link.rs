@@ -1,0 +1,119 @@
+//! A connection to one member, made when needed and dropped at any doubt.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use stencil_net::{Access, Connection, Service};
+
+use super::Request;
+use crate::Address;
+
+/// How long a member may take over a small request. Generous, because elections, not this,
+/// detect failures; it only clears away connections that will never answer.
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+/// Large requests are given time to cross a link or a disk as slow as this.
+const SLOWEST_BYTES_PER_S: f64 = 2e6;
+const CHUNK_BYTES: usize = 1 << 20;
+
+#[derive(Clone)]
+pub(crate) struct Dialer {
+    access: Access,
+    /// The addresses to which a test has cut the network.
+    #[cfg(test)]
+    pub cut: std::sync::Arc<parking_lot::Mutex<Vec<Address>>>,
+}
+
+impl Dialer {
+    pub fn new(access: Access) -> Self {
+        Self {
+            access,
+            #[cfg(test)]
+            cut: Default::default(),
+        }
+    }
+
+    pub fn link(&self, address: &str) -> Link {
+        Link { dialer: self.clone(), address: address.into(), idle: None }
+    }
+}
+
+pub(crate) struct Link {
+    dialer: Dialer,
+    address: Address,
+    /// Taken out during a call, so one that fails or is cancelled leaves no half-read reply.
+    idle: Option<Connection>,
+}
+
+impl Link {
+    pub async fn call<R: DeserializeOwned>(&mut self, request: &Request) -> io::Result<R> {
+        self.call_sized(request, 0).await
+    }
+
+    /// Sends a request that carries about `bytes`.
+    pub async fn call_sized<R: DeserializeOwned>(
+        &mut self,
+        request: &Request,
+        bytes: usize,
+    ) -> io::Result<R> {
+        let connection = self.send(request, bytes).await?;
+        self.finish(connection, bytes).await
+    }
+
+    /// Sends a request and then `body`, in chunks.
+    pub async fn upload<R: DeserializeOwned>(
+        &mut self,
+        request: &Request,
+        body: &Bytes,
+    ) -> io::Result<R> {
+        let mut connection = self.send(request, 0).await?;
+        let chunks = body.chunks(CHUNK_BYTES).map(|chunk| body.slice_ref(chunk));
+        for chunk in chunks.chain([Bytes::new()]) {
+            within(CHUNK_BYTES, connection.send(&chunk)).await?;
+        }
+        self.finish(connection, body.len()).await
+    }
+
+    async fn send(&mut self, request: &Request, bytes: usize) -> io::Result<Connection> {
+        #[cfg(test)]
+        within(0, self.uncut()).await?;
+        let mut connection = match self.idle.take() {
+            Some(connection) => connection,
+            None => {
+                let access = &self.dialer.access;
+                within(0, stencil_net::connect(&self.address, access, Service::Raft)).await?
+            }
+        };
+        within(bytes, connection.send(request)).await?;
+        Ok(connection)
+    }
+
+    async fn finish<R: DeserializeOwned>(
+        &mut self,
+        mut connection: Connection,
+        bytes: usize,
+    ) -> io::Result<R> {
+        let reply = within(bytes, connection.recv()).await?;
+        #[cfg(test)]
+        within(0, self.uncut()).await?;
+        self.idle = Some(connection);
+        Ok(reply)
+    }
+
+    #[cfg(test)]
+    async fn uncut(&mut self) -> io::Result<()> {
+        while self.dialer.cut.lock().contains(&self.address) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        Ok(())
+    }
+}
+
+async fn within<T, E>(bytes: usize, step: impl Future<Output = Result<T, E>>) -> io::Result<T>
+where
+    E: std::error::Error + Send + Sync + 'static,
+{
+    let limit = PATIENCE + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S);
+    tokio::time::timeout(limit, step).await?.map_err(io::Error::other)
+}

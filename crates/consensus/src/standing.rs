@@ -1,0 +1,150 @@
+//! Gets a member from start-up to being a full voter, by asking the others and acting on what
+//! [`crate::admission`] concludes.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use openraft::BasicNode;
+use openraft::storage::RaftLogStorage;
+
+use crate::admission::Survey;
+use crate::member::{Fault, Member};
+use crate::rpc::{Joined, Request};
+use crate::store::Identity;
+use crate::types::{Lineage, Raft, Vote};
+use crate::{MemberId, Waiting};
+
+/// Waits until a restarted member may run Raft, and prepares its vote, floor and identity.
+pub(crate) async fn readmit(member: &Member) -> Result<(), Fault> {
+    let mut pace = Pace::new();
+    loop {
+        // From then on, a leader's lease cannot rest on answers from our last run.
+        let lease_is_new = pace.began.elapsed() > member.config.timing.lapse() * 2;
+        let survey = survey(member).await?;
+        let absent = survey.absent();
+        if absent.is_empty() {
+            return resume(member, &survey).await;
+        }
+        if lease_is_new && survey.leader().is_some() {
+            let id = MemberId::random();
+            tracing::warn!(?absent, %id, "cannot verify this disk: joining under a new identity");
+            member.store.update_identity(|_| Identity { id, lineage: survey.own.lineage });
+            return Ok(member.store.flush().await?);
+        }
+        if member.disk_trusted.load(Ordering::Relaxed) {
+            tracing::warn!(?absent, "trusting this disk, as told");
+            return resume(member, &survey).await;
+        }
+        let to_form = survey.missing_to_form().map(Waiting::ToForm);
+        member.set_waiting(to_form.or(Some(Waiting::ForWitnesses(absent))));
+        pace.wait().await;
+    }
+}
+
+async fn resume(member: &Member, survey: &Survey) -> Result<(), Fault> {
+    let floor = survey.floor();
+    if floor.raft_term > survey.own.raft_term {
+        // Spend our vote in that term, and shut out the leaders of earlier ones.
+        member.store.clone().save_vote(&Vote::new(floor.raft_term, survey.own.id)).await?;
+    }
+    *member.floor.lock() = floor.last_log_id;
+    Ok(())
+}
+
+/// Runs beside Raft. Whenever this member is not a full voter under a live leader, it looks for a
+/// cluster to found or to join.
+pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> {
+    let mut pace = Pace::new();
+    loop {
+        if member.is_settled() {
+            member.set_waiting(None);
+            pace = Pace::new();
+            tokio::time::sleep(Pace::SLOW).await;
+            continue;
+        }
+        let survey = survey(member).await?;
+        if survey.absent().is_empty() {
+            // The entry that set the floor may have been uncommitted, and be gone by now. Any
+            // complete survey is as good as the first.
+            let mut floor = member.floor.lock();
+            *floor = survey.floor().last_log_id.min(*floor);
+        }
+        let mut waiting = survey.missing_to_form().map(Waiting::ToForm);
+        if let Some(founders) = survey.founders() {
+            found(member, raft, founders).await?;
+        } else if let Some(leader) = survey.leader() {
+            let join = Request::Join { id: survey.own.id, address: survey.address.clone() };
+            if let Ok(Joined::Stranger) = member.dialer.link(leader).call(&join).await {
+                waiting = Some(Waiting::ToBeAdded);
+            }
+        }
+        member.set_waiting(waiting.or((!member.is_full_voter()).then_some(Waiting::ToCatchUp)));
+        pace.wait().await;
+    }
+}
+
+async fn found(
+    member: &Member,
+    raft: &Raft,
+    founders: BTreeMap<MemberId, String>,
+) -> Result<(), Fault> {
+    tracing::info!(?founders, "founding the cluster");
+    if member.adopt(Lineage(rand::random())) {
+        let voters: BTreeMap<_, _> =
+            founders.into_iter().map(|(id, address)| (id, BasicNode::new(address))).collect();
+        raft.initialize(voters).await?;
+    }
+    Ok(())
+}
+
+/// Asks every listed controller and every voter that the answers reveal.
+async fn survey(member: &Member) -> Result<Survey, Fault> {
+    let address = member.config.address.clone();
+    let mut survey = Survey { address, own: member.report().await?, others: BTreeMap::new() };
+    let mut asked = std::collections::BTreeSet::from([survey.address.clone()]);
+    let mut answers = FuturesUnordered::new();
+    // Once all witnesses have answered, do not wait for a listed controller that has retired.
+    while !survey.absent().is_empty() {
+        for address in survey.witnesses().union(&survey.own.listed) {
+            if asked.insert(address.clone()) {
+                let (address, mut link) = (address.clone(), member.dialer.link(address));
+                answers.push(async move { (address, link.call(&Request::Report).await) });
+            }
+        }
+        match answers.next().await {
+            Some((address, Ok(report))) => drop(survey.others.insert(address, report)),
+            Some((address, Err(error))) => tracing::debug!(address, %error, "no report"),
+            None => break,
+        }
+    }
+    if survey.outnumbered() {
+        return Err(format!(
+            "{} holds the log of an earlier cluster at these addresses; move it away, and this \
+             controller will join the present one",
+            member.config.dir.display()
+        )
+        .into());
+    }
+    Ok(survey)
+}
+
+/// Retries quickly at first, so that clusters start quickly, and then at leisure.
+struct Pace {
+    began: Instant,
+}
+
+impl Pace {
+    const FAST: Duration = Duration::from_millis(20);
+    const SLOW: Duration = Duration::from_millis(250);
+
+    fn new() -> Self {
+        Self { began: Instant::now() }
+    }
+
+    async fn wait(&mut self) {
+        tokio::time::sleep((self.began.elapsed() / 8).clamp(Self::FAST, Self::SLOW)).await;
+    }
+}

@@ -1,0 +1,92 @@
+//! A member's view of the cluster, for operators.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, MemberId, Term};
+
+/// What one member knows. It may be out of date; only `Log::confirm` is proof.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// This member's identity.
+    pub id: MemberId,
+    /// This member's address.
+    pub address: Address,
+    /// Its part in the cluster.
+    pub role: Role,
+    /// The last term whose start it has seen.
+    pub term: Term,
+    /// The leader, if one has been heard lately.
+    pub leader: Option<Address>,
+    /// The members, by its own log.
+    pub members: Vec<MemberStatus>,
+    /// The index of the last entry handed to the owner.
+    pub applied: u64,
+    /// What keeps it from taking full part.
+    pub waiting: Option<Waiting>,
+}
+
+/// One member, as the log lists it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// Its identity.
+    pub id: MemberId,
+    /// Its address.
+    pub address: Address,
+    /// False while it is copying the log.
+    pub voter: bool,
+}
+
+/// A member's part in the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Not yet a full member; `Status::waiting` says why.
+    Joining,
+    /// Votes, and does not lead.
+    Follower,
+    /// Leads.
+    Leader,
+    /// Shut down or failed.
+    Stopped,
+}
+
+/// Why a member does not take full part yet. `Display` gives a sentence for the operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Waiting {
+    /// It is blank, and has found no cluster. One forms once these answer and are blank too.
+    ToForm(Vec<Address>),
+    /// It has restarted, and only these could tell whether its disk is an old copy.
+    ForWitnesses(Vec<Address>),
+    /// It lacks entries that another member has, or is not yet a voter.
+    ToCatchUp,
+    /// The leader knows no member at its address.
+    ToBeAdded,
+}
+
+impl fmt::Display for Waiting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::ToForm(absent) if absent.is_empty() => write!(f, "forming a new cluster"),
+            Self::ToForm(absent) => write!(
+                f,
+                "waiting for {} to start with the same list of controllers: a new cluster forms \
+                 only when all are present",
+                absent.join(", ")
+            ),
+            Self::ForWitnesses(absent) => write!(
+                f,
+                "waiting for {}, or for a leader, to show that this disk is not an old copy; if \
+                 that cannot be, and the disk was never restored, tell this controller to trust it",
+                absent.join(", ")
+            ),
+            Self::ToCatchUp => write!(f, "waiting to copy the log from a leader"),
+            Self::ToBeAdded => write!(
+                f,
+                "this address is not a member; tell the leader which controller it replaces"
+            ),
+        }
+    }
+}

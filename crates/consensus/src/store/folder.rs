@@ -1,0 +1,73 @@
+//! The `format` file, which is checked before anything in the folder is touched.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use crate::OpenError;
+
+/// The version of every record in the folder. Raise it when any of their encodings changes.
+const FORMAT: u32 = 1;
+const HEADING: &str = "stencil controller log, format ";
+
+/// Marks a new folder as ours, or checks that an existing one is.
+pub(super) fn claim(dir: &Path, cluster: &str, address: &str) -> Result<(), OpenError> {
+    match fs::read_to_string(dir.join("format")) {
+        Ok(text) => check(dir, &text, cluster, address),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(io_error(dir, error)),
+        Err(_) if dir.join(super::disk::FILE).exists() => Err(damaged(dir, "no format file")),
+        Err(_) => {
+            let text = format!("{HEADING}{FORMAT}\n{cluster}\n{address}\n");
+            create(dir, &text).map_err(|error| io_error(dir, error))
+        }
+    }
+}
+
+fn create(dir: &Path, text: &str) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    replace_file(dir, "format", &[text.as_bytes()])?;
+    File::open(dir.join(".."))?.sync_all()
+}
+
+fn check(dir: &Path, text: &str, cluster: &str, address: &str) -> Result<(), OpenError> {
+    let mut lines = text.lines();
+    let found = lines.next().and_then(|line| line.strip_prefix(HEADING)?.parse::<u32>().ok());
+    match (found, lines.next(), lines.next()) {
+        (Some(found), ..) if found > FORMAT => {
+            Err(OpenError::NewerFormat { dir: dir.into(), found, known: FORMAT })
+        }
+        (Some(FORMAT), Some(owner), _) if owner != cluster => {
+            Err(OpenError::OtherCluster(dir.into()))
+        }
+        (Some(FORMAT), _, Some(owner)) if owner != address => {
+            Err(OpenError::OtherAddress { dir: dir.into(), address: owner.into() })
+        }
+        (Some(FORMAT), Some(_), Some(_)) => Ok(()),
+        _ => Err(damaged(dir, "the format file is unreadable")),
+    }
+}
+
+/// Replaces a file durably and atomically.
+pub(super) fn replace_file(dir: &Path, name: &str, parts: &[&[u8]]) -> io::Result<()> {
+    // The log's syncs queue behind ours, so never leave much for one sync to do.
+    const SYNC_BYTES: usize = 4 << 20;
+    let draft = dir.join(format!("{name}.new"));
+    let mut file = File::create(&draft)?;
+    for chunk in parts.iter().flat_map(|part| part.chunks(SYNC_BYTES)) {
+        file.write_all(chunk)?;
+        if chunk.len() == SYNC_BYTES {
+            file.sync_data()?;
+        }
+    }
+    file.sync_all()?;
+    fs::rename(draft, dir.join(name))?;
+    File::open(dir)?.sync_all()
+}
+
+pub(super) fn damaged(dir: &Path, reason: impl ToString) -> OpenError {
+    OpenError::Damaged { dir: dir.into(), reason: reason.to_string() }
+}
+
+pub(super) fn io_error(dir: &Path, source: io::Error) -> OpenError {
+    OpenError::Io { dir: dir.into(), source }
+}

@@ -1,0 +1,178 @@
+//! The log as openraft sees it: read from memory, written through to the disk's thread.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::{Arc, mpsc};
+use std::time::Instant;
+
+use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
+use openraft::type_config::TypeConfigExt;
+use openraft::{EntryPayload, LogIdOptionExt};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::disk::{Change, Contents, Disk, Identity, Job};
+use crate::types::{Entry, LogId, Membership, Types, Vote, entry_weight};
+
+/// A replication message stops growing at this size.
+const BATCH_BYTES: usize = 4 << 20;
+
+#[derive(Clone)]
+pub(crate) struct LogStore(Arc<Shared>);
+
+struct Shared {
+    /// Changes are queued under this lock, so a flush covers all that was seen here before it.
+    contents: Mutex<Contents>,
+    /// Bounded by the leader's backlog limit, and on followers by one message at a time.
+    jobs: mpsc::Sender<Job>,
+    election_settled_at: Mutex<Instant>,
+}
+
+impl LogStore {
+    pub(super) fn start(disk: Disk, contents: Contents) -> io::Result<Self> {
+        let (jobs, queue) = mpsc::channel();
+        let writer = std::thread::Builder::new().name("log-writer".into());
+        writer.spawn(move || disk.write_until_closed(queue))?;
+        let election_settled_at = Mutex::new(Instant::now());
+        Ok(Self(Arc::new(Shared { contents: Mutex::new(contents), jobs, election_settled_at })))
+    }
+
+    pub fn identity(&self) -> Option<Identity> {
+        self.0.contents.lock().identity
+    }
+
+    /// Changes the identity; durable before any later write is.
+    pub fn update_identity(&self, update: impl FnOnce(Option<Identity>) -> Identity) -> Identity {
+        let mut contents = self.0.contents.lock();
+        let identity = update(contents.identity);
+        contents.identity = Some(identity);
+        self.queue(Job::Write(Change::Identity(identity)));
+        identity
+    }
+
+    pub fn raft_term(&self) -> u64 {
+        self.0.contents.lock().vote.map_or(0, |vote| vote.leader_id.term)
+    }
+
+    pub fn last_log_id(&self) -> Option<LogId> {
+        let contents = self.0.contents.lock();
+        contents.entries.last_key_value().map(|(_, entry)| entry.log_id).or(contents.purged)
+    }
+
+    /// The newest membership among the entries. O(entries since then).
+    pub fn membership(&self) -> Option<Membership> {
+        self.0.contents.lock().entries.values().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(new) => Some(Membership::new(Some(entry.log_id), new.clone())),
+            _ => None,
+        })
+    }
+
+    /// Whether the election in which this member last voted may still be waiting for disks as slow
+    /// as ours. Starting another meanwhile could go on for ever.
+    pub fn election_unsettled(&self) -> bool {
+        Instant::now() < *self.0.election_settled_at.lock()
+    }
+
+    /// Waits until every change made so far is durable.
+    pub async fn flush(&self) -> io::Result<()> {
+        let (done, outcome) = Types::oneshot();
+        self.queue(Job::Notify(IOFlushed::signal(done)));
+        outcome.await.map_err(|_| io::Error::other("the log is closed"))?
+    }
+
+    /// Releases the file.
+    pub async fn close(&self) {
+        let (closer, closed) = oneshot::channel();
+        self.queue(Job::Close(closer));
+        let _ = closed.await;
+    }
+
+    fn queue(&self, job: Job) {
+        if let Err(mpsc::SendError(Job::Notify(waiter))) = self.0.jobs.send(job) {
+            waiter.io_completed(Err(io::Error::other("the log is closed")));
+        }
+    }
+}
+
+impl RaftLogReader<Types> for LogStore {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let contents = self.0.contents.lock();
+        // Unlike `range` alone, this does not panic on bounds that cross.
+        let onwards = contents.entries.range((range.start_bound(), std::ops::Bound::Unbounded));
+        let within = onwards.take_while(|(index, _)| range.contains(index));
+        Ok(within.map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut entries = self.try_get_log_entries(start..end).await?;
+        let mut bytes = 0;
+        entries.retain(|entry| {
+            let fits = bytes < BATCH_BYTES;
+            bytes += entry_weight(entry);
+            fits
+        });
+        Ok(entries)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.0.contents.lock().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let last_purged_log_id = self.0.contents.lock().purged;
+        Ok(LogState { last_purged_log_id, last_log_id: self.last_log_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let began = Instant::now();
+        {
+            let mut contents = self.0.contents.lock();
+            contents.vote = Some(*vote);
+            self.queue(Job::Write(Change::Vote(*vote)));
+        }
+        self.flush().await?;
+        // An election takes four syncs in a row. The cap is for a process paused in mid-sync.
+        let election = (began.elapsed() * 4).min(std::time::Duration::from_secs(5));
+        *self.0.election_settled_at.lock() = Instant::now() + election;
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let batch: Vec<Entry> = entries.into_iter().collect();
+        let mut contents = self.0.contents.lock();
+        contents.entries.extend(batch.iter().map(|entry| (entry.log_id.index(), entry.clone())));
+        self.queue(Job::Write(Change::Append(batch)));
+        self.queue(Job::Notify(flushed));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        let mut contents = self.0.contents.lock();
+        contents.entries.split_off(&last.next_index());
+        self.queue(Job::Write(Change::TruncateFrom(last.next_index())));
+        Ok(())
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        let mut contents = self.0.contents.lock();
+        contents.entries = contents.entries.split_off(&(last.index() + 1));
+        contents.purged = Some(last);
+        self.queue(Job::Write(Change::Purge(last)));
+        Ok(())
+    }
+}

@@ -1,0 +1,83 @@
+//! The newest snapshot: in memory, and in one file of header, state and checksum.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::folder::{damaged, io_error, replace_file};
+use crate::OpenError;
+use crate::types::{Image, Snapshot, SnapshotMeta, Term};
+
+const FILE: &str = "snapshot";
+
+pub(crate) struct Snapshots {
+    /// Held while writing; `None` once closed.
+    dir: Mutex<Option<PathBuf>>,
+    /// Always durable.
+    newest: Mutex<Option<Snapshot>>,
+}
+
+impl Snapshots {
+    pub(super) fn open(dir: &Path) -> Result<Self, OpenError> {
+        let newest = match std::fs::read(dir.join(FILE)) {
+            Ok(file) => {
+                Some(decode(file.into()).ok_or_else(|| damaged(dir, "the snapshot is corrupt"))?)
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) => return Err(io_error(dir, error)),
+        };
+        Ok(Self { dir: Mutex::new(Some(dir.into())), newest: Mutex::new(newest) })
+    }
+
+    pub fn newest(&self) -> Option<Snapshot> {
+        self.newest.lock().clone()
+    }
+
+    pub fn meta(&self) -> SnapshotMeta {
+        self.newest.lock().as_ref().map(|newest| newest.meta.clone()).unwrap_or_default()
+    }
+
+    /// Stores `snapshot`, unless a newer one got there first.
+    pub async fn save(self: &Arc<Self>, snapshot: Snapshot) -> io::Result<()> {
+        let this = self.clone();
+        tokio::task::spawn_blocking(move || this.write(snapshot)).await?
+    }
+
+    /// Waits for a write in progress, and forbids more.
+    pub async fn close(self: &Arc<Self>) {
+        let this = self.clone();
+        let _ = tokio::task::spawn_blocking(move || this.dir.lock().take()).await;
+    }
+
+    fn write(&self, snapshot: Snapshot) -> io::Result<()> {
+        let dir = self.dir.lock();
+        let dir = dir.as_ref().ok_or_else(|| io::Error::other("the log is closed"))?;
+        if snapshot.meta.last_log_id < self.meta().last_log_id {
+            return Ok(());
+        }
+        let Image { term, state } = &snapshot.snapshot;
+        let header = postcard::to_stdvec(&(&snapshot.meta, term)).map_err(io::Error::other)?;
+        replace_file(dir, FILE, &[&header, state, &checksum(&[&header, state])])?;
+        let _freed_outside_the_lock = self.newest.lock().replace(snapshot);
+        Ok(())
+    }
+}
+
+fn checksum(parts: &[&[u8]]) -> [u8; 8] {
+    let mut hash = Xxh3::new();
+    parts.iter().for_each(|part| hash.update(part));
+    hash.digest().to_le_bytes()
+}
+
+fn decode(file: Bytes) -> Option<Snapshot> {
+    let (body, sum) = file.split_last_chunk()?;
+    if *sum != checksum(&[body]) {
+        return None;
+    }
+    let ((meta, term), state) = postcard::take_from_bytes::<(SnapshotMeta, Term)>(body).ok()?;
+    Some(Snapshot { meta, snapshot: Image { term, state: file.slice_ref(state) } })
+}

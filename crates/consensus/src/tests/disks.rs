@@ -1,0 +1,193 @@
+//! Members that come back with empty or old disks.
+
+use super::cluster::Cluster;
+use super::owner::Command;
+use crate::{Compaction, ReplaceError, Role, Waiting};
+
+async fn wait_until_waiting(cluster: &Cluster, i: usize, reason: Waiting) {
+    let what = reason.to_string();
+    cluster.until(&what, || cluster.status(i).waiting.as_ref() == Some(&reason)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_forms_only_when_all_are_present() {
+    let mut cluster = Cluster::plan(3, Compaction::default()).await;
+    let late = (0..3).max_by_key(|&i| cluster.address(i)).unwrap();
+    let early = cluster.others(late);
+    cluster.start(early[0]).await;
+    cluster.start(early[1]).await;
+    wait_until_waiting(&cluster, early[0], Waiting::ToForm(vec![cluster.address(late)])).await;
+    cluster.assert_no_leader_among(&early).await;
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    cluster.converge().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_member_in_turn_can_be_wiped() {
+    let mut cluster = Cluster::running(3).await;
+    let first = cluster.commit(10, 0).await;
+    for i in 0..3 {
+        let old_id = cluster.status(i).id;
+        cluster.wipe(i).await;
+        cluster.start(i).await;
+        cluster.converge().await;
+        let status = cluster.status(i);
+        assert!(status.members.iter().all(|member| member.voter && member.id != old_id));
+        assert!(cluster.has(i, first));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_majority_does_not_start_afresh() {
+    let mut cluster = Cluster::running(3).await;
+    let survivor = (0..3).max_by_key(|&i| cluster.address(i)).unwrap();
+    let wiped = cluster.others(survivor);
+    cluster.wipe(wiped[0]).await;
+    cluster.wipe(wiped[1]).await;
+    cluster.start_all().await;
+    cluster.assert_no_leader_among(&wiped).await;
+}
+
+/// Returns A, B, C and x, where A and B committed x, C never saw it, and B's disk is then put
+/// back to before it. A is cut off and B is stopped.
+async fn forget_a_commit(cluster: &mut Cluster) -> (usize, usize, usize, Command) {
+    let b = cluster.others(cluster.leader().await)[0];
+    let copy = cluster.back_up(b).await;
+    cluster.start(b).await;
+    cluster.converge().await;
+    let leader = cluster.leader().await;
+    let c = (0..3).find(|&i| i != b && i != leader).unwrap();
+    let a = 3 - b - c;
+    cluster.isolate(c);
+    let x = cluster.commit(5, 0).await;
+    cluster.isolate(a);
+    cluster.restore(b, &copy).await;
+    cluster.heal();
+    cluster.isolate(a);
+    (a, b, c, x)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_disk_elects_nobody_while_its_witness_is_cut_off() {
+    let mut cluster = Cluster::running(3).await;
+    let (a, b, c, x) = forget_a_commit(&mut cluster).await;
+    cluster.start(b).await;
+    wait_until_waiting(&cluster, b, Waiting::ForWitnesses(vec![cluster.address(a)])).await;
+    cluster.assert_no_leader_among(&[b, c]).await;
+    cluster.heal();
+    cluster.converge().await;
+    assert!((0..3).all(|i| cluster.has(i, x)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_disk_elects_nobody_who_lacks_what_its_witness_reported() {
+    let mut cluster = Cluster::running(3).await;
+    let (a, b, c, x) = forget_a_commit(&mut cluster).await;
+    // A answers B's questions, but cannot send entries to anyone.
+    cluster.start(b).await;
+    cluster.log(b).member.dialer.cut.lock().clear();
+    wait_until_waiting(&cluster, b, Waiting::ToCatchUp).await;
+    cluster.stop(a).await;
+    cluster.assert_no_leader_among(&[b, c]).await;
+    cluster.heal();
+    cluster.start(a).await;
+    cluster.converge().await;
+    assert!((0..3).all(|i| cluster.has(i, x)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_restart_with_one_old_or_empty_disk_loses_nothing() {
+    for wipe in [false, true] {
+        let mut cluster = Cluster::running(3).await;
+        let (_, b, _, x) = forget_a_commit(&mut cluster).await;
+        cluster.stop_all().await;
+        if wipe {
+            cluster.wipe(b).await;
+        }
+        cluster.heal();
+        cluster.start_all().await;
+        cluster.converge().await;
+        assert!((0..3).all(|i| cluster.has(i, x)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_from_before_a_change_of_identity_rejoins() {
+    let mut cluster = Cluster::running(3).await;
+    let copy = cluster.back_up(0).await;
+    cluster.wipe(0).await;
+    cluster.start(0).await;
+    cluster.converge().await;
+    cluster.restore(0, &copy).await;
+    cluster.start(0).await;
+    cluster.converge().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_one_of_five_dead_a_restarted_member_takes_a_new_identity() {
+    let mut cluster = Cluster::running(5).await;
+    let old_id = cluster.status(1).id;
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    cluster.start(1).await;
+    cluster.converge().await;
+    assert_ne!(cluster.status(1).id, old_id);
+    cluster.stop(2).await;
+    cluster.converge().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_one_of_three_dead_a_restart_waits_for_the_operator() {
+    let mut cluster = Cluster::running(3).await;
+    cluster.stop(0).await;
+    let last = cluster.commit(1, 0).await;
+    cluster.stop(1).await;
+    cluster.start(1).await;
+    wait_until_waiting(&cluster, 1, Waiting::ForWitnesses(vec![cluster.address(0)])).await;
+    assert_eq!(cluster.status(1).role, Role::Joining);
+    cluster.log(1).trust_disk();
+    cluster.converge().await;
+    assert!(cluster.has(1, last));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_member_is_replaced_at_a_new_address() {
+    let mut cluster = Cluster::running(3).await;
+    cluster.stop(0).await;
+    let new = cluster.add_seat().await;
+    cluster.seats[new].config.controllers = [1, 2, new].map(|i| cluster.address(i)).into();
+    cluster.start(new).await;
+    wait_until_waiting(&cluster, new, Waiting::ToBeAdded).await;
+    let (from, to) = (cluster.address(0), cluster.address(new));
+    while let Err(error) = cluster.log(cluster.leader().await).replace(&from, &to).await {
+        assert!(matches!(error, ReplaceError::NotLeading | ReplaceError::Unreachable(_)));
+    }
+    cluster.converge().await;
+    // The others' lists still name the dead member, and must not make them wait for it.
+    cluster.stop_all().await;
+    for i in [1, 2, new] {
+        cluster.start(i).await;
+    }
+    cluster.converge().await;
+    cluster.stop(1).await;
+    cluster.converge().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_from_an_earlier_cluster_at_the_same_addresses_is_turned_away() {
+    let mut cluster = Cluster::running(3).await;
+    cluster.commit(10, 0).await;
+    let copy = cluster.back_up(0).await;
+    for i in 0..3 {
+        cluster.wipe(i).await;
+    }
+    *cluster.history.lock() = Default::default();
+    cluster.start_all().await;
+    cluster.converge().await;
+    cluster.restore(0, &copy).await;
+    cluster.start(0).await;
+    let failure = cluster.wait_for("a failure", || cluster.seats[0].owner.lock().failure.clone());
+    assert!(failure.await.contains("earlier cluster"));
+    cluster.commit(1, 0).await;
+}

@@ -1,0 +1,91 @@
+//! The folder: openraft's own suite, and folders that must be refused.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use openraft::StorageError;
+use openraft::testing::log::{StoreBuilder, Suite};
+use stencil_net::Access;
+use tempfile::TempDir;
+
+use super::cluster::Cluster;
+use crate::machine::Machine;
+use crate::store::{self, LogStore};
+use crate::tenure::Tenure;
+use crate::types::Types;
+use crate::{Compaction, Config, Log, OpenError, Update};
+
+struct Builder;
+
+impl StoreBuilder<Types, LogStore, Machine, TempDir> for Builder {
+    async fn build(&self) -> Result<(TempDir, LogStore, Machine), StorageError<Types>> {
+        let dir = TempDir::new().unwrap();
+        let (log, snapshots) = store::open(dir.path(), "cluster", "host:1").unwrap();
+        let (updates, mut received) = tokio::sync::mpsc::channel(8);
+        tokio::spawn(async move {
+            while let Some(update) = received.recv().await {
+                if let Update::TakeSnapshot(reply) = update {
+                    reply.send(vec![1, 2, 3]);
+                }
+            }
+        });
+        Ok((dir, log, Machine::start(Arc::new(Tenure::new(updates).0), snapshots).await))
+    }
+}
+
+#[tokio::test]
+async fn passes_the_openraft_suite() {
+    Suite::test_all(Builder).await.unwrap();
+}
+
+fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = std::fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
+    paths.map(|path| (path.clone(), std::fs::read(path).unwrap())).collect()
+}
+
+async fn refusal(config: &Config) -> OpenError {
+    Log::open(config.clone()).await.err().expect("the folder was accepted")
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_that_is_not_ours_is_refused_and_left_alone() {
+    let mut cluster = Cluster::running(1).await;
+    let config = cluster.seats[0].config.clone();
+    assert!(matches!(refusal(&config).await, OpenError::InUse(_)));
+    cluster.stop(0).await;
+    let before = files(&config.dir);
+
+    let foreign = Config { access: Access::generate().unwrap().0, ..config.clone() };
+    assert!(matches!(refusal(&foreign).await, OpenError::OtherCluster(_)));
+    let moved = Config { address: "b:1".into(), controllers: vec!["b:1".into()], ..config.clone() };
+    assert!(matches!(refusal(&moved).await, OpenError::OtherAddress { .. }));
+    let format = config.dir.join("format");
+    let text = std::fs::read_to_string(&format).unwrap();
+    std::fs::write(&format, text.replace("format 1", "format 2")).unwrap();
+    assert!(matches!(refusal(&config).await, OpenError::NewerFormat { found: 2, .. }));
+    std::fs::write(&format, text).unwrap();
+
+    assert!(files(&config.dir) == before);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flipped_bit_is_noticed() {
+    let mut cluster = Cluster::plan(1, Compaction { entries: 10, bytes: u64::MAX }).await;
+    cluster.start(0).await;
+    let config = cluster.seats[0].config.clone();
+    cluster.commit(20, 4000).await;
+    cluster.until("a snapshot", || config.dir.join("snapshot").exists()).await;
+    cluster.stop(0).await;
+    for (path, intact) in files(&config.dir) {
+        let mut broken = intact.clone();
+        // Padding is made of sevens. The file also holds free pages, so spoil every run of them.
+        let runs = broken.as_chunks_mut::<1024>().0.iter_mut().filter(|run| **run == [7; 1024]);
+        if runs.map(|run| run[0] ^= 1).count() == 0 {
+            broken[3] ^= 1;
+        }
+        std::fs::write(&path, broken).unwrap();
+        assert!(matches!(refusal(&config).await, OpenError::Damaged { .. }), "{path:?}");
+        std::fs::write(&path, intact).unwrap();
+    }
+}
