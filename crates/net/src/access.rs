@@ -72,7 +72,7 @@ struct Anything {}
 /// The credentials of one [`Role`] in one cluster. Cheap to clone.
 #[derive(Clone)]
 pub struct Access {
-    credentials: Arc<Credentials>,
+    pub(crate) credentials: Arc<Credentials>,
     pub(crate) tls: Arc<Settings>,
 }
 

@@ -27,6 +27,8 @@ mod listener;
 mod mesh;
 mod outbox;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 pub use access::{Access, AccessError, Role};

@@ -16,7 +16,8 @@ use crate::{Access, CONNECT_TIMEOUT, Connection, Error, Role, handshake, socket}
 /// who connect and say nothing cannot lock anyone out.
 const HANDSHAKES_MAX: usize = 16_384;
 const ADMITTED_MAX: usize = 1024;
-/// The rest after a failed accept, which usually means that the process is out of files.
+const BIND_RETRIES: usize = 100;
+/// The rest after a failed bind or accept. The latter usually means that we are out of files.
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 
 /// A port on which any [`Service`](crate::Service) can be opened. Dropping it stops listening.
@@ -59,12 +60,24 @@ impl Listener {
 async fn open(addr: impl ToSocketAddrs) -> io::Result<TcpListener> {
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
     for addr in tokio::net::lookup_host(addr).await? {
-        match socket::listen(addr) {
+        match listen_when_free(addr).await {
             Ok(listener) => return TcpListener::from_std(listener),
             Err(error) => failure = error,
         }
     }
     Err(failure)
+}
+
+/// A listener that was just dropped, or whose process was just killed, holds its port a moment more.
+async fn listen_when_free(addr: SocketAddr) -> io::Result<std::net::TcpListener> {
+    for _ in 0..BIND_RETRIES {
+        match socket::listen(addr) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+            outcome => return outcome,
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+    socket::listen(addr)
 }
 
 async fn serve(listener: TcpListener, access: Access, queue: mpsc::Sender<Connection>) {

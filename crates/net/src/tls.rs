@@ -44,13 +44,13 @@ impl Credentials {
         params.distinguished_name.push(DnType::CommonName, format!("Stencil {cluster_id}"));
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let authority = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
+        let authority = CertifiedIssuer::self_signed(params, new_key()?)?;
 
         let issue = |name: &str, purposes: &[ExtendedKeyUsagePurpose]| {
             let mut params = CertificateParams::new([name.to_owned()])?;
             params.distinguished_name.push(DnType::CommonName, name);
             params.extended_key_usages = purposes.to_vec();
-            let key = KeyPair::generate()?;
+            let key = new_key()?;
             Ok::<_, rcgen::Error>(Self {
                 cluster_id: cluster_id.clone(),
                 authority: authority.pem(),
@@ -61,6 +61,11 @@ impl Credentials {
         use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
         Ok((issue(CLUSTER_NAME, &[ClientAuth, ServerAuth])?, issue(CLIENT_NAME, &[ClientAuth])?))
     }
+}
+
+/// The curve is named because rcgen's default, P-384, makes a handshake many times dearer.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 /// Credentials in the form that rustls uses.
@@ -104,7 +109,9 @@ impl Settings {
 fn provider() -> CryptoProvider {
     use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
     let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
-    CryptoProvider { cipher_suites, ..ring::default_provider() }
+    // rustls would start with P-384 here too.
+    let kx_groups = vec![ring::kx_group::X25519];
+    CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() }
 }
 
 /// The name that a dialer demands of every listener.

@@ -20,7 +20,8 @@ const BACKLOG_BYTES_MAX: usize = 4 * MESH_FRAME_LIMIT;
 /// An ordered stream of frames to one peer's [`Mesh`](super::Mesh).
 ///
 /// The peer receives a prefix of the frames pushed, each whole and once: all of them, unless the
-/// link breaks. Nothing is ever sent again.
+/// link breaks. Nothing is ever sent again. There is no order between links, so the last frames of
+/// a broken one can arrive after the first of its replacement.
 pub struct Link {
     pub(super) token: Token,
     addr: SocketAddr,

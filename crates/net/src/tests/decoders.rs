@@ -1,0 +1,64 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::frame::Deframer;
+use crate::greeting::{self, Greeting, PartialGreeting};
+use crate::{Frame, Role, Service};
+
+const LIMIT: usize = 300;
+
+/// The frames in a stream fed `piece` bytes at a time, and whether it was valid.
+fn deframe(stream: &[u8], piece: usize) -> (Vec<Vec<u8>>, bool) {
+    let (mut deframer, mut frames) = (Deframer::new(LIMIT), Vec::new());
+    let mut deliver = |frame: &[u8]| frames.push(frame.to_vec());
+    let valid = stream.chunks(piece).all(|piece| deframer.feed(piece, &mut deliver).is_ok());
+    (frames, valid)
+}
+
+proptest! {
+    #[test]
+    fn frames_survive_any_cutting(
+        payloads in vec(prop_oneof![Just(Vec::new()), vec(any::<u8>(), 0..=LIMIT)], 0..20),
+        piece in 1..700_usize,
+    ) {
+        let frames = payloads.iter().map(|payload| Frame::from_bytes(payload).unwrap());
+        let stream: Vec<u8> = frames.flat_map(|frame| frame.0).collect();
+        prop_assert_eq!(deframe(&stream, piece), (payloads, true));
+    }
+
+    #[test]
+    fn garbage_reads_the_same_however_it_is_cut(
+        stream in vec(prop_oneof![8 => Just(0), 1 => 0..9_u8, 1 => any::<u8>()], 0..400),
+        piece in 1..20_usize,
+    ) {
+        prop_assert_eq!(deframe(&stream, piece), deframe(&stream, usize::MAX));
+    }
+
+    #[test]
+    fn only_one_greeting_admits_a_client(changes in vec((0..12_usize, any::<u8>()), 0..3)) {
+        let honest = greeting::request(Service::Driver);
+        let mut request = honest;
+        for (index, byte) in changes {
+            request[index] = byte;
+        }
+        let verdict = greeting::judge(&request, Role::Client, &Service::ALL);
+        prop_assert_eq!(verdict.is_ok(), request == honest);
+        let heard = greeting::check_answer(&greeting::answer(&verdict), Service::Driver);
+        prop_assert_eq!(heard.is_ok(), request == honest);
+    }
+
+    #[test]
+    fn a_greeting_completes_once(stream in vec(any::<u8>(), 12..40), piece in 1..15_usize) {
+        let mut partial = PartialGreeting::default();
+        let seen: Vec<Greeting> =
+            stream.chunks(piece).filter_map(|mut piece| partial.absorb(&mut piece).copied()).collect();
+        prop_assert_eq!(seen.concat(), &stream[..12]);
+    }
+}
+
+#[test]
+fn a_claimed_length_reserves_little() {
+    let mut deframer = Deframer::new(usize::MAX);
+    assert!(!deframer.absorb(&mut &[0xff; 100][..]).unwrap());
+    assert!(deframer.take().capacity() <= 64 << 10);
+}
