@@ -2,3 +2,5 @@
 
 One file for each key design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 
+- [authentication](authentication.md): two certificates, no host names, no clock; default curves made handshakes five times slower.
+- [halo-transport](halo-transport.md): what a halo frame costs against bare TCP, and why each direction has its own connection.

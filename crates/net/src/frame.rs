@@ -13,7 +13,7 @@ pub(crate) const HEADER_BYTES: usize = 4;
 /// How far a buffer may run ahead of the first bytes received for it.
 const RESERVE_BYTES_MIN: usize = 64 << 10;
 /// The largest empty buffer that is kept for reuse.
-const SPARE_BYTES_MAX: usize = 8 << 20;
+pub(crate) const SPARE_BYTES_MAX: usize = 8 << 20;
 
 /// A message encoded once, to be sent on any number of connections. Clones share the bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]

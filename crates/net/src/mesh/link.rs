@@ -10,9 +10,10 @@ use parking_lot::Mutex;
 
 use super::MESH_FRAME_LIMIT;
 use super::outbound::Outbound;
+use super::queue::Queue;
 use super::switchboard::{Notice, Switchboard};
 use crate::Error;
-use crate::frame::{self, HEADER_BYTES};
+use crate::frame::{self, HEADER_BYTES, SPARE_BYTES_MAX};
 
 /// A last defence for this process's memory; senders are meant to pace themselves far below it.
 const BACKLOG_BYTES_MAX: usize = 4 * MESH_FRAME_LIMIT;
@@ -26,7 +27,7 @@ pub struct Link {
     pub(super) token: Token,
     addr: SocketAddr,
     board: Arc<Switchboard>,
-    queue: Mutex<Vec<u8>>,
+    queue: Mutex<Queue>,
     backlog: AtomicUsize,
     /// Calls of `drive` not yet served. The thread that raises this from zero serves them all.
     requests: AtomicUsize,
@@ -120,7 +121,7 @@ impl Link {
     /// Returns whether the link was still unbroken.
     pub(super) fn close(&self) -> bool {
         let was_broken = self.broken.swap(true, AcqRel);
-        *self.queue.lock() = Vec::new();
+        *self.queue.lock() = Queue::default();
         self.drive();
         !was_broken
     }
@@ -128,6 +129,8 @@ impl Link {
     fn enqueue(&self, parts: &[&[u8]]) -> Result<(), Error> {
         let len = parts.iter().map(|part| part.len()).sum();
         let header = frame::header(len, MESH_FRAME_LIMIT)?;
+        // The poller takes the queue's lock too, so a long copy must happen outside it.
+        let huge = (len > SPARE_BYTES_MAX).then(|| [&[&header[..]], parts].concat().concat());
         let mut queue = self.queue.lock();
         if self.is_broken() {
             return Ok(());
@@ -136,10 +139,9 @@ impl Link {
         if backlog + len > BACKLOG_BYTES_MAX {
             return Err(Error::Backlog(backlog));
         }
-        queue.reserve(HEADER_BYTES + len);
-        queue.extend_from_slice(&header);
-        for part in parts {
-            queue.extend_from_slice(part);
+        match huge {
+            Some(frame) => queue.push_owned(frame),
+            None => queue.push(&header, parts),
         }
         Ok(())
     }
@@ -169,7 +171,7 @@ impl Link {
             outbound.converse()?;
             self.established.store(outbound.is_established(), Release);
         }
-        let refill = |batch: &mut Vec<u8>| std::mem::swap(batch, &mut self.queue.lock());
+        let refill = |batch: &mut Vec<u8>| self.queue.lock().refill(batch);
         self.backlog.fetch_sub(outbound.send(&self.board, refill)?, Release);
         Ok(())
     }

@@ -7,6 +7,7 @@ mod inbound;
 mod link;
 mod outbound;
 mod poller;
+mod queue;
 mod session;
 mod switchboard;
 

@@ -66,8 +66,8 @@ impl Outbound {
     }
 
     /// Sends until nothing is left, the socket is full or the turn is over; in the last two cases
-    /// a poll event follows. `refill` swaps an empty buffer for the frames pushed since it last
-    /// did. Returns how many of the frames' bytes were written.
+    /// a poll event follows. `refill` swaps an empty buffer for the oldest frames that are
+    /// queued. Returns how many of the frames' bytes were written.
     pub fn send(
         &mut self,
         board: &Switchboard,
