@@ -1,0 +1,163 @@
+//! The leader's knowledge of which machine holds which pack.
+
+mod copies;
+mod restore;
+mod tend;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use stencil_protocol::node::{FromNode, Hello};
+use stencil_protocol::{MachineName, PackId};
+
+use self::copies::Copies;
+pub use self::tend::Owner;
+use self::tend::Repair;
+use crate::{COPIES, Copysets, Manifest};
+
+/// How long a missing copy may take to turn up before another is made. It covers a node's restart,
+/// the nodes' finding a new leader, and one holder's disk being slower than the others'.
+const GRACE_MS: u64 = 5_000;
+/// The grace for a copy that is still being written grows by a millisecond for this many bytes.
+const SYNC_BYTES_PER_MS: u64 = 100_000;
+/// How long a machine that failed to store a pack is passed over.
+const SHUN_MS: u64 = 120_000;
+
+/// Every copy that nodes have reported. It is not replicated: a new leader starts with an empty
+/// one, and nodes list their packs when they connect.
+///
+/// A message about one pack costs O(log packs), and a connection that much for each of its packs.
+#[derive(Clone, Debug)]
+pub struct Inventory {
+    /// The latest time heard.
+    now_ms: u64,
+    /// The connected machines.
+    machines: BTreeMap<MachineName, Machine>,
+    /// When each machine last failed to store a pack.
+    failed_at_ms: BTreeMap<MachineName, u64>,
+    drained: BTreeSet<MachineName>,
+    copies: Copies,
+    repairs: BTreeMap<PackId, Repair>,
+    repaired: BTreeSet<(PackId, MachineName)>,
+}
+
+#[derive(Clone, Debug)]
+struct Machine {
+    store: SocketAddr,
+    packs: BTreeSet<PackId>,
+}
+
+/// The evidence that a checkpoint may be acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Safety {
+    /// The fewest distinct machines that hold any of its packs.
+    pub machines_min: u32,
+    /// The size of one copy of it, inherited packs included.
+    pub bytes: u64,
+}
+
+impl Inventory {
+    /// An inventory of nothing, for a leader elected at this time.
+    pub fn new(now_ms: u64) -> Self {
+        Self {
+            now_ms,
+            machines: BTreeMap::new(),
+            failed_at_ms: BTreeMap::new(),
+            drained: BTreeSet::new(),
+            copies: Copies::default(),
+            repairs: BTreeMap::new(),
+            repaired: BTreeSet::new(),
+        }
+    }
+
+    /// Starts a node's session. What it lists replaces all that was known of its machine.
+    pub fn connect(&mut self, hello: &Hello) {
+        let name = &hello.machine;
+        self.disconnect(name, self.now_ms);
+        for &(pack, bytes) in &hello.packs {
+            self.copies.add(pack, bytes, name, self.now_ms + GRACE_MS);
+        }
+        self.copies.forget_away(name);
+        let packs = hello.packs.iter().map(|&(pack, _)| pack).collect();
+        self.machines.insert(name.clone(), Machine { store: hello.store, packs });
+    }
+
+    /// Ends a node's session. Its copies stop counting at once, and are rebuilt after a grace.
+    pub fn disconnect(&mut self, name: &MachineName, now_ms: u64) {
+        self.now_ms = now_ms;
+        let Some(machine) = self.machines.remove(name) else { return };
+        self.copies.set_away(name, machine.packs, now_ms + GRACE_MS);
+        self.repairs.retain(|_, repair| repair.target.as_ref() != Some(name));
+    }
+
+    /// Takes in what a connected node says about a pack, and ignores its other messages.
+    pub fn on_message(&mut self, name: &MachineName, message: &FromNode, now_ms: u64) {
+        self.now_ms = now_ms;
+        let Some(machine) = self.machines.get_mut(name) else { return };
+        match *message {
+            FromNode::Stored(pack, bytes) => {
+                machine.packs.insert(pack);
+                let was_repair = self.finish_repair(pack, name);
+                let grace_ms = if was_repair { 0 } else { GRACE_MS + bytes / SYNC_BYTES_PER_MS };
+                self.copies.add(pack, bytes, name, now_ms + grace_ms);
+            }
+            FromNode::Lost(pack) => {
+                machine.packs.remove(&pack);
+                self.copies.remove(pack, name, 0);
+            }
+            FromNode::NotStored(pack, _) => {
+                self.failed_at_ms.insert(name.clone(), now_ms);
+                self.postpone_repair(pack, name);
+            }
+            _ => {}
+        }
+    }
+
+    /// Keeps new copies off a machine, as long as there are enough others, or lets them back.
+    pub fn set_drained(&mut self, name: &MachineName, drained: bool) {
+        if drained {
+            self.drained.insert(name.clone());
+        } else {
+            self.drained.remove(name);
+        }
+    }
+
+    /// Where the next checkpoint should go, or `None` if too few machines are connected.
+    pub fn copysets(&self, now_ms: u64) -> Option<Copysets> {
+        let mut machines: Vec<_> = self.machines.iter().collect();
+        machines.sort_by_key(|(name, _)| self.reluctance(name, now_ms));
+        let willing = machines.partition_point(|(name, _)| self.reluctance(name, now_ms).is_none());
+        let chosen = machines.into_iter().take(willing.max(COPIES));
+        Copysets::new(chosen.map(|(name, machine)| (name.clone(), machine.store)))
+    }
+
+    /// Whether every pack that the pending checkpoint writes or inherits is synced on enough
+    /// connected machines. It costs O(fields) while they are not.
+    pub fn safety(&self, manifest: &Manifest) -> Option<Safety> {
+        let sources = manifest.pending_sources().filter(|_| self.machines.len() >= COPIES)?;
+        for (&field, &checkpoint) in &sources {
+            let full = self.copies.full_count((manifest.job(), checkpoint, field));
+            if full < manifest.cut(checkpoint).shard_count() {
+                return None;
+            }
+        }
+        let (mut fewest, mut bytes) = (None::<usize>, 0);
+        for pack in sources.into_iter().flat_map(|(field, id)| manifest.packs(field, id)) {
+            let entry = self.copies.get(pack).filter(|entry| entry.holders.len() >= COPIES)?;
+            fewest = Some(fewest.unwrap_or(usize::MAX).min(entry.holders.len()));
+            bytes += entry.bytes;
+        }
+        Some(Safety { machines_min: fewest.unwrap_or(COPIES) as u32, bytes })
+    }
+
+    /// The copies that repairs have made since the last call, for [`Manifest::add_holders`].
+    pub fn take_repaired(&mut self) -> Vec<(PackId, MachineName)> {
+        std::mem::take(&mut self.repaired).into_iter().collect()
+    }
+
+    /// `None` for a machine that should get copies. Of the others, the least is the best.
+    fn reluctance(&self, name: &MachineName, now_ms: u64) -> Option<u64> {
+        let failed = self.failed_at_ms.get(name).filter(|&&at_ms| now_ms < at_ms + SHUN_MS);
+        failed.copied().or(self.drained.contains(name).then_some(0))
+    }
+}

@@ -1,0 +1,82 @@
+//! Where to read the saved checkpoint from.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stencil_model::PartitionId;
+use stencil_protocol::worker::PackRead;
+use stencil_protocol::{MachineName, PackId};
+
+use super::Inventory;
+use crate::Manifest;
+use crate::copysets::place;
+
+impl Inventory {
+    /// What a worker on `reader` must read to restore these partitions, or else the machines to
+    /// wait for. With no saved checkpoint there is nothing to read.
+    pub fn plan_restore(
+        &self,
+        manifest: &Manifest,
+        reader: &MachineName,
+        partitions: &[PartitionId],
+    ) -> Result<Vec<PackRead>, Vec<MachineName>> {
+        let mut wanted = BTreeMap::<PackId, Vec<PartitionId>>::new();
+        for (&field, &checkpoint) in manifest.sources() {
+            let cut = manifest.cut(checkpoint);
+            for &partition in partitions {
+                // A partition that the cut lacks was added later, and starts with no data.
+                if let Some(shard) = cut.shard_of(partition) {
+                    let pack = PackId { job: manifest.job(), checkpoint, shard, field };
+                    wanted.entry(pack).or_default().push(partition);
+                }
+            }
+        }
+        let needed = self.needed_for(manifest, wanted.keys().copied());
+        if !needed.is_empty() {
+            return Err(needed);
+        }
+        Ok(wanted.iter().flat_map(|(&pack, wanted)| self.reads(pack, wanted, reader)).collect())
+    }
+
+    /// The machines that may hold packs of the saved checkpoint which no connected machine has.
+    /// Empty only if all of it can be read.
+    pub fn needed(&self, manifest: &Manifest) -> Vec<MachineName> {
+        self.needed_for(manifest, manifest.saved_packs())
+    }
+
+    fn needed_for(
+        &self,
+        manifest: &Manifest,
+        packs: impl Iterator<Item = PackId>,
+    ) -> Vec<MachineName> {
+        let missing: BTreeSet<_> = packs.filter(|&pack| self.copies.get(pack).is_none()).collect();
+        let mut known: BTreeSet<_> = missing.iter().flat_map(|&p| manifest.holders(p)).collect();
+        known.extend(self.copies.away_with(&missing));
+        // A machine that is here without the pack is no help, and is named only if none would be.
+        let is_absent = |name: &&MachineName| !self.machines.contains_key(name);
+        if known.iter().any(is_absent) {
+            known.retain(is_absent);
+        }
+        known.into_iter().cloned().collect()
+    }
+
+    /// One read from the reader's own machine, or else a part from each holder at once.
+    fn reads(&self, pack: PackId, wanted: &[PartitionId], reader: &MachineName) -> Vec<PackRead> {
+        let entry = self.copies.get(pack).into_iter();
+        let mut names: Vec<_> = entry.flat_map(|entry| &entry.holders).collect();
+        let (first, parts) = match names.iter().position(|&name| name == reader) {
+            Some(own) => (own, 1),
+            None => {
+                let spread = (place(reader).0 >> 32) + u64::from(pack.field.0);
+                ((spread % names.len() as u64) as usize, names.len())
+            }
+        };
+        names.rotate_left(first);
+        let mut holders: Vec<_> = names.iter().map(|&name| self.machines[name].store).collect();
+        let read = |part: &[PartitionId]| {
+            let read = PackRead { pack, partitions: part.to_vec(), holders: holders.clone() };
+            holders.rotate_left(1);
+            read
+        };
+        wanted.chunks(wanted.len().div_ceil(parts)).map(read).collect()
+    }
+}

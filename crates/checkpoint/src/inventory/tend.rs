@@ -1,0 +1,173 @@
+//! Rebuilding lost copies, and deleting packs that nothing needs.
+//!
+//! Copies beyond the third are kept until their checkpoint goes. Trimming them would rest on one
+//! leader's view, and two leaders who each trim a different copy leave too few.
+
+use std::collections::BTreeMap;
+
+use stencil_protocol::node::ToNode;
+use stencil_protocol::{JobId, MachineName, PackId};
+
+use super::Inventory;
+use super::copies::GroupId;
+use crate::{Copysets, Manifest};
+
+const REPAIRS_MAX: usize = 256;
+const REPAIRS_PER_TARGET_MAX: usize = 4;
+/// A repair is given up after this long, and a millisecond more for so many bytes.
+const REPAIR_TIMEOUT_MS: u64 = 15_000;
+const REPAIR_BYTES_PER_MS: u64 = 5_000;
+const RETRY_MS: u64 = 1_000;
+
+/// What committed state says about a job that packs belong to.
+#[derive(Clone, Copy, Debug)]
+pub enum Owner<'a> {
+    /// It has not ended.
+    Live(&'a Manifest),
+    /// It existed, and has ended.
+    Ended,
+    /// It is not in the state, which may be stale. Its packs are left alone.
+    Unknown,
+}
+
+/// A copy that is being made.
+#[derive(Clone, Debug)]
+pub struct Repair {
+    /// `None` during the rest after a failure.
+    pub target: Option<MachineName>,
+    until_ms: u64,
+}
+
+impl Inventory {
+    /// Says which nodes should delete or copy packs. Call it several times a second.
+    ///
+    /// When there is nothing to do, it costs O(1) for each field of each job.
+    pub fn tend<'a>(
+        &mut self,
+        now_ms: u64,
+        owner: impl Fn(JobId) -> Owner<'a>,
+    ) -> Vec<(MachineName, ToNode)> {
+        self.now_ms = now_ms;
+        let mut orders = self.collect_garbage(|(job, checkpoint, field)| match owner(job) {
+            Owner::Live(manifest) => manifest.has_let_go(field, checkpoint),
+            Owner::Ended => true,
+            Owner::Unknown => false,
+        });
+        self.expire_repairs();
+        orders.extend(self.start_repairs(owner));
+        orders
+    }
+
+    fn collect_garbage(
+        &mut self,
+        is_garbage: impl Fn(GroupId) -> bool,
+    ) -> Vec<(MachineName, ToNode)> {
+        let groups: Vec<_> = self.copies.groups().filter(|&group| is_garbage(group)).collect();
+        if !groups.is_empty() {
+            self.copies.prune_away(&is_garbage);
+            self.repaired.retain(|(pack, _)| !is_garbage((pack.job, pack.checkpoint, pack.field)));
+        }
+        // An order that is lost ends its session, and the next session lists the pack again.
+        let mut doomed = BTreeMap::<MachineName, Vec<PackId>>::new();
+        for (pack, entry) in groups.into_iter().flat_map(|group| self.copies.take_group(group)) {
+            self.repairs.remove(&pack);
+            for holder in entry.holders {
+                if let Some(machine) = self.machines.get_mut(&holder) {
+                    machine.packs.remove(&pack);
+                }
+                doomed.entry(holder).or_default().push(pack);
+            }
+        }
+        doomed.into_iter().map(|(name, packs)| (name, ToNode::Delete(packs))).collect()
+    }
+
+    fn expire_repairs(&mut self) {
+        let now_ms = self.now_ms;
+        let expired = self.repairs.extract_if(.., |_, repair| repair.until_ms <= now_ms);
+        let targets = expired.filter_map(|(_, repair)| repair.target);
+        self.failed_at_ms.extend(targets.map(|target| (target, now_ms)));
+    }
+
+    fn start_repairs<'a>(
+        &mut self,
+        owner: impl Fn(JobId) -> Owner<'a>,
+    ) -> Vec<(MachineName, ToNode)> {
+        let in_use = |pack: PackId| match owner(pack.job) {
+            Owner::Live(manifest) if !manifest.holders(pack).is_empty() => Some((pack, manifest)),
+            _ => None,
+        };
+        let due = self.copies.due(self.now_ms).filter(|pack| !self.repairs.contains_key(pack));
+        let mut due: Vec<_> = due.filter_map(in_use).collect();
+        if due.is_empty() {
+            return Vec::new();
+        }
+        let stores = self.machines.iter().map(|(name, machine)| (name.clone(), machine.store));
+        let Some(ring) = Copysets::new(stores) else { return Vec::new() };
+        due.sort_by_key(|&(pack, _)| self.copies.get(pack).map(|entry| entry.holders.len()));
+        let mut orders = Vec::new();
+        for (pack, manifest) in due {
+            if self.repairs.len() >= REPAIRS_MAX {
+                break;
+            }
+            orders.extend(self.start_repair(pack, manifest, &ring));
+        }
+        orders
+    }
+
+    fn start_repair(
+        &mut self,
+        pack: PackId,
+        manifest: &Manifest,
+        ring: &Copysets,
+    ) -> Option<(MachineName, ToNode)> {
+        let entry = self.copies.get(pack)?;
+        let planned = manifest.holders(pack);
+        if manifest.pending() == Some(pack.checkpoint) {
+            // A holder that is here, but late with a new pack, may be cut off from its writer.
+            let late = planned.iter().filter(|name| !entry.holders.contains(name));
+            for name in late.filter(|name| self.machines.contains_key(name)) {
+                self.failed_at_ms.insert(name.clone(), self.now_ms);
+            }
+        }
+        // Going round from the shard's first holder keeps repaired packs within few sets.
+        let lacking = || {
+            let names = ring.around(&planned[0]).map(|(name, _)| name);
+            names.filter(|name| !entry.holders.contains(name))
+        };
+        let reluctance = |name: &&MachineName| self.reluctance(name, self.now_ms);
+        let willing = lacking().find(|name| reluctance(name).is_none());
+        let target = willing.or_else(|| lacking().min_by_key(reluctance))?.clone();
+        let busy = self.repairs.values().filter(|other| other.target.as_ref() == Some(&target));
+        if busy.count() >= REPAIRS_PER_TARGET_MAX {
+            return None;
+        }
+        let mut sources: Vec<_> = entry.holders.iter().map(|h| self.machines[h].store).collect();
+        let first = (pack.shard.index() + pack.field.index()) % sources.len();
+        sources.rotate_left(first);
+        let until_ms = self.now_ms + REPAIR_TIMEOUT_MS + entry.bytes / REPAIR_BYTES_PER_MS;
+        self.repairs.insert(pack, Repair { target: Some(target.clone()), until_ms });
+        Some((target, ToNode::Copy(pack, sources)))
+    }
+
+    /// Notes that `holder` has stored `pack`, and says whether that was a repair.
+    pub(super) fn finish_repair(&mut self, pack: PackId, holder: &MachineName) -> bool {
+        let was_repair = self.repair_onto(pack, holder).is_some();
+        if was_repair {
+            self.repairs.remove(&pack);
+            self.repaired.insert((pack, holder.clone()));
+        }
+        was_repair
+    }
+
+    /// Notes that `target` could not store `pack`.
+    pub(super) fn postpone_repair(&mut self, pack: PackId, target: &MachineName) {
+        let until_ms = self.now_ms + RETRY_MS;
+        if let Some(repair) = self.repair_onto(pack, target) {
+            *repair = Repair { target: None, until_ms };
+        }
+    }
+
+    fn repair_onto(&mut self, pack: PackId, target: &MachineName) -> Option<&mut Repair> {
+        self.repairs.get_mut(&pack).filter(|repair| repair.target.as_ref() == Some(target))
+    }
+}

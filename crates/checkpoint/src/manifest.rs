@@ -1,0 +1,228 @@
+//! Which packs make up a job's checkpoint.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{FieldId, PartitionId};
+use stencil_protocol::worker::ShardWrite;
+use stencil_protocol::{CheckpointId, JobId, MachineName, PackId, ShardId};
+
+use crate::Copysets;
+
+/// For each field that was ever written, the checkpoint whose packs hold it.
+type Sources = BTreeMap<FieldId, CheckpointId>;
+
+/// A job's saved checkpoint and the one in progress. It is part of the replicated state.
+///
+/// A checkpoint writes only the fields marked since the one before, and inherits the rest. Ids only
+/// rise, and nothing is inherited except from the saved checkpoint. So a pack that the manifest has
+/// let go is never needed again, and even a deposed leader can safely order it deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    job: JobId,
+    next: CheckpointId,
+    saved: Option<CheckpointId>,
+    sources: Sources,
+    /// The pending checkpoint, and the fields that it writes.
+    pending: Option<(CheckpointId, BTreeSet<FieldId>)>,
+    /// The fields written since the pending checkpoint, or else since the saved one.
+    marked: BTreeSet<FieldId>,
+    cuts: BTreeMap<CheckpointId, Cut>,
+}
+
+/// How one checkpoint divided the partitions into shards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cut {
+    /// In ascending order.
+    shards: Vec<(PartitionId, ShardId)>,
+    /// For each shard, the machines that were given it, starting with its copyset.
+    holders: Vec<Vec<MachineName>>,
+}
+
+impl Cut {
+    pub fn shard_count(&self) -> usize {
+        self.holders.len()
+    }
+
+    pub fn shard_of(&self, partition: PartitionId) -> Option<ShardId> {
+        let found = self.shards.binary_search_by_key(&partition, |&(partition, _)| partition);
+        found.ok().map(|index| self.shards[index].1)
+    }
+}
+
+impl Manifest {
+    /// A manifest with nothing saved. Checkpoint ids start at the time of the job's creation, so
+    /// that packs which outlived an earlier, wiped log can never pass for this job's.
+    pub fn new(job: JobId, created_ms: u64) -> Self {
+        Self {
+            job,
+            next: CheckpointId(created_ms),
+            saved: None,
+            sources: Sources::new(),
+            pending: None,
+            marked: BTreeSet::new(),
+            cuts: BTreeMap::new(),
+        }
+    }
+
+    /// The newest acknowledged checkpoint.
+    pub fn saved(&self) -> Option<CheckpointId> {
+        self.saved
+    }
+
+    /// The checkpoint that is being written.
+    pub fn pending(&self) -> Option<CheckpointId> {
+        self.pending.as_ref().map(|(id, _)| *id)
+    }
+
+    /// Notes that an order just sequenced writes this field.
+    pub fn mark_written(&mut self, field: FieldId) {
+        self.marked.insert(field);
+    }
+
+    /// Notes that partitions were added or removed, so that no pack can be inherited.
+    pub fn mark_all_written(&mut self) {
+        self.marked.extend(self.sources.keys());
+        self.marked.extend(self.pending.iter().flat_map(|(_, fields)| fields));
+    }
+
+    /// Begins a checkpoint behind the orders sequenced so far, and abandons any that is pending.
+    ///
+    /// `members` gives each member's machine and partitions. The result gives each one's part, in
+    /// the same order, or `None` if it has nothing to write.
+    pub fn begin<'a>(
+        &mut self,
+        copysets: &Copysets,
+        members: impl IntoIterator<Item = (&'a MachineName, impl IntoIterator<Item = PartitionId>)>,
+        pace_ms: u32,
+    ) -> (CheckpointId, Vec<Option<ShardWrite>>) {
+        if let Some(pending) = self.pending() {
+            self.abandon(pending);
+        }
+        let checkpoint = self.next;
+        self.next = checkpoint.next();
+        let fields = std::mem::take(&mut self.marked);
+        let mut cut = Cut::default();
+        let mut add_shard = |machine, partitions: &mut dyn Iterator<Item = PartitionId>| {
+            let shard = ShardId(cut.holders.len() as u32);
+            let before = cut.shards.len();
+            cut.shards.extend(partitions.map(|partition| (partition, shard)));
+            if cut.shards.len() == before || fields.is_empty() {
+                return None;
+            }
+            let (machines, holders) = copysets.of(machine).cloned().unzip();
+            cut.holders.push(machines);
+            let fields = fields.iter().copied().collect();
+            Some(ShardWrite { checkpoint, shard, fields, holders, pace_ms })
+        };
+        let writes = members
+            .into_iter()
+            .map(|(machine, partitions)| add_shard(machine, &mut partitions.into_iter()))
+            .collect();
+        cut.shards.sort_unstable();
+        self.cuts.insert(checkpoint, cut);
+        self.pending = Some((checkpoint, fields));
+        (checkpoint, writes)
+    }
+
+    /// Makes this the saved checkpoint. Does nothing, and returns false, unless it is pending.
+    pub fn acknowledge(&mut self, checkpoint: CheckpointId) -> bool {
+        let Some((_, fields)) = self.pending.take_if(|(id, _)| *id == checkpoint) else {
+            return false;
+        };
+        self.saved = Some(checkpoint);
+        self.sources.extend(fields.into_iter().map(|field| (field, checkpoint)));
+        self.drop_unused_cuts();
+        true
+    }
+
+    /// Gives up this checkpoint for good. Does nothing, and returns false, unless it is pending.
+    pub fn abandon(&mut self, checkpoint: CheckpointId) -> bool {
+        let Some((_, fields)) = self.pending.take_if(|(id, _)| *id == checkpoint) else {
+            return false;
+        };
+        self.marked.extend(fields);
+        self.drop_unused_cuts();
+        true
+    }
+
+    /// Returns to the saved checkpoint, before the history is sequenced afresh.
+    pub fn roll_back(&mut self) {
+        self.pending = None;
+        self.marked.clear();
+        self.drop_unused_cuts();
+    }
+
+    /// Records where repairs put packs, so that a later leader can name the machines it needs.
+    /// Packs that are not in use here are ignored.
+    pub fn add_holders(&mut self, copies: &[(PackId, MachineName)]) {
+        for (pack, machine) in copies.iter().filter(|(pack, _)| pack.job == self.job) {
+            let cut = self.cuts.get_mut(&pack.checkpoint);
+            if let Some(holders) = cut.and_then(|cut| cut.holders.get_mut(pack.shard.index()))
+                && !holders.contains(machine)
+            {
+                holders.push(machine.clone());
+            }
+        }
+    }
+
+    /// Every pack of the saved checkpoint.
+    pub fn saved_packs(&self) -> impl Iterator<Item = PackId> {
+        self.sources.iter().flat_map(|(&field, &checkpoint)| self.packs(field, checkpoint))
+    }
+
+    /// Whether the saved or the pending checkpoint uses this field's packs from that checkpoint.
+    pub(crate) fn uses(&self, field: FieldId, checkpoint: CheckpointId) -> bool {
+        self.sources.get(&field) == Some(&checkpoint)
+            || matches!(&self.pending, Some((id, all)) if *id == checkpoint && all.contains(&field))
+    }
+
+    /// Whether no later state of this manifest can use those packs.
+    pub(crate) fn has_let_go(&self, field: FieldId, checkpoint: CheckpointId) -> bool {
+        checkpoint < self.next && !self.uses(field, checkpoint)
+    }
+
+    pub(crate) fn job(&self) -> JobId {
+        self.job
+    }
+
+    pub(crate) fn sources(&self) -> &Sources {
+        &self.sources
+    }
+
+    /// What the sources will be if the pending checkpoint is acknowledged.
+    pub(crate) fn pending_sources(&self) -> Option<Sources> {
+        let (checkpoint, fields) = self.pending.as_ref()?;
+        let mut sources = self.sources.clone();
+        sources.extend(fields.iter().map(|&field| (field, *checkpoint)));
+        Some(sources)
+    }
+
+    /// Panics unless the checkpoint is in use.
+    pub(crate) fn cut(&self, checkpoint: CheckpointId) -> &Cut {
+        &self.cuts[&checkpoint]
+    }
+
+    /// Panics unless the checkpoint is in use.
+    pub(crate) fn packs(
+        &self,
+        field: FieldId,
+        checkpoint: CheckpointId,
+    ) -> impl Iterator<Item = PackId> + use<> {
+        let job = self.job;
+        let shards = (0..self.cut(checkpoint).shard_count() as u32).map(ShardId);
+        shards.map(move |shard| PackId { job, checkpoint, shard, field })
+    }
+
+    /// The machines that were given this pack. Empty if it is not in use.
+    pub(crate) fn holders(&self, pack: PackId) -> &[MachineName] {
+        let cut =
+            self.cuts.get(&pack.checkpoint).filter(|_| self.uses(pack.field, pack.checkpoint));
+        cut.and_then(|cut| cut.holders.get(pack.shard.index())).map_or(&[], Vec::as_slice)
+    }
+
+    fn drop_unused_cuts(&mut self) {
+        let used: BTreeSet<_> = self.sources.values().copied().chain(self.pending()).collect();
+        self.cuts.retain(|checkpoint, _| used.contains(checkpoint));
+    }
+}

@@ -1,0 +1,60 @@
+//! What a checkpoint costs a job, which is far less than the time it takes in the background.
+
+use stencil_model::Iteration;
+
+/// The weight of the newest sample.
+const SMOOTHING: f64 = 0.3;
+
+/// Compares a job's speed during checkpoints with its speed between them.
+#[derive(Clone, Debug, Default)]
+pub struct CostMeter {
+    /// The latest commit, and its time.
+    last: Option<(u64, Iteration)>,
+    /// Whether a checkpoint has run since then.
+    disturbed: bool,
+    quiet: Stretch,
+    saving: Stretch,
+    cost_ms: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Stretch {
+    ms: u64,
+    iterations: u64,
+}
+
+impl CostMeter {
+    /// The progress lost to a recent checkpoint. Noise can make it negative.
+    pub fn cost_ms(&self) -> Option<f64> {
+        self.cost_ms
+    }
+
+    pub fn observe(&mut self, now_ms: u64, iterations: Iteration, is_saving: bool) {
+        self.disturbed |= is_saving;
+        let (then_ms, before) = *self.last.get_or_insert((now_ms, iterations));
+        if iterations > before {
+            let stretch = if self.disturbed { &mut self.saving } else { &mut self.quiet };
+            stretch.ms += now_ms.saturating_sub(then_ms);
+            stretch.iterations += iterations.0 - before.0;
+            (self.last, self.disturbed) = (Some((now_ms, iterations)), is_saving);
+        }
+    }
+
+    /// Takes a sample from the checkpoint that was just saved after `duration_ms`.
+    pub fn sample(&mut self, duration_ms: u64) {
+        let (quiet, saving) = (self.quiet, self.saving);
+        if quiet.iterations > 0 && saving.iterations > 0 {
+            let usual_ms = saving.iterations as f64 * quiet.ms as f64 / quiet.iterations as f64;
+            let limit_ms = duration_ms as f64;
+            let sample_ms = (saving.ms as f64 - usual_ms).clamp(-limit_ms, limit_ms);
+            let before_ms = self.cost_ms.unwrap_or(sample_ms);
+            self.cost_ms = Some(before_ms + SMOOTHING * (sample_ms - before_ms));
+        }
+        self.restart();
+    }
+
+    /// Drops the unfinished sample.
+    pub fn restart(&mut self) {
+        *self = Self { cost_ms: self.cost_ms, ..Self::default() };
+    }
+}

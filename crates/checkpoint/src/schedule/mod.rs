@@ -1,0 +1,253 @@
+//! When to checkpoint.
+
+mod cost;
+
+use serde::{Deserialize, Serialize};
+use stencil_model::Iteration;
+use stencil_protocol::client::JobSpec;
+
+use self::cost::CostMeter;
+
+/// A machine is presumed to fail once a month, until the job shows worse.
+const MACHINE_MTBF_MS: f64 = 30.0 * 24.0 * 3_600_000.0;
+/// How many observed failures that presumption is worth.
+const PRIOR_WEIGHT: f64 = 0.01;
+/// The least that a checkpoint is taken to cost: this, and this much of one core for each GiB.
+const COST_FIXED_MS: f64 = 50.0;
+const COST_CORE_MS_PER_GIB: f64 = 4_000.0;
+/// How fast a machine sends its state when there is time to spare.
+const PACE_BYTES_PER_MS: u64 = 64 << 10;
+/// A guess at the first checkpoint's duration: a slow disk that takes three machines' state.
+const SAVE_FIXED_MS: u64 = 1_000;
+const SAVE_BYTES_PER_MS: u64 = 32 << 10;
+const INTERVAL_MIN_MS: u64 = 100;
+const TIMEOUT_MIN_MS: u64 = 30_000;
+const RETRY_MS: u64 = 500;
+
+/// The size and progress of a job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    /// How many machines it runs on.
+    pub machines: u32,
+    /// How many cores.
+    pub cores: u32,
+    /// The size of all its fields.
+    pub state_bytes: u64,
+    /// How many iterations are committed.
+    pub iterations: Iteration,
+    /// How long its workers take to reach an order that is sequenced now.
+    pub lag_ms: u64,
+}
+
+/// How often a job checkpoints, and why.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    /// From the start of one checkpoint to the start of the next.
+    pub interval_ms: u64,
+    /// How long workers spread their writing over.
+    pub pace_ms: u32,
+    /// When to give up a checkpoint that is not yet saved.
+    pub timeout_ms: u64,
+    /// The choice and its reason, for the user.
+    pub reason: String,
+}
+
+/// Times one job's checkpoints: at the user's interval, or else at Young and Daly's, shortened so
+/// that each is saved before the one before it is as old as the most work that may be lost.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    fixed_ms: Option<u64>,
+    work_lost_max_ms: u64,
+    load: Load,
+    created_ms: u64,
+    /// When the saved checkpoint began. That may be before the clock's zero.
+    saved_began_ms: i128,
+    pending_began_ms: Option<u64>,
+    /// The durations and state sizes of the latest checkpoints.
+    recent: [Option<(u64, u64)>; 3],
+    /// How many checkpoints in a row have failed, and when the next may begin.
+    misses: u32,
+    retry_at_ms: u64,
+    rollbacks: u32,
+    now_ms: u64,
+    meter: CostMeter,
+}
+
+impl Schedule {
+    /// A schedule for a job with `unsaved_ms` of progress since its saved checkpoint or its start.
+    pub fn new(spec: &JobSpec, now_ms: u64, unsaved_ms: u64) -> Self {
+        Self {
+            fixed_ms: spec.checkpoint_every_ms,
+            work_lost_max_ms: spec.work_lost_max_ms,
+            load: Load::default(),
+            created_ms: now_ms,
+            saved_began_ms: i128::from(now_ms) - i128::from(unsaved_ms),
+            pending_began_ms: None,
+            recent: [None; 3],
+            misses: 0,
+            retry_at_ms: 0,
+            rollbacks: 0,
+            now_ms,
+            meter: CostMeter::default(),
+        }
+    }
+
+    /// Takes in the job's state. Call it at each commit.
+    pub fn observe(&mut self, now_ms: u64, load: Load) {
+        (self.now_ms, self.load) = (now_ms, load);
+        self.meter.observe(now_ms, load.iterations, self.pending_began_ms.is_some());
+    }
+
+    /// Whether a checkpoint should begin.
+    pub fn is_due(&self, now_ms: u64) -> bool {
+        self.pending_began_ms.is_none()
+            && now_ms >= self.retry_at_ms
+            && i128::from(now_ms) - self.saved_began_ms >= i128::from(self.interval_ms())
+    }
+
+    /// Notes that a checkpoint begins, and returns its pace in milliseconds.
+    pub fn begin(&mut self, now_ms: u64) -> u32 {
+        self.pending_began_ms = Some(now_ms);
+        self.pace_ms()
+    }
+
+    /// Whether the pending checkpoint has taken so long that it should be abandoned.
+    pub fn is_overdue(&self, now_ms: u64) -> bool {
+        self.pending_began_ms.is_some_and(|began| now_ms.saturating_sub(began) > self.timeout_ms())
+    }
+
+    /// Notes that the pending checkpoint is saved. If this schedule did not begin it, its age is
+    /// unknown, and the next is not put off.
+    pub fn on_saved(&mut self, now_ms: u64) {
+        self.misses = 0;
+        let Some(began_ms) = self.pending_began_ms.take() else { return };
+        let duration_ms = now_ms.saturating_sub(began_ms);
+        self.saved_began_ms = began_ms.into();
+        self.recent.rotate_right(1);
+        self.recent[0] = Some((duration_ms, self.load.state_bytes));
+        self.meter.sample(duration_ms);
+    }
+
+    /// Notes that a checkpoint was abandoned, or could not begin. Each retry waits longer.
+    pub fn on_failed(&mut self, now_ms: u64) {
+        self.pending_began_ms = None;
+        let rest_ms = (RETRY_MS << self.misses.min(10)).min(self.interval_ms().max(RETRY_MS));
+        self.retry_at_ms = now_ms + rest_ms;
+        self.misses += 1;
+        self.meter.restart();
+    }
+
+    /// Notes a rollback, which ends any pending checkpoint. The next is not put off, so that a job
+    /// which fails more often than its interval still gains ground.
+    pub fn on_rollback(&mut self, now_ms: u64) {
+        (self.now_ms, self.pending_began_ms) = (now_ms, None);
+        self.rollbacks += 1;
+        self.meter.restart();
+    }
+
+    /// The present choice.
+    pub fn policy(&self) -> Policy {
+        let (pace_ms, timeout_ms) = (self.pace_ms(), self.timeout_ms());
+        Policy { interval_ms: self.interval_ms(), pace_ms, timeout_ms, reason: self.reason() }
+    }
+
+    fn interval_ms(&self) -> u64 {
+        let chosen = || self.optimum_ms().min(self.longest_ms()).max(INTERVAL_MIN_MS);
+        self.fixed_ms.unwrap_or_else(chosen)
+    }
+
+    /// The interval that loses the least time to checkpoints and replay together.
+    fn optimum_ms(&self) -> u64 {
+        let (cost_ms, mtbf_ms) = (self.cost_ms(), self.mtbf_ms());
+        ((2.0 * cost_ms * mtbf_ms).sqrt() - cost_ms).max(cost_ms) as u64
+    }
+
+    /// The longest interval that keeps the cap, even if saving takes half as long again as expected.
+    fn longest_ms(&self) -> u64 {
+        let budget_ms = self.work_lost_max_ms - self.work_lost_max_ms / 20;
+        budget_ms.saturating_sub(self.duration_ms().saturating_mul(3) / 2)
+    }
+
+    /// How long the next checkpoint is expected to take, from its order to its acknowledgement.
+    fn duration_ms(&self) -> u64 {
+        let Load { state_bytes, lag_ms, .. } = self.load;
+        let guess_ms = |bytes| self.per_machine(bytes) / SAVE_BYTES_PER_MS;
+        let recent = self.recent.iter().flatten();
+        let worst_ms = recent.map(|&(ms, then)| ms + guess_ms(state_bytes.saturating_sub(then)));
+        let expected_ms = worst_ms.max().unwrap_or(lag_ms + SAVE_FIXED_MS + guess_ms(state_bytes));
+        expected_ms.max(lag_ms + u64::from(self.pace_ms()))
+    }
+
+    fn pace_ms(&self) -> u32 {
+        let most_ms = self.fixed_ms.map_or(self.work_lost_max_ms / 6, |fixed_ms| fixed_ms / 3);
+        let gentle_ms = self.per_machine(self.load.state_bytes) / PACE_BYTES_PER_MS;
+        // A retry is late already.
+        let pace_ms = gentle_ms.min(most_ms) >> self.misses.min(2);
+        pace_ms.try_into().unwrap_or(u32::MAX)
+    }
+
+    /// It doubles with each miss, so that even a very slow disk gets a checkpoint in the end.
+    fn timeout_ms(&self) -> u64 {
+        self.duration_ms()
+            .saturating_mul(4)
+            .max(TIMEOUT_MIN_MS)
+            .saturating_mul(1 << self.misses.min(4))
+    }
+
+    fn cost_ms(&self) -> f64 {
+        let gib = self.load.state_bytes as f64 / f64::from(1 << 30);
+        let least_ms =
+            COST_FIXED_MS + gib * COST_CORE_MS_PER_GIB / f64::from(self.load.cores.max(1));
+        self.meter.cost_ms().unwrap_or(0.0).max(least_ms)
+    }
+
+    /// The mean time between the job's failures.
+    fn mtbf_ms(&self) -> f64 {
+        let prior_ms = MACHINE_MTBF_MS / f64::from(self.load.machines.max(1));
+        let watched_ms = self.now_ms.saturating_sub(self.created_ms) as f64;
+        let failures = PRIOR_WEIGHT + f64::from(self.rollbacks);
+        ((PRIOR_WEIGHT * prior_ms + watched_ms) / failures).min(prior_ms)
+    }
+
+    fn per_machine(&self, bytes: u64) -> u64 {
+        bytes / u64::from(self.load.machines.max(1))
+    }
+
+    fn reason(&self) -> String {
+        let every = span(self.interval_ms());
+        if self.fixed_ms.is_some() {
+            return format!("every {every}, as the job asked");
+        }
+        let (cap, takes) = (span(self.work_lost_max_ms), span(self.duration_ms()));
+        let basis = format!(
+            "a cost of {} and a failure every {}",
+            span(self.cost_ms() as u64),
+            span(self.mtbf_ms() as u64)
+        );
+        if self.longest_ms() < self.duration_ms() {
+            format!(
+                "as often as possible: saving takes {takes}, so a failure may undo more than the \
+                 {cap} allowed; allow more, or use more machines"
+            )
+        } else if self.longest_ms() < self.optimum_ms() {
+            format!(
+                "every {every}, so that a failure undoes at most {cap} when saving takes {takes} \
+                 (Young/Daly gives {} for {basis})",
+                span(self.optimum_ms())
+            )
+        } else {
+            format!("every {every}, the Young/Daly interval for {basis}")
+        }
+    }
+}
+
+fn span(ms: u64) -> String {
+    let seconds = ms as f64 / 1000.0;
+    match ms {
+        0..1_000 => format!("{ms} ms"),
+        1_000..10_000 => format!("{seconds:.1} s"),
+        10_000..300_000 => format!("{seconds:.0} s"),
+        300_000..10_800_000 => format!("{:.0} min", seconds / 60.0),
+        _ => format!("{:.0} h", seconds / 3600.0),
+    }
+}
