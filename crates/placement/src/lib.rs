@@ -1,5 +1,25 @@
 //! Which worker holds which partition, and the patches that change it.
+//!
+//! A [`Placement`] is replicated state. Each operation on it returns [`Patches`]: what to tell the
+//! members that it touches, at a cost in proportion to the change. A [`Planner`] chooses moves for
+//! an operator's request, and the [`Balancer`] chooses them from measured load. All of it is
+//! deterministic and free of I/O.
 
+mod balance;
+mod error;
+mod follow;
+mod graph;
+mod layout;
+mod placement;
+mod plan;
+mod rearrange;
+mod restart;
 mod share;
+mod tree;
 
+pub use balance::{Advice, Balancer, Cost, Pace};
+pub use error::PlacementError;
+pub use placement::{Capacity, Members, Patches, Placement};
+pub use plan::Planner;
+pub use rearrange::{Move, Rearrangement};
 pub use share::*;

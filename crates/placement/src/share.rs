@@ -1,5 +1,7 @@
 //! A worker's share of a job, as the changes that build it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use stencil_model::{Link, PartitionId, SetId, id_type};
 
@@ -28,6 +30,23 @@ pub struct SharePatch {
     pub relinks: Vec<(PartitionId, Routes)>,
     /// Its new place in the reduction tree. A member that leaves the job is given `Branch::Outside`.
     pub branch: Option<Branch>,
+}
+
+impl SharePatch {
+    /// The members that it names, whose addresses its receiver needs.
+    pub fn members(&self) -> BTreeSet<MemberId> {
+        let arriving = self.arrivals.iter().map(|arrival| &arrival.routes);
+        let routes = arriving.chain(self.relinks.iter().map(|(_, routes)| routes));
+        let mut named = BTreeSet::new();
+        named.extend(routes.flat_map(|routes| routes.owners.iter().flatten()));
+        named.extend(self.arrivals.iter().filter_map(|arrival| arrival.from));
+        named.extend(self.departures.iter().filter_map(|&(_, to)| to));
+        named.extend(self.reroutes.iter().map(|reroute| reroute.owner));
+        if let Some(Branch::Inside { parent, children }) = &self.branch {
+            named.extend(parent.iter().chain(children));
+        }
+        named
+    }
 }
 
 /// A partition that a member gains.

@@ -1,0 +1,73 @@
+//! Keeps shares in step with a job's structure.
+
+use std::collections::BTreeSet;
+
+use stencil_model::{Change, Declaration, Edit, PartitionId, Structure};
+
+use crate::graph::neighbours;
+use crate::plan::Draft;
+use crate::{Move, Patches, Placement, layout};
+
+impl Placement {
+    /// Applies a checked `change` to `structure`, and places any new partitions. The job must have
+    /// started, so that it has members.
+    ///
+    /// Costs O(changed × degree × log job). A new topology changes every partition.
+    pub fn follow(&mut self, structure: &mut Structure, change: &Change) -> Patches {
+        let mut patches = Patches::new();
+        let mut relinked = match change {
+            Change::Declare(Declaration::Topology(_)) => structure.partitions().clone(),
+            Change::Declare(_) => BTreeSet::new(),
+            Change::Set(partitions) => partitions.clone(),
+            Change::Edit(edit) => loosened(structure, edit),
+        };
+        structure.apply(change);
+        if let Change::Edit(edit) = change {
+            for &partition in &edit.remove {
+                let owner = self.unassign(partition).expect("the edit was checked");
+                patches.entry(owner).or_default().departures.push((partition, None));
+            }
+            let added: BTreeSet<_> = edit.add.iter().copied().collect();
+            if !self.owners.is_empty() {
+                relinked.extend(added.iter().flat_map(|&new| neighbours(structure, new)));
+            }
+            relinked.retain(|partition| !added.contains(partition));
+            self.place(structure, &added);
+            for partition in added {
+                let arrival = self.arrival(structure, partition, None);
+                patches.entry(self.owners[&partition]).or_default().arrivals.push(arrival);
+            }
+        }
+        for partition in relinked {
+            if let Some(owner) = self.owner(partition) {
+                let routes = self.routes(structure, partition);
+                patches.entry(owner).or_default().relinks.push((partition, routes));
+            }
+        }
+        self.seal(patches)
+    }
+
+    /// Finds owners for `orphans`, which are all the partitions of `structure` that have none.
+    pub(crate) fn place(&mut self, structure: &Structure, orphans: &BTreeSet<PartitionId>) {
+        if orphans.is_empty() {
+            return;
+        }
+        let moves = if self.owners.is_empty() {
+            layout::first(structure, self)
+        } else {
+            let mut draft = Draft::new(self.planner(structure, &|_| 0));
+            draft.adopt(orphans).expect("a partition of no known size fits anywhere");
+            draft.finish().moves
+        };
+        for Move { partition, to } in moves {
+            self.assign(partition, to);
+        }
+    }
+}
+
+/// The partitions that lose a neighbour to `edit`, or lose or gain an edge.
+fn loosened(structure: &Structure, edit: &Edit) -> BTreeSet<PartitionId> {
+    let edges = edit.remove_edges.iter().chain(&edit.add_edges);
+    let bereft = edit.remove.iter().flat_map(|&gone| neighbours(structure, gone));
+    edges.flat_map(|edge| [edge.from, edge.to]).chain(bereft).collect()
+}

@@ -1,0 +1,41 @@
+//! Who is linked to whom, over all topologies.
+
+use stencil_model::{PartitionId, Structure};
+
+/// The other end of each link of `partition`. A neighbour comes once for each link.
+pub(crate) fn neighbours(
+    structure: &Structure,
+    partition: PartitionId,
+) -> impl Iterator<Item = PartitionId> {
+    let links = structure.topologies().flat_map(move |t| structure.links(partition, t));
+    links.map(|link| link.neighbour).filter(move |&neighbour| neighbour != partition)
+}
+
+/// The links among some partitions, which it numbers from zero as *vertices*.
+pub(crate) struct Graph {
+    /// By vertex, in ascending order.
+    pub partitions: Vec<PartitionId>,
+    starts: Vec<usize>,
+    ends: Vec<u32>,
+}
+
+impl Graph {
+    /// The graph of `partitions`, which ascend. Links to any others are left out.
+    pub fn new(structure: &Structure, partitions: Vec<PartitionId>) -> Self {
+        let (mut starts, mut ends) = (vec![0], Vec::new());
+        for &partition in &partitions {
+            let vertex = |other| partitions.binary_search(&other).ok().map(|v| v as u32);
+            ends.extend(neighbours(structure, partition).filter_map(vertex));
+            starts.push(ends.len());
+        }
+        Self { partitions, starts, ends }
+    }
+
+    pub fn len(&self) -> usize {
+        self.partitions.len()
+    }
+
+    pub fn neighbours(&self, vertex: usize) -> impl Iterator<Item = usize> {
+        self.ends[self.starts[vertex]..self.starts[vertex + 1]].iter().map(|&end| end as usize)
+    }
+}

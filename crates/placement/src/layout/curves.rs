@@ -1,0 +1,122 @@
+//! Orders for the tiles of a grid, in any number of dimensions.
+
+use stencil_model::{Grid, PartitionId};
+
+type Point = [u32; Grid::AXES_MAX];
+
+/// Where each vertex lies.
+pub(super) struct Tiles<'a> {
+    extents: &'a [u32],
+    points: Vec<Point>,
+}
+
+impl<'a> Tiles<'a> {
+    pub fn new(grid: &'a Grid, partitions: &[PartitionId]) -> Self {
+        let points = partitions.iter().map(|&partition| grid.coordinates(partition)).collect();
+        Self { extents: &grid.tiles, points }
+    }
+
+    /// Cross-sections for [`Self::strips`] that make each of `members` runs nearly a cube. A zero
+    /// marks the axis that the strips run along.
+    pub fn strip_widths(&self, members: usize) -> impl Iterator<Item = Point> {
+        let share = (self.points.len() / members).max(1) as u64;
+        let long_axes = self.extents.iter().filter(|&&extent| extent > 1).count().max(1) as u32;
+        let side = (1..).take_while(|side: &u64| side.pow(long_axes) <= share).count() as u32;
+        let along = (0..self.extents.len()).filter(|&axis| self.extents[axis] > 1);
+        along.flat_map(move |axis| {
+            [side, side + 1].map(|width| std::array::from_fn(|a| if a == axis { 0 } else { width }))
+        })
+    }
+
+    /// Up one strip and down the next. Where the sizes divide, this is the grid's own tiling.
+    pub fn strips(&self, widths: &Point) -> Vec<usize> {
+        let along = widths.iter().position(|&width| width == 0).unwrap_or(0);
+        self.sorted_by(|point| {
+            let snake = |before: u64, at: u32, count: u32| {
+                let at = if before.is_multiple_of(2) { at } else { count - 1 - at };
+                before * u64::from(count) + u64::from(at)
+            };
+            let across = (0..self.extents.len()).filter(|&axis| axis != along);
+            let strip = across.fold(0, |strip, axis| {
+                snake(strip, point[axis] / widths[axis], self.extents[axis].div_ceil(widths[axis]))
+            });
+            snake(strip, point[along], self.extents[along])
+        })
+    }
+
+    /// Along a Hilbert curve through the smallest cube that holds the grid.
+    pub fn hilbert(&self) -> Vec<usize> {
+        let axes = self.extents.len();
+        let longest = self.extents.iter().max().map_or(1, |&extent| extent.max(2));
+        let bits = ((longest - 1).ilog2() + 1).min(u128::BITS / axes as u32);
+        self.sorted_by(|&(mut point)| hilbert_index(&mut point[..axes], bits))
+    }
+
+    /// Halves the members again and again, cutting their tiles across the longest axis.
+    pub fn bisection(&self, bounds: &[usize]) -> Vec<usize> {
+        let mut order: Vec<_> = (0..self.points.len()).collect();
+        let mut pending = vec![bounds];
+        while let Some(bounds) = pending.pop() {
+            let middle = bounds.len() / 2;
+            let part = &mut order[bounds[0]..bounds[bounds.len() - 1]];
+            if bounds.len() <= 2 || part.is_empty() {
+                continue;
+            }
+            let spread = |&axis: &usize| {
+                let values = || part.iter().map(|&vertex| self.points[vertex][axis]);
+                values().max().unwrap_or(0) - values().min().unwrap_or(0)
+            };
+            let axis = (0..self.extents.len()).max_by_key(spread).unwrap_or(0);
+            // Keys are distinct, so the halves do not depend on how the selection is done.
+            let split = (bounds[middle] - bounds[0]).min(part.len() - 1);
+            part.select_nth_unstable_by_key(split, |&vertex| (self.points[vertex][axis], vertex));
+            pending.extend([&bounds[..=middle], &bounds[middle..]]);
+        }
+        order
+    }
+
+    fn sorted_by<K: Ord>(&self, key: impl Fn(&Point) -> K) -> Vec<usize> {
+        let mut order: Vec<_> = (0..self.points.len()).collect();
+        order.sort_by_cached_key(|&vertex| key(&self.points[vertex]));
+        order
+    }
+}
+
+/// How far along the curve `point` lies, by Skilling's method (AIP Conf. Proc. 707, 2004).
+fn hilbert_index(point: &mut [u32], bits: u32) -> u128 {
+    // Undo the reflections and rotations of each level, which leaves a Gray code.
+    for level in (1..bits).rev() {
+        let below = (1 << level) - 1;
+        for axis in 0..point.len() {
+            if point[axis] >> level & 1 == 1 {
+                point[0] ^= below;
+            } else {
+                let differ = (point[0] ^ point[axis]) & below;
+                point[0] ^= differ;
+                point[axis] ^= differ;
+            }
+        }
+    }
+    let digits = (0..bits).rev().flat_map(|level| point.iter().map(move |at| at >> level & 1));
+    digits.fold(0, |index, digit| index << 1 | (index & 1 ^ u128::from(digit)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn curves_step_from_a_tile_to_its_neighbour() {
+        for extents in [&[16, 16][..], &[8, 8, 8], &[4, 4, 4, 4]] {
+            let grid = Grid::new(extents);
+            let partitions: Vec<_> = (0..grid.count() as u32).map(PartitionId).collect();
+            let tiles = Tiles::new(&grid, &partitions);
+            for order in [tiles.hilbert(), tiles.strips(&[1, 0, 1, 1, 1, 1])] {
+                for pair in order.windows(2) {
+                    let (a, b) = (tiles.points[pair[0]], tiles.points[pair[1]]);
+                    assert_eq!(a.iter().zip(b).map(|(a, b)| a.abs_diff(b)).sum::<u32>(), 1);
+                }
+            }
+        }
+    }
+}

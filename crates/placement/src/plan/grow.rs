@@ -1,0 +1,110 @@
+//! Gives new members a fair share.
+
+use std::collections::{BTreeMap, BinaryHeap};
+
+use stencil_model::PartitionId;
+
+use super::adopt::Frontier;
+use super::{Draft, Planned};
+use crate::graph::neighbours;
+use crate::{MemberId, Members, Move, Planner};
+
+/// Who gives up partitions.
+struct Levy {
+    /// What members must give for the fullest to end as low as it can.
+    dues: BTreeMap<MemberId, u64>,
+    /// How many more may come from anyone, which lets a share be compact.
+    free: u64,
+}
+
+impl Planner<'_> {
+    /// Lets `joining` in, and gives each a share in proportion to its cores, in few pieces.
+    pub fn grow(self, joining: &Members) -> Planned {
+        self.placement.check_members(&Default::default(), joining)?;
+        let cores = joining.values().map(|capacity| capacity.weight()).sum();
+        let (mut shares, mut cores_before) = (Vec::new(), 0);
+        for (&member, capacity) in joining {
+            let before = self.placement.fair_share(cores_before, cores);
+            cores_before += capacity.weight();
+            shares.push((member, self.placement.fair_share(cores_before, cores) - before));
+        }
+        let mut levy = self.levy(shares.iter().map(|&(_, share)| share).sum());
+        let mut draft = Draft::new(self);
+        for (member, share) in shares {
+            draft.join(member, joining[&member]);
+            draft.gather(member, share, &mut levy, cores);
+        }
+        Ok(draft.finish())
+    }
+
+    /// Takes `count` partitions, one at a time, from whoever is fullest.
+    fn levy(self, count: u64) -> Levy {
+        let entry = |id: MemberId, taken: u64| {
+            let member = &self.placement.members[&id];
+            let level = member.capacity.level(member.fill.saturating_sub(taken));
+            (taken < member.partitions.len() as u64).then_some((level, id, taken))
+        };
+        let fullest = self.placement.by_level.iter().rev().take(count as usize + 1);
+        let mut heap: BinaryHeap<_> = fullest.filter_map(|&(_, id)| entry(id, 0)).collect();
+        let mut takings = Vec::new();
+        while takings.len() < count as usize
+            && let Some((level, id, taken)) = heap.pop()
+        {
+            takings.push((level, id));
+            heap.extend(entry(id, taken + 1));
+        }
+        let level_left = heap.peek().map_or(0, |&(level, ..)| level);
+        let mut levy = Levy { dues: BTreeMap::new(), free: 0 };
+        for (level, id) in takings {
+            *if level > level_left { levy.dues.entry(id).or_default() } else { &mut levy.free } +=
+                1;
+        }
+        levy
+    }
+}
+
+impl Draft<'_> {
+    /// Grows a share of `count` partitions for `to`, one of `joining` new cores.
+    fn gather(&mut self, to: MemberId, count: u64, levy: &mut Levy, joining: u64) {
+        let Planner { placement, structure, .. } = self.planner;
+        let mut frontier = Frontier::default();
+        for _ in 0..count {
+            let can_spare = |from: MemberId| {
+                let tally = self.tally(from);
+                let fair = placement.fair_share(tally.capacity.weight(), joining);
+                levy.free > 0 && tally.fill > fair - fair / 4
+            };
+            let can_give = |from| levy.dues.contains_key(&from) || can_spare(from);
+            let claim = frontier.pop(|Move { partition, .. }| {
+                !self.is_moved(partition) && placement.owner(partition).is_some_and(can_give)
+            });
+            let partition = claim.map(|claim| claim.partition).or_else(|| {
+                let fullest = placement.by_level.iter().rev().map(|&(_, member)| member);
+                let mut givers = levy.dues.keys().copied().chain(fullest.filter(|&m| can_spare(m)));
+                givers.find_map(|from| self.loosest(from))
+            });
+            let Some(partition) = partition.filter(|&partition| self.fits(Move { partition, to }))
+            else {
+                return;
+            };
+            let from = placement.owners[&partition];
+            match levy.dues.remove(&from) {
+                Some(1) => {}
+                Some(due) => drop(levy.dues.insert(from, due - 1)),
+                None => levy.free -= 1,
+            }
+            self.assign(partition, to);
+            neighbours(structure, partition).for_each(|next| frontier.link(next, to));
+        }
+    }
+
+    /// A partition of `member` that has few links to its others, from among its first few.
+    fn loosest(&self, member: MemberId) -> Option<PartitionId> {
+        let staying = self.planner.placement.partitions(member).iter().copied();
+        let ties = |&partition: &PartitionId| {
+            let ties = self.ties(partition);
+            (ties.get(&member).copied(), std::cmp::Reverse(ties.len()))
+        };
+        staying.filter(|&partition| !self.is_moved(partition)).take(32).min_by_key(ties)
+    }
+}

@@ -1,0 +1,90 @@
+//! Moves a given number of partitions, and harms the placement as little as it can.
+
+use std::collections::BTreeMap;
+
+use stencil_model::PartitionId;
+
+use super::{Draft, Planned};
+use crate::{MemberId, Move, PlacementError, Planner};
+
+/// A partition that a member could give up, and the neighbour that has most links to it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Offer {
+    links_healed: i64,
+    partition: PartitionId,
+    to: Option<MemberId>,
+}
+
+impl Planner<'_> {
+    /// Moves `count` partitions, as swaps across borders. Each member offers its loosest partition
+    /// first, so later calls tend to heal the borders that earlier ones frayed.
+    pub fn count(self, count: u32) -> Planned {
+        let placement = self.placement;
+        let (partitions, members) = (placement.owners.len(), placement.members.len());
+        if count as usize > partitions {
+            return Err(PlacementError::TooMany { asked: count, partitions });
+        }
+        if members < 2 {
+            return Err(PlacementError::NoMembers);
+        }
+        let mut shuffle = Shuffle { draft: Draft::new(self), offers: BTreeMap::new() };
+        let last = placement.members.last_key_value().map_or(0, |(member, _)| member.0);
+        let scattered = placement.epoch.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+        let start = MemberId((scattered % (u64::from(last) + 1)) as u32);
+        let lap = || placement.members.range(start..).chain(placement.members.range(..start));
+        let mut givers = lap().map(|(&member, _)| member).cycle().peekable();
+        let mut idle_turns = 0;
+        while let left @ 1.. = count as usize - shuffle.draft.moved()
+            && let (Some(giver), Some(&next)) = (givers.next(), givers.peek())
+        {
+            idle_turns = if shuffle.trade(giver, next, left > 1) { 0 } else { idle_turns + 1 };
+            if idle_turns == members {
+                let mut staying = placement.owners.keys().filter(|&&p| !shuffle.draft.is_moved(p));
+                return Err(PlacementError::NoRoom(staying.next().copied().unwrap_or_default()));
+            }
+        }
+        shuffle.draft.check_memory()?;
+        Ok(shuffle.draft.finish())
+    }
+}
+
+struct Shuffle<'a> {
+    draft: Draft<'a>,
+    /// What each member has yet to give, the best last.
+    offers: BTreeMap<MemberId, Vec<Offer>>,
+}
+
+impl Shuffle<'_> {
+    /// Moves one partition of `giver` to a neighbour, or else to `next`, and one back if `swap`.
+    fn trade(&mut self, giver: MemberId, next: MemberId, swap: bool) -> bool {
+        let Some(&Offer { partition, to, .. }) = self.offers(giver).last() else { return false };
+        let to = to.unwrap_or(next);
+        let answers = self.offers(to);
+        let facing = answers.iter().rposition(|offer| offer.to == Some(giver));
+        let answer = facing.or(answers.len().checked_sub(1)).filter(|_| swap);
+        if let Some(index) = answer {
+            let answer = answers.remove(index).partition;
+            self.draft.assign(answer, giver);
+        } else if !self.draft.fits(Move { partition, to }) {
+            return false;
+        }
+        self.offers(giver).pop();
+        self.draft.assign(partition, to);
+        true
+    }
+
+    fn offers(&mut self, member: MemberId) -> &mut Vec<Offer> {
+        let offer = |&partition: &PartitionId| {
+            let mut ties = self.draft.ties(partition);
+            let own = ties.remove(&member).unwrap_or(0);
+            let (links, to) = ties.into_iter().map(|(to, links)| (links, to)).max().unzip();
+            Offer { links_healed: links.unwrap_or(0) - own, partition, to }
+        };
+        self.offers.entry(member).or_insert_with(|| {
+            let partitions = self.draft.planner.placement.partitions(member);
+            let mut offers: Vec<_> = partitions.iter().map(offer).collect();
+            offers.sort_unstable();
+            offers
+        })
+    }
+}

@@ -1,0 +1,53 @@
+//! Starts an attempt: a job's first, or one after a rollback.
+
+use std::collections::BTreeSet;
+
+use stencil_model::Structure;
+
+use crate::{MemberId, Members, Move, Patches, Placement, PlacementError};
+
+impl Placement {
+    /// Goes back to `structure`, without the `lost` members and with the `fresh` ones, and returns
+    /// every member's whole share. A job starts by restarting the default placement.
+    ///
+    /// Fresh members take over the partitions of lost ones whole, in order. Those of the other
+    /// lost members are spread evenly, and the other fresh members get a fair share. Everything
+    /// else stays where it is, near its own checkpoint. Costs O(job), as the rollback does.
+    pub fn restart(
+        &mut self,
+        structure: &Structure,
+        lost: &BTreeSet<MemberId>,
+        fresh: &Members,
+    ) -> Result<Patches, PlacementError> {
+        self.check_members(lost, fresh)?;
+        let undone = self.owners.keys().filter(|p| !structure.partitions().contains(p));
+        for partition in undone.copied().collect::<Vec<_>>() {
+            self.unassign(partition);
+        }
+        let (mut newcomers, mut branches) = (fresh.clone(), BTreeSet::new());
+        for &member in lost {
+            let (partitions, fill) = (self.partitions(member).clone(), self.members[&member].fill);
+            for &partition in &partitions {
+                self.unassign(partition);
+            }
+            self.dismiss(member, &mut branches);
+            let Some((heir, capacity)) = newcomers.pop_first() else { continue };
+            self.admit(heir, capacity, &mut branches);
+            for partition in partitions {
+                self.assign(partition, heir);
+            }
+            self.update(heir, |heir| heir.fill = fill);
+        }
+        let growth = match self.owners.len() == structure.partitions().len() {
+            true => self.planner(structure, &|_| 0).grow(&newcomers).unwrap_or_default().moves,
+            false => Vec::new(),
+        };
+        newcomers.into_iter().for_each(|(id, capacity)| self.admit(id, capacity, &mut branches));
+        for Move { partition, to } in growth {
+            self.assign(partition, to);
+        }
+        let orphans = structure.partitions().iter().filter(|p| !self.owners.contains_key(p));
+        self.place(structure, &orphans.copied().collect());
+        Ok(self.seal(self.shares(structure)))
+    }
+}

@@ -1,0 +1,48 @@
+//! First placement is even and compact.
+
+use stencil_model::*;
+use stencil_placement::*;
+
+use crate::jobs::{Job, members};
+
+#[test]
+fn a_grid_that_divides_is_tiled() {
+    let job = Job::grid(&[40, 30], 60);
+    assert_eq!(job.counts(), (20, 20));
+    assert_eq!(job.cut(), 9 * 30 + 5 * 40);
+    assert_eq!(Job::grid(&[12, 12, 12], 27).cut(), 3 * 2 * 144);
+    assert_eq!(Job::grid(&[8, 5], 2).cut(), 5);
+}
+
+#[test]
+fn land_leaves_shares_even_and_compact() {
+    let wet =
+        |p: &PartitionId| (p.0 / 70).abs_diff(30).pow(2) + (p.0 % 70).abs_diff(25).pow(2) > 400;
+    let job = Job::sea(&[61, 70], 151, wet);
+    assert_eq!(job.counts(), (19, 20));
+    assert!(job.cut() < 151 * 19 / 2, "{}", job.cut());
+}
+
+#[test]
+fn a_mesh_with_scrambled_ids_is_cut_nearly_as_well_as_a_grid() {
+    let id = |row: u32, column: u32| PartitionId((row * 40 + column) * 611 % 1601);
+    let mut edit = Edit::default();
+    for (row, column) in (0..1600).map(|tile| (tile / 40, tile % 40)) {
+        let edge = |to| Edge { topology: TopologyId(0), from: id(row, column), to };
+        edit.add.push(id(row, column));
+        edit.add_edges.extend((row > 0).then(|| edge(id(row - 1, column))));
+        edit.add_edges.extend((column > 0).then(|| edge(id(row, column - 1))));
+    }
+    let job = Job::new(&members(0..80), Some(Topology::Graph), edit);
+    assert_eq!(job.counts(), (20, 20));
+    assert!(job.cut() * 10 < Job::grid(&[40, 40], 80).cut() * 13, "{}", job.cut());
+}
+
+#[test]
+fn without_a_topology_ids_are_dealt_in_runs_by_cores() {
+    let mut workers = members(0..2);
+    workers.insert(MemberId(0), Capacity { cores: 2, memory_bytes: 0 });
+    let edit = Edit { add: (0..10).map(PartitionId).collect(), ..Edit::default() };
+    let job = Job::new(&workers, None, edit);
+    assert_eq!(job.placement.partitions(MemberId(0)), &[PartitionId(0), PartitionId(1)].into());
+}

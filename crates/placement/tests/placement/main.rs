@@ -1,0 +1,6 @@
+//! Placement, seen from outside: what members are told, and what that costs.
+
+mod jobs;
+mod layout;
+mod plans;
+mod rebuild;

@@ -1,0 +1,127 @@
+//! Plans keep the balance, refusals change nothing, and patches cost what changed.
+
+use std::collections::BTreeSet;
+
+use stencil_model::*;
+use stencil_placement::PlacementError::*;
+use stencil_placement::*;
+
+use crate::jobs::{Job, members};
+
+fn ids<const N: usize>(ids: [u32; N]) -> BTreeSet<MemberId> {
+    ids.map(MemberId).into()
+}
+
+#[test]
+fn an_unsound_plan_is_refused_and_changes_nothing() {
+    let mut job = Job::grid(&[2, 2], 2);
+    let before = job.placement.clone();
+    let mut refusal = |moves: &[(u32, u32)], join, leave| {
+        let to_move = |&(p, to): &_| Move { partition: PartitionId(p), to: MemberId(to) };
+        let moves = moves.iter().map(to_move).collect();
+        let plan = Rearrangement { moves, join: members(join), leave, measured: false };
+        job.placement.rearrange(&job.structure, &plan).unwrap_err()
+    };
+    assert_eq!(refusal(&[(0, 1), (9, 1)], 5..6, ids([])), UnknownPartition(PartitionId(9)));
+    assert_eq!(refusal(&[(0, 7)], 0..0, ids([])), UnknownMember(MemberId(7)));
+    assert_eq!(refusal(&[(0, 1)], 0..0, ids([1])), UnknownMember(MemberId(1)));
+    assert_eq!(refusal(&[(0, 1), (0, 0)], 0..0, ids([])), MovedTwice(PartitionId(0)));
+    assert_eq!(refusal(&[(0, 1)], 0..0, ids([0])), NotEmpty(MemberId(0), PartitionId(1)));
+    assert_eq!(refusal(&[], 1..2, ids([])), AlreadyMember(MemberId(1)));
+    assert_eq!(refusal(&[], 0..0, ids([0, 1])), NoMembers);
+    assert_eq!(job.placement, before);
+    assert_eq!(job.planner().count(5), Err(TooMany { asked: 5, partitions: 4 }));
+}
+
+#[test]
+fn plans_respect_memory() {
+    let job = Job::grid(&[3, 4], 3);
+    let planner = job.placement.planner(&job.structure, &|member| [400, 950, 400][member.index()]);
+    let first = *job.placement.partitions(MemberId(0)).first().unwrap();
+    let refusal = OutOfMemory { member: MemberId(1), needed: 1050, limit: 1000 };
+    assert_eq!(planner.named(&[first], Some(MemberId(1))), Err(refusal));
+    assert_eq!(planner.named(&[first], None).unwrap().moves[0].to, MemberId(2));
+    let drain = planner.drain(&ids([0]), &members(0..0)).unwrap();
+    assert!(drain.moves.iter().all(|m| m.to == MemberId(2)));
+    assert!(matches!(planner.drain(&ids([0, 2]), &members(0..0)), Err(NoRoom(_))));
+}
+
+#[test]
+fn a_thousand_shuffles_keep_the_balance_and_the_borders() {
+    let mut job = Job::grid(&[20, 16], 16);
+    let cut = job.cut();
+    for _ in 0..1000 {
+        let plan = job.planner().count(4).unwrap();
+        assert_eq!(job.apply(&plan).values().map(|p| p.arrivals.len()).sum::<usize>(), 4);
+    }
+    assert_eq!(job.counts(), (20, 20));
+    assert!(job.cut() * 10 < cut * 14, "{cut} became {}", job.cut());
+}
+
+#[test]
+fn a_drained_share_is_spread_evenly_or_inherited_whole() {
+    let mut job = Job::grid(&[20, 16], 16);
+    let share = job.placement.partitions(MemberId(5)).clone();
+    job.apply(&job.planner().drain(&ids([5]), &members(20..21)).unwrap());
+    assert_eq!(job.placement.partitions(MemberId(20)), &share);
+    job.apply(&job.planner().drain(&ids([20]), &members(0..0)).unwrap());
+    assert_eq!(job.counts(), (21, 22));
+}
+
+#[test]
+fn newcomers_relieve_the_fullest_and_get_compact_shares() {
+    let mut job = Job::grid(&[20, 16], 8);
+    job.apply(&job.planner().grow(&members(8..16)).unwrap());
+    assert_eq!(job.counts(), (20, 20));
+    let mut job = Job::grid(&[60, 60], 180);
+    job.apply(&job.planner().grow(&members(180..181)).unwrap());
+    assert_eq!(job.placement.partitions(MemberId(180)).len(), 19);
+    assert!(job.border(MemberId(180)) <= 36, "{}", job.border(MemberId(180)));
+}
+
+#[test]
+fn a_restart_moves_only_what_was_lost() {
+    let mut job = Job::grid(&[20, 16], 16);
+    let before = job.placement.clone();
+    job.placement.restart(&job.structure, &ids([3, 9]), &members(16..17)).unwrap();
+    for member in job.placement.members() {
+        let heir_of = if member == MemberId(16) { MemberId(3) } else { member };
+        assert!(job.placement.partitions(member).is_superset(before.partitions(heir_of)));
+    }
+    assert_eq!(job.counts(), (21, 22));
+}
+
+#[test]
+fn a_new_partition_joins_its_neighbours() {
+    let mut job = Job::sea(&[21, 16], 16, |p| p.0 < 320);
+    let edit = Edit { add: vec![PartitionId(330)], ..Edit::default() };
+    job.placement.follow(&mut job.structure, &Change::Edit(edit));
+    assert_eq!(job.placement.owner(PartitionId(330)), job.placement.owner(PartitionId(314)));
+}
+
+#[test]
+fn patches_do_not_grow_with_the_job() {
+    let costs = |tiles: &[u32], workers| {
+        let mut job = Job::grid(tiles, workers);
+        let looks = std::cell::Cell::new(0);
+        let held = |_| {
+            looks.set(looks.get() + 1);
+            0
+        };
+        let mut costs = Vec::new();
+        for request in 0..3 {
+            let planner = job.placement.planner(&job.structure, &held);
+            let plan = match request {
+                0 => planner.count(60),
+                1 => planner.drain(&ids([0, 40]), &members(0..0)),
+                _ => planner.grow(&members(9000..9001)),
+            };
+            let patches = job.apply(&plan.unwrap());
+            let bytes = postcard::to_stdvec(&patches).unwrap().len();
+            costs.extend([looks.take() as usize, patches.len(), bytes]);
+        }
+        costs
+    };
+    let (small, large) = (costs(&[80, 75], 300), costs(&[240, 250], 3000));
+    assert!(small.iter().zip(&large).all(|(s, l)| l * 2 < s * 3), "{small:?} became {large:?}");
+}
