@@ -19,6 +19,11 @@ impl Buffer {
         Self { words: vec![0; len.div_ceil(WORD)], len }
     }
 
+    /// How long it can grow without allocating.
+    pub fn capacity(&self) -> usize {
+        self.words.len() * WORD
+    }
+
     /// Empties the buffer and keeps its memory.
     pub fn clear(&mut self) {
         self.len = 0;

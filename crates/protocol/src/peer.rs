@@ -1,7 +1,7 @@
 //! Between two workers of one job. There is no resending: a broken link means a rollback.
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Accumulator, PartitionId, Scalar, Side};
+use stencil_model::{Accumulator, FieldId, PartitionId, Scalar, Side};
 
 use crate::*;
 
@@ -34,13 +34,8 @@ pub enum Content {
     Partials(MemberId, Vec<Accumulator>),
     /// Their results, from the parent.
     Totals(Vec<Scalar>),
-    /// A piece of a moving partition, whose bytes follow.
-    Parcel {
-        /// The partition.
-        partition: PartitionId,
-        /// Where this piece begins.
-        offset: u64,
-        /// The size of all the pieces.
-        total: u64,
-    },
+    /// The bytes from this offset on, which follow, of one field of a moving partition.
+    Piece(PartitionId, FieldId, u64),
+    /// The rest of a moving partition, which follows. It comes after all the pieces.
+    Handover(PartitionId),
 }

@@ -164,8 +164,9 @@ pub enum FromWorker {
     Hello(Box<Hello>),
     /// How far it has come.
     Report(Report),
-    /// The answer to the fetch at this position. Sent once: if it is lost, fetch again.
-    Fetched(Seat, Position, Pieces),
+    /// Part of the answer to the fetch at this position, and whether it is the last part. Sent
+    /// once: if it is lost, fetch again.
+    Fetched(Seat, Position, Pieces, bool),
     /// Something is wrong. Sent again in each new session, while the seat lasts.
     Trouble(Seat, Trouble),
     /// What its partitions cost since it was last asked.
