@@ -1,22 +1,36 @@
 //! Bytes that can be viewed as numbers.
 
+use std::sync::OnceLock;
+
 use bytemuck::Pod;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const WORD: usize = size_of::<u64>();
 
+/// Memory, aligned to eight, that another process can see too.
+pub trait SharedMemory: Send + Sync {
+    /// All of it.
+    fn bytes(&self) -> &[u8];
+    /// All of it, to change.
+    fn bytes_mut(&mut self) -> &mut [u8];
+    /// At least `len` other bytes of the same kind, unless there is no room.
+    fn another(&self, len: usize) -> Option<Box<dyn SharedMemory>>;
+}
+
 /// A growable run of bytes, aligned to eight. It holds one partition's field, or one halo.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Buffer {
     /// At least `len` bytes. Never shortened, so that refilling does not allocate or zero.
     words: Vec<u64>,
     len: usize,
+    /// Once set, this holds the contents, and `words` is freed at the next change.
+    shared: OnceLock<Box<dyn SharedMemory>>,
 }
 
 impl Buffer {
     /// `len` zero bytes.
     pub fn zeroed(len: usize) -> Self {
-        Self { words: vec![0; len.div_ceil(WORD)], len }
+        Self { words: vec![0; len.div_ceil(WORD)], len, shared: OnceLock::new() }
     }
 
     /// How long it can grow without allocating.
@@ -59,25 +73,69 @@ impl Buffer {
         bytemuck::cast_slice_mut(self)
     }
 
+    /// Whether the contents are in [`SharedMemory`].
+    pub fn is_shared(&self) -> bool {
+        self.shared.get().is_some()
+    }
+
+    /// Moves the contents into `memory`, which is large enough, unless they are shared already.
+    /// They stay there until they outgrow it.
+    pub fn share(&self, mut memory: Box<dyn SharedMemory>) {
+        memory.bytes_mut()[..self.len].copy_from_slice(self);
+        self.shared.get_or_init(|| memory);
+    }
+
     fn set_len(&mut self, len: usize) {
-        if len > self.words.len() * WORD {
-            self.words.resize(len.div_ceil(WORD), 0);
+        match self.shared.get() {
+            None if len > self.words.len() * WORD => self.words.resize(len.div_ceil(WORD), 0),
+            Some(memory) if len > memory.bytes().len() => {
+                let mut grown = Self::zeroed(len);
+                grown[..self.len].copy_from_slice(self);
+                *self = grown;
+            }
+            _ => {}
         }
         self.len = len;
+    }
+}
+
+impl Clone for Buffer {
+    fn clone(&self) -> Self {
+        let mut copy = Self { len: self.len, ..Self::default() };
+        match self.shared.get() {
+            None => copy.words.clone_from(&self.words),
+            Some(memory) => {
+                let Some(other) = memory.another(self.len) else { return Self::from(&self[..]) };
+                copy.shared = other.into();
+                copy.copy_from_slice(self);
+            }
+        }
+        copy
     }
 }
 
 impl std::ops::Deref for Buffer {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
-        &bytemuck::cast_slice(&self.words)[..self.len]
+        match self.shared.get() {
+            None => &bytemuck::cast_slice(&self.words)[..self.len],
+            Some(memory) => &memory.bytes()[..self.len],
+        }
     }
 }
 
 impl std::ops::DerefMut for Buffer {
+    #[inline]
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut bytemuck::cast_slice_mut(&mut self.words)[..self.len]
+        match self.shared.get_mut() {
+            None => &mut bytemuck::cast_slice_mut(&mut self.words)[..self.len],
+            Some(memory) => {
+                self.words = Vec::new();
+                &mut memory.bytes_mut()[..self.len]
+            }
+        }
     }
 }
 

@@ -21,7 +21,7 @@ mod schema;
 mod structure;
 mod tile;
 
-pub use buffer::Buffer;
+pub use buffer::{Buffer, SharedMemory};
 pub use error::{Failure, ModelError, Place};
 pub use exact_sum::ExactSum;
 pub use grid::{Grid, Side};

@@ -1,0 +1,68 @@
+//! Loads kernels written in C, Fortran and Python.
+//!
+//! A shared library is loaded into the worker, and calls back through `stencil.h`. A Python
+//! function runs in a *host* process, one for each thread that runs tasks, on memory that it shares
+//! with the worker. Either kind takes the positional arguments that its [`Signature`] lists.
+
+mod native;
+pub mod printing;
+pub mod python;
+mod signature;
+mod view;
+
+use std::sync::Arc;
+
+use stencil_model::{
+    Kernel, KernelError, KernelLoader, KernelSource, KernelSpec, Registry, Schema,
+};
+
+pub use signature::{Argument, Signature};
+pub use view::dtype_name;
+
+/// What the process that runs the kernels can do about trouble.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Role {
+    /// It is supervised, so ending it rolls the job back. Speed matters.
+    Worker,
+    /// It is the driver's own process. Finding mistakes matters.
+    Reference,
+}
+
+/// Loads built-in, native and Python kernels.
+pub struct Loader {
+    builtins: Registry,
+    role: Role,
+}
+
+impl Loader {
+    /// For a worker. If a Python host is killed in the middle of a task, the whole process ends.
+    pub fn for_worker(builtins: Registry) -> Self {
+        Self { builtins, role: Role::Worker }
+    }
+
+    /// For the reference run. It checks that no native task changes its inputs, and names the place
+    /// if one crashes the process.
+    pub fn for_reference(builtins: Registry) -> Self {
+        Self { builtins, role: Role::Reference }
+    }
+}
+
+impl KernelLoader for Loader {
+    fn load(&self, spec: &KernelSpec, schema: &Schema) -> Result<Arc<dyn Kernel>, KernelError> {
+        let code = |hash| schema.code.get(hash).ok_or("its code was not shipped");
+        Ok(match &spec.source {
+            KernelSource::Builtin => self.builtins.load(spec, schema)?,
+            KernelSource::Native(hash) => {
+                Arc::new(native::NativeKernel::load(spec, *hash, code(hash)?, self.role)?)
+            }
+            KernelSource::Python(hash) => {
+                code(hash)?;
+                Arc::new(python::PythonKernel::new(spec, *hash, self.role)?)
+            }
+        })
+    }
+
+    fn builtins(&self) -> Vec<String> {
+        self.builtins.builtins()
+    }
+}

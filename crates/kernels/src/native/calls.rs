@@ -1,0 +1,253 @@
+//! The worker's side of `stencil.h`.
+//!
+//! A call that is wrong does not return: it unwinds through the kernel to [`call`]. So kernels need
+//! no error handling, and never see a null pointer.
+#![allow(unsafe_code)]
+
+use std::ffi::{CStr, c_char, c_int};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use stencil_model::{Dtype, KernelError, Layout, Link, Task, TopologyId, messages};
+
+use crate::signature::{Argument, Signature, readers};
+use crate::view::{AXES_MAX, View, dtype_name};
+
+/// `STENCIL_INTERFACE_VERSION`.
+pub const INTERFACE_VERSION: c_int = 1;
+/// `STENCIL_OK`. It is not zero, which is what a function that gave up half way tends to return.
+const OK: c_int = 0x600D;
+/// In the order of `stencil_dtype`.
+const DTYPES: [Dtype; 7] =
+    [Dtype::U8, Dtype::I32, Dtype::U32, Dtype::I64, Dtype::U64, Dtype::F32, Dtype::F64];
+
+pub type Entry = unsafe extern "C-unwind" fn(&mut Call<'_, '_>) -> c_int;
+
+/// `stencil_task`, followed by what kernels cannot see.
+#[repr(C)]
+pub struct Call<'a, 'b> {
+    partition: i64,
+    iteration: i64,
+    /// The number that the kernel gives its first argument: 1 if it is written in Fortran.
+    first: i64,
+    table: Table,
+    signature: &'a Signature,
+    task: &'a mut Task<'b>,
+}
+
+/// `stencil_array`.
+#[repr(C)]
+struct Array {
+    data: *mut u8,
+    stored: *mut u8,
+    shape: [i64; AXES_MAX],
+    stride: [i64; AXES_MAX],
+    origin: [i64; AXES_MAX],
+    margin: [i64; AXES_MAX],
+    has_halos: i64,
+    neighbour: i64,
+    side: i64,
+}
+
+/// `stencil_calls`.
+#[repr(C)]
+struct Table {
+    array: extern "C-unwind" fn(&mut Call, c_int, c_int, c_int, c_int) -> Array,
+    real: extern "C-unwind" fn(&mut Call, c_int) -> f64,
+    integer: extern "C-unwind" fn(&mut Call, c_int) -> i64,
+    contribute: unsafe extern "C-unwind" fn(&mut Call, c_int, *const f64, i64),
+    resize: extern "C-unwind" fn(&mut Call, c_int, i64),
+    neighbours: extern "C-unwind" fn(&mut Call, c_int) -> c_int,
+    halo: extern "C-unwind" fn(&mut Call, c_int, c_int, c_int, c_int) -> Array,
+    reader: extern "C-unwind" fn(&mut Call, c_int, c_int, &mut i64) -> i64,
+    send: unsafe extern "C-unwind" fn(&mut Call, c_int, c_int, *const u8, i64),
+    fail: unsafe extern "C-unwind" fn(&mut Call, *const c_char),
+}
+
+const TABLE: Table =
+    Table { array, real, integer, contribute, resize, neighbours, halo, reader, send, fail };
+
+/// Runs one task.
+pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<(), KernelError> {
+    let (partition, iteration) = (task.partition.0.into(), task.iteration.0 as i64);
+    let mut call = Call { partition, iteration, first: 0, table: TABLE, signature, task };
+    // SAFETY: the library was built for this version of the interface. The rest is up to its author.
+    match catch_unwind(AssertUnwindSafe(|| unsafe { entry(&mut call) })) {
+        Ok(OK) => Ok(()),
+        Ok(code) => Err(format!("it returned {code} instead of STENCIL_OK").into()),
+        Err(why) => Err(*why.downcast::<KernelError>().unwrap_or_else(|bug| resume_unwind(bug))),
+    }
+}
+
+fn abandon(why: impl Into<KernelError>) -> ! {
+    resume_unwind(Box::new(why.into()))
+}
+
+impl Call<'_, '_> {
+    /// The index of the thing that the kernel calls `number`, out of `count`.
+    fn pick(&self, what: &str, number: c_int, count: usize) -> usize {
+        let index = usize::try_from(i64::from(number) - self.first).ok().filter(|&i| i < count);
+        let first = self.first;
+        index.unwrap_or_else(|| {
+            abandon(format!("it asked for {what} {number}, but has {count}, counted from {first}"))
+        })
+    }
+
+    fn argument(&self, number: c_int) -> Argument {
+        self.signature.0[self.pick("argument", number, self.signature.0.len())]
+    }
+
+    fn mistaken(&self, number: c_int, wanted: &str) -> ! {
+        let name = |field| &self.task.schema.field(field).name;
+        let launch = self.task.launch;
+        let given = match self.argument(number) {
+            Argument::Read { index, .. } => format!("`{}`, read-only", name(launch.reads[index])),
+            Argument::Write { index, .. } => format!("`{}`", name(launch.writes[index])),
+            Argument::Outbox { index, .. } => format!("outbox `{}`", name(launch.writes[index])),
+            Argument::Halos { index, .. } => {
+                format!("the halos of `{}`", name(launch.halos[index].field))
+            }
+            Argument::Real { .. } => "a float".to_owned(),
+            Argument::Integer { .. } => "an integer".to_owned(),
+            Argument::Task => "TASK".to_owned(),
+        };
+        abandon(format!("it takes argument {number} as {wanted}, but was launched with {given}"))
+    }
+
+    /// Describes the array at `stored`, if it has the dtype and the axes that the kernel expects.
+    fn describe(&self, number: c_int, expected: [c_int; 2], view: &View, stored: *mut u8) -> Array {
+        let [dtype, axes] = expected;
+        // With no dtype it wants only the geometry.
+        if let Some(&dtype) = DTYPES.get(dtype as usize)
+            && (dtype, axes as usize) != (view.dtype, view.axes)
+        {
+            let (wanted, given) = (dtype_name(dtype), dtype_name(view.dtype));
+            self.mistaken(
+                number,
+                &format!("{axes}-D {wanted} rather than {}-D {given}", view.axes),
+            );
+        }
+        let [shape, stride, origin, margin] =
+            [view.shape, view.strides(), view.origin, view.margin].map(|a| a.map(|n| n as i64));
+        let data = stored.wrapping_add(view.interior_offset());
+        Array { data, stored, shape, stride, origin, margin, has_halos: 0, neighbour: -1, side: 0 }
+    }
+
+    fn outbox(&self, number: c_int) -> (usize, TopologyId) {
+        match self.argument(number) {
+            Argument::Outbox { index, topology, .. } => (index, topology),
+            _ => self.mistaken(number, "an outbox"),
+        }
+    }
+
+    fn reader(&self, topology: TopologyId, number: c_int) -> Link {
+        let index = self.pick("reader", number, readers(self.task, topology).count());
+        *readers(self.task, topology).nth(index).expect("it was counted")
+    }
+}
+
+extern "C-unwind" fn array(
+    call: &mut Call,
+    number: c_int,
+    dtype: c_int,
+    axes: c_int,
+    writes: c_int,
+) -> Array {
+    let (field, stored, bytes, padded) = match call.argument(number) {
+        Argument::Read { index, padded } if writes == 0 => {
+            let buffer = &call.task.reads[index];
+            (call.task.launch.reads[index], buffer.as_ptr().cast_mut(), buffer.len(), padded)
+        }
+        Argument::Write { index, padded } => {
+            let buffer = &mut call.task.writes[index];
+            (call.task.launch.writes[index], buffer.as_mut_ptr(), buffer.len(), padded)
+        }
+        _ => call.mistaken(number, if writes == 0 { "an array" } else { "an array to write" }),
+    };
+    let view = View::of(call.task, field, bytes).unwrap_or_else(|why| abandon(why));
+    Array { has_halos: padded.into(), ..call.describe(number, [dtype, axes], &view, stored) }
+}
+
+extern "C-unwind" fn real(call: &mut Call, number: c_int) -> f64 {
+    match call.argument(number) {
+        Argument::Real { index } => call.task.params[index].f64(),
+        Argument::Integer { index } => call.task.params[index].i64() as f64,
+        _ => call.mistaken(number, "a float"),
+    }
+}
+
+extern "C-unwind" fn integer(call: &mut Call, number: c_int) -> i64 {
+    match call.argument(number) {
+        Argument::Integer { index } => call.task.params[index].i64(),
+        _ => call.mistaken(number, "an integer"),
+    }
+}
+
+unsafe extern "C-unwind" fn contribute(call: &mut Call, number: c_int, terms: *const f64, n: i64) {
+    let index = call.pick("reduction", number, call.task.reductions.len());
+    for term in 0..n {
+        // SAFETY: the kernel says that there are `n` terms.
+        call.task.reductions[index].add(unsafe { *terms.add(term as usize) });
+    }
+}
+
+extern "C-unwind" fn resize(call: &mut Call, number: c_int, items: i64) {
+    if let Argument::Write { index, .. } = call.argument(number)
+        && let Layout::List(dtype) = call.task.schema.field(call.task.launch.writes[index]).layout
+    {
+        let items = usize::try_from(items).unwrap_or_else(|_| abandon("it gave a negative length"));
+        return call.task.writes[index].resize(items * dtype.bytes());
+    }
+    call.mistaken(number, "a list to write")
+}
+
+extern "C-unwind" fn neighbours(call: &mut Call, number: c_int) -> c_int {
+    match call.argument(number) {
+        Argument::Halos { index, .. } => call.task.halos[index].len() as c_int,
+        Argument::Outbox { topology, .. } => readers(call.task, topology).count() as c_int,
+        _ => call.mistaken(number, "halos or an outbox"),
+    }
+}
+
+extern "C-unwind" fn halo(
+    call: &mut Call,
+    number: c_int,
+    neighbour: c_int,
+    dtype: c_int,
+    axes: c_int,
+) -> Array {
+    let Argument::Halos { index, dtype: given } = call.argument(number) else {
+        call.mistaken(number, "halos")
+    };
+    let halos = &call.task.halos[index];
+    let halo = &halos[call.pick("neighbour", neighbour, halos.len())];
+    let view = View::of_halo(call.task, index, given, halo.data.len());
+    let array = call.describe(number, [dtype, axes], &view, halo.data.as_ptr().cast_mut());
+    Array { neighbour: halo.from.0.into(), side: halo.side.0.into(), ..array }
+}
+
+extern "C-unwind" fn reader(call: &mut Call, number: c_int, which: c_int, side: &mut i64) -> i64 {
+    let link = call.reader(call.outbox(number).1, which);
+    *side = link.side.0.into();
+    link.neighbour.0.into()
+}
+
+unsafe extern "C-unwind" fn send(
+    call: &mut Call,
+    number: c_int,
+    which: c_int,
+    data: *const u8,
+    bytes: i64,
+) {
+    let (index, topology) = call.outbox(number);
+    let link = call.reader(topology, which);
+    if bytes > 0 {
+        // SAFETY: the kernel says that there are this many bytes.
+        let message = unsafe { std::slice::from_raw_parts(data, bytes as usize) };
+        messages::push(&mut call.task.writes[index], link.neighbour, link.side, message);
+    }
+}
+
+unsafe extern "C-unwind" fn fail(_: &mut Call, message: *const c_char) {
+    // SAFETY: the interface asks for a C string.
+    abandon(unsafe { CStr::from_ptr(message) }.to_string_lossy().into_owned())
+}

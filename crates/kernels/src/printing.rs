@@ -1,0 +1,1 @@
+//! Catching what kernels print.

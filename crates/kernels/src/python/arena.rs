@@ -1,0 +1,126 @@
+//! The memory that a worker shares with all its hosts.
+//!
+//! Blocks come in powers of two, which wastes addresses but no pages, and needs no merging.
+#![allow(unsafe_code)]
+
+use std::sync::LazyLock;
+
+use parking_lot::Mutex;
+use stencil_model::{Buffer, KernelError, SharedMemory};
+
+use super::mapping::Mapping;
+
+const ARENA_BYTES: usize = 1 << 43;
+/// A cache line, so that no two cores share one.
+const BLOCK_BYTES_MIN: usize = 64;
+/// A block this large gives its pages back when it is freed.
+const RETURNED_BYTES_MIN: usize = 64 << 10;
+
+static ARENA: LazyLock<Result<Arena, KernelError>> = LazyLock::new(|| {
+    let mapping = Mapping::create(c"stencil-arena", ARENA_BYTES).map_err(|error| {
+        format!("cannot map memory to share with Python ({error}); is `ulimit -v` set?")
+    })?;
+    let free = vec![Vec::new(); usize::BITS as usize];
+    Ok(Arena { mapping, space: Mutex::new(Space { used: 0, free }) })
+});
+
+struct Arena {
+    mapping: Mapping,
+    space: Mutex<Space>,
+}
+
+struct Space {
+    used: usize,
+    /// The offsets of freed blocks, by the logarithm of their size.
+    free: Vec<Vec<usize>>,
+}
+
+struct Block {
+    arena: &'static Arena,
+    offset: usize,
+    len: usize,
+}
+
+fn arena() -> Result<&'static Arena, KernelError> {
+    ARENA.as_ref().map_err(Clone::clone)
+}
+
+/// Where a host can open the arena.
+pub fn path() -> Result<String, KernelError> {
+    Ok(arena()?.mapping.path())
+}
+
+/// Moves `buffer` into the arena unless it is there, and returns its offset.
+pub fn share(buffer: &Buffer) -> Result<usize, KernelError> {
+    let arena = arena()?;
+    if !buffer.is_shared() {
+        buffer.share(arena.allocate(buffer.len()).ok_or("the memory shared with Python is full")?);
+    }
+    Ok(buffer.as_ptr().addr() - arena.mapping.base.addr())
+}
+
+impl Arena {
+    fn allocate(&'static self, len: usize) -> Option<Box<dyn SharedMemory>> {
+        let len = len.max(BLOCK_BYTES_MIN).next_power_of_two();
+        let mut space = self.space.lock();
+        let offset = space.free[len.ilog2() as usize].pop().or_else(|| {
+            let offset = space.used.next_multiple_of(len.min(RETURNED_BYTES_MIN));
+            space.used = Some(offset + len).filter(|&end| end <= self.mapping.len)?;
+            Some(offset)
+        })?;
+        Some(Box::new(Block { arena: self, offset, len }))
+    }
+}
+
+impl Block {
+    fn start(&self) -> *mut u8 {
+        self.arena.mapping.base.wrapping_add(self.offset)
+    }
+}
+
+impl SharedMemory for Block {
+    fn bytes(&self) -> &[u8] {
+        // SAFETY: the block owns this range, and a host writes it only while a task lends it out.
+        unsafe { std::slice::from_raw_parts(self.start(), self.len) }
+    }
+
+    fn bytes_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as above.
+        unsafe { std::slice::from_raw_parts_mut(self.start(), self.len) }
+    }
+
+    fn another(&self, len: usize) -> Option<Box<dyn SharedMemory>> {
+        self.arena.allocate(len)
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        if self.len >= RETURNED_BYTES_MIN {
+            // SAFETY: these are whole pages that only this block owns.
+            unsafe { libc::madvise(self.start().cast(), self.len, libc::MADV_REMOVE) };
+        }
+        self.arena.space.lock().free[self.len.ilog2() as usize].push(self.offset);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shared_buffer_is_like_any_other() {
+        let mut buffer = Buffer::from(&[1, 2, 3][..]);
+        let offset = share(&buffer).unwrap();
+        let snapshot = buffer.clone();
+        buffer[0] = 9;
+        assert_eq!(share(&buffer).unwrap(), offset);
+        assert_ne!(share(&snapshot).unwrap(), offset);
+        assert_eq!((&buffer[..], &snapshot[..]), (&[9, 2, 3][..], &[1, 2, 3][..]));
+        for len in [10, 1000] {
+            buffer.resize(len);
+            assert_eq!(buffer[..3], [9, 2, 3]);
+            assert_eq!(buffer[3..], vec![0; len - 3]);
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Starts host processes, and decides what their deaths mean.
+
+use std::cell::RefCell;
+use std::ffi::{OsString, c_int};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use stencil_model::KernelError;
+
+use super::{Mailbox, Reply, Request, WIRE_VERSION, arena};
+use crate::Role;
+
+/// The signals that a program brings on itself.
+pub const FAULTS: [c_int; 5] =
+    [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGABRT];
+/// Each core has a host already, and a sum split over threads is not reproducible.
+const THREAD_COUNTS: [&str; 4] =
+    ["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"];
+const STARTS_MAX: usize = 3;
+
+thread_local! {
+    static HOST: RefCell<Option<Host>> = const { RefCell::new(None) };
+}
+
+struct Host {
+    /// It ends itself when its standard input closes, as it does when the worker dies.
+    process: Child,
+    mailbox: Mailbox,
+}
+
+/// The Python to run: `STENCIL_PYTHON`, or else the `python3` on the path.
+pub fn interpreter() -> OsString {
+    std::env::var_os("STENCIL_PYTHON").unwrap_or_else(|| "python3".into())
+}
+
+/// A signal in words.
+pub fn signal_name(signal: c_int) -> &'static str {
+    match signal {
+        libc::SIGSEGV => "segmentation fault",
+        libc::SIGBUS => "bus error",
+        libc::SIGFPE => "arithmetic fault",
+        libc::SIGILL => "illegal instruction",
+        libc::SIGABRT => "abort",
+        _ => "killed from outside, perhaps for lack of memory",
+    }
+}
+
+/// Has this thread's host answer `request`.
+pub fn ask<T>(
+    request: &Request<'_>,
+    role: Role,
+    accept: impl FnOnce(Reply<'_>) -> Result<T, KernelError>,
+) -> Result<T, KernelError> {
+    HOST.with_borrow_mut(|slot| {
+        for _ in 0..STARTS_MAX {
+            let is_new = slot.is_none();
+            let host = match slot {
+                Some(host) => host,
+                None => slot.insert(Host::start()?),
+            };
+            let broken = |error| format!("cannot talk to its Python process: {error}");
+            host.mailbox.post(request).map_err(broken)?;
+            let Err(status) = host.wait() else {
+                return accept(host.mailbox.read().map_err(broken)?);
+            };
+            let had_begun = host.mailbox.was_read();
+            *slot = None;
+            if had_begun {
+                return Err(died_in_task(status, role));
+            }
+            if is_new && let Some(status) = status.filter(|status| status.code().is_some()) {
+                return Err(cannot_start(status));
+            }
+        }
+        Err(cannot_start("it keeps being killed"))
+    })
+}
+
+fn died_in_task(status: Option<ExitStatus>, role: Role) -> KernelError {
+    let Some(signal) = status.and_then(|status| status.signal()) else {
+        return "it made its Python process exit".into();
+    };
+    if role == Role::Worker && !FAULTS.contains(&signal) {
+        // The kernel is not to blame, but its fields are half written. Only a rollback mends that.
+        tracing::error!(signal, "a Python process was killed during a task; ending this worker");
+        #[allow(unsafe_code)]
+        // SAFETY: it only ends this process.
+        let _ = unsafe { libc::raise(libc::SIGKILL) };
+    }
+    format!("its Python process crashed ({})", signal_name(signal)).into()
+}
+
+fn cannot_start(why: impl std::fmt::Display) -> KernelError {
+    format!(
+        "`{}` cannot run Python kernels on this machine ({why}); install this release of \
+         stencil-scheduler in it, or set STENCIL_PYTHON where the node starts",
+        interpreter().display()
+    )
+    .into()
+}
+
+impl Host {
+    fn start() -> Result<Self, KernelError> {
+        let mailbox = Mailbox::create().map_err(cannot_start)?;
+        let mut command = Command::new(interpreter());
+        command.args(["-P", "-m", "stencil._host", &WIRE_VERSION.to_string()]);
+        command.args([mailbox.path(), arena::path()?]);
+        command.envs(THREAD_COUNTS.map(|name| (name, "1"))).env("PYTHONHASHSEED", "0");
+        // A group of its own keeps Ctrl-C from it.
+        command.stdin(Stdio::piped()).process_group(0);
+        Ok(Self { process: command.spawn().map_err(cannot_start)?, mailbox })
+    }
+
+    /// Waits for the reply, or else says how the process ended, if that can be known.
+    fn wait(&mut self) -> Result<(), Option<ExitStatus>> {
+        while !self.mailbox.wait() {
+            let Some(ended) = self.process.try_wait().transpose() else { continue };
+            if !self.mailbox.is_my_turn() {
+                return Err(ended.ok());
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}

@@ -1,0 +1,77 @@
+//! Kernels that are Python functions.
+//!
+//! One interpreter runs one thread at a time, so each of the worker's threads has a *host* process
+//! of its own. Fields move, once, into an arena that every host maps. A task is then a small
+//! [`Request`] in the host's [`Mailbox`], and its [`Reply`].
+
+mod arena;
+mod host;
+mod mailbox;
+mod mapping;
+mod request;
+mod wire;
+
+use stencil_model::{CodeHash, Kernel, KernelError, KernelSpec, Task, messages};
+
+pub use host::interpreter;
+pub(crate) use host::{FAULTS, signal_name};
+pub use mailbox::Mailbox;
+pub(crate) use mapping::memory_file;
+pub use wire::*;
+
+use crate::signature::readers;
+use crate::{Argument, Role, Signature};
+
+pub(crate) struct PythonKernel {
+    name: String,
+    hash: CodeHash,
+    signature: Signature,
+    role: Role,
+}
+
+impl PythonKernel {
+    pub(crate) fn new(spec: &KernelSpec, hash: CodeHash, role: Role) -> Result<Self, KernelError> {
+        Ok(Self { name: spec.name.clone(), hash, signature: Signature::of(spec)?, role })
+    }
+
+    /// Applies `reply` to the task. Returns false if the host needs the code first.
+    fn accept(&self, task: &mut Task<'_>, reply: Reply<'_>) -> Result<bool, KernelError> {
+        let (reductions, outputs) = match reply {
+            Reply::NeedsCode => return Ok(false),
+            Reply::Failed(why) => return Err(why.into()),
+            Reply::Done(reductions, outputs) => (reductions, outputs),
+        };
+        task.reductions.iter_mut().zip(&reductions).for_each(|(total, part)| total.merge(part));
+        for Output { argument, reader, bytes } in outputs {
+            match self.signature.0[argument] {
+                Argument::Write { index, .. } => task.writes[index].assign(bytes),
+                Argument::Outbox { index, topology, .. } => {
+                    let link =
+                        readers(task, topology).nth(reader).ok_or("it has no such reader")?;
+                    messages::push(&mut task.writes[index], link.neighbour, link.side, bytes);
+                }
+                _ => return Err("it wrote to an input".into()),
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Kernel for PythonKernel {
+    fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
+        self.signature.clear_outboxes(task);
+        let mut request = Request {
+            kernel: self.hash,
+            name: &self.name,
+            code: &[],
+            partition: task.partition,
+            iteration: task.iteration,
+            arguments: request::arguments(&self.signature, task)?,
+            reductions: task.launch.reductions.iter().map(|&(reduce, _)| reduce).collect(),
+        };
+        while !host::ask(&request, self.role, |reply| self.accept(task, reply))? {
+            request.code = &task.schema.code[&self.hash];
+        }
+        Ok(())
+    }
+}

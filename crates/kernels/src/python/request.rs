@@ -1,0 +1,76 @@
+//! Describes a task's arguments by their places in the arena.
+
+use stencil_model::{
+    Buffer, FieldId, KernelError, Layout, PartitionId, Side, Task, Topology, TopologyId,
+};
+
+use super::{Array, Given, Neighbour, arena};
+use crate::signature::{Argument, Signature, readers};
+use crate::view::View;
+
+pub fn arguments(signature: &Signature, task: &mut Task<'_>) -> Result<Vec<Given>, KernelError> {
+    for written in &mut *task.writes {
+        arena::share(written)?;
+        // Counts as a change, which frees the private copy that it may have had.
+        _ = written.as_mut_ptr();
+    }
+    signature.0.iter().map(|&argument| given(argument, task)).collect()
+}
+
+fn given(argument: Argument, task: &Task<'_>) -> Result<Given, KernelError> {
+    let launch = task.launch;
+    let field = |field: FieldId, buffer: &Buffer, padded| {
+        array(&View::of(task, field, buffer.len())?, buffer, padded)
+    };
+    Ok(match argument {
+        Argument::Read { index, padded } => {
+            Given::Array(field(launch.reads[index], &task.reads[index], padded)?)
+        }
+        Argument::Write { index, padded } => {
+            let id = launch.writes[index];
+            let array = Array { writable: true, ..field(id, &task.writes[index], padded)? };
+            let is_list = matches!(task.schema.field(id).layout, Layout::List(_));
+            if is_list { Given::List(array) } else { Given::Array(array) }
+        }
+        Argument::Outbox { topology, dtype, .. } => {
+            let keys = readers(task, topology).map(|link| neighbour(task, topology, link.key()));
+            Given::Outbox(dtype, keys.collect())
+        }
+        Argument::Halos { index, dtype } => {
+            let halos = task.halos[index].iter().map(|halo| {
+                let view = View::of_halo(task, index, dtype, halo.data.len());
+                let key = neighbour(task, launch.halos[index].topology, halo.key());
+                Ok((key, array(&view, &halo.data, false)?))
+            });
+            Given::Halos(halos.collect::<Result<_, KernelError>>()?)
+        }
+        Argument::Real { index } => Given::Real(task.params[index].f64()),
+        Argument::Integer { index } => Given::Integer(task.params[index].i64()),
+        Argument::Task => {
+            let mut fields = launch.writes.iter().chain(&launch.reads);
+            let tile = fields.find_map(|&field| task.schema.tile(field, task.partition));
+            let spans = tile.iter().flat_map(|tile| {
+                (0..tile.axes)
+                    .map(|axis| (tile.origin[axis], tile.origin[axis] + tile.extent[axis]))
+            });
+            Given::Task(spans.collect())
+        }
+    })
+}
+
+fn array(view: &View, buffer: &Buffer, padded: bool) -> Result<Array, KernelError> {
+    let offset = arena::share(buffer)? + if padded { 0 } else { view.interior_offset() };
+    let strides = view.strides();
+    let axes = (0..view.axes).map(|axis| {
+        let len = if padded { view.padded(axis) } else { view.shape[axis] };
+        (len, strides[axis] * view.dtype.bytes())
+    });
+    Ok(Array { offset, dtype: view.dtype, writable: false, axes: axes.collect() })
+}
+
+fn neighbour(task: &Task<'_>, topology: TopologyId, (side, id): (Side, PartitionId)) -> Neighbour {
+    match task.schema.topology(topology) {
+        Topology::Grid(grid) => Neighbour::Offsets(grid.offsets(side)[..grid.tiles.len()].to_vec()),
+        Topology::Graph => Neighbour::Partition(id),
+    }
+}

@@ -1,0 +1,95 @@
+//! What a worker and its host say to each other.
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{Accumulator, CodeHash, Dtype, Iteration, PartitionId, Reduce};
+
+/// Changes with anything in this file or in the mailbox. The host refuses to start on another.
+pub const WIRE_VERSION: u32 = 1;
+
+/// One task.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Request<'a> {
+    /// Which function to call.
+    pub kernel: CodeHash,
+    /// What the user calls it.
+    pub name: &'a str,
+    /// The function, after [`Reply::NeedsCode`]; else empty.
+    #[serde(serialize_with = "in_bulk")]
+    pub code: &'a [u8],
+    /// Where the task runs.
+    pub partition: PartitionId,
+    /// When it runs.
+    pub iteration: Iteration,
+    /// What to call it with.
+    pub arguments: Vec<Given>,
+    /// What its results contribute to.
+    pub reductions: Vec<Reduce>,
+}
+
+/// One argument.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Given {
+    /// A field.
+    Array(Array),
+    /// A list that may be replaced.
+    List(Array),
+    /// Takes messages of this type for these readers.
+    Outbox(Dtype, Vec<Neighbour>),
+    /// What each neighbour shows.
+    Halos(Vec<(Neighbour, Array)>),
+    /// A parameter.
+    Real(f64),
+    /// A parameter.
+    Integer(i64),
+    /// The task itself, with the start and end on each axis of its first tiled field's tile.
+    Task(Vec<(usize, usize)>),
+}
+
+/// An array in the arena.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Array {
+    /// Where its first item is.
+    pub offset: usize,
+    /// The type of its items.
+    pub dtype: Dtype,
+    /// Whether the kernel may change it.
+    pub writable: bool,
+    /// The length and the stride in bytes of each axis.
+    pub axes: Vec<(usize, usize)>,
+}
+
+/// What a kernel calls a neighbour.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Neighbour {
+    /// On a graph: its id.
+    Partition(PartitionId),
+    /// On a grid: its offset on each axis.
+    Offsets(Vec<i8>),
+}
+
+/// How a task ended.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply<'a> {
+    /// The host does not have this function, and has done nothing.
+    NeedsCode,
+    /// With this traceback.
+    Failed(&'a str),
+    /// With these contributions, and these results that could not be written in place.
+    Done(Vec<Accumulator>, #[serde(borrow)] Vec<Output<'a>>),
+}
+
+/// A list's new contents, or a message.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Output<'a> {
+    /// The position of the list or the outbox among the arguments.
+    pub argument: usize,
+    /// Which of the outbox's readers it is for.
+    pub reader: usize,
+    /// The items.
+    #[serde(serialize_with = "in_bulk")]
+    pub bytes: &'a [u8],
+}
+
+fn in_bulk<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}

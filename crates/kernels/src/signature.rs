@@ -1,0 +1,55 @@
+//! How a launch's lists of fields and parameters become a function's positional arguments.
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{Dtype, KernelError, KernelSpec, Link, Task, TopologyId};
+
+/// One argument. Each `index` is into the launch's list of that kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Argument {
+    /// A field to read. If `padded`, it is tiled and its margins are filled.
+    Read { index: usize, padded: bool },
+    /// A field to change.
+    Write { index: usize, padded: bool },
+    /// A written field of messages for readers in `topology`. It is empty when the task starts.
+    Outbox { index: usize, topology: TopologyId, dtype: Dtype },
+    /// What each neighbour shows of a field that is not tiled.
+    Halos { index: usize, dtype: Dtype },
+    /// A parameter that is a float.
+    Real { index: usize },
+    /// A parameter that is an integer.
+    Integer { index: usize },
+    /// Where and when the task runs.
+    Task,
+}
+
+/// A kernel's arguments, in order. Encoded, it is the [`KernelSpec::config`] of a shipped kernel.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature(pub Vec<Argument>);
+
+impl Signature {
+    /// The bytes for [`KernelSpec::config`].
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a signature always encodes")
+    }
+
+    pub(crate) fn of(spec: &KernelSpec) -> Result<Self, KernelError> {
+        postcard::from_bytes(&spec.config).map_err(|_| "its config is not a signature".into())
+    }
+
+    pub(crate) fn clear_outboxes(&self, task: &mut Task<'_>) {
+        for argument in &self.0 {
+            if let Argument::Outbox { index, .. } = argument {
+                task.writes[*index].clear();
+            }
+        }
+    }
+}
+
+/// The links to those who read from the task's partition in `topology`.
+pub(crate) fn readers<'a>(
+    task: &Task<'a>,
+    topology: TopologyId,
+) -> impl Iterator<Item = &'a Link> + use<'a> {
+    task.links.get(topology.index()).into_iter().flatten().filter(|link| link.sends)
+}

@@ -1,0 +1,95 @@
+//! A stored field seen as an N-dimensional array.
+
+use stencil_model::{Dtype, FieldId, KernelError, Layout, Task};
+
+/// The most axes that a kernel's argument can have.
+pub const AXES_MAX: usize = 8;
+
+type PerAxis = [usize; AXES_MAX];
+
+/// What NumPy calls `dtype`.
+pub fn dtype_name(dtype: Dtype) -> &'static str {
+    match dtype {
+        Dtype::U8 => "uint8",
+        Dtype::I32 => "int32",
+        Dtype::U32 => "uint32",
+        Dtype::I64 => "int64",
+        Dtype::U64 => "uint64",
+        Dtype::F32 => "float32",
+        Dtype::F64 => "float64",
+    }
+}
+
+/// A row-major array inside margins. Everything is counted in items.
+#[derive(Clone, Debug)]
+pub struct View {
+    pub dtype: Dtype,
+    pub axes: usize,
+    /// Without margins.
+    pub shape: PerAxis,
+    pub margin: PerAxis,
+    /// The global index of the first interior item.
+    pub origin: PerAxis,
+}
+
+impl View {
+    /// `bytes` of items in a row.
+    pub fn flat(dtype: Dtype, bytes: usize) -> Self {
+        let [mut shape, margin, origin] = [PerAxis::default(); 3];
+        shape[0] = bytes / dtype.bytes();
+        Self { dtype, axes: 1, shape, margin, origin }
+    }
+
+    /// The view of `field`, which is stored in `bytes` bytes in the task's partition.
+    pub fn of(task: &Task<'_>, field: FieldId, bytes: usize) -> Result<Self, KernelError> {
+        let declared = task.schema.field(field);
+        let (dtype, shape) = match &declared.layout {
+            Layout::List(dtype) => return Ok(Self::flat(*dtype, bytes)),
+            Layout::Messages => return Ok(Self::flat(Dtype::U8, bytes)),
+            Layout::Array { dtype, shape } | Layout::Tiled { dtype, shape, .. } => (*dtype, shape),
+        };
+        if shape.len() > AXES_MAX {
+            return Err(format!("`{}` has more than {AXES_MAX} axes", declared.name).into());
+        }
+        let mut view = Self { axes: shape.len(), ..Self::flat(dtype, 0) };
+        for (axis, &len) in shape.iter().enumerate() {
+            view.shape[axis] = len as usize;
+        }
+        if let Layout::Tiled { .. } = declared.layout {
+            let off_grid = || format!("this partition is not on the grid of `{}`", declared.name);
+            let tile = task.schema.tile(field, task.partition).ok_or_else(off_grid)?;
+            view.shape[..tile.axes].copy_from_slice(&tile.extent[..tile.axes]);
+            view.origin[..tile.axes].copy_from_slice(&tile.origin[..tile.axes]);
+            view.margin[..tile.axes].fill(tile.width);
+        }
+        Ok(view)
+    }
+
+    /// The view of a halo of `bytes` bytes, from the task's channel at `index`.
+    pub fn of_halo(task: &Task<'_>, index: usize, dtype: Dtype, bytes: usize) -> Self {
+        let field = task.launch.halos[index].field;
+        let is_array = matches!(task.schema.field(field).layout, Layout::Array { .. });
+        let whole = is_array.then(|| Self::of(task, field, bytes).ok()).flatten();
+        whole.unwrap_or_else(|| Self::flat(dtype, bytes))
+    }
+
+    /// The length of `axis` with its margins.
+    pub fn padded(&self, axis: usize) -> usize {
+        self.shape[axis] + 2 * self.margin[axis]
+    }
+
+    pub fn strides(&self) -> PerAxis {
+        let (mut strides, mut stride) = (PerAxis::default(), 1);
+        for axis in (0..self.axes).rev() {
+            strides[axis] = stride;
+            stride *= self.padded(axis);
+        }
+        strides
+    }
+
+    /// How many bytes are stored before the first interior item.
+    pub fn interior_offset(&self) -> usize {
+        let items = self.strides().into_iter().zip(self.margin).map(|(stride, m)| stride * m);
+        items.sum::<usize>() * self.dtype.bytes()
+    }
+}

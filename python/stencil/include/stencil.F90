@@ -1,0 +1,285 @@
+! Stencil kernels in Fortran 2018. Compile this file into the library, before the kernels.
+!
+!     integer(c_int) function scale(task) bind(C)    ! job.launch(lib.scale, write(u), 0.5)
+!       type(stencil_task) :: task
+!       real(c_double), pointer :: u(:, :)
+!       call stencil_write(task, 1, u)
+!       u = u * stencil_real(task, 2)
+!       scale = STENCIL_OK
+!     end function
+!
+! Arguments, reductions and neighbours are counted from 1. Axes are NumPy's, reversed: u[j, i] is
+! u(i, j). A tile is u(1:nx, 1:ny), and with halos of width 1 it is u(0:nx+1, 0:ny+1).
+! A call that does not match the launch fails the job with a message, and does not return.
+! Many threads run a kernel at once, so it must not write to module variables or saved ones.
+module stencil
+  use, intrinsic :: iso_c_binding
+  implicit none
+  private
+  public :: c_int, c_int8_t, c_int32_t, c_int64_t, c_float, c_double
+  public :: stencil_read, stencil_write, stencil_halo, stencil_origin, stencil_real, stencil_integer
+  public :: stencil_contribute, stencil_resize, stencil_neighbours, stencil_reader, stencil_send
+  public :: stencil_fail, stencil_interface_version
+
+  !> What a kernel returns when it has finished. Anything else, 0 included, fails the job.
+  integer(c_int), parameter, public :: STENCIL_OK = int(z'600D')
+
+  integer(c_int), parameter :: U8 = 0, I32 = 1, I64 = 3, F32 = 5, F64 = 6, ANY_ARRAY = -1
+
+  type, bind(C) :: calls
+    type(c_funptr) :: array, real, integer, contribute, resize
+    type(c_funptr) :: neighbours, halo, reader, send, fail
+  end type
+
+  !> One launch in one partition.
+  type, bind(C), public :: stencil_task
+    integer(c_int64_t) :: partition, iteration
+    integer(c_int64_t), private :: first
+    type(calls), private :: calls
+  end type
+
+  type, bind(C) :: array
+    type(c_ptr) :: data, stored
+    integer(c_int64_t), dimension(8) :: shape, stride, origin, margin
+    integer(c_int64_t) :: has_halos, neighbour, side
+  end type
+
+  !> Points `a` at a field that the kernel does not change. `a` has 1 to 4 axes.
+  interface stencil_read
+    module procedure read_f64, read_f32, read_i64, read_i32, read_u8
+  end interface
+
+  !> Points `a` at a field that was launched with write(). It holds what it held before.
+  interface stencil_write
+    module procedure write_f64, write_f32, write_i64, write_i32, write_u8
+  end interface
+
+  !> Points `a` at what the nth neighbour shows of a field that is not tiled, or has sent.
+  interface stencil_halo
+    module procedure halo_f64, halo_f32, halo_i64, halo_i32, halo_u8
+  end interface
+
+  !> Adds a term, or an array of them, to one of the launch's reductions. A sum of them is exact.
+  interface stencil_contribute
+    module procedure contribute
+  end interface
+
+  abstract interface
+    type(array) function array_call(task, arg, a, b, c) bind(C)
+      import
+      type(stencil_task) :: task
+      integer(c_int), value :: arg, a, b, c
+    end function
+    real(c_double) function real_call(task, arg) bind(C)
+      import
+      type(stencil_task) :: task
+      integer(c_int), value :: arg
+    end function
+    integer(c_int64_t) function integer_call(task, arg) bind(C)
+      import
+      type(stencil_task) :: task
+      integer(c_int), value :: arg
+    end function
+    subroutine contribute_call(task, reduction, terms, count) bind(C)
+      import
+      type(stencil_task) :: task
+      integer(c_int), value :: reduction
+      type(c_ptr), value :: terms
+      integer(c_int64_t), value :: count
+    end subroutine
+    subroutine resize_call(task, arg, items) bind(C)
+      import
+      type(stencil_task) :: task
+      integer(c_int), value :: arg
+      integer(c_int64_t), value :: items
+    end subroutine
+    integer(c_int) function neighbours_call(task, arg) bind(C)
+      import
+      type(stencil_task) :: task
+      integer(c_int), value :: arg
+    end function
+    integer(c_int64_t) function reader_call(task, arg, nth, side) bind(C)
+      import
+      type(stencil_task) :: task
+      integer(c_int), value :: arg, nth
+      integer(c_int64_t) :: side
+    end function
+    subroutine send_call(task, arg, nth, data, bytes) bind(C)
+      import
+      type(stencil_task) :: task
+      integer(c_int), value :: arg, nth
+      type(c_ptr), value :: data
+      integer(c_int64_t), value :: bytes
+    end subroutine
+    subroutine fail_call(task, message) bind(C)
+      import
+      type(stencil_task) :: task
+      character(kind=c_char) :: message(*)
+    end subroutine
+  end interface
+
+contains
+
+  !> Tells the worker which interface the library was built for.
+  integer(c_int) function stencil_interface_version() bind(C)
+    stencil_interface_version = 1
+  end function
+
+  !> The global index, from 0, of the tile's first cell along one of its axes.
+  integer function stencil_origin(task, arg, axis)
+    type(stencil_task) :: task
+    integer, intent(in) :: arg, axis
+    type(array) :: d
+    d = describe(task, arg, ANY_ARRAY, 0, 0)
+    stencil_origin = int(d%origin(count(d%stride /= 0) + 1 - axis))
+  end function
+
+  !> A parameter: a Python float or int, or a value.
+  real(c_double) function stencil_real(task, arg)
+    type(stencil_task) :: task
+    integer, intent(in) :: arg
+    procedure(real_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%real, f)
+    stencil_real = f(task, arg)
+  end function
+
+  !> A parameter: a Python int.
+  integer(c_int64_t) function stencil_integer(task, arg)
+    type(stencil_task) :: task
+    integer, intent(in) :: arg
+    procedure(integer_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%integer, f)
+    stencil_integer = f(task, arg)
+  end function
+
+  subroutine contribute(task, reduction, terms)
+    type(stencil_task) :: task
+    integer, intent(in) :: reduction
+    real(c_double), intent(in), contiguous, target :: terms(..)
+    procedure(contribute_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%contribute, f)
+    call f(task, reduction, c_loc(terms), size(terms, kind=c_int64_t))
+  end subroutine
+
+  !> Changes the length of a written list; new items are zero. Call stencil_write again afterwards.
+  subroutine stencil_resize(task, arg, items)
+    type(stencil_task) :: task
+    integer, intent(in) :: arg, items
+    procedure(resize_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%resize, f)
+    call f(task, arg, int(items, c_int64_t))
+  end subroutine
+
+  !> How many halos an argument holds, or how many readers an outbox has.
+  integer function stencil_neighbours(task, arg)
+    type(stencil_task) :: task
+    integer, intent(in) :: arg
+    procedure(neighbours_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%neighbours, f)
+    stencil_neighbours = f(task, arg)
+  end function
+
+  !> The partition that is an outbox's nth reader.
+  integer(c_int64_t) function stencil_reader(task, arg, nth, side)
+    type(stencil_task) :: task
+    integer, intent(in) :: arg, nth
+    integer(c_int64_t), intent(out), optional :: side
+    integer(c_int64_t) :: found
+    procedure(reader_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%reader, f)
+    stencil_reader = f(task, arg, nth, found)
+    if (present(side)) side = found
+  end function
+
+  !> Sends a message to an outbox's nth reader. Several to one reader arrive joined.
+  subroutine stencil_send(task, arg, nth, items)
+    type(stencil_task) :: task
+    integer, intent(in) :: arg, nth
+    class(*), intent(in) :: items(:)
+    character(kind=c_char), allocatable, target :: bytes(:)
+    procedure(send_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%send, f)
+    bytes = transfer(items, [c_null_char])
+    if (size(bytes) > 0) call f(task, arg, nth, c_loc(bytes), size(bytes, kind=c_int64_t))
+  end subroutine
+
+  !> Fails the job with this message. It does not return.
+  subroutine stencil_fail(task, message)
+    type(stencil_task) :: task
+    character(*), intent(in) :: message
+    procedure(fail_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%fail, f)
+    call f(task, message // c_null_char)
+  end subroutine
+
+  type(array) function describe(task, arg, dtype, axes, writes)
+    type(stencil_task) :: task
+    integer, intent(in) :: arg, dtype, axes, writes
+    procedure(array_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%array, f)
+    describe = f(task, arg, dtype, axes, writes)
+  end function
+
+  type(array) function describe_halo(task, arg, nth, dtype, axes, neighbour, side) result(d)
+    type(stencil_task) :: task
+    integer, intent(in) :: arg, nth, dtype, axes
+    integer(c_int64_t), intent(out), optional :: neighbour, side
+    procedure(array_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%halo, f)
+    d = f(task, arg, nth, dtype, axes)
+    if (present(neighbour)) neighbour = d%neighbour
+    if (present(side)) side = d%side
+  end function
+
+  ! Fortran has no generics, so the preprocessor writes these once for each type.
+#define ITEM real(c_double)
+#define DTYPE F64
+#define READ_ITEMS read_f64
+#define WRITE_ITEMS write_f64
+#define HALO_ITEMS halo_f64
+#define POINT point_f64
+#include "stencil_items.inc"
+
+#define ITEM real(c_float)
+#define DTYPE F32
+#define READ_ITEMS read_f32
+#define WRITE_ITEMS write_f32
+#define HALO_ITEMS halo_f32
+#define POINT point_f32
+#include "stencil_items.inc"
+
+#define ITEM integer(c_int64_t)
+#define DTYPE I64
+#define READ_ITEMS read_i64
+#define WRITE_ITEMS write_i64
+#define HALO_ITEMS halo_i64
+#define POINT point_i64
+#include "stencil_items.inc"
+
+#define ITEM integer(c_int32_t)
+#define DTYPE I32
+#define READ_ITEMS read_i32
+#define WRITE_ITEMS write_i32
+#define HALO_ITEMS halo_i32
+#define POINT point_i32
+#include "stencil_items.inc"
+
+#define ITEM integer(c_int8_t)
+#define DTYPE U8
+#define READ_ITEMS read_u8
+#define WRITE_ITEMS write_u8
+#define HALO_ITEMS halo_u8
+#define POINT point_u8
+#include "stencil_items.inc"
+
+end module
