@@ -1,0 +1,186 @@
+//! Runs one task. All copying and all user code happen here, while the engine is free for others.
+
+use std::mem::take;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use stencil_model::{
+    Accumulator, Buffer, Failure, Halo, Iteration, KernelError, Launch, PartitionId, Place, Scalar,
+    Task, halo,
+};
+use stencil_protocol::peer::{Content, Header};
+use stencil_protocol::worker::Trouble;
+use stencil_protocol::{MemberId, Seat};
+
+use super::context::Context;
+use super::partition::Partition;
+use super::tape::{Exchange, Stamp};
+use super::{frame, handover};
+
+/// A task, and the scratch memory that one thread reuses from task to task.
+///
+/// A task is a launch in one partition together with the sends that follow it; or sends alone; or
+/// a partition's departure. The core owns the partition meanwhile.
+#[derive(Default)]
+pub struct Core {
+    pub(super) context: Option<Arc<Context>>,
+    pub(super) id: PartitionId,
+    pub(super) partition: Option<Box<Partition>>,
+    pub(super) stamp: Stamp,
+    pub(super) iteration: Iteration,
+    pub(super) launch: Option<Arc<Launch>>,
+    pub(super) params: Vec<Scalar>,
+    pub(super) sends: Vec<(Exchange, Stamp)>,
+    pub(super) departs_to: Option<MemberId>,
+    /// One for each link of each send, and perhaps spare ones after those.
+    pub(super) outgoing: Vec<Halo>,
+    pub(super) reductions: Vec<Accumulator>,
+    pub(super) trouble: Option<Trouble>,
+    reads: Vec<Arc<Buffer>>,
+    writes: Vec<Buffer>,
+    halos: Vec<Vec<Halo>>,
+    held: Vec<usize>,
+    header: Vec<u8>,
+}
+
+impl Core {
+    /// The seat whose task this is.
+    pub fn seat(&self) -> Option<Seat> {
+        self.context.as_ref().map(|context| context.seat)
+    }
+
+    /// The kernel that the task runs, if any, and where.
+    pub fn place(&self) -> Option<(&str, PartitionId, Iteration)> {
+        let (context, launch) = (self.context.as_ref()?, self.launch.as_ref()?);
+        Some((&context.schema.kernel(launch.kernel).name, self.id, self.iteration))
+    }
+
+    /// Whether the task may send to another worker.
+    pub fn feeds_others(&self) -> bool {
+        !self.sends.is_empty() && self.partition.as_ref().is_some_and(|p| p.feeds_others())
+    }
+
+    /// Runs the task that [`Engine::start`](crate::Engine::start) gave. `send` takes frames for
+    /// other workers, each in two parts that are to be joined.
+    pub fn execute(&mut self, mut send: impl FnMut(SocketAddr, &[u8], &[u8])) {
+        let (Some(context), Some(mut partition)) = (self.context.take(), self.partition.take())
+        else {
+            panic!("a core was told to execute without a task");
+        };
+        let mut header = take(&mut self.header);
+        let mut post = |to: MemberId, Stamp { epoch, tick, .. }, content, payload: &[u8]| {
+            frame::encode(&Header { to: context.seat_of(to), tick, epoch, content }, &mut header);
+            send(context.addresses[&to], &header, payload);
+        };
+        if let Some(to) = self.departs_to {
+            handover::send(*partition, |content, payload| post(to, self.stamp, content, payload));
+        } else {
+            if let Some(launch) = self.launch.take() {
+                self.trouble = self.run_launch(&context, &launch, &mut partition).err();
+                self.launch = Some(launch);
+            }
+            if self.trouble.is_none() {
+                self.cut_halos(&context, &mut partition, post);
+            }
+            self.partition = Some(partition);
+        }
+        (self.header, self.context) = (header, Some(context));
+    }
+
+    fn run_launch(
+        &mut self,
+        context: &Context,
+        launch: &Launch,
+        partition: &mut Partition,
+    ) -> Result<(), Trouble> {
+        let (schema, id, iteration) = (&*context.schema, self.id, self.iteration);
+        let place = || Place {
+            kernel: schema.kernel(launch.kernel).name.clone(),
+            partition: Some(id),
+            iteration,
+        };
+        let failed =
+            |KernelError(message)| Trouble::Failed(Failure::Kernel { place: place(), message });
+        let kernel = context.kernel(launch.kernel).map_err(failed)?;
+        self.gather(context, launch, partition).ok_or_else(|| {
+            Trouble::Inconsistent(format!("{} was about to read stale halos", place()))
+        })?;
+        let outcome = Task {
+            partition: id,
+            iteration,
+            params: &self.params,
+            reads: &self.reads,
+            writes: &mut self.writes,
+            halos: &self.halos,
+            reductions: &mut self.reductions,
+            links: partition.all_links(),
+            launch,
+            schema,
+        }
+        .run(kernel);
+        self.reads.clear();
+        for (&field, buffer) in launch.writes.iter().zip(self.writes.drain(..)) {
+            *Arc::make_mut(partition.field(field, schema)) = buffer;
+        }
+        for (&index, halos) in self.held.iter().zip(self.halos.drain(..)) {
+            partition.luggage.held[index].halos = halos;
+        }
+        outcome.map_err(failed)
+    }
+
+    /// Lines up the task's inputs, unless a stamp is wrong.
+    fn gather(
+        &mut self,
+        context: &Context,
+        launch: &Launch,
+        partition: &mut Partition,
+    ) -> Option<()> {
+        let schema = &*context.schema;
+        self.held.clear();
+        for &channel in &launch.halos {
+            let index = partition.current_halos(channel, context.seat.attempt)?;
+            let halos = take(&mut partition.luggage.held[index].halos);
+            if schema.tile(channel.field, self.id).is_some() {
+                let stored = Arc::make_mut(partition.field(channel.field, schema));
+                halo::fill_margins(schema, channel, self.id, stored, &halos);
+            }
+            self.held.push(index);
+            self.halos.push(halos);
+        }
+        self.reads.extend(launch.reads.iter().map(|&field| partition.field(field, schema).clone()));
+        // A field that a checkpoint still shares is copied here, which is all that a checkpoint
+        // costs the partition.
+        let unshared = |&field| take(Arc::make_mut(partition.field(field, schema)));
+        self.writes.extend(launch.writes.iter().map(unshared));
+        self.reductions.clear();
+        self.reductions
+            .extend(launch.reductions.iter().map(|&(reduce, _)| Accumulator::new(reduce)));
+        Some(())
+    }
+
+    /// Posts the halos for other workers, and leaves the rest in `outgoing` for the engine.
+    fn cut_halos(
+        &mut self,
+        context: &Context,
+        partition: &mut Partition,
+        mut post: impl FnMut(MemberId, Stamp, Content, &[u8]),
+    ) {
+        let count = self.sends.iter().map(|&(exchange, _)| partition.links(exchange).0.len()).sum();
+        self.outgoing.resize_with(self.outgoing.len().max(count), Halo::default);
+        let mut unused = &mut self.outgoing[..];
+        for &(exchange, stamp) in &self.sends {
+            let stored = partition.field(exchange.channel.field, &context.schema).clone();
+            let (links, owners) = partition.links(exchange);
+            let halos;
+            (halos, unused) = unused.split_at_mut(links.len());
+            halo::cut(&context.schema, exchange.channel, self.id, &stored, links, halos);
+            for ((link, &owner), halo) in links.iter().zip(owners).zip(&*halos) {
+                if owner != context.seat.member {
+                    let content =
+                        Content::Halo { to: link.neighbour, from: halo.from, side: halo.side };
+                    post(owner, stamp, content, &halo.data);
+                }
+            }
+        }
+    }
+}

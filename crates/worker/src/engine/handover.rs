@@ -1,0 +1,72 @@
+//! A partition on its way from one worker to another.
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{Buffer, FieldId};
+use stencil_protocol::peer::Content;
+
+use super::partition::{Luggage, Partition};
+
+/// Small enough that taking one in does not hold up the receiver's engine.
+const PIECE_BYTES: usize = 256 << 10;
+
+#[derive(Serialize, Deserialize)]
+struct Closing {
+    /// Of each field; `None` for one that is still as declared.
+    lengths: Vec<Option<usize>>,
+    luggage: Luggage,
+}
+
+/// Passes `partition` to `send`, frame by frame, freeing each field as it goes.
+pub fn send(partition: Partition, mut send: impl FnMut(Content, &[u8])) {
+    let Partition { id, fields, luggage, .. } = partition;
+    let lengths = fields.iter().map(|field| field.as_ref().map(|buffer| buffer.len())).collect();
+    for (field, buffer) in fields.into_iter().enumerate() {
+        for (index, piece) in buffer.iter().flat_map(|b| b.chunks(PIECE_BYTES)).enumerate() {
+            send(Content::Piece(id, FieldId(field as u32), (index * PIECE_BYTES) as u64), piece);
+        }
+    }
+    let closing = postcard::to_stdvec(&Closing { lengths, luggage });
+    send(Content::Handover(id), &closing.expect("luggage can always be encoded"));
+}
+
+/// What has come so far.
+#[derive(Default)]
+pub struct Parcel {
+    fields: Vec<(FieldId, Buffer)>,
+    closing: Option<Closing>,
+}
+
+impl Parcel {
+    /// Adds a piece, unless it is a repeat. A gap shows when the parcel is opened.
+    pub fn add_piece(&mut self, field: FieldId, offset: u64, piece: &[u8]) {
+        match self.fields.iter_mut().find(|(other, _)| *other == field) {
+            Some((_, buffer)) if buffer.len() as u64 == offset => buffer.append(piece),
+            None if offset == 0 => self.fields.push((field, piece.into())),
+            _ => {}
+        }
+    }
+
+    /// Adds the last frame. Returns false if it cannot be decoded.
+    pub fn close(&mut self, closing: &[u8]) -> bool {
+        self.closing = postcard::from_bytes(closing).ok();
+        self.is_closed()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closing.is_some()
+    }
+
+    /// Puts the contents in `partition`, unless some are missing.
+    pub fn open(mut self, partition: &mut Partition) -> Option<()> {
+        let Closing { lengths, luggage } = self.closing?;
+        for (field, length) in (0..).map(FieldId).zip(lengths) {
+            let Some(length) = length else { continue };
+            let found = self.fields.iter_mut().find(|(other, _)| *other == field);
+            let buffer = found.map(|(_, buffer)| std::mem::take(buffer)).unwrap_or_default();
+            (buffer.len() == length).then(|| partition.set_field(field, buffer))?;
+        }
+        partition.luggage = luggage;
+        partition.luggage.load.restart();
+        Some(())
+    }
+}

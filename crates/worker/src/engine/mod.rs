@@ -1,0 +1,215 @@
+//! A worker's logic: its seat, its session with the leader, and the run in that seat.
+
+mod context;
+mod core;
+mod frame;
+mod handover;
+mod inbox;
+mod partition;
+mod run;
+mod tape;
+mod values;
+mod waiting_room;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stencil_model::{Buffer, FieldId, KernelLoader, PartitionId};
+use stencil_protocol::worker::{
+    FromWorker, Hello, Join, PackRead, ShardWrite, ToWorker, Trouble, WorkerInfo,
+};
+use stencil_protocol::{CheckpointId, PackId, Seat, Term};
+
+pub use self::core::Core;
+use self::run::Run;
+use self::waiting_room::WaitingRoom;
+
+/// A shard's fields as they were at a checkpoint. A kernel that writes one gets a copy first.
+pub type ShardData = Vec<(FieldId, Vec<(PartitionId, Arc<Buffer>)>)>;
+
+/// What the engine needs done. Those of one kind must be done in order.
+#[derive(Debug)]
+pub enum Action {
+    /// Send this to the leader, on the session that the latest [`Engine::hello`] began.
+    Tell(FromWorker),
+    /// End that session and start another.
+    HangUp,
+    /// Send this frame to the worker at this address.
+    Send(SocketAddr, Vec<u8>),
+    /// Write a shard, and call [`Engine::on_not_saved`] if that fails.
+    Save(Seat, ShardWrite, ShardData),
+    /// Read these packs, then call [`Engine::on_restored`].
+    Restore(Seat, Vec<PackRead>),
+    /// The seat is gone: close every link, and stop restoring.
+    Vacate {
+        /// Whether the job may still want the shards being written. If not, stop that too.
+        keep_saving: bool,
+    },
+}
+
+/// A worker's state machine.
+///
+/// Feed it events with the `on_*` methods. Then take its [`Action`]s with [`Self::poll`], and give
+/// each idle core a task with [`Self::start`]. A task is run by [`Core::execute`], during which the
+/// engine is free for other calls, and is handed back with [`Self::finish`].
+pub struct Engine {
+    info: WorkerInfo,
+    loader: Arc<dyn KernelLoader>,
+    /// The highest term of any leader so far.
+    term: Term,
+    /// Whether the current session has been welcomed. Until then nothing is told or obeyed.
+    welcomed: bool,
+    run: Option<Box<Run>>,
+    waiting_room: WaitingRoom,
+    actions: VecDeque<Action>,
+}
+
+impl Engine {
+    /// A worker with no seat.
+    pub fn new(info: WorkerInfo, loader: Arc<dyn KernelLoader>) -> Self {
+        Self {
+            info,
+            loader,
+            term: Term::default(),
+            welcomed: false,
+            run: None,
+            waiting_room: WaitingRoom::default(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Begins a session with a controller, and returns its first message.
+    pub fn hello(&mut self) -> FromWorker {
+        self.welcomed = false;
+        self.actions.retain(|action| !matches!(action, Action::HangUp));
+        FromWorker::Hello(Box::new(Hello {
+            worker: self.info.clone(),
+            builtins: self.loader.builtins(),
+            seated: self.run.as_ref().map(|run| (run.seat(), run.granted())),
+        }))
+    }
+
+    /// Takes a message of the current session.
+    pub fn on_leader(&mut self, message: ToWorker) {
+        match message {
+            ToWorker::Welcome(term) if term >= self.term => self.on_welcome(term),
+            ToWorker::Welcome(_) | ToWorker::NotLeader(_) => {
+                self.welcomed = false;
+                self.actions.push_back(Action::HangUp);
+            }
+            _ if !self.welcomed => {}
+            ToWorker::Join(join) => self.on_join(*join),
+            ToWorker::Grant(grant) => self.in_seat(grant.seat, |run| run.on_grant(grant)),
+            ToWorker::Leave(seat) if self.seat() == Some(seat) => self.vacate(),
+            ToWorker::Leave(_) => {}
+            ToWorker::Measure(seat, most) => {
+                self.in_seat(seat, |run| run.tell_loads(most as usize))
+            }
+            ToWorker::Explain(seat) => self.in_seat(seat, Run::tell_waits),
+        }
+    }
+
+    /// Takes a frame from another worker.
+    pub fn on_peer(&mut self, frame: &[u8]) {
+        let Some((header, payload)) = frame::decode(frame) else {
+            return tracing::warn!("dropped a frame from a peer that could not be decoded");
+        };
+        match &mut self.run {
+            Some(run) if run.seat() == header.to => run.on_peer(header, payload),
+            _ => self.waiting_room.keep(header.to, frame),
+        }
+    }
+
+    /// Learns that frames sent to `address` may have been lost.
+    pub fn on_link_broken(&mut self, address: SocketAddr) {
+        if let Some(run) = &mut self.run {
+            run.on_link_broken(address);
+        }
+    }
+
+    /// Takes the outcome of an [`Action::Restore`].
+    pub fn on_restored(
+        &mut self,
+        seat: Seat,
+        read: Result<Vec<(PartitionId, FieldId, Buffer)>, PackId>,
+    ) {
+        self.in_seat(seat, |run| run.on_restored(read));
+    }
+
+    /// Learns that an [`Action::Save`] failed.
+    pub fn on_not_saved(&mut self, seat: Seat, checkpoint: CheckpointId, why: String) {
+        let trouble = Trouble::NotSaved(checkpoint, why);
+        self.actions.push_back(Action::Tell(FromWorker::Trouble(seat, trouble)));
+    }
+
+    /// Gives the most urgent ready task to an idle core, if there is one.
+    pub fn start(&mut self, core: &mut Core) -> bool {
+        self.run.as_mut().is_some_and(|run| run.start(core))
+    }
+
+    /// Takes back a core that has executed its task, which took `elapsed`.
+    pub fn finish(&mut self, core: &mut Core, elapsed: Duration) {
+        match &mut self.run {
+            Some(run) if core.seat() == Some(run.seat()) => run.finish(core, elapsed),
+            // The task slept through a rollback. All that it wrote is in the core.
+            _ => *core = Core::default(),
+        }
+    }
+
+    /// The next thing to be done.
+    pub fn poll(&mut self) -> Option<Action> {
+        loop {
+            let action = self.actions.pop_front().or_else(|| self.run.as_mut()?.poll())?;
+            if self.welcomed || !matches!(action, Action::Tell(_)) {
+                return Some(action);
+            }
+        }
+    }
+
+    /// How many tasks wait for a core.
+    pub fn ready(&self) -> usize {
+        self.run.as_ref().map_or(0, |run| run.ready())
+    }
+
+    /// The seat, if the worker has one.
+    pub fn seat(&self) -> Option<Seat> {
+        self.run.as_ref().map(|run| run.seat())
+    }
+
+    fn in_seat(&mut self, seat: Seat, act: impl FnOnce(&mut Run)) {
+        match &mut self.run {
+            Some(run) if run.seat() == seat => act(run),
+            _ => tracing::debug!(?seat, "ignored a message for another seat"),
+        }
+    }
+
+    fn on_welcome(&mut self, term: Term) {
+        (self.term, self.welcomed) = (term, true);
+        if let Some(run) = &mut self.run {
+            run.repeat_to_new_leader();
+        }
+    }
+
+    fn on_join(&mut self, join: Join) {
+        let seat = join.seat;
+        if self.seat().is_some_and(|held| held.job == seat.job && held >= seat) {
+            return;
+        }
+        self.vacate();
+        let mut run = Box::new(Run::new(join, self.loader.clone()));
+        for frame in self.waiting_room.admit(seat) {
+            if let Some((header, payload)) = frame::decode(&frame) {
+                run.on_peer(header, payload);
+            }
+        }
+        self.run = Some(run);
+    }
+
+    fn vacate(&mut self) {
+        let Some(mut run) = self.run.take() else { return };
+        self.actions.extend(std::iter::from_fn(|| run.poll()));
+        self.actions.push_back(Action::Vacate { keep_saving: run.has_left() });
+    }
+}

@@ -1,0 +1,240 @@
+//! One partition's data and routes. Whoever holds it, the engine or a core, may change it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{
+    Buffer, Channel, FieldId, Halo, Iteration, Launch, Link, PartitionId, Schema, TopologyId,
+};
+use stencil_placement::{Reroute, Routes};
+use stencil_protocol::worker::PartitionLoad;
+use stencil_protocol::{Attempt, MemberId, Tick};
+
+use super::inbox::Pool;
+use super::tape::{Cursor, Exchange, Stamp};
+
+#[derive(Default)]
+pub struct Partition {
+    pub id: PartitionId,
+    /// The next step that it takes.
+    pub cursor: Cursor,
+    /// Its last task has already made the sends before this.
+    pub sent_until: Cursor,
+    /// By [`FieldId`]; `None`, or missing, while a field is as declared. Shared only with
+    /// checkpoints and fetches.
+    pub fields: Vec<Option<Arc<Buffer>>>,
+    pub luggage: Luggage,
+    routes: Routes,
+    /// The part of `routes` that the latest patch added.
+    new_routes: Routes,
+    /// Whether a neighbour is on another worker.
+    feeds_others: bool,
+}
+
+/// What a partition takes along when it moves, besides its fields.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Luggage {
+    pub held: Vec<Held>,
+    /// The last step that could have written each field, here or in any other partition.
+    written: Vec<Option<Tick>>,
+    pub load: Load,
+}
+
+/// The halos last received on one channel.
+#[derive(Serialize, Deserialize)]
+pub struct Held {
+    channel: Channel,
+    stamp: Stamp,
+    pub halos: Vec<Halo>,
+}
+
+impl Partition {
+    pub fn new(id: PartitionId, cursor: Cursor) -> Self {
+        Self { id, cursor, ..Self::default() }
+    }
+
+    /// The field's contents, made on first use.
+    pub fn field(&mut self, field: FieldId, schema: &Schema) -> &mut Arc<Buffer> {
+        let id = self.id;
+        grown(&mut self.fields, field).get_or_insert_with(|| Arc::new(schema.initial(field, id)))
+    }
+
+    /// The field's contents as they are now, whatever later tasks do.
+    pub fn snapshot(&self, field: FieldId, schema: &Schema) -> Arc<Buffer> {
+        let made = self.fields.get(field.index()).cloned().flatten();
+        made.unwrap_or_else(|| Arc::new(schema.initial(field, self.id)))
+    }
+
+    pub fn set_field(&mut self, field: FieldId, contents: Buffer) {
+        *grown(&mut self.fields, field) = Some(Arc::new(contents));
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.fields.iter().flatten().map(|buffer| buffer.len() as u64).sum()
+    }
+
+    pub fn load(&self) -> PartitionLoad {
+        let iteration_ns = self.luggage.load.iteration_ns();
+        PartitionLoad { partition: self.id, iteration_ns, state_bytes: self.bytes() }
+    }
+
+    pub fn runs(&self, launch: &Launch) -> bool {
+        launch.over.is_none_or(|set| self.routes.sets.binary_search(&set).is_ok())
+    }
+
+    pub fn feeds_others(&self) -> bool {
+        self.feeds_others
+    }
+
+    pub fn all_links(&self) -> &[Vec<Link>] {
+        &self.routes.links
+    }
+
+    /// The links that take part in `exchange`, and the owners at their far ends.
+    pub fn links(&self, exchange: Exchange) -> (&[Link], &[MemberId]) {
+        in_topology(
+            if exchange.new_links_only { &self.new_routes } else { &self.routes },
+            exchange.channel.topology,
+        )
+    }
+
+    /// Sets the routes of a partition that brought the halos of all of them.
+    pub fn route(&mut self, routes: Routes, here: MemberId) {
+        self.feeds_others = routes.owners.iter().flatten().any(|&owner| owner != here);
+        self.routes = routes;
+    }
+
+    /// Sets the routes after a change of graph, noting which links are new.
+    pub fn relink(&mut self, routes: Routes, here: MemberId) {
+        let mut new = Routes::default();
+        for (topology, (links, owners)) in routes.links.iter().zip(&routes.owners).enumerate() {
+            let (old, _) = in_topology(&self.routes, TopologyId(topology as u32));
+            let is_new = |link: &Link| find_link(old, link.key()) != Some(link);
+            let (links, owners) = links
+                .iter()
+                .zip(owners)
+                .filter(|(link, _)| is_new(link))
+                .map(|(l, o)| (*l, *o))
+                .unzip();
+            new.links.push(links);
+            new.owners.push(owners);
+        }
+        self.new_routes = new;
+        self.route(routes, here);
+    }
+
+    /// Points links at neighbours' new owners. `reroutes` are in ascending order.
+    pub fn reroute(&mut self, reroutes: &[Reroute], here: MemberId) {
+        let mut routes = std::mem::take(&mut self.routes);
+        for (link, owner) in routes.links.iter().flatten().zip(routes.owners.iter_mut().flatten()) {
+            if let Ok(index) = reroutes.binary_search_by_key(&link.neighbour, |r| r.neighbour) {
+                *owner = reroutes[index].owner;
+            }
+        }
+        self.route(routes, here);
+    }
+
+    pub fn forget_new_links(&mut self) {
+        self.new_routes = Routes::default();
+    }
+
+    /// Notes that halos of `field` cut before `tick` are stale.
+    pub fn spoil(&mut self, field: FieldId, tick: Tick) {
+        *grown(&mut self.luggage.written, field) = Some(tick);
+    }
+
+    /// Keeps the halos of `exchange`. Returns false unless there is exactly one for each link.
+    pub fn hold(
+        &mut self,
+        exchange: Exchange,
+        stamp: Stamp,
+        mut halos: Vec<Halo>,
+        pool: &mut Pool,
+    ) -> bool {
+        let (links, _) = self.links(exchange);
+        if !halos.iter().map(Halo::key).eq(links.iter().map(Link::key)) {
+            return false;
+        }
+        // What comes over a link that only sends is the reader's credit, and carries nothing.
+        let mut receives = links.iter().map(|link| link.receives);
+        halos.extract_if(.., |_| receives.next() == Some(false)).for_each(|h| pool.recycle(h.data));
+
+        let channel = exchange.channel;
+        let Some(held) = self.luggage.held.iter_mut().find(|held| held.channel == channel) else {
+            self.luggage.held.push(Held { channel, stamp, halos });
+            return true;
+        };
+        if exchange.new_links_only {
+            let has =
+                |routes, key| find_link(in_topology(routes, channel.topology).0, key).is_some();
+            held.halos.retain(|h| has(&self.routes, h.key()) && !has(&self.new_routes, h.key()));
+            held.halos.append(&mut halos);
+            held.halos.sort_unstable_by_key(Halo::key);
+        } else {
+            held.stamp = stamp;
+            std::mem::swap(&mut held.halos, &mut halos);
+        }
+        pool.recycle_all(halos);
+        true
+    }
+
+    /// Where in `luggage.held` the channel's halos are, if they are of this attempt and were cut
+    /// after the field's last write.
+    pub fn current_halos(&self, channel: Channel, attempt: Attempt) -> Option<usize> {
+        let written = self.luggage.written.get(channel.field.index()).copied().flatten();
+        let is_current = |stamp: Stamp| stamp.attempt == attempt && Some(stamp.tick) > written;
+        self.luggage.held.iter().position(|held| held.channel == channel && is_current(held.stamp))
+    }
+}
+
+fn grown<T>(list: &mut Vec<Option<T>>, field: FieldId) -> &mut Option<T> {
+    if list.len() <= field.index() {
+        list.resize_with(field.index() + 1, || None);
+    }
+    &mut list[field.index()]
+}
+
+fn in_topology(routes: &Routes, topology: TopologyId) -> (&[Link], &[MemberId]) {
+    match (routes.links.get(topology.index()), routes.owners.get(topology.index())) {
+        (Some(links), Some(owners)) => (links, owners),
+        _ => (&[], &[]),
+    }
+}
+
+fn find_link(links: &[Link], key: (stencil_model::Side, PartitionId)) -> Option<&Link> {
+    links.binary_search_by_key(&key, Link::key).ok().map(|index| &links[index])
+}
+
+/// A moving average of a partition's task time in one iteration.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Load {
+    iteration: Iteration,
+    so_far_ns: u64,
+    average_ns: u64,
+    samples: u32,
+}
+
+impl Load {
+    const SAMPLES_MAX: u32 = 8;
+
+    pub fn add(&mut self, iteration: Iteration, elapsed: Duration) {
+        if iteration != self.iteration && self.so_far_ns > 0 {
+            // The second sample replaces the first, which paid for loading and for fresh memory.
+            let weight = u64::from(self.samples.clamp(1, Self::SAMPLES_MAX));
+            self.average_ns = (self.average_ns * (weight - 1) + self.so_far_ns) / weight;
+            (self.so_far_ns, self.samples) = (0, self.samples.saturating_add(1));
+        }
+        self.iteration = iteration;
+        self.so_far_ns += elapsed.as_nanos() as u64;
+    }
+
+    /// Lets measurements on a new machine replace those from the old one.
+    pub fn restart(&mut self) {
+        self.samples = 0;
+    }
+
+    pub fn iteration_ns(&self) -> u64 {
+        if self.average_ns == 0 { self.so_far_ns } else { self.average_ns }
+    }
+}

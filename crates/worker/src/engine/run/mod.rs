@@ -1,0 +1,202 @@
+//! One worker's part in one attempt. A rollback drops it whole and makes another.
+//!
+//! Grants are [unrolled](unroll) onto the tape; partitions [walk] it until they need a core, which
+//! [`tasks`] gives them; steps that all have passed are [retired](retire), which makes the reports.
+
+mod explain;
+mod moves;
+mod reduce;
+mod retire;
+mod slot;
+mod tasks;
+mod unroll;
+mod walk;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use stencil_model::{Buffer, FieldId, Halo, KernelLoader, PartitionId};
+use stencil_protocol::peer::{Content, Header};
+use stencil_protocol::worker::{FromWorker, Grant, Join, Trouble};
+use stencil_protocol::{PackId, Position, Seat, Tick};
+
+use self::reduce::Reduction;
+use self::retire::Watermark;
+use self::slot::Slot;
+use self::tasks::ReadyQueue;
+use self::unroll::Unroller;
+use super::Action;
+use super::context::Context;
+use super::inbox::Pool;
+use super::tape::{Stamp, Tape};
+use super::values::Values;
+
+pub struct Run {
+    context: Arc<Context>,
+    unroller: Unroller,
+    tape: Tape,
+    values: Values,
+    /// For partitions that are here or on their way.
+    slots: FxHashMap<PartitionId, Slot>,
+    ready: ReadyQueue,
+    /// Partitions that wait for a value or for more tape.
+    parked: Vec<PartitionId>,
+    /// Partitions that may be able to walk on. Empty between calls.
+    woken: Vec<PartitionId>,
+    reductions: BTreeMap<Tick, Reduction>,
+    pool: Pool,
+    watermark: Watermark,
+    /// `None` until the checkpoint has been read; then what partitions have not yet claimed of it.
+    restored: Option<BTreeMap<PartitionId, Vec<(FieldId, Buffer)>>>,
+    troubles: Vec<Trouble>,
+    /// Whether a trouble has stopped the run for good.
+    halted: bool,
+    actions: VecDeque<Action>,
+}
+
+impl Run {
+    pub fn new(join: Join, loader: Arc<dyn KernelLoader>) -> Self {
+        let Join { seat, position, schema, templates, restore } = join;
+        let restores = !restore.is_empty();
+        Self {
+            context: Arc::new(Context::new(seat, schema, loader)),
+            unroller: Unroller::new(position, templates),
+            tape: Tape::default(),
+            values: Values::default(),
+            slots: FxHashMap::default(),
+            ready: ReadyQueue::default(),
+            parked: Vec::new(),
+            woken: Vec::new(),
+            reductions: BTreeMap::new(),
+            pool: Pool::default(),
+            watermark: Watermark::new(position),
+            restored: (!restores).then(BTreeMap::new),
+            troubles: Vec::new(),
+            halted: false,
+            actions: restores.then_some(Action::Restore(seat, restore)).into_iter().collect(),
+        }
+    }
+
+    pub fn seat(&self) -> Seat {
+        self.context.seat
+    }
+
+    /// The end of its grants.
+    pub fn granted(&self) -> Position {
+        self.unroller.granted
+    }
+
+    /// Whether a patch has taken this worker out of a job that goes on.
+    pub fn has_left(&self) -> bool {
+        self.unroller.has_left()
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub fn on_grant(&mut self, grant: Grant) {
+        if grant.from > self.granted() {
+            return self.inconsistent(format!(
+                "a grant skips from {} to {}",
+                self.granted(),
+                grant.from
+            ));
+        }
+        self.watermark.forget_values_below(grant.values_logged);
+        self.unroller.accept(grant);
+        self.advance();
+    }
+
+    /// Takes a frame that is addressed to this seat.
+    pub fn on_peer(&mut self, Header { to, tick, epoch, content }: Header, payload: &[u8]) {
+        if self.halted || tick.position < self.watermark.done {
+            return;
+        }
+        let stamp = Stamp { attempt: to.attempt, epoch, tick };
+        match content {
+            Content::Halo { to, from, side } => {
+                let mut data = self.pool.buffer();
+                data.assign(payload);
+                self.deliver(to, stamp, Halo { side, from, data });
+            }
+            Content::Partials(child, partials) => self.on_partials(stamp, child, partials),
+            Content::Totals(totals) => self.on_totals(stamp, &totals),
+            Content::Piece(id, field, offset) => {
+                self.parcel(id, stamp).add_piece(field, offset, payload)
+            }
+            Content::Handover(id) => self.on_handover(id, stamp, payload),
+        }
+        self.advance();
+    }
+
+    pub fn on_link_broken(&mut self, address: SocketAddr) {
+        // A worker that left and came back has the same address and a higher number.
+        let peer = self.context.addresses.iter().rev().find(|&(_, &other)| other == address);
+        if let Some((&member, _)) = peer {
+            self.complain(Trouble::LinkBroken(member));
+        }
+    }
+
+    pub fn on_restored(&mut self, read: Result<Vec<(PartitionId, FieldId, Buffer)>, PackId>) {
+        match read {
+            Err(pack) => self.halt(Trouble::Unreadable(pack)),
+            Ok(pieces) => {
+                let restored = self.restored.get_or_insert_default();
+                for (partition, field, buffer) in pieces {
+                    restored.entry(partition).or_default().push((field, buffer));
+                }
+                self.advance();
+            }
+        }
+    }
+
+    /// Says again all that an earlier leader may have taken with it.
+    pub fn repeat_to_new_leader(&mut self) {
+        self.actions.retain(|action| !matches!(action, Action::Tell(FromWorker::Report(_))));
+        self.report_again();
+        for trouble in self.troubles.clone() {
+            self.tell(FromWorker::Trouble(self.seat(), trouble));
+        }
+    }
+
+    /// Does all that can be done without a core or a message.
+    fn advance(&mut self) {
+        while !self.halted {
+            while let Some(id) = self.woken.pop() {
+                self.walk(id);
+            }
+            self.retire();
+            if self.unroll() {
+                self.woken.append(&mut self.parked);
+            } else if self.woken.is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn tell(&mut self, message: FromWorker) {
+        self.actions.push_back(Action::Tell(message));
+    }
+
+    fn complain(&mut self, trouble: Trouble) {
+        if !self.troubles.contains(&trouble) {
+            tracing::warn!(seat = ?self.seat(), ?trouble);
+            self.troubles.push(trouble.clone());
+            self.tell(FromWorker::Trouble(self.seat(), trouble));
+        }
+    }
+
+    fn halt(&mut self, trouble: Trouble) {
+        if !std::mem::replace(&mut self.halted, true) {
+            self.complain(trouble);
+        }
+    }
+
+    /// Stopping and recovering beats a wrong bit.
+    fn inconsistent(&mut self, why: String) {
+        self.halt(Trouble::Inconsistent(why));
+    }
+}

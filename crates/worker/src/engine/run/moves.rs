@@ -1,0 +1,108 @@
+//! Patches, and the comings and goings of partitions. Each partition meets a patch at its own pace.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stencil_model::PartitionId;
+use stencil_placement::SharePatch;
+use stencil_protocol::worker::Patch;
+
+use super::Run;
+use super::slot::{Expected, State};
+use crate::engine::handover::Parcel;
+use crate::engine::partition::Partition;
+use crate::engine::tape::{Amendment, Stamp, Work};
+
+impl Run {
+    pub(super) fn unroll_patch(&mut self, Patch { share, addresses, refresh }: Patch) {
+        let SharePatch { arrivals, departures, mut reroutes, relinks, branch } = share;
+        if addresses.iter().any(|(member, _)| !self.context.addresses.contains_key(member)) {
+            Arc::make_mut(&mut self.context).addresses.extend(addresses);
+        }
+        let population = self.unroller.population as usize + arrivals.len() - departures.len();
+
+        reroutes.sort_unstable();
+        let reroutes = reroutes.chunk_by(|a, b| a.partition == b.partition);
+        let mut amendments = BTreeMap::new();
+        amendments
+            .extend(reroutes.map(|some| (some[0].partition, Amendment::Reroute(some.to_vec()))));
+        amendments.extend(relinks.into_iter().map(|(id, routes)| (id, Amendment::Relink(routes))));
+        let leaves = |(id, to): (_, Option<_>)| (id, to.map_or(Amendment::Remove, Amendment::Move));
+        amendments.extend(departures.into_iter().map(leaves));
+        let stamp = self.unroller.stamp;
+        self.push(Work::Patch(amendments));
+
+        self.unroller.population = population as u32;
+        if let Some(branch) = branch {
+            self.unroller.branch = branch;
+        }
+        for arrival in arrivals {
+            let id = arrival.partition;
+            let expected = Expected { arrival, stamp, cursor: self.tape.end() };
+            self.slots.entry(id).or_default().expected.push_back(expected);
+            self.admit(id);
+        }
+        self.push_exchanges(refresh.into_iter(), true);
+    }
+
+    /// The parcel that brings `id` at the patch with this stamp.
+    pub(super) fn parcel(&mut self, id: PartitionId, stamp: Stamp) -> &mut Parcel {
+        let parcels = &mut self.slots.entry(id).or_default().parcels;
+        let index = parcels.iter().position(|(other, _)| *other == stamp).unwrap_or_else(|| {
+            parcels.push((stamp, Parcel::default()));
+            parcels.len() - 1
+        });
+        &mut parcels[index].1
+    }
+
+    pub(super) fn on_handover(&mut self, id: PartitionId, stamp: Stamp, closing: &[u8]) {
+        if self.parcel(id, stamp).close(closing) {
+            self.admit(id);
+        } else {
+            self.inconsistent(format!("partition {id} arrived damaged"));
+        }
+    }
+
+    pub(super) fn on_departed(&mut self, id: PartitionId) {
+        let slot = self.slots.get_mut(&id).expect("a partition that departs has a slot");
+        slot.state = State::Away;
+        if slot.is_unused() {
+            self.slots.remove(&id);
+        } else {
+            self.admit(id);
+        }
+    }
+
+    /// Lets in a partition that is expected, if its last stay is over and its data has come.
+    fn admit(&mut self, id: PartitionId) {
+        let Some(slot) = self.slots.get_mut(&id).filter(|slot| slot.state == State::Away) else {
+            return;
+        };
+        let parcel_for = |next: &Expected| {
+            slot.parcels.iter().position(|(s, p)| *s == next.stamp && p.is_closed())
+        };
+        let Some(next) = slot
+            .expected
+            .pop_front_if(|next| next.arrival.from.is_none() || parcel_for(next).is_some())
+        else {
+            return;
+        };
+        let (mut partition, here) =
+            (Box::new(Partition::new(id, next.cursor)), self.context.seat.member);
+        if let Some(index) = parcel_for(&next) {
+            if slot.parcels.swap_remove(index).1.open(&mut partition).is_none() {
+                return self.inconsistent(format!("partition {id} arrived with data missing"));
+            }
+            partition.route(next.arrival.routes, here);
+        } else {
+            let restored = self.restored.as_mut().and_then(|restored| restored.remove(&id));
+            for (field, contents) in restored.into_iter().flatten() {
+                partition.set_field(field, contents);
+            }
+            partition.relink(next.arrival.routes, here);
+        }
+        self.watermark.state_bytes += partition.bytes();
+        (slot.state, slot.partition) = (State::Woken, Some(partition));
+        self.woken.push(id);
+    }
+}

@@ -1,0 +1,122 @@
+//! Takes finished steps off the tape, and reports how far the worker has come.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use stencil_model::{Scalar, ValueId};
+use stencil_protocol::Position;
+use stencil_protocol::worker::{FromWorker, Report};
+
+use super::Run;
+use crate::engine::Action;
+use crate::engine::tape::{Cursor, Fetch, Mark, TapeStep, Work};
+
+/// Fetched data goes to the leader in messages of about this size.
+const FETCH_PART_BYTES: usize = 8 << 20;
+
+/// What the worker reports.
+pub struct Watermark {
+    pub done: Position,
+    pub busy: Duration,
+    pub state_bytes: u64,
+    unreported: Vec<(ValueId, Scalar)>,
+    /// Reported, but to a leader that may yet fail before it logs them.
+    unlogged: VecDeque<(ValueId, Scalar)>,
+}
+
+impl Watermark {
+    pub fn new(done: Position) -> Self {
+        Self {
+            done,
+            busy: Duration::ZERO,
+            state_bytes: 0,
+            unreported: Vec::new(),
+            unlogged: VecDeque::new(),
+        }
+    }
+
+    pub fn forget_values_below(&mut self, logged: ValueId) {
+        while self.unlogged.pop_front_if(|(id, _)| *id < logged).is_some() {}
+    }
+}
+
+impl Run {
+    /// Notes that one more partition has passed the step at `cursor`.
+    pub(super) fn count_passed(&mut self, cursor: Cursor) {
+        let step = self.tape.get_mut(cursor).expect("a step stays until all have passed it");
+        step.remaining -= 1;
+        if step.remaining == 0 && step.reduces() {
+            let tick = step.stamp.tick;
+            self.on_all_contributed(tick);
+        }
+    }
+
+    /// A launch stays until its reductions are back, so by a block's end all its values are known.
+    pub(super) fn retire(&mut self) {
+        while let Some(step) = self.tape.front()
+            && step.remaining == 0
+            && !(step.reduces() && self.reductions.contains_key(&step.stamp.tick))
+            && let Some(step) = self.tape.pop()
+        {
+            self.conclude(step);
+        }
+    }
+
+    pub(super) fn report_again(&mut self) {
+        self.report(self.watermark.unlogged.iter().copied().collect());
+    }
+
+    fn conclude(&mut self, step: TapeStep) {
+        match step.work {
+            Work::Mark(Mark::Values(first, cells)) => {
+                let values =
+                    cells.iter().map(|cell| cell.get().expect("its reductions are retired"));
+                self.watermark.unreported.extend((first.0..).map(ValueId).zip(values));
+            }
+            Work::Mark(Mark::Granted(until)) => {
+                let values = std::mem::take(&mut self.watermark.unreported);
+                self.watermark.unlogged.extend(&values);
+                self.watermark.done = until;
+                self.report(values);
+            }
+            Work::Fetch(fetch) => self.answer_fetch(step.stamp.tick.position, *fetch),
+            Work::Checkpoint(shard) => {
+                let (write, mut data) = *shard;
+                data.iter_mut().for_each(|(_, pieces)| pieces.sort_unstable_by_key(|&(id, _)| id));
+                self.actions.push_back(Action::Save(self.seat(), write, data));
+            }
+            _ => {}
+        }
+    }
+
+    fn report(&mut self, values: Vec<(ValueId, Scalar)>) {
+        let Watermark { done, busy, state_bytes, .. } = self.watermark;
+        let busy_us = busy.as_micros() as u64;
+        self.tell(FromWorker::Report(Report {
+            seat: self.seat(),
+            done,
+            values,
+            busy_us,
+            state_bytes,
+        }));
+    }
+
+    fn answer_fetch(&mut self, position: Position, Fetch { field, mut found, .. }: Fetch) {
+        found.sort_unstable_by_key(|&(id, _)| id);
+        let (mut part, mut bytes) = (Vec::new(), 0);
+        for (id, stored) in found {
+            if bytes >= FETCH_PART_BYTES {
+                self.tell(FromWorker::Fetched(
+                    self.seat(),
+                    position,
+                    std::mem::take(&mut part),
+                    false,
+                ));
+                bytes = 0;
+            }
+            part.push((id, self.context.schema.export(field, id, &stored)));
+            bytes += stored.len();
+        }
+        self.tell(FromWorker::Fetched(self.seat(), position, part, true));
+    }
+}

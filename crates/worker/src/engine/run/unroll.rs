@@ -1,0 +1,279 @@
+//! Turns granted orders into steps on the tape, going round loops as their tests become known.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use stencil_model::{Arg, Channel, Failure, Iteration, Launch, Operand, Until, ValueId};
+use stencil_placement::Branch;
+use stencil_protocol::worker::{Entry, Grant, Instance, Order, Plan, Trouble};
+use stencil_protocol::{Position, Tick};
+use stencil_template::{Step, Template};
+
+use super::Run;
+use crate::engine::tape::{Exchange, Fetch, Mark, Stamp, TapeStep, Work};
+use crate::engine::values::Cell;
+
+/// The state of the worker as of the end of the tape.
+pub struct Unroller {
+    /// The end of the latest grant.
+    pub granted: Position,
+    /// The stamp of the next step.
+    pub stamp: Stamp,
+    pub iteration: Iteration,
+    /// How many partitions are here.
+    pub population: u32,
+    pub branch: Branch,
+    queue: VecDeque<Queued>,
+    templates: Vec<Arc<Template>>,
+    /// The block being unrolled.
+    template: Option<Arc<Template>>,
+    frame: Frame,
+    /// Sends whose receives have not been unrolled.
+    in_flight: Vec<(Channel, Stamp)>,
+}
+
+enum Queued {
+    Entry(Entry),
+    GrantEnd { until: Position, values_logged: ValueId },
+}
+
+/// Where a block stands. Its lists are reused from block to block.
+#[derive(Default)]
+struct Frame {
+    next_step: usize,
+    args: Vec<Cell>,
+    registers: Vec<Cell>,
+    first_value: ValueId,
+    /// For each open loop that has gone round, its test's step and its finished rounds.
+    rounds: Vec<(usize, u32)>,
+}
+
+impl Frame {
+    fn cell(&self, operand: Operand) -> &Cell {
+        match operand {
+            Operand::Arg(index) => &self.args[index as usize],
+            Operand::Register(register) => &self.registers[register.index()],
+        }
+    }
+}
+
+impl Unroller {
+    pub fn new(granted: Position, templates: Vec<Arc<Template>>) -> Self {
+        Self {
+            granted,
+            stamp: Stamp::default(),
+            iteration: Iteration::default(),
+            population: 0,
+            branch: Branch::Outside,
+            queue: VecDeque::new(),
+            templates,
+            template: None,
+            frame: Frame::default(),
+            in_flight: Vec::new(),
+        }
+    }
+
+    /// Queues the part of `grant` that is new.
+    pub fn accept(&mut self, Grant { until, values_logged, entries, .. }: Grant) {
+        if until > self.granted {
+            let new = entries.into_iter().filter(|entry| entry.position >= self.granted);
+            self.queue.extend(new.map(Queued::Entry));
+            self.queue.push_back(Queued::GrantEnd { until, values_logged });
+            self.granted = until;
+        }
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.branch == Branch::Outside
+    }
+}
+
+impl Run {
+    /// Unrolls until the tape is full, the grants run out or a loop's test is not known yet.
+    /// Returns whether the tape grew.
+    pub(super) fn unroll(&mut self) -> bool {
+        let end = self.tape.end();
+        while !self.tape.is_full() && !self.halted && self.restored.is_some() {
+            let went_on = match self.unroller.template.take() {
+                Some(template) => self.unroll_step(template),
+                None => {
+                    self.unroller.queue.pop_front().map(|next| self.unroll_queued(next)).is_some()
+                }
+            };
+            if !went_on {
+                break;
+            }
+        }
+        self.tape.end() != end
+    }
+
+    pub(super) fn push(&mut self, work: Work) {
+        let Unroller { stamp, iteration, population: remaining, .. } = self.unroller;
+        // Marks differ from worker to worker, so they must not count.
+        self.unroller.stamp.tick.step += u64::from(!matches!(work, Work::Mark(_)));
+        self.tape.push(TapeStep { stamp, iteration, remaining, work });
+    }
+
+    /// Pushes whole exchanges: every send, then every receive.
+    pub(super) fn push_exchanges(
+        &mut self,
+        channels: impl Iterator<Item = Channel> + Clone,
+        new_links_only: bool,
+    ) {
+        channels.clone().for_each(|channel| self.push_send(Exchange { channel, new_links_only }));
+        channels.for_each(|channel| self.push_receive(Exchange { channel, new_links_only }));
+    }
+
+    fn push_send(&mut self, exchange: Exchange) {
+        self.unroller.in_flight.push((exchange.channel, self.unroller.stamp));
+        self.push(Work::Send(exchange));
+    }
+
+    fn push_receive(&mut self, exchange: Exchange) {
+        let in_flight = &mut self.unroller.in_flight;
+        let index = in_flight.iter().position(|&(channel, _)| channel == exchange.channel);
+        let (_, sent) = in_flight.swap_remove(index.expect("a template sends before it receives"));
+        self.push(Work::Receive(exchange, sent));
+    }
+
+    fn unroll_queued(&mut self, queued: Queued) {
+        match queued {
+            Queued::Entry(entry) => self.unroll_entry(entry),
+            Queued::GrantEnd { until, values_logged } => {
+                self.values.forget_below(values_logged);
+                self.push(Work::Mark(Mark::Granted(until)));
+            }
+        }
+    }
+
+    fn unroll_entry(&mut self, Entry { position, epoch, order }: Entry) {
+        if epoch < self.unroller.stamp.epoch {
+            return self.inconsistent(format!("order {position} goes back to epoch {epoch}"));
+        }
+        self.unroller.stamp =
+            Stamp { attempt: self.seat().attempt, epoch, tick: Tick { position, step: 0 } };
+        match order {
+            Order::Declare(declaration) => Arc::make_mut(&mut self.context).declare(declaration),
+            Order::Install(id, template) => {
+                let templates = &mut self.unroller.templates;
+                templates.resize_with(templates.len().max(id.index() + 1), Arc::default);
+                templates[id.index()] = template;
+            }
+            // A worker that has left may be granted blocks until it is told to go.
+            Order::Instantiate(_) if self.unroller.has_left() => {}
+            Order::Instantiate(instance) => {
+                if self.begin_block(instance).is_none() {
+                    self.inconsistent(format!(
+                        "order {position} names an unknown template or value"
+                    ));
+                }
+            }
+            Order::Upload(field, pieces) => self.push(Work::Upload(field, pieces)),
+            Order::Fetch(field, wanted) => {
+                self.push(Work::Fetch(Box::new(Fetch { field, wanted, found: Vec::new() })));
+            }
+            Order::Patch(patch) => self.unroll_patch(*patch),
+            Order::Checkpoint(write) => {
+                let data = write.fields.iter().map(|&field| (field, Vec::new())).collect();
+                self.push(Work::Checkpoint(Box::new((*write, data))));
+            }
+        }
+    }
+
+    fn begin_block(&mut self, instance: Instance) -> Option<()> {
+        let template = match instance.plan {
+            Plan::Installed(id) => self.unroller.templates.get(id.index())?.clone(),
+            Plan::Once(template) => template,
+        };
+        self.unroller.iteration = instance.iteration;
+        let frame = &mut self.unroller.frame;
+        (frame.next_step, frame.first_value) = (0, instance.first_value);
+        frame.registers.resize(template.registers as usize, Cell::Known(0u64.into()));
+        frame.args.clear();
+        for arg in instance.args {
+            frame.args.push(match arg {
+                Arg::Literal(value) => Cell::Known(value),
+                Arg::Value(id) => self.values.get(id)?.clone(),
+            });
+        }
+        let failed = instance.fixups.iter().map(|fixup| template.preconditions[fixup.index()]);
+        self.push_exchanges(failed, false);
+        self.unroller.template = Some(template);
+        Some(())
+    }
+
+    /// Unrolls the next step of the block. Returns false if it has to wait for a value.
+    fn unroll_step(&mut self, template: Arc<Template>) -> bool {
+        let index = self.unroller.frame.next_step;
+        let Some(step) = template.steps.get(index) else {
+            self.end_block();
+            return true;
+        };
+        let whole = |&channel| Exchange { channel, new_links_only: false };
+        let mut next = index + 1;
+        match step {
+            Step::Send(channel) => self.push_send(whole(channel)),
+            Step::Receive(channel) => self.push_receive(whole(channel)),
+            Step::Launch(launch) => self.push_launch(launch),
+            Step::Compute(compute) => {
+                let frame = &mut self.unroller.frame;
+                let inputs = compute.operands.map(|operand| frame.cell(operand).clone());
+                frame.registers[compute.out.index()] =
+                    self.values.compute(compute.arithmetic, inputs);
+            }
+            Step::Until(until, start) => {
+                let Some(done) = self.unroller.frame.cell(until.done).get() else {
+                    self.unroller.template = Some(template);
+                    return false;
+                };
+                if self.end_round(index, *until, done.is_true()) {
+                    next = *start as usize;
+                }
+            }
+        }
+        (self.unroller.frame.next_step, self.unroller.template) = (next, Some(template));
+        true
+    }
+
+    fn push_launch(&mut self, launch: &Arc<Launch>) {
+        let frame = &mut self.unroller.frame;
+        let params = launch.params.iter().map(|&operand| frame.cell(operand).clone()).collect();
+        let results: Vec<_> = launch.reductions.iter().map(|_| Cell::pending()).collect();
+        for (&(_, register), cell) in launch.reductions.iter().zip(&results) {
+            frame.registers[register.index()] = cell.clone();
+        }
+        let stamp = self.unroller.stamp;
+        self.push(Work::Launch(launch.clone(), params));
+        if !results.is_empty() {
+            self.open_reduction(stamp, launch, results);
+        }
+    }
+
+    /// Counts a round of the loop whose test is step `index`, and says whether to go round again.
+    fn end_round(&mut self, index: usize, until: Until, done: bool) -> bool {
+        let open = &mut self.unroller.frame.rounds;
+        let rounds = open.pop_if(|(test, _)| *test == index).map_or(0, |(_, rounds)| rounds) + 1;
+        if done {
+            return false;
+        }
+        open.push((index, rounds));
+        if rounds >= until.rounds_max {
+            let iteration = self.unroller.iteration;
+            self.halt(Trouble::Failed(Failure::NotConverged { iteration, rounds }));
+        }
+        self.push(Work::Mark(Mark::Round));
+        true
+    }
+
+    fn end_block(&mut self) {
+        let Frame { registers, first_value, .. } = &self.unroller.frame;
+        for (offset, cell) in (0..).zip(registers) {
+            self.values.insert(ValueId(first_value.0 + offset), cell.clone());
+        }
+        let is_root = matches!(self.unroller.branch, Branch::Inside { parent: None, .. });
+        if is_root && !registers.is_empty() {
+            let mark = Mark::Values(*first_value, registers.iter().cloned().collect());
+            self.push(Work::Mark(mark));
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Moves one partition along the tape until it has to wait.
+
+use stencil_model::{Halo, PartitionId};
+
+use super::Run;
+use super::slot::State;
+use crate::engine::inbox::Inbox;
+use crate::engine::partition::Partition;
+use crate::engine::tape::{Amendment, Stamp, TapeStep, Work};
+
+/// Why a partition cannot take its next step by itself.
+enum Stop {
+    Wait(State),
+    /// A patch removes it from the job.
+    Removed,
+    Inconsistent(&'static str),
+}
+
+impl Run {
+    /// Walks a partition that was woken or parked.
+    pub(super) fn walk(&mut self, id: PartitionId) {
+        let slot = self.slots.get_mut(&id).expect("a woken partition has a slot");
+        let mut partition = slot.partition.take().expect("a woken partition is here");
+        let mut inbox = std::mem::take(&mut slot.inbox);
+        let stop = loop {
+            match self.take_step(&mut partition, &mut inbox) {
+                Ok(()) => self.pass(&mut partition),
+                Err(stop) => break stop,
+            }
+        };
+        let slot = self.slots.get_mut(&id).expect("a woken partition has a slot");
+        slot.inbox = inbox;
+        match stop {
+            Stop::Wait(state) => {
+                match state {
+                    State::Parked => self.parked.push(id),
+                    State::Ready => self.ready.push(&partition, &self.tape),
+                    _ => {}
+                }
+                (slot.state, slot.partition) = (state, Some(partition));
+            }
+            Stop::Removed => {
+                self.watermark.state_bytes -= partition.bytes();
+                self.count_passed(partition.cursor);
+                self.on_departed(id);
+            }
+            Stop::Inconsistent(why) => self.inconsistent(format!("partition {id} {why}")),
+        }
+    }
+
+    /// Gives a halo to a partition, which need not be here yet.
+    pub(super) fn deliver(&mut self, to: PartitionId, stamp: Stamp, halo: Halo) {
+        let slot = self.slots.entry(to).or_default();
+        let count = slot.inbox.put(stamp, halo, &mut self.pool);
+        if let State::Receiving(awaited, links) = slot.state
+            && awaited.tick == stamp.tick
+            && (count >= links || awaited != stamp)
+        {
+            slot.state = State::Woken;
+            self.woken.push(to);
+        }
+    }
+
+    /// Moves the cursor over a step that the partition has taken, or has no part in.
+    pub(super) fn pass(&mut self, partition: &mut Partition) {
+        let step = self.tape.get(partition.cursor).expect("a step is taken before it is passed");
+        match &step.work {
+            Work::Launch(launch, _) => {
+                launch.writes.iter().for_each(|&f| partition.spoil(f, step.stamp.tick))
+            }
+            Work::Upload(field, _) => partition.spoil(*field, step.stamp.tick),
+            _ => {}
+        }
+        self.count_passed(partition.cursor);
+        partition.cursor = partition.cursor.next();
+    }
+
+    /// Does what the step at the cursor asks, if that needs no core and no waiting.
+    fn take_step(&mut self, partition: &mut Partition, inbox: &mut Inbox) -> Result<(), Stop> {
+        let (schema, here, id) = (&*self.context.schema, self.context.seat.member, partition.id);
+        let TapeStep { work, .. } =
+            self.tape.get_mut(partition.cursor).ok_or(Stop::Wait(State::Parked))?;
+        match work {
+            Work::Mark(_) => {}
+            Work::Send(exchange) => {
+                if partition.cursor >= partition.sent_until
+                    && !partition.links(*exchange).0.is_empty()
+                {
+                    return Err(Stop::Wait(State::Ready));
+                }
+            }
+            Work::Receive(exchange, sent) => {
+                if inbox.contradicts(*sent) {
+                    return Err(Stop::Inconsistent("was sent a halo from another epoch"));
+                }
+                let links = partition.links(*exchange).0.len();
+                let halos =
+                    inbox.take(*sent, links).ok_or(Stop::Wait(State::Receiving(*sent, links)))?;
+                inbox.forget_before(sent.tick.position);
+                if !partition.hold(*exchange, *sent, halos, &mut self.pool) {
+                    return Err(Stop::Inconsistent("was sent a halo over a link that it lacks"));
+                }
+            }
+            Work::Launch(launch, params) => {
+                if partition.runs(launch) {
+                    let known = params.iter().all(|cell| cell.get().is_some());
+                    return Err(Stop::Wait(if known { State::Ready } else { State::Parked }));
+                }
+            }
+            Work::Upload(field, pieces) => {
+                if let Ok(index) = pieces.binary_search_by_key(&id, |&(partition, _)| partition) {
+                    self.watermark.state_bytes -= partition.bytes();
+                    partition.set_field(*field, schema.import(*field, id, &pieces[index].1));
+                    self.watermark.state_bytes += partition.bytes();
+                }
+            }
+            Work::Fetch(fetch) => {
+                if fetch.wanted.as_ref().is_none_or(|wanted| wanted.binary_search(&id).is_ok()) {
+                    fetch.found.push((id, partition.snapshot(fetch.field, schema)));
+                }
+            }
+            Work::Checkpoint(shard) => {
+                for (field, pieces) in &mut shard.1 {
+                    pieces.push((id, partition.snapshot(*field, schema)));
+                }
+            }
+            Work::Patch(amendments) => {
+                partition.forget_new_links();
+                match amendments.get_mut(&id) {
+                    None => {}
+                    Some(Amendment::Move(_)) => return Err(Stop::Wait(State::Ready)),
+                    Some(Amendment::Remove) => return Err(Stop::Removed),
+                    Some(Amendment::Reroute(reroutes)) => partition.reroute(reroutes, here),
+                    Some(Amendment::Relink(routes)) => {
+                        partition.relink(std::mem::take(routes), here)
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

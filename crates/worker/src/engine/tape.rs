@@ -1,0 +1,138 @@
+//! The steps that a worker's partitions have still to walk.
+//!
+//! Orders are unrolled onto the tape once for the whole worker. Each partition keeps a cursor, so a
+//! task exists only as a cursor at a launch, and costs nothing until a partition gets there.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use stencil_model::{
+    Buffer, Channel, FieldId, Iteration, Launch, PartitionId, Pieces, ValueId, id_type,
+};
+use stencil_placement::{Reroute, Routes};
+use stencil_protocol::worker::ShardWrite;
+use stencil_protocol::{Attempt, Epoch, MemberId, Position, Tick};
+
+use super::ShardData;
+use super::values::Cell;
+
+/// How far the fastest partition can be ahead of the slowest. It bounds memory in endless loops.
+const STEPS_MAX: usize = 512;
+
+id_type! {
+    /// A place on one worker's tape. Unlike a [`Tick`], it means nothing to other workers.
+    Cursor(u64)
+}
+
+/// The version of a step, and of the halos sent at it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub attempt: Attempt,
+    pub epoch: Epoch,
+    pub tick: Tick,
+}
+
+/// One entry on the tape.
+pub struct TapeStep {
+    pub stamp: Stamp,
+    pub iteration: Iteration,
+    /// How many partitions have still to pass it.
+    pub remaining: u32,
+    pub work: Work,
+}
+
+impl TapeStep {
+    /// Whether it is a launch with reductions.
+    pub fn reduces(&self) -> bool {
+        matches!(&self.work, Work::Launch(launch, _) if !launch.reductions.is_empty())
+    }
+}
+
+/// What a partition does at a step.
+pub enum Work {
+    Send(Exchange),
+    /// Takes the halos of the `Send` with this stamp.
+    Receive(Exchange, Stamp),
+    Launch(Arc<Launch>, SmallVec<[Cell; 4]>),
+    /// Nothing. The worker acts once every partition has passed.
+    Mark(Mark),
+    Upload(FieldId, Pieces),
+    Fetch(Box<Fetch>),
+    Checkpoint(Box<(ShardWrite, ShardData)>),
+    Patch(BTreeMap<PartitionId, Amendment>),
+}
+
+/// Which halos move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Exchange {
+    pub channel: Channel,
+    /// Whether only the links that the latest patch made take part.
+    pub new_links_only: bool,
+}
+
+pub enum Mark {
+    /// A loop goes round again.
+    Round,
+    /// A block ends with these values, which this worker reports.
+    Values(ValueId, SmallVec<[Cell; 2]>),
+    /// A grant ends.
+    Granted(Position),
+}
+
+pub struct Fetch {
+    pub field: FieldId,
+    pub wanted: Option<Vec<PartitionId>>,
+    pub found: Vec<(PartitionId, Arc<Buffer>)>,
+}
+
+/// What a patch does to a partition that is here when it comes.
+pub enum Amendment {
+    Move(MemberId),
+    Remove,
+    Reroute(Vec<Reroute>),
+    Relink(Routes),
+}
+
+#[derive(Default)]
+pub struct Tape {
+    first: Cursor,
+    steps: VecDeque<TapeStep>,
+}
+
+impl Tape {
+    /// Where the next step will go.
+    pub fn end(&self) -> Cursor {
+        Cursor(self.first.0 + self.steps.len() as u64)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.steps.len() >= STEPS_MAX
+    }
+
+    pub fn get(&self, cursor: Cursor) -> Option<&TapeStep> {
+        self.steps.get(cursor.index() - self.first.index())
+    }
+
+    pub fn get_mut(&mut self, cursor: Cursor) -> Option<&mut TapeStep> {
+        self.steps.get_mut(cursor.index() - self.first.index())
+    }
+
+    /// The steps from `cursor` on.
+    pub fn from(&self, cursor: Cursor) -> impl Iterator<Item = &TapeStep> {
+        self.steps.range(cursor.index() - self.first.index()..)
+    }
+
+    pub fn front(&self) -> Option<&TapeStep> {
+        self.steps.front()
+    }
+
+    pub fn push(&mut self, step: TapeStep) {
+        self.steps.push_back(step);
+    }
+
+    pub fn pop(&mut self) -> Option<TapeStep> {
+        self.steps.pop_front().inspect(|_| self.first = self.first.next())
+    }
+}

@@ -1,0 +1,10 @@
+//! A Stencil worker.
+//!
+//! The [`Engine`] is all of a worker's logic, with no I/O, threads or clock. A [`Core`] runs one of
+//! its tasks at a time, away from it. [`serve`] gives them threads and sockets.
+
+mod engine;
+mod runtime;
+
+pub use engine::{Action, Core, Engine, ShardData};
+pub use runtime::{Config, StartError, TaskObserver, serve};

@@ -1,0 +1,126 @@
+//! The loop of one core: run a task, tend the network, take the next task.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::MutexGuard;
+use rustc_hash::FxHashMap;
+use stencil_net::Link;
+use stencil_protocol::Seat;
+
+use super::TaskObserver;
+use super::links::Unflushed;
+use super::shared::{Shared, State};
+use crate::Core;
+
+/// An idle core stays awake this long, which is about what waking it again would cost.
+const SPIN: Duration = Duration::from_micros(60);
+/// Between short tasks, a busy core looks at the network no more often than this.
+const POLL_INTERVAL: Duration = Duration::from_micros(25);
+
+struct Thread<'a> {
+    shared: &'a Arc<Shared>,
+    index: usize,
+    observer: Option<&'a dyn TaskObserver>,
+    core: Core,
+    /// The links of `seat` that this thread has used; `None` if the seat was gone by then.
+    links: FxHashMap<SocketAddr, Option<Arc<Link>>>,
+    seat: Option<Seat>,
+    unflushed: Unflushed,
+    polled: Instant,
+}
+
+pub fn run(shared: &Arc<Shared>, index: usize, observer: Option<&dyn TaskObserver>) -> ! {
+    let mut thread = Thread {
+        shared,
+        index,
+        observer,
+        core: Core::default(),
+        links: FxHashMap::default(),
+        seat: None,
+        unflushed: Unflushed::default(),
+        polled: Instant::now(),
+    };
+    let mut state = shared.lock();
+    loop {
+        thread.take_task(state);
+        let elapsed = thread.execute();
+        state = shared.lock();
+        state.engine.finish(&mut thread.core, elapsed);
+    }
+}
+
+impl<'a> Thread<'a> {
+    /// Waits until the core has a task.
+    fn take_task(&mut self, mut state: MutexGuard<'a, State>) {
+        let mut has_spun = false;
+        loop {
+            let started = state.engine.start(&mut self.core);
+            self.shared.dispatch(&mut state, &mut self.unflushed);
+            if started {
+                self.shared.unlock_and_wake(state);
+                return self.unflushed.flush();
+            }
+            if !has_spun || !self.unflushed.is_empty() {
+                state.spinning += 1;
+                MutexGuard::unlocked(&mut state, || has_spun = !self.spin());
+                state.spinning -= 1;
+            } else if state.listening {
+                self.shared.sleep(&mut state);
+            } else {
+                state.listening = true;
+                MutexGuard::unlocked(&mut state, || self.shared.listen(&mut self.unflushed));
+                state.listening = false;
+            }
+        }
+    }
+
+    /// Watches the engine and the network for a moment. Returns whether a task became ready.
+    fn spin(&mut self) -> bool {
+        let began = Instant::now();
+        loop {
+            self.unflushed.flush();
+            if self.shared.has_ready_task() {
+                return true;
+            }
+            self.polled = Instant::now();
+            if self.polled - began > SPIN {
+                return false;
+            }
+            self.shared.poll(&mut self.unflushed);
+        }
+    }
+
+    /// Runs the task and sends its halos. Returns how long the task took.
+    fn execute(&mut self) -> Duration {
+        let seat = self.core.seat();
+        if self.seat != seat {
+            self.seat = seat;
+            self.links.clear();
+        }
+        if let (Some(observer), Some(seat), Some((kernel, partition, iteration))) =
+            (self.observer, seat, self.core.place())
+        {
+            observer.begin(self.index, seat.job, kernel, partition, iteration);
+        }
+        let began = Instant::now();
+        self.core.execute(|address, header, payload| {
+            if let Some(link) =
+                self.links.entry(address).or_insert_with(|| self.shared.link(seat, address))
+            {
+                self.unflushed.push(link, &[header, payload]);
+            }
+        });
+        let ended = Instant::now();
+        if let Some(observer) = self.observer {
+            observer.end(self.index);
+        }
+        self.unflushed.flush();
+        if ended - self.polled >= POLL_INTERVAL {
+            self.polled = ended;
+            self.shared.poll(&mut self.unflushed);
+        }
+        ended - began
+    }
+}

@@ -1,0 +1,113 @@
+//! Gives the engine threads and sockets.
+//!
+//! One lock guards the engine. The threads that compute also drive the network between their
+//! tasks, as MPI ranks do, so a halo never waits for another thread to be scheduled.
+
+mod compute;
+mod links;
+mod session;
+mod shared;
+mod transfers;
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use stencil_model::{Iteration, KernelLoader, PartitionId};
+use stencil_net::{Access, Mesh};
+use stencil_protocol::worker::WorkerInfo;
+use stencil_protocol::{Incarnation, JobId, WorkerName};
+use tokio::sync::watch;
+
+use self::shared::Shared;
+use self::transfers::Transfers;
+use crate::Engine;
+
+/// How often the network is tended while every core is inside a long kernel.
+const BACKSTOP_INTERVAL: Duration = Duration::from_millis(25);
+
+/// How to run a worker.
+pub struct Config {
+    /// Its name.
+    pub name: WorkerName,
+    /// Which run of it this is.
+    pub incarnation: Incarnation,
+    /// How many tasks it runs at once.
+    pub cores: u32,
+    /// How much it may hold.
+    pub memory_bytes: u64,
+    /// Where it listens for other workers, on any free port.
+    pub listen: IpAddr,
+    /// Where they reach it.
+    pub advertise: IpAddr,
+    /// The cluster's credentials.
+    pub access: Access,
+    /// Loads the kernels that jobs declare.
+    pub loader: Arc<dyn KernelLoader>,
+    /// The leader's address, as the node knows it. The worker reconnects at each change.
+    pub leader: watch::Receiver<Option<String>>,
+    /// Told of each task, so that a crash can be pinned on one.
+    pub observer: Option<Arc<dyn TaskObserver>>,
+}
+
+/// Watches kernels run. It is called on the core's own thread, and must be quick.
+pub trait TaskObserver: Send + Sync {
+    /// This core is about to run a kernel.
+    fn begin(
+        &self,
+        core: usize,
+        job: JobId,
+        kernel: &str,
+        partition: PartitionId,
+        iteration: Iteration,
+    );
+    /// It has returned.
+    fn end(&self, core: usize);
+}
+
+/// Why a worker could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// It could not listen.
+    #[error(transparent)]
+    Net(#[from] stencil_net::Error),
+    /// It could not make its threads.
+    #[error("cannot start a thread: {0}; raise the limit on processes (`ulimit -u`)")]
+    Thread(#[from] std::io::Error),
+}
+
+/// Runs a worker for as long as the process lives, or until `config.leader` is closed.
+pub async fn serve(config: Config) -> Result<(), StartError> {
+    let Config { name, incarnation, cores, memory_bytes, access, observer, .. } = config;
+    let mesh = Mesh::bind(SocketAddr::new(config.listen, 0), &access)?;
+    let address = SocketAddr::new(config.advertise, mesh.local_addr().port());
+    let info = WorkerInfo { name, incarnation, address, cores, memory_bytes };
+    let shared =
+        Shared::new(Engine::new(info, config.loader), mesh, Transfers::new(access.clone())?);
+    for index in 0..cores as usize {
+        let (shared, observer) = (shared.clone(), observer.clone());
+        spawn(format!("core-{index}"), move || compute::run(&shared, index, observer.as_deref()))?;
+    }
+    let tended = shared.clone();
+    spawn("backstop".to_owned(), move || {
+        loop {
+            std::thread::sleep(BACKSTOP_INTERVAL);
+            tended.tend_network();
+        }
+    })?;
+    session::follow_leader(&shared, &access, config.leader).await;
+    Ok(())
+}
+
+/// Starts a thread whose panic ends the process: the node then restarts the worker, where a
+/// missing thread would hang the job.
+fn spawn(name: String, body: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    /// Generous, since Fortran puts whole arrays there. Only what is touched takes memory.
+    const STACK_BYTES: usize = 64 << 20;
+    let guarded = move || {
+        if std::panic::catch_unwind(std::panic::AssertUnwindSafe(body)).is_err() {
+            std::process::abort();
+        }
+    };
+    std::thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(guarded).map(drop)
+}

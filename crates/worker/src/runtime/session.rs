@@ -1,0 +1,70 @@
+//! Keeps a session with whichever controller leads. Tasks run on while there is none.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stencil_net::{Access, Error, Frame, Receiver, Sender, Service};
+use stencil_protocol::worker::FromWorker;
+use tokio::sync::{mpsc, watch};
+
+use super::shared::Shared;
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Returns when `leader` is closed.
+pub async fn follow_leader(
+    shared: &Arc<Shared>,
+    access: &Access,
+    mut leader: watch::Receiver<Option<String>>,
+) {
+    loop {
+        let address = leader.borrow_and_update().clone();
+        tokio::select! {
+            changed = leader.changed() => if changed.is_err() { return },
+            () = keep_session(shared, access, address) => {}
+        }
+    }
+}
+
+async fn keep_session(shared: &Arc<Shared>, access: &Access, address: Option<String>) {
+    let Some(address) = address else { return std::future::pending().await };
+    if let Err(error) = session(shared, access, &address).await {
+        tracing::debug!(address, %error, "the session with a controller ended");
+    }
+    tokio::time::sleep(RETRY_DELAY).await;
+}
+
+async fn session(shared: &Arc<Shared>, access: &Access, address: &str) -> Result<(), Error> {
+    let (sender, receiver) = stencil_net::connect(address, access, Service::Worker).await?.split();
+    let (to_leader, outgoing) = mpsc::unbounded_channel();
+    shared.with(|state| {
+        drop(to_leader.send(state.engine.hello()));
+        state.to_leader = Some(to_leader);
+    });
+    tokio::select! {
+        ended = write(sender, outgoing) => ended,
+        ended = read(receiver, shared) => ended,
+    }
+}
+
+async fn write(
+    mut sender: Sender,
+    mut outgoing: mpsc::UnboundedReceiver<FromWorker>,
+) -> Result<(), Error> {
+    const BATCH_MAX: usize = 16;
+    let mut batch = Vec::new();
+    while outgoing.recv_many(&mut batch, BATCH_MAX).await > 0 {
+        for message in batch.drain(..) {
+            sender.queue(Frame::encode(&message)?)?;
+        }
+        sender.flush().await?;
+    }
+    Ok(())
+}
+
+async fn read(mut receiver: Receiver, shared: &Arc<Shared>) -> Result<(), Error> {
+    loop {
+        let message = receiver.recv().await?;
+        shared.with(|state| state.engine.on_leader(message));
+    }
+}

@@ -1,0 +1,74 @@
+//! Writes and reads checkpoints in the background.
+
+use std::sync::Arc;
+
+use stencil_net::Access;
+use stencil_protocol::Seat;
+use stencil_protocol::worker::{PackRead, ShardWrite};
+use tokio::runtime::{Builder, Handle};
+use tokio::task::AbortHandle;
+
+use super::shared::Shared;
+use crate::ShardData;
+
+/// Saving runs at this niceness, so that it takes the moments when a core is idle.
+const SAVING_NICENESS: i32 = 10;
+
+pub struct Transfers {
+    access: Access,
+    saving: Handle,
+    save: Option<AbortHandle>,
+    restore: Option<AbortHandle>,
+}
+
+impl Transfers {
+    pub fn new(access: Access) -> std::io::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let saving = runtime.handle().clone();
+        super::spawn("checkpoints".to_owned(), move || {
+            // Without the permission it merely competes with tasks.
+            let _ = rustix::process::setpriority_process(
+                Some(rustix::thread::gettid()),
+                SAVING_NICENESS,
+            );
+            runtime.block_on(std::future::pending())
+        })?;
+        Ok(Self { access, saving, save: None, restore: None })
+    }
+
+    pub fn save(&mut self, shared: &Arc<Shared>, seat: Seat, write: ShardWrite, data: ShardData) {
+        let (shared, access) = (shared.clone(), self.access.clone());
+        // The controller orders a checkpoint only when the one before is saved or given up.
+        self.cancel(false);
+        let save = self.saving.spawn(async move {
+            if let Err(error) = {
+                drop((access, data));
+                Err::<(), _>("checkpoints cannot be written yet")
+            } {
+                shared.with(|state| {
+                    state.engine.on_not_saved(seat, write.checkpoint, error.to_string())
+                });
+            }
+        });
+        self.save = Some(save.abort_handle());
+    }
+
+    pub fn restore(&mut self, shared: &Arc<Shared>, seat: Seat, reads: Vec<PackRead>) {
+        let (shared, access) = (shared.clone(), self.access.clone());
+        let restore = self.saving.spawn(async move {
+            let read = {
+                drop(access);
+                Err(reads[0].pack)
+            };
+            shared.with(|state| state.engine.on_restored(seat, read));
+        });
+        self.restore = Some(restore.abort_handle());
+    }
+
+    pub fn cancel(&mut self, keep_saving: bool) {
+        self.restore.take().iter().for_each(AbortHandle::abort);
+        if let Some(save) = self.save.take().filter(|_| !keep_saving) {
+            save.abort();
+        }
+    }
+}
