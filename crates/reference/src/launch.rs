@@ -1,0 +1,110 @@
+//! One launch: every halo is cut from the state before it, and only then does any task run.
+
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use stencil_model::*;
+
+use crate::{Partition, Reference, failure};
+
+/// Fewer tasks than this are not worth waking another thread for.
+const TASKS_PER_THREAD_MIN: usize = 16;
+
+/// What the tasks of one launch have in common.
+struct Shared<'a> {
+    kernel: &'a dyn Kernel,
+    launch: &'a Launch,
+    params: &'a [Scalar],
+    iteration: Iteration,
+    schema: &'a Schema,
+}
+
+impl Reference {
+    /// Runs a checked launch, and returns its reduced values. If several tasks fail, the failure
+    /// is that of the lowest partition.
+    pub(crate) fn run_launch(
+        &mut self,
+        launch: &Launch,
+        params: &[Scalar],
+    ) -> Result<Vec<Scalar>, Failure> {
+        let (schema, iteration) = (self.structure.schema(), self.iteration);
+        let spec = schema.kernel(launch.kernel);
+        let set = launch.over.map(|set| &self.structure.sets()[set.index()]);
+        let is_chosen = |id: &PartitionId| set.is_none_or(|set| set.contains(id));
+        // Python functions would only queue for the interpreter's lock.
+        let is_python = matches!(spec.source, KernelSource::Python(_));
+        let grain = if is_python { usize::MAX } else { TASKS_PER_THREAD_MIN };
+
+        let chosen: Vec<_> = self.partitions.keys().copied().filter(is_chosen).collect();
+        let halos_of = |&id| launch.halos.iter().map(|&channel| self.halos(id, channel)).collect();
+        let halos: Vec<Vec<_>> = chosen.par_iter().with_min_len(grain).map(halos_of).collect();
+
+        let kernel = &*self.kernels[launch.kernel.index()];
+        let shared = Shared { kernel, launch, params, iteration, schema };
+        let partitions = self.partitions.iter_mut().filter(|(id, _)| is_chosen(id));
+        let tasks: Vec<_> = partitions.zip(halos).collect();
+        let run = |((&id, partition), halos): (_, Vec<_>)| run_task(&shared, id, partition, &halos);
+        let outcomes: Vec<_> = tasks.into_par_iter().with_min_len(grain).map(run).collect();
+
+        let mut totals = accumulators(launch);
+        for (id, outcome) in chosen.into_iter().zip(outcomes) {
+            let terms = outcome.map_err(|error| failure(spec, Some(id), iteration, error))?;
+            totals.iter_mut().zip(&terms).for_each(|(total, terms)| total.merge(terms));
+        }
+        let results: Result<_, _> = totals.iter().map(Accumulator::finish).collect();
+        results.map_err(|error| failure(spec, None, iteration, error))
+    }
+
+    /// What `reader` sees of its neighbours through `channel`, in key order.
+    fn halos(&self, reader: PartitionId, channel: Channel) -> Vec<Halo> {
+        let schema = self.structure.schema();
+        let cut = |link: &Link| {
+            let side = schema.topology(channel.topology).opposite(link.side);
+            let back = Link { side, neighbour: reader, sends: true, receives: link.sends };
+            let stored = &self.partitions[&link.neighbour].fields[channel.field.index()];
+            let mut halo = [Halo::default()];
+            halo::cut(schema, channel, link.neighbour, stored, &[back], &mut halo);
+            let [halo] = halo;
+            halo
+        };
+        let links = &self.partitions[&reader].links[channel.topology.index()];
+        links.iter().filter(|link| link.receives).map(cut).collect()
+    }
+}
+
+fn run_task(
+    &Shared { kernel, launch, params, iteration, schema }: &Shared<'_>,
+    partition: PartitionId,
+    Partition { fields, links }: &mut Partition,
+    halos: &[Vec<Halo>],
+) -> Result<Vec<Accumulator>, KernelError> {
+    for (&channel, halos) in launch.halos.iter().zip(halos) {
+        let stored = Arc::make_mut(&mut fields[channel.field.index()]);
+        halo::fill_margins(schema, channel, partition, stored, halos);
+    }
+    let take = |field: &FieldId| Arc::unwrap_or_clone(std::mem::take(&mut fields[field.index()]));
+    let mut writes: Vec<Buffer> = launch.writes.iter().map(take).collect();
+    let reads: Vec<_> = launch.reads.iter().map(|field| fields[field.index()].clone()).collect();
+    let mut reductions = accumulators(launch);
+    let outcome = Task {
+        partition,
+        iteration,
+        params,
+        reads: &reads,
+        writes: &mut writes,
+        halos,
+        reductions: &mut reductions,
+        links,
+        launch,
+        schema,
+    }
+    .run(kernel);
+    for (field, written) in launch.writes.iter().zip(writes) {
+        fields[field.index()] = Arc::new(written);
+    }
+    outcome.map(|()| reductions)
+}
+
+fn accumulators(launch: &Launch) -> Vec<Accumulator> {
+    launch.reductions.iter().map(|&(reduce, _)| Accumulator::new(reduce)).collect()
+}

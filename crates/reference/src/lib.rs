@@ -1,0 +1,177 @@
+//! The single-process run that defines a job's right answers.
+//!
+//! It runs each statement as it comes, and shares no scheduling code with the cluster. Keep it
+//! obviously right: its only concession to speed is that the tasks of one large launch, which
+//! cannot see each other, run on several threads.
+
+mod launch;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stencil_model::*;
+
+/// A job's whole state, in one process.
+pub struct Reference {
+    loader: Arc<dyn KernelLoader>,
+    structure: Structure,
+    /// By [`KernelId`].
+    kernels: Vec<Arc<dyn Kernel>>,
+    partitions: BTreeMap<PartitionId, Partition>,
+    /// By [`ValueId`].
+    values: Vec<Scalar>,
+    iteration: Iteration,
+}
+
+#[derive(Default)]
+struct Partition {
+    /// By [`FieldId`].
+    fields: Vec<Arc<Buffer>>,
+    /// By [`TopologyId`].
+    links: Vec<Vec<Link>>,
+}
+
+impl Reference {
+    /// A job with nothing declared yet.
+    pub fn new(loader: Arc<dyn KernelLoader>) -> Self {
+        Self {
+            loader,
+            structure: Structure::default(),
+            kernels: Vec::new(),
+            partitions: BTreeMap::new(),
+            values: Vec::new(),
+            iteration: Iteration(0),
+        }
+    }
+
+    /// Runs the job's next statement. After a failure the state means nothing.
+    pub fn run(&mut self, statement: &Statement) -> Result<(), Failure> {
+        let next_value = ValueId(self.values.len() as u64);
+        self.structure.check(statement, next_value).map_err(invalid)?;
+        match statement {
+            Statement::Change(change) => self.change(change)?,
+            Statement::Upload(field, pieces) => self.upload(*field, pieces),
+            Statement::Block(block) => self.run_block(block)?,
+            Statement::Fetched(..) | Statement::Finish => {}
+        }
+        Ok(())
+    }
+
+    /// `field` as it is now, in `partitions` or else in all.
+    pub fn fetch(
+        &self,
+        field: FieldId,
+        partitions: Option<&[PartitionId]>,
+    ) -> Result<Pieces, ModelError> {
+        self.structure.check_field(field)?;
+        let all = || self.partitions.keys().copied().collect();
+        let piece = |id| {
+            self.structure.check_partition(id)?;
+            let stored = &self.partitions[&id].fields[field.index()];
+            Ok((id, self.structure.schema().export(field, id, stored)))
+        };
+        partitions.map_or_else(all, <[_]>::to_vec).into_iter().map(piece).collect()
+    }
+
+    /// Every value made so far, by [`ValueId`].
+    pub fn values(&self) -> &[Scalar] {
+        &self.values
+    }
+
+    /// How many iterations have ended.
+    pub fn iteration(&self) -> Iteration {
+        self.iteration
+    }
+
+    /// Everything about the job but its data.
+    pub fn structure(&self) -> &Structure {
+        &self.structure
+    }
+
+    fn change(&mut self, change: &Change) -> Result<(), Failure> {
+        self.structure.apply(change);
+        let (structure, schema) = (&self.structure, self.structure.schema());
+        if let Change::Declare(Declaration::Kernel(spec)) = change {
+            let loaded = self.loader.load(spec, schema);
+            self.kernels.push(loaded.map_err(|error| failure(spec, None, self.iteration, error))?);
+        }
+        self.partitions.retain(|id, _| structure.partitions().contains(id));
+        for &id in structure.partitions() {
+            let Partition { fields, links } = self.partitions.entry(id).or_default();
+            let missing = (fields.len() as u32..schema.fields.len() as u32).map(FieldId);
+            fields.extend(missing.map(|field| Arc::new(schema.initial(field, id))));
+            *links = structure.topologies().map(|topology| structure.links(id, topology)).collect();
+        }
+        Ok(())
+    }
+
+    fn upload(&mut self, field: FieldId, pieces: &Pieces) {
+        for (id, piece) in pieces {
+            let partition = self.partitions.get_mut(id).expect("the upload was checked");
+            let stored = self.structure.schema().import(field, *id, piece);
+            partition.fields[field.index()] = Arc::new(stored);
+        }
+    }
+
+    fn run_block(&mut self, block: &Block) -> Result<(), Failure> {
+        let arg = |arg: &Arg| match *arg {
+            Arg::Literal(scalar) => scalar,
+            Arg::Value(value) => self.values[value.index()],
+        };
+        let args: Vec<Scalar> = block.args.iter().map(arg).collect();
+        let mut registers = vec![Scalar::default(); block.body.registers as usize];
+        // For each open loop, where its body starts and how many rounds it has run.
+        let mut loops: Vec<(usize, u32)> = Vec::new();
+        let mut next = 0;
+        while let Some(op) = block.body.ops.get(next) {
+            next += 1;
+            let scalar = |operand: &Operand| match *operand {
+                Operand::Arg(index) => args[index as usize],
+                Operand::Register(register) => registers[register.index()],
+            };
+            match op {
+                Op::Launch(launch) => {
+                    let params: Vec<Scalar> = launch.params.iter().map(scalar).collect();
+                    let results = self.run_launch(launch, &params)?;
+                    for ((_, out), result) in launch.reductions.iter().zip(results) {
+                        registers[out.index()] = result;
+                    }
+                }
+                Op::Compute(Compute { arithmetic, operands: [a, b], out }) => {
+                    registers[out.index()] = arithmetic.apply(scalar(a), scalar(b));
+                }
+                Op::Repeat => loops.push((next, 0)),
+                Op::Until(Until { done, rounds_max }) => {
+                    let (start, rounds_before) = loops.pop().expect("the block was checked");
+                    let rounds = rounds_before + 1;
+                    if scalar(done).is_true() {
+                        continue;
+                    }
+                    if rounds >= *rounds_max {
+                        return Err(Failure::NotConverged { iteration: self.iteration, rounds });
+                    }
+                    loops.push((start, rounds));
+                    next = start;
+                }
+            }
+        }
+        self.values.extend(registers);
+        if block.ends_iteration {
+            self.iteration = self.iteration.next();
+        }
+        Ok(())
+    }
+}
+
+fn invalid(error: ModelError) -> Failure {
+    Failure::Invalid(error.to_string())
+}
+
+fn failure(
+    kernel: &KernelSpec,
+    partition: Option<PartitionId>,
+    iteration: Iteration,
+    KernelError(message): KernelError,
+) -> Failure {
+    Failure::Kernel { place: Place { kernel: kernel.name.clone(), partition, iteration }, message }
+}
