@@ -21,6 +21,20 @@ pub const RECORDED_BYTES_MAX: usize = 64 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RetryKey(pub u128);
 
+impl std::fmt::Display for RetryKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
+}
+
+impl std::str::FromStr for RetryKey {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(hexadecimal: &str) -> Result<Self, Self::Err> {
+        u128::from_str_radix(hexadecimal, 16).map(Self)
+    }
+}
+
 /// What a job asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobSpec {

@@ -1,0 +1,78 @@
+//! Where a job's statements go.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use stencil_model::{FieldId, PartitionId, Pieces, Scalar, Statement, ValueId};
+use stencil_protocol::status::Traffic;
+
+use crate::{Error, Monitor, Result};
+
+/// Called now and then on a thread that waits, with no lock held. If it returns true, the call
+/// ends with [`Error::Interrupted`].
+pub type Interrupt = Arc<dyn Fn() -> bool + Send + Sync>;
+
+/// Runs what a [`Job`](crate::Job) issues: the reference run, a cluster, or a test's recorder.
+pub trait Backend: Send {
+    /// Waits until another statement may be issued. Fails if the job has.
+    fn make_room(&mut self) -> Result<()>;
+
+    /// Takes the job's next statement, which has been checked. It cannot be interrupted.
+    fn issue(&mut self, statement: Statement) -> Result<()>;
+
+    /// Waits for a value of a block that has been issued.
+    fn read(&mut self, value: ValueId) -> Result<Scalar>;
+
+    /// Waits for `field` as the statements so far leave it, in `partitions` (ascending) or in all.
+    fn fetch(&mut self, field: FieldId, partitions: Option<Vec<PartitionId>>) -> Result<Pieces>;
+
+    /// Waits until every statement is committed, and after `Finish` until the job has ended.
+    fn wait(&mut self) -> Result<()>;
+
+    /// Fails the job.
+    fn fail(&mut self, reason: String);
+
+    /// Where it publishes progress.
+    fn monitor(&self) -> Monitor;
+
+    /// The names of the built-in kernels, if they are known.
+    fn builtins(&self) -> Option<Vec<String>>;
+
+    /// Sets the hook that ends waits early.
+    fn set_interrupt(&mut self, _interrupt: Interrupt) {}
+
+    /// The controller's traffic with the job's workers, where there is a controller.
+    fn traffic(&mut self) -> Result<Traffic> {
+        Ok(Traffic::default())
+    }
+
+    /// Whether an earlier driver got further than this one has yet.
+    fn is_catching_up(&self) -> bool {
+        false
+    }
+}
+
+/// Calls an [`Interrupt`] hook, but not too often, since Python's takes the interpreter's lock.
+#[derive(Clone, Default)]
+pub(crate) struct Interrupter {
+    hook: Option<Interrupt>,
+    called: Option<Instant>,
+}
+
+impl Interrupter {
+    /// How long a wait may go without a [`Self::check`].
+    pub const PERIOD: Duration = Duration::from_millis(50);
+
+    pub fn new(hook: Interrupt) -> Self {
+        Self { hook: Some(hook), called: None }
+    }
+
+    pub fn check(&mut self) -> Result<()> {
+        let Some(hook) = &self.hook else { return Ok(()) };
+        if self.called.is_some_and(|called| called.elapsed() < Self::PERIOD) {
+            return Ok(());
+        }
+        self.called = Some(Instant::now());
+        if hook() { Err(Error::Interrupted) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,160 @@
+//! The background task that keeps a driver's [`Session`] connected to whichever controller leads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use stencil_net::{Connection, Receiver, Sender};
+use stencil_protocol::JobId;
+use stencil_protocol::client::{Refusal, Reply, Request, ToDriver};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::leader::{Controllers, RETRY};
+use crate::{End, Error, Monitor, Session};
+
+/// How long a statement waits for others to share its message, unless the driver blocks first.
+const LINGER: Duration = Duration::from_millis(1);
+/// A leader that misses three heartbeats is given up on.
+const SILENCE_MIN: Duration = Duration::from_millis(700);
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// After this many messages, a connection has shown that the limit on silence is not too tight.
+const MESSAGES_TO_TRUST: usize = 50;
+/// How long the job may be without a leader before the user hears of it.
+const LEADERLESS_NOTICE: Duration = Duration::from_secs(5);
+
+/// What the driver's thread and the background task share.
+#[derive(Default)]
+pub(super) struct Link {
+    pub session: Mutex<Session>,
+    /// Signalled when the session has heard something.
+    pub heard: Condvar,
+    pub monitor: Monitor,
+    /// There may be something to send.
+    due: Notify,
+    /// It should not linger.
+    urgent: Notify,
+}
+
+impl Link {
+    /// Has the session's messages sent soon.
+    pub fn send_soon(&self) {
+        self.due.notify_one();
+    }
+
+    /// Has the session's messages sent now.
+    pub fn send_now(&self) {
+        self.urgent.notify_one();
+        self.due.notify_one();
+    }
+
+    /// Serves the session until it ends. Repeating `open` reconnects to `job`.
+    pub async fn run(
+        self: Arc<Self>,
+        controllers: Arc<Controllers>,
+        open: Request,
+        job: JobId,
+        mut connection: Connection,
+    ) {
+        let mut silence = SILENCE_MIN;
+        loop {
+            let (sender, receiver) = connection.split();
+            tokio::select! {
+                () = self.write(sender) => {}
+                () = self.read(receiver, &mut silence) => {}
+            }
+            self.session.lock().on_closed();
+            if self.session.lock().end().is_some() {
+                return;
+            }
+            match self.reconnect(&controllers, &open, job).await {
+                Ok(next) => connection = next,
+                Err(end) => return self.tell(|session| session.close(end)),
+            }
+        }
+    }
+
+    async fn write(&self, mut sender: Sender) {
+        loop {
+            let messages: Vec<_> = {
+                let mut session = self.session.lock();
+                std::iter::from_fn(|| session.poll()).collect()
+            };
+            for message in messages {
+                if sender.send(&message).await.is_err() {
+                    // The reader will see the same, after any last words from the leader.
+                    return std::future::pending().await;
+                }
+            }
+            self.due.notified().await;
+            let _ = timeout(LINGER, self.urgent.notified()).await;
+        }
+    }
+
+    /// Reads until the session ends, the connection breaks or the leader falls silent.
+    async fn read(&self, mut receiver: Receiver, silence: &mut Duration) {
+        for count in 1.. {
+            let message = match timeout(*silence, receiver.recv::<ToDriver>()).await {
+                Ok(Ok(ToDriver::Refused(Refusal::NotLeader(_))) | Err(_)) => return,
+                Ok(Ok(message)) => message,
+                // The leader may only be slow, and hanging up each time would then get nowhere.
+                Err(_) => return *silence = SILENCE_MAX.min(*silence * 2),
+            };
+            if count == MESSAGES_TO_TRUST {
+                *silence = SILENCE_MIN;
+            }
+            let mut has_ended = false;
+            self.tell(|session| {
+                if let Some(notice) = session.on_message(message) {
+                    self.monitor.notify(notice);
+                }
+                has_ended = session.end().is_some();
+            });
+            if has_ended {
+                return;
+            }
+        }
+    }
+
+    async fn reconnect(
+        &self,
+        controllers: &Arc<Controllers>,
+        open: &Request,
+        job: JobId,
+    ) -> Result<Connection, End> {
+        let mut patience = Some(LEADERLESS_NOTICE);
+        loop {
+            match controllers.clone().ask(open.clone(), true, patience).await {
+                Ok((Reply::Opened(opened), connection)) if opened.job == job => {
+                    if patience.is_none() {
+                        self.monitor.notify("a controller leads again".into());
+                    }
+                    self.session.lock().on_opened(opened.logged);
+                    return Ok(connection);
+                }
+                Ok((reply, _)) => return Err(End::Broken(format!("job {job} became {reply:?}"))),
+                Err(Error::Refused(refusal)) => return Err(End::Refused(refusal)),
+                Err(_) if patience.take().is_some() => self.monitor.notify(
+                    "no controller leads or can be reached; the job goes on when one does".into(),
+                ),
+                Err(_) => sleep(RETRY).await,
+            }
+        }
+    }
+
+    /// Changes the session, and wakes everyone who may wait for that.
+    fn tell(&self, change: impl FnOnce(&mut Session)) {
+        let mut session = self.session.lock();
+        change(&mut session);
+        self.monitor.update(|progress| {
+            progress.iterations = session.iterations();
+            progress.cores = session.cores();
+            progress.ended |= session.end().is_some();
+        });
+        if session.unsent() > 0 {
+            self.send_soon();
+        }
+        drop(session);
+        self.heard.notify_all();
+    }
+}

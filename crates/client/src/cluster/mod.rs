@@ -1,0 +1,249 @@
+//! A cluster, as its clients see it. Everything that touches the network is in this module.
+
+mod events;
+mod leader;
+mod link;
+mod remote;
+mod status;
+
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use stencil_model::Failure;
+use stencil_net::{Access, Role};
+use stencil_protocol::MachineName;
+use stencil_protocol::client::{JobSpec, Moves, Outcome, Reply, Request, RetryKey};
+use stencil_protocol::node::Driver;
+use stencil_protocol::status::{Event, EventKind, JobState};
+
+pub use self::events::Events;
+use self::leader::{Answer, Controllers};
+use self::remote::Remote;
+pub use self::status::Status;
+use crate::backend::Interrupter;
+use crate::{Error, Interrupt, Job, Result};
+
+/// Long enough for an election, or for a cluster that has only just been started.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// What a job called `name` asks for unless told otherwise: every idle worker, templates, load
+/// balancing, and checkpoints that lose at most a minute of work.
+pub fn job_spec(name: impl Into<String>) -> JobSpec {
+    JobSpec {
+        name: name.into(),
+        workers: None,
+        spares: 0,
+        iterations: None,
+        checkpoint_every_ms: None,
+        work_lost_max_ms: 60_000,
+        templates: true,
+        balance: true,
+    }
+}
+
+/// The key under which a request is applied at most once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Key {
+    /// A random one, which [`Error::Unknown`] reveals.
+    #[default]
+    Fresh,
+    /// One that the caller chose, and has never used.
+    First(RetryKey),
+    /// One that may have been used, so only a leader's word can make the request refused.
+    Again(RetryKey),
+}
+
+impl Key {
+    fn resolve(self) -> RetryKey {
+        match self {
+            Self::Fresh => RetryKey(rand::random()),
+            Self::First(key) | Self::Again(key) => key,
+        }
+    }
+}
+
+/// The way to one cluster's controllers. Clones are cheap, and share a background thread.
+///
+/// Every request ends within the [patience](Self::with_patience) as accepted (`Ok`), refused
+/// ([`Error::Refused`] or [`Error::Unreachable`]: it will never be applied) or [`Error::Unknown`].
+/// A job that is open waits for a leader as long as it takes.
+#[derive(Clone)]
+pub struct Cluster {
+    controllers: Arc<Controllers>,
+    runtime: Arc<Runtime>,
+    patience: Duration,
+    interrupter: Interrupter,
+}
+
+impl Cluster {
+    /// The cluster that `folder` describes, in the files `client.access` and `controllers`.
+    pub fn connect(folder: impl AsRef<Path>) -> Result<Self> {
+        let path = folder.as_ref().join("controllers");
+        let bad = |why: String| Error::Folder { path: path.clone(), why };
+        let list = std::fs::read_to_string(&path).map_err(|error| bad(error.to_string()))?;
+        let addresses: Vec<_> = list.split_whitespace().map(str::to_owned).collect();
+        if addresses.is_empty() {
+            return Err(bad("it lists no controller".into()));
+        }
+        Self::new(Access::load_from(folder.as_ref(), Role::Client)?, addresses)
+    }
+
+    /// The cluster whose controllers listen at `addresses`, each `host:port`.
+    pub fn new(access: Access, addresses: Vec<String>) -> Result<Self> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).thread_name("stencil-client").enable_all().build();
+        Ok(Self {
+            controllers: Arc::new(Controllers::new(access, addresses)),
+            runtime: Arc::new(Runtime(Some(runtime.map_err(Error::Thread)?))),
+            patience: PATIENCE,
+            interrupter: Interrupter::default(),
+        })
+    }
+
+    /// Sets how long a request looks for a leader: ten seconds unless set. It then waits up to two
+    /// more for replies that are on their way.
+    #[must_use]
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// Sets the hook that can end waits early, here and in jobs opened later. The outcome of an
+    /// interrupted request is unknown.
+    #[must_use]
+    pub fn with_interrupt(self, interrupt: Interrupt) -> Self {
+        Self { interrupter: Interrupter::new(interrupt), ..self }
+    }
+
+    /// Becomes the driver of a new job, or takes over the live one of that name. See [`job_spec`].
+    pub fn open(&self, spec: JobSpec) -> Result<Job> {
+        let expected = spec.iterations;
+        let request = Request::Open(Key::Fresh.resolve(), spec);
+        let (reply, connection) = self.ask(request.clone(), false, Some(self.patience))?;
+        let Reply::Opened(opened) = reply else { return Err(unexpected(&reply)) };
+        let job = Job::over(Box::new(Remote::start(self, request, opened, connection)));
+        job.monitor().expect(expected);
+        Ok(job)
+    }
+
+    /// Starts a job whose driver the cluster runs, and runs again if it dies.
+    pub fn submit(&self, spec: JobSpec, driver: Driver, key: Key) -> Result<()> {
+        self.apply(key, |key| Request::Submit(key, spec, driver))
+    }
+
+    /// Ends the job `name`.
+    pub fn cancel(&self, name: &str, key: Key) -> Result<()> {
+        self.apply(key, |key| Request::Cancel(key, name.to_owned()))
+    }
+
+    /// Moves partitions of the job `name` while it runs. Returns once the patch is logged.
+    pub fn move_partitions(&self, name: &str, moves: Moves, key: Key) -> Result<()> {
+        self.apply(key, |key| Request::Move(key, name.to_owned(), moves))
+    }
+
+    /// Takes all work off `machine` and keeps it off, or lets it back if `drained` is false.
+    pub fn drain(&self, machine: MachineName, drained: bool, key: Key) -> Result<()> {
+        self.apply(key, |key| Request::Drain(key, machine, drained))
+    }
+
+    /// What the job `name` waits for, in a sentence.
+    pub fn why(&self, name: &str) -> Result<String> {
+        match self.ask(Request::Why(name.to_owned()), false, Some(self.patience))?.0 {
+            Reply::Why(why) => Ok(why),
+            reply => Err(unexpected(&reply)),
+        }
+    }
+
+    /// The processes and jobs, from every controller that answers. It needs no leader.
+    pub fn status(&self) -> Result<Status> {
+        self.block_on(status::gather(self.controllers.clone(), self.patience))?
+    }
+
+    /// The events of the job `name` from its start: those so far, or with `follow` all until it ends.
+    pub fn events(&self, name: &str, follow: bool) -> Events {
+        Events::new(self.clone(), name, follow)
+    }
+
+    /// Shows `on_event` each event of the job `name` until it ends. Fails unless it finished.
+    pub fn wait(&self, name: &str, mut on_event: impl FnMut(&Event)) -> Result<()> {
+        let mut events = self.events(name, true);
+        let mut failure = None;
+        for event in &mut events {
+            let event = event?;
+            on_event(&event);
+            if let EventKind::Failed { reason } = event.kind {
+                failure = Some(reason);
+            }
+        }
+        let Some(reason) = failure else { return Ok(()) };
+        // The event has the cause only as text, which must do if the cluster has forgotten the job.
+        let jobs = self.status().map(|status| status.jobs).unwrap_or_default();
+        Err(match jobs.into_iter().find(|job| Some(job.id) == events.job()).map(|job| job.state) {
+            Some(JobState::Ended(Outcome::Cancelled)) => Error::Cancelled,
+            Some(JobState::Ended(Outcome::Failed(failure))) => failure.into(),
+            _ => Failure::Driver(reason).into(),
+        })
+    }
+
+    fn apply(&self, key: Key, request: impl FnOnce(RetryKey) -> Request) -> Result<()> {
+        let was_sent = matches!(key, Key::Again(_));
+        match self.ask(request(key.resolve()), was_sent, Some(self.patience))?.0 {
+            Reply::Accepted => Ok(()),
+            reply => Err(unexpected(&reply)),
+        }
+    }
+
+    fn ask(&self, request: Request, was_sent: bool, patience: Option<Duration>) -> Result<Answer> {
+        self.block_on(self.controllers.clone().ask(request, was_sent, patience))?
+    }
+
+    /// Runs `work` in the background and waits for it, unless interrupted, which cancels it.
+    fn block_on<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T> {
+        let (done, result) = mpsc::sync_channel(1);
+        let _task = self.spawn(async move { drop(done.send(work.await)) });
+        let mut interrupter = self.interrupter.clone();
+        loop {
+            interrupter.check()?;
+            match result.recv_timeout(Interrupter::PERIOD) {
+                Ok(result) => return Ok(result),
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                Err(mpsc::RecvTimeoutError::Disconnected) => panic!("a request's task panicked"),
+            }
+        }
+    }
+
+    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) -> Task {
+        let runtime = self.runtime.0.as_ref().expect("it is taken only when dropped");
+        Task { handle: runtime.spawn(work), _runtime: self.runtime.clone() }
+    }
+}
+
+fn unexpected(reply: &Reply) -> Error {
+    Error::Protocol(format!("a request was answered with {reply:?}"))
+}
+
+/// Background work that is cancelled when this is dropped.
+struct Task {
+    handle: tokio::task::JoinHandle<()>,
+    _runtime: Arc<Runtime>,
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.handle.abort();
+    }
+}
+
+/// A runtime that can be dropped anywhere, even inside the caller's own.
+struct Runtime(Option<tokio::runtime::Runtime>);
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

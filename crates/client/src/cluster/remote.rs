@@ -1,0 +1,151 @@
+//! A cluster as a job's backend: the driver's thread's side of a [`Link`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::MutexGuard;
+use stencil_model::{FieldId, PartitionId, Pieces, Scalar, Statement, ValueId};
+use stencil_net::Connection;
+use stencil_protocol::client::{Opened, Outcome, Refusal, Request};
+use stencil_protocol::status::Traffic;
+
+use super::link::Link;
+use super::{Cluster, Task};
+use crate::backend::Interrupter;
+use crate::{Backend, End, Error, Interrupt, Monitor, Result, Session};
+
+/// This many statements are sent without lingering for more.
+const BATCH: u64 = 64;
+/// A driver that has had to wait for room waits for this much, so that its batches stay large.
+const REFILL: u64 = 4 * BATCH;
+/// How long a driver that fails its job waits to hear that the job has ended.
+const FAREWELL: Duration = Duration::from_secs(5);
+
+pub(super) struct Remote {
+    name: String,
+    link: Arc<Link>,
+    builtins: Option<Vec<String>>,
+    is_finishing: bool,
+    interrupter: Interrupter,
+    _task: Task,
+}
+
+impl Remote {
+    /// Drives the job that `open` has `opened` over `connection`.
+    pub fn start(cluster: &Cluster, open: Request, opened: Opened, connection: Connection) -> Self {
+        let Request::Open(_, spec) = &open else { unreachable!("only Open opens a job") };
+        let (name, link) = (spec.name.clone(), Arc::new(Link::default()));
+        link.session.lock().on_opened(opened.logged);
+        let run = link.clone().run(cluster.controllers.clone(), open, opened.job, connection);
+        Self {
+            name,
+            link,
+            builtins: opened.builtins,
+            is_finishing: false,
+            interrupter: cluster.interrupter.clone(),
+            _task: cluster.spawn(run),
+        }
+    }
+
+    /// Waits until `look` finds something, or the session ends.
+    fn wait_for<T>(&mut self, mut look: impl FnMut(&mut Session) -> Option<T>) -> Result<T> {
+        let mut session = self.link.session.lock();
+        let mut is_flushed = false;
+        loop {
+            if let Some(found) = look(&mut session) {
+                return Ok(found);
+            }
+            if let Some(end) = session.end() {
+                return Err(self.error(end));
+            }
+            if std::mem::replace(&mut is_flushed, true) {
+                self.link.heard.wait_for(&mut session, Interrupter::PERIOD);
+            } else {
+                self.link.send_now();
+            }
+            MutexGuard::unlocked(&mut session, || self.interrupter.check())?;
+        }
+    }
+
+    fn error(&self, end: &End) -> Error {
+        match end.clone() {
+            End::Job(Outcome::Finished) => Refusal::Ended(self.name.clone()).into(),
+            End::Job(Outcome::Failed(failure)) => failure.into(),
+            End::Job(Outcome::Cancelled) => Error::Cancelled,
+            End::Refused(refusal) => refusal.into(),
+            End::Broken(what) => Error::Protocol(what),
+        }
+    }
+}
+
+impl Backend for Remote {
+    fn make_room(&mut self) -> Result<()> {
+        let mut wanted = 1;
+        self.wait_for(|session| {
+            let has_room = session.has_room_for(std::mem::replace(&mut wanted, REFILL));
+            // A job can finish under a driver that is still catching up with the one before it.
+            (has_room && session.end().is_none() || session.is_finished()).then_some(())
+        })
+    }
+
+    fn issue(&mut self, statement: Statement) -> Result<()> {
+        self.is_finishing = statement == Statement::Finish;
+        let mut session = self.link.session.lock();
+        if session.end().is_none() {
+            let was_idle = session.unsent() == 0;
+            session.issue(statement);
+            if session.unsent() >= BATCH {
+                self.link.send_now();
+            } else if was_idle {
+                self.link.send_soon();
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, value: ValueId) -> Result<Scalar> {
+        self.wait_for(|session| session.value(value))
+    }
+
+    fn fetch(&mut self, field: FieldId, partitions: Option<Vec<PartitionId>>) -> Result<Pieces> {
+        self.wait_for(|session| session.has_room().then_some(()))?;
+        self.link.session.lock().fetch(field, partitions);
+        self.wait_for(Session::fetched)
+    }
+
+    fn wait(&mut self) -> Result<()> {
+        let is_finishing = self.is_finishing;
+        self.wait_for(|session| {
+            let is_settled = !is_finishing && session.is_settled() && session.end().is_none();
+            (is_settled || session.is_finished()).then_some(())
+        })
+    }
+
+    fn fail(&mut self, reason: String) {
+        let mut session = self.link.session.lock();
+        session.fail(reason);
+        self.link.send_now();
+        self.link.heard.wait_while_for(&mut session, |session| session.end().is_none(), FAREWELL);
+    }
+
+    fn monitor(&self) -> Monitor {
+        self.link.monitor.clone()
+    }
+
+    fn builtins(&self) -> Option<Vec<String>> {
+        self.builtins.clone()
+    }
+
+    fn set_interrupt(&mut self, interrupt: Interrupt) {
+        self.interrupter = Interrupter::new(interrupt);
+    }
+
+    fn traffic(&mut self) -> Result<Traffic> {
+        self.link.session.lock().count();
+        self.wait_for(|session| session.traffic())
+    }
+
+    fn is_catching_up(&self) -> bool {
+        self.link.session.lock().is_catching_up()
+    }
+}

@@ -1,0 +1,104 @@
+//! One view of the cluster, merged from every controller's.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stencil_protocol::MachineName;
+use stencil_protocol::client::{Reply, Request};
+use stencil_protocol::status::{ClusterStatus, JobStatus, Process};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::leader::{Controllers, RETRY};
+use crate::{Error, Result};
+
+/// How long a silent controller may hold up what the others have said.
+const ANSWER_MAX: Duration = Duration::from_secs(2);
+
+/// The state of a cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The leader's address, if one answered.
+    pub leader: Option<String>,
+    /// The controllers that answered, then the nodes and workers that the leader knows.
+    pub processes: Vec<Process>,
+    /// Live jobs, and the latest that ended. Without a leader they may be out of date.
+    pub jobs: Vec<JobStatus>,
+    /// Machines that get no work, and why.
+    pub excluded: Vec<(MachineName, String)>,
+    /// The addresses of the controllers that did not answer.
+    pub silent: Vec<String>,
+}
+
+pub(super) async fn gather(controllers: Arc<Controllers>, patience: Duration) -> Result<Status> {
+    let start = Instant::now();
+    loop {
+        let mut tasks = JoinSet::new();
+        for address in controllers.addresses() {
+            let controllers = controllers.clone();
+            tasks.spawn(async move { (view_of(&controllers, &address).await, address) });
+        }
+        let mut results = tasks.join_all().await;
+        results.sort_by(|a, b| a.1.cmp(&b.1));
+        let (mut views, mut silent, mut errors) = (Vec::new(), Vec::new(), Vec::new());
+        for (result, address) in results {
+            match result {
+                Ok(view) => views.push(view),
+                Err(error) => {
+                    silent.push(address);
+                    errors.push(error);
+                }
+            }
+        }
+        if let Some(status) = merge(views, silent) {
+            return Ok(status);
+        }
+        let why = errors.first().map_or("none is listed".into(), ToString::to_string);
+        if errors.iter().all(stencil_net::Error::is_misconfiguration) {
+            return Err(Error::Misconfigured(why));
+        }
+        if start.elapsed() >= patience {
+            return Err(Error::Unreachable(why));
+        }
+        sleep(RETRY).await;
+    }
+}
+
+async fn view_of(
+    controllers: &Controllers,
+    address: &str,
+) -> Result<ClusterStatus, stencil_net::Error> {
+    let mut connection = controllers.dial(address, ANSWER_MAX).await?;
+    connection.send(&Request::Status).await?;
+    match timeout(ANSWER_MAX, connection.recv()).await {
+        Ok(Ok(Reply::Status(view))) => Ok(*view),
+        Ok(Ok(reply)) => Err(stencil_net::Error::Garbage(format!("{reply:?} is no status"))),
+        Ok(Err(error)) => Err(error),
+        Err(_) => Err(stencil_net::Error::TimedOut(ANSWER_MAX)),
+    }
+}
+
+/// Believes the leader that most controllers point to, since a deposed one may not know it yet.
+fn merge(mut views: Vec<ClusterStatus>, silent: Vec<String>) -> Option<Status> {
+    // One controller may have answered under two names.
+    views.sort_by(|a, b| a.controller.address.cmp(&b.controller.address));
+    views.dedup_by(|a, b| a.controller.address == b.controller.address);
+    let followers = |of: &Process| {
+        views.iter().filter(|view| view.leader.as_ref() == Some(&of.address)).count()
+    };
+    let best =
+        views.iter().max_by_key(|view| (view.controller.leader, followers(&view.controller)))?;
+    let leader = best.controller.leader.then(|| best.controller.address.clone());
+    let controller = |view: &ClusterStatus| Process {
+        leader: leader.as_ref() == Some(&view.controller.address),
+        ..view.controller.clone()
+    };
+    let processes = views.iter().map(controller).chain(best.processes.iter().cloned()).collect();
+    Some(Status {
+        leader,
+        processes,
+        jobs: best.jobs.clone(),
+        excluded: best.excluded.clone(),
+        silent,
+    })
+}

@@ -1,0 +1,105 @@
+//! What a call can fail with.
+
+use std::path::PathBuf;
+
+use stencil_model::{Failure, ModelError};
+use stencil_protocol::client::{Refusal, RetryKey};
+
+/// The result of any call in this crate.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The call does not fit what the job has declared. It changed nothing.
+    #[error(transparent)]
+    Invalid(#[from] ModelError),
+    /// The call is not allowed here. It changed nothing.
+    #[error(transparent)]
+    Misuse(#[from] Misuse),
+    /// The access file cannot be used.
+    #[error(transparent)]
+    Access(#[from] stencil_net::AccessError),
+    /// The list of controllers cannot be used.
+    #[error("cannot read {path}: {why}; name the folder that `stencil up --cluster` was given")]
+    Folder {
+        /// The file that should hold the list.
+        path: PathBuf,
+        /// What is wrong with it.
+        why: String,
+    },
+    /// The controllers belong to another cluster, or run another release.
+    #[error("{0}")]
+    Misconfigured(String),
+    /// The job failed.
+    #[error(transparent)]
+    Failed(#[from] Failure),
+    /// Someone cancelled the job.
+    #[error("the job was cancelled")]
+    Cancelled,
+    /// The request was not applied, and never will be.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// No controller answered, so the request was never applied.
+    #[error("no controller answers: {0}")]
+    Unreachable(String),
+    /// The request may or may not have been applied.
+    #[error("the outcome is unknown ({why}); it is safe to try again under the key {key}")]
+    Unknown {
+        /// Repeat the request with [`Key::Again`](crate::Key::Again) of this.
+        key: RetryKey,
+        /// The last thing that went wrong.
+        why: String,
+    },
+    /// The [`Interrupt`](crate::Interrupt) hook asked to stop waiting.
+    #[error("interrupted")]
+    Interrupted,
+    /// The cluster said something that it never should.
+    #[error("the cluster broke its protocol: {0}; please report this")]
+    Protocol(String),
+    /// The operating system would not give the client a thread.
+    #[error("cannot start the client's background thread: {0}")]
+    Thread(std::io::Error),
+}
+
+impl Error {
+    /// What a command that ends with this error exits with: 1 if the job failed, 2 for bad input,
+    /// 3 if the request was refused, 4 if its outcome is unknown, and 130 after an interrupt.
+    pub fn exit_code(&self) -> u8 {
+        match self {
+            Self::Failed(_) | Self::Cancelled | Self::Protocol(_) | Self::Thread(_) => 1,
+            Self::Invalid(_) | Self::Misuse(_) => 2,
+            Self::Access(_) | Self::Folder { .. } | Self::Misconfigured(_) => 2,
+            Self::Refused(_) | Self::Unreachable(_) => 3,
+            Self::Unknown { .. } => 4,
+            Self::Interrupted => 130,
+        }
+    }
+}
+
+/// A mistake in how a driver calls its job.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Misuse {
+    #[error("this {0} belongs to another job; make one on this job")]
+    ForeignHandle(&'static str),
+    #[error("no kernel called `{name}` is built in; use one of [{}], or ship its code", known.join(", "))]
+    UnknownKernel { name: String, known: Vec<String> },
+    #[error(
+        "cannot {0} inside a repeat loop, which the workers run without the driver; do it after the loop"
+    )]
+    InsideLoop(&'static str),
+    #[error("there is no repeat loop to end; begin one first")]
+    NoLoop,
+    #[error("a repeat loop runs at least once; give it a limit of one round or more")]
+    NoRounds,
+    #[error("the mask has {given} entries, but the grid has {tiles} tiles; give one for each tile")]
+    MaskSize { given: usize, tiles: u64 },
+    #[error(
+        "{what} takes {bytes} bytes, and one statement can carry {}; split it, or let a kernel make or load it",
+        crate::STATEMENT_BYTES_MAX
+    )]
+    TooLarge { what: String, bytes: u64 },
+    #[error("this driver has finished or left its job; open another")]
+    Closed,
+}

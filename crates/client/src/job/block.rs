@@ -1,0 +1,161 @@
+//! The block that a driver's calls are being added to.
+//!
+//! Every use of a literal, or of an earlier block's value, takes the next arg, whatever it holds.
+//! So the same calls make the same body, and the controller sees that the block recurs.
+
+use std::collections::BTreeMap;
+
+use stencil_model::*;
+
+/// A block is cut once it has this many ops, so that a driver that never ends an iteration runs.
+const OPS_MAX: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct OpenBlock {
+    body: Body,
+    args: Vec<Arg>,
+    /// The value that this block's first register becomes.
+    first_value: ValueId,
+    /// How many loops are open.
+    depth: u32,
+    /// The index of the outermost open loop's `Repeat`.
+    outermost: usize,
+    /// What each variable holds, unless it is `carried`.
+    variables: Vec<Arg>,
+    /// The register of each variable that the open loops use.
+    carried: BTreeMap<usize, Register>,
+}
+
+impl OpenBlock {
+    pub fn is_empty(&self) -> bool {
+        self.body.ops.is_empty()
+    }
+
+    /// Whether it should be cut before it takes more.
+    pub fn is_full(&self) -> bool {
+        !self.is_in_loop() && self.body.ops.len() >= OPS_MAX
+    }
+
+    pub fn is_in_loop(&self) -> bool {
+        self.depth > 0
+    }
+
+    /// Whether `value` comes from this block.
+    pub fn makes(&self, value: ValueId) -> bool {
+        value >= self.first_value
+    }
+
+    /// Ends the block, and opens the next.
+    pub fn close(&mut self, ends_iteration: bool) -> Block {
+        self.first_value.0 += u64::from(self.body.registers);
+        let (body, args) = (std::mem::take(&mut self.body), std::mem::take(&mut self.args));
+        Block { body, args, ends_iteration }
+    }
+
+    /// Adds `launch` with these parameters and reductions, and returns the reduced values.
+    pub fn launch(&mut self, launch: Launch, params: &[Arg], reduces: &[Reduce]) -> Vec<ValueId> {
+        let params = params.iter().map(|&param| self.operand(param)).collect();
+        let reductions: Vec<_> = reduces.iter().map(|&reduce| (reduce, self.register())).collect();
+        let values = reductions.iter().map(|&(_, register)| self.value(register)).collect();
+        self.body.ops.push(Op::Launch(Launch { params, reductions, ..launch }));
+        values
+    }
+
+    pub fn compute(&mut self, arithmetic: Arithmetic, inputs: [Arg; 2]) -> ValueId {
+        let (operands, out) = (inputs.map(|input| self.operand(input)), self.register());
+        self.body.ops.push(Op::Compute(Compute { arithmetic, operands, out }));
+        self.value(out)
+    }
+
+    pub fn begin_loop(&mut self) {
+        if !self.is_in_loop() {
+            self.outermost = self.body.ops.len();
+        }
+        self.depth += 1;
+        self.body.ops.push(Op::Repeat);
+    }
+
+    pub fn end_loop(&mut self, done: Arg, rounds_max: u32) {
+        let done = self.operand(done);
+        self.body.ops.push(Op::Until(Until { done, rounds_max }));
+        self.depth -= 1;
+        if !self.is_in_loop() {
+            for (variable, register) in std::mem::take(&mut self.carried) {
+                self.variables[variable] = Arg::Value(self.value(register));
+            }
+        }
+    }
+
+    pub fn variable(&mut self, initial: Arg) -> usize {
+        let variable = self.variables.len();
+        self.variables.push(initial);
+        if self.is_in_loop() {
+            // It starts afresh in each round of the loops around it.
+            let register = self.register();
+            self.carried.insert(variable, register);
+            self.assign(variable, initial);
+        }
+        variable
+    }
+
+    /// A copy of the variable, which later assignments leave alone.
+    pub fn get(&mut self, variable: usize) -> ValueId {
+        if self.is_in_loop() {
+            let register = self.carry(variable);
+            return self.compute(Arithmetic::Copy, [Arg::Value(self.value(register)); 2]);
+        }
+        match self.variables[variable] {
+            Arg::Value(value) => value,
+            literal => self.compute(Arithmetic::Copy, [literal; 2]),
+        }
+    }
+
+    pub fn assign(&mut self, variable: usize, input: Arg) {
+        if self.is_in_loop() {
+            let register = self.carry(variable);
+            let copy = self.copy(input, register);
+            self.body.ops.push(copy);
+        } else {
+            self.variables[variable] = input;
+        }
+    }
+
+    /// The variable's register in the open loops, which is set just before the outermost begins.
+    fn carry(&mut self, variable: usize) -> Register {
+        if let Some(&register) = self.carried.get(&variable) {
+            return register;
+        }
+        let register = self.register();
+        let copy = self.copy(self.variables[variable], register);
+        self.body.ops.insert(self.outermost, copy);
+        self.outermost += 1;
+        self.carried.insert(variable, register);
+        register
+    }
+
+    fn copy(&mut self, input: Arg, out: Register) -> Op {
+        let operands = [self.operand(input); 2];
+        Op::Compute(Compute { arithmetic: Arithmetic::Copy, operands, out })
+    }
+
+    fn operand(&mut self, input: Arg) -> Operand {
+        match input {
+            Arg::Value(value) if self.makes(value) => {
+                Operand::Register(Register((value.0 - self.first_value.0) as u32))
+            }
+            _ => {
+                self.args.push(input);
+                Operand::Arg(self.args.len() as u32 - 1)
+            }
+        }
+    }
+
+    fn register(&mut self) -> Register {
+        self.body.registers += 1;
+        Register(self.body.registers - 1)
+    }
+
+    fn value(&self, register: Register) -> ValueId {
+        ValueId(self.first_value.0 + u64::from(register.0))
+    }
+}

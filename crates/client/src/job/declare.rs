@@ -1,0 +1,145 @@
+//! The calls that change a job's structure.
+
+use bytes::Bytes;
+use stencil_model::*;
+
+use super::{check_size, size_of};
+use crate::{FieldRef, Job, KernelRef, Misuse, Result, SetRef, TopologyRef};
+
+/// The most bytes that a partition's id takes in a statement.
+const PARTITION_ID_BYTES: u64 = 5;
+
+impl Job {
+    /// Declares a grid, and makes each of its tiles a partition unless it is one already.
+    pub fn grid(&mut self, grid: Grid) -> Result<TopologyRef> {
+        self.grid_where(grid, |_| true)
+    }
+
+    /// Like [`Job::grid`], but leaves out the land: the tiles, row-major, where `sea` is false.
+    pub fn masked_grid(&mut self, grid: Grid, sea: &[bool]) -> Result<TopologyRef> {
+        if sea.len() as u64 != grid.count() {
+            return Err(Misuse::MaskSize { given: sea.len(), tiles: grid.count() }.into());
+        }
+        self.grid_where(grid, |tile| sea[tile.index()])
+    }
+
+    /// Declares a directed graph with no edges yet. [`Job::edit`] adds them.
+    pub fn graph(&mut self) -> Result<TopologyRef> {
+        self.topology(Topology::Graph)
+    }
+
+    /// Declares a topology, and adds no partitions.
+    pub fn topology(&mut self, topology: Topology) -> Result<TopologyRef> {
+        let id = TopologyId(self.structure.schema().topologies.len() as u32);
+        self.declare(Declaration::Topology(topology))?;
+        Ok(TopologyRef(self.owner, id))
+    }
+
+    /// Adds partitions, whose fields start as declared.
+    pub fn add_partitions(&mut self, new: impl IntoIterator<Item = PartitionId>) -> Result<()> {
+        self.edit(Edit { add: new.into_iter().collect(), ..Edit::default() })
+    }
+
+    /// Adds and removes partitions and edges, at any point of the job.
+    pub fn edit(&mut self, edit: Edit) -> Result<()> {
+        self.change(Change::Edit(edit), "edit the graph")
+    }
+
+    /// Declares a subset to launch over. An id in it counts whenever it is a partition of the job.
+    pub fn set(&mut self, members: impl IntoIterator<Item = PartitionId>) -> Result<SetRef> {
+        let id = SetId(self.structure.sets().len() as u32);
+        self.change(Change::Set(members.into_iter().collect()), "declare a set")?;
+        Ok(SetRef(self.owner, id))
+    }
+
+    /// Declares a field of any layout.
+    pub fn field(&mut self, name: &str, layout: Layout) -> Result<FieldRef> {
+        let id = FieldId(self.structure.schema().fields.len() as u32);
+        self.declare(Declaration::Field(Field { name: name.to_owned(), layout }))?;
+        Ok(FieldRef(self.owner, id))
+    }
+
+    /// Declares one global array of `shape`, split over `grid`. It starts as zeros.
+    pub fn tiled(
+        &mut self,
+        name: &str,
+        dtype: Dtype,
+        grid: TopologyRef,
+        shape: &[u64],
+    ) -> Result<FieldRef> {
+        let grid = grid.id_in(self.owner)?;
+        self.field(name, Layout::Tiled { dtype, grid, shape: shape.to_vec() })
+    }
+
+    /// Declares an array of `shape` in each partition. It starts as zeros.
+    pub fn array(&mut self, name: &str, dtype: Dtype, shape: &[u64]) -> Result<FieldRef> {
+        self.field(name, Layout::Array { dtype, shape: shape.to_vec() })
+    }
+
+    /// Declares a kernel that is compiled into the workers.
+    pub fn builtin(&mut self, name: &str) -> Result<KernelRef> {
+        self.builtin_with(name, Bytes::new())
+    }
+
+    /// Like [`Job::builtin`], with settings in a form of the kernel's choosing.
+    pub fn builtin_with(&mut self, name: &str, config: impl Into<Bytes>) -> Result<KernelRef> {
+        let (name, config) = (name.to_owned(), config.into());
+        self.kernel(KernelSpec { name, source: KernelSource::Builtin, config })
+    }
+
+    /// Keeps `code` with the job, once however often it is shipped, for [`Job::kernel`] to name.
+    pub fn ship(&mut self, code: impl Into<Bytes>) -> Result<CodeHash> {
+        let code = code.into();
+        let hash = CodeHash::of(&code);
+        if !self.structure.schema().code.contains_key(&hash) {
+            self.declare(Declaration::Code(code))?;
+        }
+        Ok(hash)
+    }
+
+    /// Declares a kernel from any source.
+    pub fn kernel(&mut self, spec: KernelSpec) -> Result<KernelRef> {
+        if spec.source == KernelSource::Builtin
+            && let Some(known) = self.backend()?.builtins()
+            && !known.contains(&spec.name)
+        {
+            return Err(Misuse::UnknownKernel { name: spec.name, known }.into());
+        }
+        let id = KernelId(self.structure.schema().kernels.len() as u32);
+        self.declare(Declaration::Kernel(spec))?;
+        Ok(KernelRef(self.owner, id))
+    }
+
+    fn grid_where(
+        &mut self,
+        grid: Grid,
+        is_sea: impl Fn(PartitionId) -> bool,
+    ) -> Result<TopologyRef> {
+        let tiles = grid.count();
+        check_size(tiles.saturating_mul(PARTITION_ID_BYTES), || {
+            format!("a grid of {tiles} tiles")
+        })?;
+        let topology = self.topology(Topology::Grid(grid))?;
+        let is_new =
+            |tile: &PartitionId| is_sea(*tile) && !self.structure.partitions().contains(tile);
+        let new: Vec<_> = (0..tiles as u32).map(PartitionId).filter(is_new).collect();
+        if !new.is_empty() {
+            self.add_partitions(new)?;
+        }
+        Ok(topology)
+    }
+
+    fn declare(&mut self, declaration: Declaration) -> Result<()> {
+        self.change(Change::Declare(declaration), "declare something")
+    }
+
+    fn change(&mut self, change: Change, action: &'static str) -> Result<()> {
+        self.structure.check_change(&change)?;
+        let statement = Statement::Change(change.clone());
+        check_size(size_of(&statement) as u64, || format!("this call to {action}"))?;
+        self.cut(action)?;
+        self.backend()?.make_room()?;
+        self.structure.apply(&change);
+        self.backend()?.issue(statement)
+    }
+}

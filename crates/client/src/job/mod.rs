@@ -1,0 +1,178 @@
+//! A job, as its driver sees it: calls go in, and checked statements come out.
+//!
+//! The statements depend on the calls alone, never on timing, so a driver that is run again issues
+//! the same ones. Nothing here does I/O; that is the [`Backend`]'s business.
+
+mod block;
+mod compute;
+mod data;
+mod declare;
+
+use std::sync::Arc;
+
+use stencil_model::{Iteration, KernelLoader, Statement, Structure};
+use stencil_protocol::status::Traffic;
+
+use self::block::OpenBlock;
+use crate::handle::Owner;
+use crate::{Backend, Interrupt, Local, Misuse, Monitor, Result};
+
+/// The most that one statement may carry, since each must fit in one entry of the controllers' log.
+pub const STATEMENT_BYTES_MAX: usize = 40 << 20;
+
+/// A job and its driver. See the [crate] for an example.
+///
+/// A call that is rejected has changed nothing, and the job can go on. Any call may report a failure
+/// of earlier launches, and may wait if the driver is far ahead. Dropping a job before
+/// [`Job::finish`] fails it.
+pub struct Job {
+    owner: Owner,
+    structure: Structure,
+    block: OpenBlock,
+    iteration: Iteration,
+    monitor: Monitor,
+    /// `None` once the driver has finished or left the job.
+    backend: Option<Box<dyn Backend>>,
+    /// Whether `Finish` is issued, after which the driver can only wait.
+    finishing: bool,
+}
+
+impl Job {
+    /// A job that runs in this process, with the kernels that `loader` finds. It defines the answers
+    /// that a cluster must give.
+    pub fn reference(loader: Arc<dyn KernelLoader>) -> Self {
+        Self::over(Box::new(Local::new(loader)))
+    }
+
+    /// A job whose statements go to `backend`.
+    pub fn over(backend: Box<dyn Backend>) -> Self {
+        Self {
+            owner: Owner::unique(),
+            structure: Structure::default(),
+            block: OpenBlock::default(),
+            iteration: Iteration(0),
+            monitor: backend.monitor(),
+            backend: Some(backend),
+            finishing: false,
+        }
+    }
+
+    /// Sets the hook that can end any wait early. The interrupted call may be made again.
+    pub fn set_interrupt(&mut self, interrupt: Interrupt) {
+        if let Some(backend) = &mut self.backend {
+            backend.set_interrupt(interrupt);
+        }
+    }
+
+    /// What has been declared, and the partitions and edges as of the last call.
+    pub fn structure(&self) -> &Structure {
+        &self.structure
+    }
+
+    /// How many iterations the driver has ended. The workers may be far behind.
+    pub fn iteration(&self) -> Iteration {
+        self.iteration
+    }
+
+    /// Shows how far the workers have come, on any thread.
+    pub fn monitor(&self) -> Monitor {
+        self.monitor.clone()
+    }
+
+    /// Whether an earlier driver of this job got further than this one has yet.
+    pub fn is_catching_up(&self) -> bool {
+        self.backend.as_ref().is_some_and(|backend| backend.is_catching_up())
+    }
+
+    /// Ends an iteration. Progress counts these, and checkpoints are cut between them.
+    pub fn end_iteration(&mut self) -> Result<()> {
+        self.outside_loops("end an iteration")?;
+        self.issue_block(true)?;
+        self.iteration = self.iteration.next();
+        Ok(())
+    }
+
+    /// Waits until the workers have done everything so far.
+    pub fn wait(&mut self) -> Result<()> {
+        self.cut("wait")?;
+        self.backend()?.wait()
+    }
+
+    /// What the current leader has exchanged with the job's workers. Zero in the reference run.
+    pub fn traffic(&mut self) -> Result<Traffic> {
+        self.backend()?.traffic()
+    }
+
+    /// Waits for everything so far, and ends the job. Its data is then gone, so fetch first.
+    pub fn finish(&mut self) -> Result<()> {
+        if !self.finishing {
+            self.cut("finish")?;
+            self.backend()?.make_room()?;
+            self.backend()?.issue(Statement::Finish)?;
+            self.finishing = true;
+        }
+        self.backend.as_mut().ok_or(Misuse::Closed)?.wait()
+    }
+
+    /// Fails the job, unless it has ended, and frees its workers.
+    pub fn fail(&mut self, reason: impl Into<String>) {
+        if let Some(backend) = &mut self.backend {
+            backend.fail(reason.into());
+        }
+        self.detach();
+    }
+
+    /// Leaves the job as if this process had died. It keeps its workers, and waits for the driver
+    /// to be run again under the same name.
+    pub fn detach(&mut self) {
+        self.backend = None;
+        self.monitor.update(|progress| progress.ended = true);
+    }
+
+    /// The backend, while it takes statements.
+    fn backend(&mut self) -> Result<&mut dyn Backend, Misuse> {
+        match &mut self.backend {
+            Some(backend) if !self.finishing => Ok(&mut **backend),
+            _ => Err(Misuse::Closed),
+        }
+    }
+
+    fn outside_loops(&self, action: &'static str) -> Result<(), Misuse> {
+        if self.block.is_in_loop() { Err(Misuse::InsideLoop(action)) } else { Ok(()) }
+    }
+
+    /// Issues the open block, if it holds anything, so that the driver can do `action`.
+    fn cut(&mut self, action: &'static str) -> Result<()> {
+        self.outside_loops(action)?;
+        if self.block.is_empty() { Ok(()) } else { self.issue_block(false) }
+    }
+
+    fn issue_block(&mut self, ends_iteration: bool) -> Result<()> {
+        self.backend()?.make_room()?;
+        let block = self.block.close(ends_iteration);
+        self.backend()?.issue(Statement::Block(block))
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        if self.finishing {
+            self.detach();
+        } else if std::thread::panicking() {
+            self.fail("it panicked");
+        } else {
+            self.fail("it ended without finishing the job");
+        }
+    }
+}
+
+/// The encoded size of `statement`.
+pub(crate) fn size_of(statement: &Statement) -> usize {
+    postcard::serialize_with_flavor(statement, postcard::ser_flavors::Size::default())
+        .expect("statements are plain data")
+}
+
+fn check_size(bytes: u64, what: impl FnOnce() -> String) -> Result<(), Misuse> {
+    let fits = bytes <= STATEMENT_BYTES_MAX as u64;
+    if fits { Ok(()) } else { Err(Misuse::TooLarge { what: what(), bytes }) }
+}

@@ -1,0 +1,103 @@
+//! A launch as a driver describes it.
+
+use stencil_model::{Reduce, Scalar};
+
+use crate::{FieldRef, KernelRef, SetRef, TopologyRef, Value};
+
+/// A scalar input: given by the driver, or made by the workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Param {
+    /// Given by the driver.
+    Literal(Scalar),
+    /// Passed on unread.
+    Value(Value),
+}
+
+impl From<Value> for Param {
+    fn from(value: Value) -> Self {
+        Self::Value(value)
+    }
+}
+
+macro_rules! literals {
+    ($($literal:ty),*) => {$(
+        impl From<$literal> for Param {
+            fn from(literal: $literal) -> Self {
+                Self::Literal(literal.into())
+            }
+        }
+    )*};
+}
+literals!(Scalar, f64, u64, i64);
+
+/// One kernel over a set of partitions, for [`Job::launch`](crate::Job::launch). A task finds
+/// each of its inputs at the index that it has here.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use = "a launch does nothing until it is given to Job::launch"]
+pub struct Launch {
+    /// What to run.
+    pub kernel: KernelRef,
+    /// Where to run it; everywhere if `None`.
+    pub over: Option<SetRef>,
+    /// Fields that it only reads.
+    pub reads: Vec<FieldRef>,
+    /// Fields that it reads and changes in place.
+    pub writes: Vec<FieldRef>,
+    /// Fields that it reads from neighbours, and who those are.
+    pub halos: Vec<(FieldRef, TopologyRef)>,
+    /// Scalars that every task is given.
+    pub params: Vec<Param>,
+    /// What its tasks contribute to.
+    pub reductions: Vec<Reduce>,
+}
+
+impl Launch {
+    /// Runs `kernel` in every partition.
+    pub fn new(kernel: KernelRef) -> Self {
+        Self {
+            kernel,
+            over: None,
+            reads: Vec::new(),
+            writes: Vec::new(),
+            halos: Vec::new(),
+            params: Vec::new(),
+            reductions: Vec::new(),
+        }
+    }
+
+    /// Runs only in the partitions of `set`. Their neighbours outside it still supply halos.
+    pub fn over(self, set: SetRef) -> Self {
+        Self { over: Some(set), ..self }
+    }
+
+    /// Lets tasks read their own partition's `field`.
+    pub fn reads(mut self, field: FieldRef) -> Self {
+        self.reads.push(field);
+        self
+    }
+
+    /// Lets tasks read and change their own partition's `field`.
+    pub fn writes(mut self, field: FieldRef) -> Self {
+        self.writes.push(field);
+        self
+    }
+
+    /// Gives tasks the halos of `field` from their neighbours in `topology`, as they were before
+    /// this launch. A tiled field gets them in its margins, so it must be read or written too.
+    pub fn halos(mut self, field: FieldRef, topology: TopologyRef) -> Self {
+        self.halos.push((field, topology));
+        self
+    }
+
+    /// Gives tasks a scalar. Changing it from one iteration to the next costs nothing.
+    pub fn param(mut self, param: impl Into<Param>) -> Self {
+        self.params.push(param.into());
+        self
+    }
+
+    /// Lets tasks contribute to a reduction, whose [`Value`] the launch returns.
+    pub fn reduce(mut self, reduce: Reduce) -> Self {
+        self.reductions.push(reduce);
+        self
+    }
+}

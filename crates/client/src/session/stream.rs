@@ -1,0 +1,97 @@
+//! The statements that a driver has issued and the cluster has not yet committed.
+
+use std::collections::VecDeque;
+
+use stencil_model::{Statement, StatementId, ValueId};
+use stencil_protocol::client::RUN_AHEAD_MAX;
+
+use crate::job::size_of;
+
+/// A driver waits once its uncommitted statements hold this many bytes.
+pub const RUN_AHEAD_BYTES_MAX: usize = 32 << 20;
+/// A batch holds no more than this, unless it is a single statement.
+const BATCH_BYTES_MAX: usize = 1 << 20;
+
+/// Counts of statements obey `settled <= accepted <= sent <= issued`.
+#[derive(Debug, Default)]
+pub(super) struct Stream {
+    /// Both accepted and committed. An earlier driver's can be committed before ours are accepted.
+    settled: u64,
+    accepted: u64,
+    /// Sent on the current connection, or accepted before it.
+    sent: u64,
+    committed: u64,
+    /// Those from `settled` on, with their sizes.
+    unsettled: VecDeque<(Statement, usize)>,
+    unsettled_bytes: usize,
+    /// How many values the accepted statements make.
+    values_accepted: ValueId,
+}
+
+impl Stream {
+    pub fn issued(&self) -> StatementId {
+        StatementId(self.settled + self.unsettled.len() as u64)
+    }
+
+    pub fn unsent(&self) -> u64 {
+        self.issued().0 - self.sent
+    }
+
+    pub fn values_accepted(&self) -> ValueId {
+        self.values_accepted
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.unsettled.is_empty()
+    }
+
+    pub fn has_room_for(&self, statements: u64) -> bool {
+        self.unsettled.len() as u64 + statements <= RUN_AHEAD_MAX
+            && self.unsettled_bytes < RUN_AHEAD_BYTES_MAX
+    }
+
+    pub fn push(&mut self, statement: Statement) {
+        let bytes = size_of(&statement);
+        self.unsettled_bytes += bytes;
+        self.unsettled.push_back((statement, bytes));
+    }
+
+    /// Makes everything that was not accepted due to be sent again.
+    pub fn rewind(&mut self) {
+        self.sent = self.accepted;
+    }
+
+    /// The next statements to send, and the id of the first.
+    pub fn next_batch(&mut self) -> Option<(StatementId, Vec<Statement>)> {
+        let allowed = self.unsettled.iter().take(RUN_AHEAD_MAX as usize);
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        for (statement, bytes) in allowed.skip((self.sent - self.settled) as usize) {
+            batch_bytes += bytes;
+            if batch_bytes > BATCH_BYTES_MAX && !batch.is_empty() {
+                break;
+            }
+            batch.push(statement.clone());
+        }
+        let first = StatementId(self.sent);
+        self.sent += batch.len() as u64;
+        (!batch.is_empty()).then_some((first, batch))
+    }
+
+    pub fn acknowledge(&mut self, accepted: StatementId, committed: StatementId) {
+        while self.accepted < accepted.min(self.issued()).0 {
+            if let (Statement::Block(block), _) =
+                &self.unsettled[(self.accepted - self.settled) as usize]
+            {
+                self.values_accepted.0 += u64::from(block.body.registers);
+            }
+            self.accepted += 1;
+        }
+        self.sent = self.sent.max(self.accepted);
+        self.committed = self.committed.max(committed.0);
+        let newly_settled = self.accepted.min(self.committed) - self.settled;
+        for (_, bytes) in self.unsettled.drain(..newly_settled as usize) {
+            self.unsettled_bytes -= bytes;
+        }
+        self.settled += newly_settled;
+    }
+}
