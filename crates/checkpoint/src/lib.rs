@@ -1,17 +1,29 @@
 //! Checkpoints: what they hold, where their copies go, and how they are stored.
 //!
-//! For the controller, as logic without I/O: each job's [`Manifest`] is replicated, while the
-//! [`Inventory`] of copies and each job's [`Schedule`] live in the leader alone.
+//! - For the controller, as logic without I/O: each job's [`Manifest`] is replicated, while the
+//!   [`Inventory`] of copies and each job's [`Schedule`] live in the leader alone.
+//! - For the node: the [`StoreServer`]. It serves a [`Store`], which holds the rules and runs on
+//!   any [`Disk`] without threads or sockets.
+//! - For the worker: [`write_shard`] and [`read_packs`], which stream the [`pack`] format.
+//!
+//! `docs/checkpoints.md` describes the whole, and what is on disk.
 
 mod copysets;
+mod disk;
 mod inventory;
 mod manifest;
+pub mod pack;
 mod schedule;
+mod store;
+mod transfer;
 
 pub use copysets::Copysets;
+pub use disk::{Disk, Folder, MemoryDisk};
 pub use inventory::{Inventory, Owner, Safety};
 pub use manifest::Manifest;
 pub use schedule::{Load, Policy, Schedule};
+pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError};
+pub use transfer::{StoreServer, WriteError, lower_priority, read_packs, write_shard};
 
 /// How many distinct machines hold each pack of a saved checkpoint.
 pub const COPIES: usize = 3;

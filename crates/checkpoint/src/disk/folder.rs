@@ -1,0 +1,170 @@
+//! A real folder.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
+
+use super::Disk;
+
+/// How much is written at once.
+const BLOCK_BYTES: usize = 2 << 20;
+/// What direct writes need of their memory, offset and length.
+const ALIGNMENT: usize = 4096;
+
+/// A [`Disk`] on the file system. Large files bypass the page cache where that is possible: it
+/// takes less CPU, and leaves no backlog of dirty pages for other users of the disk to wait behind.
+#[derive(Clone, Debug)]
+pub struct Folder {
+    path: PathBuf,
+}
+
+/// A file of a [`Folder`].
+#[derive(Debug)]
+pub struct OpenFile {
+    file: File,
+    /// Some padding for alignment, and then the bytes that are not yet written.
+    block: Vec<u8>,
+    padding: usize,
+    is_direct: bool,
+}
+
+impl Folder {
+    /// The folder at `path`, which is made when the first file is.
+    pub fn new(path: &Path) -> Self {
+        Self { path: path.to_owned() }
+    }
+}
+
+/// Makes a folder and its missing parents, durably.
+fn create_folder(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    fs::create_dir_all(&path)?;
+    sync_parents(&path)
+}
+
+/// A file is lost with any folder above it whose own name is not durable.
+fn sync_parents(path: &Path) -> io::Result<()> {
+    for parent in path.ancestors().skip(1) {
+        // One that we may not open or sync is not one that we have just changed.
+        match File::open(parent).and_then(|parent| parent.sync_all()) {
+            Err(error) if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => {
+                return Err(error);
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+impl OpenFile {
+    fn new(file: File) -> Self {
+        Self { file, block: Vec::new(), padding: 0, is_direct: false }
+    }
+
+    fn set_direct(&mut self, direct: bool) {
+        let flags = if direct { OFlags::DIRECT } else { OFlags::empty() };
+        if direct != self.is_direct && fcntl_setfl(&self.file, flags).is_ok() {
+            self.is_direct = direct;
+        }
+    }
+
+    fn write_block(&mut self) -> io::Result<()> {
+        let mut written = self.padding;
+        while written < self.block.len() {
+            match self.file.write(&self.block[written..]) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(count) => written += count,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                // The file system wants a stricter alignment than ours.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput && self.is_direct => {
+                    fcntl_setfl(&self.file, OFlags::empty())?;
+                    self.is_direct = false;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        self.block.truncate(self.padding);
+        Ok(())
+    }
+}
+
+impl Disk for Folder {
+    type File = OpenFile;
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let entries = match fs::read_dir(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn create(&self, name: &str) -> io::Result<OpenFile> {
+        if !self.path.is_dir() {
+            create_folder(&self.path)?;
+        }
+        File::create(self.path.join(name)).map(OpenFile::new)
+    }
+
+    fn append(&self, file: &mut OpenFile, mut bytes: &[u8]) -> io::Result<()> {
+        if file.block.capacity() == 0 {
+            file.block.reserve_exact(BLOCK_BYTES + ALIGNMENT);
+            file.padding = file.block.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+            file.block.resize(file.padding, 0);
+        }
+        while !bytes.is_empty() {
+            let room = file.padding + BLOCK_BYTES - file.block.len();
+            let (piece, rest) = bytes.split_at(room.min(bytes.len()));
+            file.block.extend_from_slice(piece);
+            bytes = rest;
+            if piece.len() == room {
+                file.set_direct(true);
+                file.write_block()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn end_writing(&self, file: &mut OpenFile) -> io::Result<()> {
+        // The tail has any length, so it goes through the cache.
+        file.set_direct(false);
+        file.write_block()?;
+        (file.block, file.padding) = (Vec::new(), 0);
+        Ok(())
+    }
+
+    fn sync(&self, file: &mut OpenFile) -> io::Result<()> {
+        self.end_writing(file)?;
+        file.file.sync_data()
+    }
+
+    fn open(&self, name: &str) -> io::Result<(OpenFile, u64)> {
+        let file = File::open(self.path.join(name))?;
+        let len = file.metadata()?.len();
+        Ok((OpenFile::new(file), len))
+    }
+
+    fn read_at(&self, file: &OpenFile, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        file.file.read_exact_at(bytes, offset)
+    }
+
+    fn evict(&self, file: &OpenFile) {
+        // It is only advice.
+        let _ = fadvise(&file.file, 0, None, Advice::DontNeed);
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        File::open(&self.path)?.sync_all()
+    }
+}

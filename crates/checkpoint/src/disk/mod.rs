@@ -1,0 +1,41 @@
+//! The little that a store needs from a file system.
+
+mod folder;
+mod memory;
+
+use std::io;
+
+pub use self::folder::Folder;
+pub use self::memory::MemoryDisk;
+
+/// One flat folder of files. A loss of power may undo any write that [`Disk::sync`] has not
+/// covered, and any creation, renaming or removal that [`Disk::sync_folder`] has not.
+pub trait Disk {
+    /// An open file. It outlives its name.
+    type File;
+
+    /// The names of all files.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Makes an empty file to append to, in place of any of that name.
+    fn create(&self, name: &str) -> io::Result<Self::File>;
+    /// Adds bytes at the end of a file that was created and not yet synced.
+    fn append(&self, file: &mut Self::File, bytes: &[u8]) -> io::Result<()>;
+    /// Hints that nothing more will be appended, and that a sync will follow.
+    fn end_writing(&self, _file: &mut Self::File) -> io::Result<()> {
+        Ok(())
+    }
+    /// Makes a file's contents durable.
+    fn sync(&self, file: &mut Self::File) -> io::Result<()>;
+    /// Opens a file to read, and gives its length.
+    fn open(&self, name: &str) -> io::Result<(Self::File, u64)>;
+    /// Fills `bytes` from this offset.
+    fn read_at(&self, file: &Self::File, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
+    /// Hints that the next read of this file should come from the medium, and not from a cache.
+    fn evict(&self, _file: &Self::File) {}
+    /// Renames a file in one step, in place of any called `to`.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes a file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes the folder's names durable.
+    fn sync_folder(&self) -> io::Result<()>;
+}

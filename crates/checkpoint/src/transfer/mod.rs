@@ -1,0 +1,69 @@
+//! Moving packs between workers and stores.
+//!
+//! A connection carries one [`Request`]. A pack travels as raw frames, none of which spans two
+//! packs, and ends where its header says.
+
+mod read;
+mod server;
+mod session;
+mod write;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stencil_model::PartitionId;
+use stencil_net::{Access, Connection, Error, Service, connect_within};
+use stencil_protocol::PackId;
+
+pub use self::read::read_packs;
+pub use self::server::StoreServer;
+pub use self::write::{WriteError, write_shard};
+use crate::StoreError;
+
+/// A thread this nice gets a quarter of a core that a task also wants, and all of an idle one. Much
+/// nicer, and a job that keeps every core busy would starve its own checkpoints.
+const NICENESS: i32 = 5;
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Request {
+    /// These packs follow. The store gives its [`Verdict`] once they are synced.
+    Put(Vec<PackId>),
+    /// The store gives its [`Verdict`], and then a pack of these partitions, or else of all. It
+    /// hangs up if the copy turns out to be corrupt.
+    Get(PackId, Option<Vec<PartitionId>>),
+}
+
+type Verdict = Result<(), String>;
+
+/// Makes the calling thread, and those that it starts, give way to tasks without starving.
+pub fn lower_priority() {
+    let thread = Some(rustix::thread::gettid());
+    let before = rustix::process::getpriority_process(thread).unwrap_or(0);
+    // Failing to be polite does no harm.
+    let _ = rustix::process::setpriority_process(thread, before + NICENESS);
+}
+
+async fn ask(
+    access: &Access,
+    store: SocketAddr,
+    request: &Request,
+    patience: Duration,
+) -> Result<Connection, StoreError> {
+    let mut connection =
+        connect_within(&store.to_string(), access, Service::Store, patience).await?;
+    within(patience, connection.send(request)).await?;
+    Ok(connection)
+}
+
+async fn hear_verdict(connection: &mut Connection, patience: Duration) -> Result<(), StoreError> {
+    within(patience, connection.recv::<Verdict>()).await?.map_err(StoreError::Remote)
+}
+
+async fn within<T>(
+    patience: Duration,
+    step: impl Future<Output = Result<T, Error>>,
+) -> Result<T, StoreError> {
+    let silent = |_| Error::Io(std::io::Error::other(format!("silent for {patience:?}")));
+    Ok(tokio::time::timeout(patience, step).await.map_err(silent)??)
+}

@@ -1,0 +1,103 @@
+//! Fetching packs from whichever of their holders answers.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use stencil_model::{Buffer, FieldId, PartitionId};
+use stencil_net::{Access, Connection};
+use stencil_protocol::PackId;
+use stencil_protocol::worker::PackRead;
+
+use super::{Request, ask, hear_verdict, within};
+use crate::StoreError;
+use crate::pack::{Decoder, file_name};
+
+const READS_AT_ONCE: usize = 8;
+/// How long a holder may be silent: briefly while others are untried, and then for longer.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(15)];
+
+/// Reads partitions from several stores at once, or names a pack of which no holder gave a sound
+/// copy. Every byte returned has matched the checksum that its writer made.
+pub async fn read_packs(
+    access: &Access,
+    reads: &[PackRead],
+) -> Result<Vec<(PartitionId, FieldId, Buffer)>, PackId> {
+    let suspects = Mutex::new(BTreeSet::new());
+    let reads: Vec<_> = reads.iter().map(|read| read_pack(access, read, &suspects)).collect();
+    stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().await
+}
+
+/// `suspects` are holders that have failed another read, and are tried last.
+async fn read_pack(
+    access: &Access,
+    read: &PackRead,
+    suspects: &Mutex<BTreeSet<SocketAddr>>,
+) -> Result<Vec<(PartitionId, FieldId, Buffer)>, PackId> {
+    let mut holders = read.holders.clone();
+    let known = suspects.lock().clone();
+    holders.sort_by_key(|holder| known.contains(holder));
+    for (store, patience) in attempts(&holders) {
+        match read_from(access, store, patience, read).await {
+            Ok(partitions) => {
+                let with_field = |(partition, data)| (partition, read.pack.field, data);
+                return Ok(partitions.into_iter().map(with_field).collect());
+            }
+            Err(why) => tracing::warn!(pack = file_name(read.pack), %store, %why, "cannot read"),
+        }
+        suspects.lock().insert(store);
+    }
+    Err(read.pack)
+}
+
+async fn read_from(
+    access: &Access,
+    store: SocketAddr,
+    patience: Duration,
+    read: &PackRead,
+) -> Result<Vec<(PartitionId, Buffer)>, StoreError> {
+    let wanted = Some(read.partitions.clone());
+    let mut download = Download::start(access, store, patience, read.pack, wanted).await?;
+    let mut decoder = Decoder::keeping(read.pack);
+    while !decoder.is_whole() {
+        decoder.feed(&download.next_chunk().await?)?;
+    }
+    let partitions = decoder.finish()?;
+    let asked: BTreeSet<_> = read.partitions.iter().collect();
+    let given: BTreeSet<_> = partitions.iter().map(|(partition, _)| partition).collect();
+    if asked != given {
+        return Err(StoreError::Remote("it sent other partitions than those asked for".into()));
+    }
+    Ok(partitions)
+}
+
+/// The stores to try in turn, and how long each may be silent.
+pub(super) fn attempts(stores: &[SocketAddr]) -> Vec<(SocketAddr, Duration)> {
+    PATIENCE.iter().flat_map(|&patience| stores.iter().map(move |&s| (s, patience))).collect()
+}
+
+/// A pack coming from a store. Nothing has checked its bytes yet.
+pub(super) struct Download {
+    connection: Connection,
+    patience: Duration,
+}
+
+impl Download {
+    pub async fn start(
+        access: &Access,
+        store: SocketAddr,
+        patience: Duration,
+        pack: PackId,
+        wanted: Option<Vec<PartitionId>>,
+    ) -> Result<Self, StoreError> {
+        let mut connection = ask(access, store, &Request::Get(pack, wanted), patience).await?;
+        hear_verdict(&mut connection, patience).await?;
+        Ok(Self { connection, patience })
+    }
+
+    pub async fn next_chunk(&mut self) -> Result<Vec<u8>, StoreError> {
+        within(self.patience, self.connection.recv_bytes()).await
+    }
+}

@@ -1,0 +1,161 @@
+//! A node's checkpoint store, on the network.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use stencil_net::{Access, Listener, Service};
+use stencil_protocol::PackId;
+use stencil_protocol::node::FromNode;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+
+use super::{lower_priority, session};
+use crate::{Folder, Store, StoreError};
+
+/// How many transfers run at once. More wait to be accepted.
+const SESSIONS_MAX: usize = 256;
+const ORDERS_MAX: usize = 4096;
+const EVENTS_MAX: usize = 65_536;
+
+/// Serves a [`Store`] from threads of its own, and scrubs it. Dropping it stops them.
+///
+/// None of its methods waits for the disk.
+pub struct StoreServer {
+    store: Arc<Store<Folder>>,
+    local_addr: SocketAddr,
+    orders: mpsc::Sender<Order>,
+}
+
+enum Order {
+    Copy(PackId, Vec<SocketAddr>),
+    Delete(Vec<PackId>),
+}
+
+impl StoreServer {
+    /// Opens the store in `folder`, which is made if need be, and listens. The caller must see to
+    /// it that no other store uses the folder.
+    pub async fn start(
+        folder: &Path,
+        listen: SocketAddr,
+        access: &Access,
+    ) -> Result<Self, StoreError> {
+        let (folder, access) = (folder.to_owned(), access.clone());
+        let (started, outcome) = oneshot::channel();
+        std::thread::Builder::new().name("store".into()).spawn(move || {
+            lower_priority();
+            match Builder::new_current_thread().enable_all().thread_name("store").build() {
+                Ok(runtime) => runtime.block_on(run(folder, listen, access, started)),
+                Err(error) => drop(started.send(Err(error.into()))),
+            }
+        })?;
+        outcome.await.map_err(std::io::Error::other)?
+    }
+
+    /// Where it listens.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.local_addr
+    }
+
+    /// Every pack that is synced to its disk, with its size.
+    pub fn packs(&self) -> Vec<(PackId, u64)> {
+        self.store.packs()
+    }
+
+    /// Every pack, and then each `Stored`, `Lost` and `NotStored` from that instant on. The stream
+    /// ends at the next call, or if its reader falls far behind; it never skips an event.
+    pub fn subscribe(&self) -> (Vec<(PackId, u64)>, mpsc::Receiver<FromNode>) {
+        let (sender, events) = mpsc::channel(EVENTS_MAX);
+        let mut sender = Some(sender);
+        let forward = move |event| drop(sender.take_if(|sender| sender.try_send(event).is_err()));
+        (self.store.watch(forward), events)
+    }
+
+    /// Starts to copy a pack from one of these stores. It ends in `Stored` or `NotStored`.
+    pub fn copy(&self, pack: PackId, sources: Vec<SocketAddr>) {
+        self.order(Order::Copy(pack, sources));
+    }
+
+    /// Starts to delete packs.
+    pub fn delete(&self, packs: Vec<PackId>) {
+        self.order(Order::Delete(packs));
+    }
+
+    fn order(&self, order: Order) {
+        // The leader repeats a copy after a while, and a deletion in the node's next session.
+        if self.orders.try_send(order).is_err() {
+            tracing::error!("the store is too far behind to take an order; check its disk");
+        }
+    }
+}
+
+async fn run(
+    folder: PathBuf,
+    listen: SocketAddr,
+    access: Access,
+    started: oneshot::Sender<Result<StoreServer, StoreError>>,
+) {
+    let (mut listener, store) = match open(folder, listen, &access).await {
+        Ok(opened) => opened,
+        Err(error) => return drop(started.send(Err(error))),
+    };
+    let (orders, mut inbox) = mpsc::channel(ORDERS_MAX);
+    let server = StoreServer { store: store.clone(), local_addr: listener.local_addr(), orders };
+    drop(started.send(Ok(server)));
+    let mut sessions = Sessions { store, threads: JoinSet::new(), alive: watch::Sender::new(()) };
+    sessions.spawn(async |store| session::scrub(store).await);
+    loop {
+        let has_room = sessions.threads.len() < SESSIONS_MAX;
+        tokio::select! {
+            Some(_) = sessions.threads.join_next() => {}
+            connection = listener.accept(), if has_room => {
+                if connection.service() == Service::Store {
+                    sessions.spawn(async |store| session::serve(store, connection).await);
+                }
+            }
+            order = inbox.recv(), if has_room => match order {
+                Some(Order::Copy(pack, from)) => {
+                    let access = access.clone();
+                    sessions.spawn(async move |store| session::copy(store, &access, pack, &from).await);
+                }
+                Some(Order::Delete(packs)) => sessions.spawn(async move |store| store.delete(&packs)),
+                None => break,
+            },
+        }
+    }
+    // The sessions need this thread to drive their sockets and timers until they have ended.
+    drop((listener, sessions.alive));
+    while sessions.threads.join_next().await.is_some() {}
+}
+
+async fn open(
+    folder: PathBuf,
+    listen: SocketAddr,
+    access: &Access,
+) -> Result<(Listener, Arc<Store<Folder>>), StoreError> {
+    let listener = Listener::bind(listen, access).await?;
+    let store = Store::open(Folder::new(&folder), access.cluster_id());
+    Ok((listener, Arc::new(store.map_err(|why| StoreError::Folder(folder, Box::new(why)))?)))
+}
+
+struct Sessions {
+    store: Arc<Store<Folder>>,
+    threads: JoinSet<()>,
+    /// Dropping it ends them.
+    alive: watch::Sender<()>,
+}
+
+impl Sessions {
+    fn spawn(&mut self, work: impl AsyncFnOnce(&Store<Folder>) + Send + 'static) {
+        let (store, mut alive) = (self.store.clone(), self.alive.subscribe());
+        self.threads.spawn_blocking(move || {
+            Handle::current().block_on(async {
+                tokio::select! {
+                    () = work(&store) => {}
+                    _ = alive.changed() => {}
+                }
+            });
+        });
+    }
+}

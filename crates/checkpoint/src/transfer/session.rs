@@ -1,0 +1,120 @@
+//! The work of a store's server. Each of these has a thread to itself, and blocks it on the disk,
+//! so a chunk is decrypted, checked and written while it is in one core's cache.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use stencil_model::PartitionId;
+use stencil_net::{Access, Connection};
+use stencil_protocol::PackId;
+use tokio::time::{Instant, sleep};
+
+use super::read::{Download, attempts};
+use super::{Request, Verdict, within};
+use crate::{Folder, Store, StoreError};
+
+/// Longer than a writer waits for its other holders.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// How many packs share a sync of the folder. Each keeps a file open until then.
+const BATCH_MAX: usize = 32;
+/// The scrubber reads so many chunks at each tick, which is at most 8 MiB a second.
+const SCRUB_TICK: Duration = Duration::from_millis(250);
+const SCRUB_CHUNKS: usize = 8;
+/// The least time from the start of one pass to the start of the next.
+const SCRUB_PERIOD: Duration = Duration::from_secs(5);
+const ROLL_CALL_PERIOD: Duration = Duration::from_secs(2);
+
+/// Answers one connection.
+pub async fn serve(store: &Store<Folder>, mut connection: Connection) {
+    let outcome = match within(SILENCE_MAX, connection.recv()).await {
+        Ok(Request::Put(packs)) => {
+            let outcome = receive(store, &mut connection, &packs).await;
+            give_verdict(&mut connection, outcome.as_ref().err()).await.and(outcome)
+        }
+        Ok(Request::Get(pack, wanted)) => send(store, &mut connection, pack, wanted).await,
+        Err(why) => Err(why),
+    };
+    if let Err(why) = outcome {
+        tracing::debug!(peer = %connection.peer_addr(), %why, "a transfer ended early");
+    }
+}
+
+async fn receive(
+    store: &Store<Folder>,
+    connection: &mut Connection,
+    packs: &[PackId],
+) -> Result<(), StoreError> {
+    for batch in packs.chunks(BATCH_MAX) {
+        let mut writers = Vec::new();
+        for &pack in batch {
+            let mut writer = store.write(pack)?;
+            while !writer.is_whole() {
+                writer.append(&within(SILENCE_MAX, connection.recv_bytes()).await?)?;
+            }
+            writers.push(writer);
+        }
+        store.commit(writers)?;
+    }
+    Ok(())
+}
+
+async fn send(
+    store: &Store<Folder>,
+    connection: &mut Connection,
+    pack: PackId,
+    wanted: Option<Vec<PartitionId>>,
+) -> Result<(), StoreError> {
+    let reader = store.read(pack, wanted.as_deref());
+    give_verdict(connection, reader.as_ref().err()).await?;
+    let mut reader = reader?;
+    while let Some(chunk) = reader.next_chunk()? {
+        within(SILENCE_MAX, connection.send_bytes(chunk)).await?;
+    }
+    Ok(())
+}
+
+async fn give_verdict(to: &mut Connection, failure: Option<&StoreError>) -> Result<(), StoreError> {
+    let verdict: Verdict = failure.map_or(Ok(()), |why| Err(why.to_string()));
+    within(SILENCE_MAX, to.send(&verdict)).await
+}
+
+/// Copies a pack from the first of `sources` that gives a sound one, and reports how that went.
+pub async fn copy(store: &Store<Folder>, access: &Access, pack: PackId, sources: &[SocketAddr]) {
+    let mut failure = StoreError::Missing;
+    for (source, patience) in attempts(sources) {
+        if store.announce(pack) {
+            return;
+        }
+        let attempt = async {
+            let mut download = Download::start(access, source, patience, pack, None).await?;
+            let mut writer = store.write(pack)?;
+            while !writer.is_whole() {
+                writer.append(&download.next_chunk().await?)?;
+            }
+            store.commit(vec![writer])
+        };
+        match attempt.await {
+            Err(why @ (StoreError::Net(_) | StoreError::Remote(_))) => {
+                failure = StoreError::Remote(format!("cannot copy it from {source}: {why}"));
+            }
+            // The store has reported it.
+            _ => return,
+        }
+    }
+    store.report_not_stored(pack, &failure);
+}
+
+/// Looks for lost copies, slowly and for ever.
+pub async fn scrub(store: &Store<Folder>) {
+    let mut roll_called = Instant::now();
+    loop {
+        let (began, mut scrubber) = (Instant::now(), store.scrub());
+        while (0..SCRUB_CHUNKS).all(|_| scrubber.step()) || began.elapsed() < SCRUB_PERIOD {
+            sleep(SCRUB_TICK).await;
+            if roll_called.elapsed() >= ROLL_CALL_PERIOD {
+                store.call_roll();
+                roll_called = Instant::now();
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Sending a worker's shard to its holders.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use stencil_model::FieldId;
+use stencil_net::{Access, Connection};
+use stencil_protocol::worker::ShardWrite;
+use stencil_protocol::{JobId, PackId};
+use tokio::time::{Instant, sleep_until};
+
+use super::{Request, ask, hear_verdict, within};
+use crate::StoreError;
+use crate::pack::{self, Encoder};
+
+/// How long one holder may hold up the others.
+const STALL_MAX: Duration = Duration::from_secs(8);
+/// How long holders may take to sync. Nothing else waits for this.
+const SYNC_MAX: Duration = Duration::from_secs(300);
+/// The longest rest between chunks, so that a holder never takes a slow pace for silence.
+const REST_MAX: Duration = Duration::from_millis(100);
+
+/// No holder took a shard. It says why, for each.
+#[derive(Debug, thiserror::Error)]
+#[error("no store took the checkpoint: {}", .0.join("; "))]
+pub struct WriteError(Vec<String>);
+
+/// Sends one pack for each of `fields` to every holder, and waits until they have synced them.
+///
+/// A holder that fails or stalls is left behind, since the leader rebuilds missing copies from any
+/// one. So success does not mean that the checkpoint is saved. Each buffer is released as soon as
+/// it is sent. Dropping the future abandons the write.
+pub async fn write_shard(
+    access: &Access,
+    job: JobId,
+    write: &ShardWrite,
+    fields: Vec<(FieldId, pack::Partitions)>,
+) -> Result<(), WriteError> {
+    let id = |field| PackId { job, checkpoint: write.checkpoint, shard: write.shard, field };
+    let request = Request::Put(fields.iter().map(|&(field, _)| id(field)).collect());
+    let mut holders = Holders::default();
+    let dials = write.holders.iter().map(|&store| ask(access, store, &request, STALL_MAX));
+    for (&store, dialled) in write.holders.iter().zip(join_all(dials).await) {
+        match dialled {
+            Ok(connection) => holders.open.push((store, connection)),
+            Err(why) => holders.failures.push(failure(store, &why)),
+        }
+    }
+    let total: usize = fields.iter().flat_map(|(_, all)| all).map(|(_, data)| data.len()).sum();
+    let pace = Duration::from_millis(write.pace_ms.into());
+    let mut due = Instant::now();
+    for (field, partitions) in fields {
+        let mut encoder = Encoder::new(id(field), partitions);
+        while let Some(chunk) = encoder.next_chunk() {
+            // Time lost in a stall is made up, but only so much of it in one burst.
+            due = due.max(Instant::now().checked_sub(REST_MAX).unwrap_or(due));
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            due += pace.mul_f64(chunk.len() as f64 / total.max(chunk.len()) as f64).min(REST_MAX);
+            let sends =
+                holders.open.iter_mut().map(|(_, to)| within(STALL_MAX, to.send_bytes(chunk)));
+            let outcomes = join_all(sends).await;
+            holders.keep_successful(outcomes)?;
+        }
+    }
+    let verdicts = holders.open.iter_mut().map(|(_, from)| hear_verdict(from, SYNC_MAX));
+    let outcomes = join_all(verdicts).await;
+    holders.keep_successful(outcomes)
+}
+
+#[derive(Default)]
+struct Holders {
+    open: Vec<(SocketAddr, Connection)>,
+    failures: Vec<String>,
+}
+
+impl Holders {
+    /// Takes an outcome for each open holder, and fails if none is left.
+    fn keep_successful(&mut self, outcomes: Vec<Result<(), StoreError>>) -> Result<(), WriteError> {
+        let mut outcomes = outcomes.into_iter();
+        self.open.retain(|&(store, _)| {
+            let Some(Err(why)) = outcomes.next() else { return true };
+            self.failures.push(failure(store, &why));
+            false
+        });
+        if self.open.is_empty() { Err(WriteError(self.failures.clone())) } else { Ok(()) }
+    }
+}
+
+fn failure(store: SocketAddr, why: &StoreError) -> String {
+    tracing::warn!(%store, %why, "a store did not take a checkpoint");
+    format!("{store}: {why}")
+}
