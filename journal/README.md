@@ -4,3 +4,5 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [authentication](authentication.md): two certificates, no host names, no clock; default curves made handshakes five times slower.
 - [halo-transport](halo-transport.md): what a halo frame costs against bare TCP, and why each direction has its own connection.
+- [tape.md](tape.md): a worker's share is a tape and a cursor for each partition, not a task graph.
+- [exact-sums.md](exact-sums.md): the integer accumulator, and an oracle that was wrong.

@@ -19,6 +19,9 @@ const SPIN: Duration = Duration::from_micros(60);
 /// Between short tasks, a busy core looks at the network no more often than this.
 const POLL_INTERVAL: Duration = Duration::from_micros(25);
 
+/// A core with more than this queued on a link waits, so a moving partition is never held twice.
+const BACKLOG_BYTES_MAX: usize = 32 << 20;
+
 struct Thread<'a> {
     shared: &'a Arc<Shared>,
     index: usize,
@@ -109,6 +112,7 @@ impl<'a> Thread<'a> {
             if let Some(link) =
                 self.links.entry(address).or_insert_with(|| self.shared.link(seat, address))
             {
+                wait_for_room(self.shared, link);
                 self.unflushed.push(link, &[header, payload]);
             }
         });
@@ -122,5 +126,12 @@ impl<'a> Thread<'a> {
             self.shared.poll(&mut self.unflushed);
         }
         ended - began
+    }
+}
+
+fn wait_for_room(shared: &Arc<Shared>, link: &Link) {
+    while link.backlog() > BACKLOG_BYTES_MAX {
+        shared.tend_network();
+        std::thread::sleep(Duration::from_micros(200));
     }
 }

@@ -1,0 +1,178 @@
+//! Engines of one core each, joined by hand, with a stand-in for the controller.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stencil_model::*;
+use stencil_placement::{Capacity, Placement};
+use stencil_protocol::worker::*;
+use stencil_protocol::*;
+use stencil_template::{Template, TemplateId};
+use stencil_worker::{Action, Core, Engine};
+
+pub const FIELD: FieldId = FieldId(0);
+
+/// A job whose one kernel adds the halos of `FIELD`, and one, to `FIELD`.
+pub struct Crew {
+    structure: Structure,
+    pub workers: Vec<Worker>,
+    attempt: Attempt,
+    granted: Position,
+    pub epoch: Epoch,
+}
+
+pub struct Worker {
+    pub engine: Engine,
+    pub core: Core,
+    pub told: Vec<FromWorker>,
+    /// Frames that the test has yet to deliver, and to whom.
+    pub sent: Vec<(usize, Vec<u8>)>,
+}
+
+fn address(member: MemberId) -> SocketAddr {
+    ([127, 0, 0, 1], member.0 as u16).into()
+}
+
+fn add_halos(task: &mut Task<'_>) -> Result<(), KernelError> {
+    let halos: u64 = task.halos[0].iter().map(|halo| halo.data.as_slice::<u64>()[0] % 1000).sum();
+    task.writes[0].as_mut_slice::<u64>()[0] += halos + 1;
+    Ok(())
+}
+
+impl Crew {
+    pub fn new(workers: u32, topology: Topology, edit: Edit) -> Self {
+        let layout = Layout::Array { dtype: Dtype::U64, shape: vec![1] };
+        let kernel = KernelSpec {
+            name: "add".into(),
+            source: KernelSource::Builtin,
+            config: Vec::new().into(),
+        };
+        let mut structure = Structure::default();
+        structure.apply(&Change::Declare(Declaration::Topology(topology)));
+        structure.apply(&Change::Declare(Declaration::Field(Field { name: "u".into(), layout })));
+        structure.apply(&Change::Declare(Declaration::Kernel(kernel)));
+        structure.apply(&Change::Edit(edit));
+        let workers = (0..workers).map(Worker::new).collect();
+        let mut crew =
+            Self { structure, workers, attempt: Attempt(0), granted: Position(0), epoch: Epoch(1) };
+        crew.begin_attempt();
+        crew
+    }
+
+    /// Seats every worker afresh, with fields as declared.
+    pub fn begin_attempt(&mut self) {
+        (self.attempt, self.granted) = (self.attempt.next(), Position(1));
+        let members = || (0..self.workers.len() as u32).map(MemberId);
+        let addresses: Vec<_> = members().map(|member| (member, address(member))).collect();
+        let fresh = members().map(|m| (m, Capacity { cores: 1, memory_bytes: u64::MAX })).collect();
+        let halos = vec![Channel { field: FIELD, topology: TopologyId(0) }];
+        let launch = Launch { writes: vec![FIELD], halos, ..Launch::default() };
+        let template =
+            Arc::new(Template::compile(&Body { ops: vec![Op::Launch(launch)], registers: 0 }));
+        for (member, share) in
+            Placement::default().restart(&self.structure, &BTreeSet::new(), &fresh).unwrap()
+        {
+            let (seat, schema) = (self.seat(member.index()), self.structure.schema().clone());
+            let join = Join {
+                seat,
+                position: Position(0),
+                schema,
+                templates: vec![template.clone()],
+                restore: Vec::new(),
+            };
+            self.workers[member.index()].engine.on_leader(ToWorker::Join(Box::new(join)));
+            let patch = Patch { share, addresses: addresses.clone(), refresh: Vec::new() };
+            self.grant_to(member.index(), Position(0), vec![Order::Patch(Box::new(patch))]);
+        }
+    }
+
+    pub fn seat(&self, worker: usize) -> Seat {
+        Seat { job: JobId(1), attempt: self.attempt, member: MemberId(worker as u32) }
+    }
+
+    pub fn iterations(count: u64) -> Vec<Order> {
+        let instance = |iteration| Instance {
+            plan: Plan::Installed(TemplateId(0)),
+            args: Vec::new(),
+            fixups: Vec::new(),
+            first_value: ValueId(0),
+            iteration: Iteration(iteration),
+        };
+        (0..count).map(instance).map(Order::Instantiate).collect()
+    }
+
+    pub fn grant(&mut self, orders: Vec<Order>) {
+        (0..self.workers.len())
+            .for_each(|worker| self.grant_to(worker, self.granted, orders.clone()));
+        self.granted.0 += orders.len() as u64;
+    }
+
+    pub fn grant_to(&mut self, worker: usize, from: Position, orders: Vec<Order>) {
+        let (seat, until) = (self.seat(worker), Position(from.0 + orders.len() as u64));
+        let entry = |(at, order)| Entry { position: Position(at), epoch: self.epoch, order };
+        let entries = (from.0..).zip(orders).map(entry).collect();
+        let grant = Grant { seat, from, until, values_logged: ValueId(0), entries };
+        self.workers[worker].engine.on_leader(ToWorker::Grant(grant));
+    }
+
+    /// Runs tasks and delivers frames until nothing is left to do.
+    pub fn settle(&mut self) {
+        loop {
+            self.workers.iter_mut().for_each(|worker| _ = worker.work());
+            let frames: Vec<_> = self.workers.iter_mut().flat_map(|w| w.sent.drain(..)).collect();
+            if frames.is_empty() {
+                return;
+            }
+            frames.iter().for_each(|(to, frame)| self.workers[*to].engine.on_peer(frame));
+        }
+    }
+
+    /// Finishes what is granted, and returns `FIELD` in each partition.
+    pub fn fetch(&mut self) -> Vec<u64> {
+        self.grant(vec![Order::Fetch(FIELD, None)]);
+        self.settle();
+        let mut pieces = Pieces::new();
+        for message in self.workers.iter_mut().flat_map(|worker| worker.told.drain(..)) {
+            if let FromWorker::Fetched(_, _, part, _) = message {
+                pieces.extend(part);
+            }
+        }
+        pieces.sort();
+        pieces.iter().map(|(_, bytes)| u64::from_le_bytes(bytes[..].try_into().unwrap())).collect()
+    }
+}
+
+impl Worker {
+    fn new(index: u32) -> Self {
+        let name = WorkerName { machine: MachineName("m".into()), index };
+        let address = address(MemberId(index));
+        let info =
+            WorkerInfo { name, incarnation: Incarnation(0), address, cores: 1, memory_bytes: 0 };
+        let mut kernels = Registry::default();
+        kernels.add("add", add_halos);
+        let mut engine = Engine::new(info, Arc::new(kernels));
+        engine.hello();
+        engine.on_leader(ToWorker::Welcome(Term(2)));
+        Self { engine, core: Core::default(), told: Vec::new(), sent: Vec::new() }
+    }
+
+    /// Runs tasks until none is ready, and returns how many kernels that was.
+    pub fn work(&mut self) -> usize {
+        let mut kernels = 0;
+        while self.engine.start(&mut self.core) {
+            kernels += usize::from(self.core.place().is_some());
+            self.core.execute(|to, header, payload| {
+                self.sent.push((to.port().into(), [header, payload].concat()))
+            });
+            self.engine.finish(&mut self.core, Duration::from_micros(1));
+        }
+        while let Some(action) = self.engine.poll() {
+            if let Action::Tell(message) = action {
+                self.told.push(message);
+            }
+        }
+        kernels
+    }
+}

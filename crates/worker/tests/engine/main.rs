@@ -1,0 +1,108 @@
+//! The engine's own guarantees. Whole programs are checked against the reference by the simulator.
+
+mod harness;
+
+use std::time::Duration;
+
+use stencil_model::*;
+use stencil_protocol::worker::*;
+use stencil_protocol::*;
+use stencil_worker::Core;
+
+use crate::harness::Crew;
+
+/// Partition 1 reads from partition 0, which reads from nobody. Each has a worker to itself.
+fn source_and_reader() -> (Crew, usize, usize) {
+    let [from, to] = [0, 1].map(PartitionId);
+    let add_edges = vec![Edge { topology: TopologyId(0), from, to }];
+    let mut crew =
+        Crew::new(2, Topology::Graph, Edit { add: vec![from, to], add_edges, ..Edit::default() });
+    let seat = crew.seat(0);
+    crew.workers[0].engine.on_leader(ToWorker::Measure(seat, 1));
+    crew.workers[0].work();
+    let Some(FromWorker::Loads(_, loads)) = crew.workers[0].told.pop() else { panic!("no loads") };
+    let source = loads.partitions[0].partition.index();
+    (crew, source, 1 - source)
+}
+
+fn ring(partitions: u32, workers: u32) -> Crew {
+    let grid = Grid { periodic: vec![true], ..Grid::new(&[partitions]) };
+    let add = (0..partitions).map(PartitionId).collect();
+    Crew::new(workers, Topology::Grid(grid), Edit { add, ..Edit::default() })
+}
+
+#[test]
+fn a_sender_with_no_inputs_cannot_run_away() {
+    let (mut crew, source, _) = source_and_reader();
+    crew.grant(Crew::iterations(40));
+    crew.workers[source].work();
+    assert_eq!(crew.workers[source].sent.len(), 1);
+    assert_eq!(crew.fetch(), [40, (1..=40).sum()]);
+}
+
+#[test]
+fn stages_need_no_barrier() {
+    let mut crew = ring(40, 2);
+    crew.grant(Crew::iterations(100));
+    // With no halo from the other worker, the partition `d` from its nearer end gets `d` steps ahead.
+    assert_eq!(crew.workers[0].work(), 2 * (0..10).sum::<usize>());
+}
+
+#[test]
+fn halos_and_kernels_from_before_a_rollback_change_nothing() {
+    let mut crew = ring(2, 2);
+    crew.grant(Crew::iterations(2));
+    crew.settle();
+    crew.grant(Crew::iterations(1));
+    crew.workers[0].work();
+    let stale = std::mem::take(&mut crew.workers[0].sent);
+    let mut sleeper = Core::default();
+    assert!(crew.workers[1].engine.start(&mut sleeper));
+
+    // The new attempt reaches the stale frames' position with other data.
+    crew.begin_attempt();
+    let sevens = (0..2).map(|id| (PartitionId(id), 7u64.to_le_bytes().to_vec().into())).collect();
+    let mut orders = vec![Order::Upload(harness::FIELD, sevens)];
+    orders.extend(Crew::iterations(2));
+    crew.grant(orders);
+    stale.iter().for_each(|(to, frame)| crew.workers[*to].engine.on_peer(frame));
+    sleeper
+        .execute(|_, header, payload| crew.workers[0].engine.on_peer(&[header, payload].concat()));
+    crew.workers[1].engine.finish(&mut sleeper, Duration::ZERO);
+    assert_eq!(crew.fetch(), [67, 67]);
+}
+
+#[test]
+fn a_halo_from_another_epoch_stops_the_worker() {
+    let (mut crew, source, reader) = source_and_reader();
+    crew.grant_to(source, Position(1), Crew::iterations(1));
+    crew.epoch = crew.epoch.next();
+    crew.grant_to(reader, Position(1), Crew::iterations(1));
+    crew.settle();
+    let told = crew.workers[reader].told.last();
+    assert!(matches!(told, Some(FromWorker::Trouble(_, Trouble::Inconsistent(_)))), "{told:?}");
+}
+
+#[test]
+fn a_deposed_leader_is_not_obeyed() {
+    let mut crew = ring(2, 1);
+    let seat = crew.seat(0);
+    let engine = &mut crew.workers[0].engine;
+    engine.hello();
+    engine.on_leader(ToWorker::Welcome(Term(1)));
+    engine.on_leader(ToWorker::Leave(seat));
+    assert_eq!(engine.seat(), Some(seat));
+}
+
+#[test]
+fn replay_allocates_nothing_for_a_task() {
+    let mut crew = ring(500, 1);
+    let mut allocations = |iterations| {
+        crew.grant(Crew::iterations(iterations));
+        let worker = &mut crew.workers[0];
+        allocation_counter::measure(|| assert_eq!(worker.work() as u64, 500 * iterations))
+            .count_total
+    };
+    allocations(400);
+    assert!(allocations(400) < 5);
+}
