@@ -1,0 +1,50 @@
+//! Promise 1: a fault may cost time, never a right answer.
+
+use stencil_protocol::client::Outcome;
+
+use crate::{JobFact, Promise::Results, Verdict};
+
+pub(super) fn check(job: &str, facts: &[&JobFact], verdict: &mut Verdict) {
+    let reference = facts.iter().find_map(|fact| match fact {
+        JobFact::Reference(answers) => Some(answers),
+        _ => None,
+    });
+    let Some(answers) = reference else {
+        let has_results = facts.iter().any(|f| matches!(f, JobFact::Value(..) | JobFact::Data(..)));
+        return verdict.require(Results, !has_results, || format!("`{job}` has no reference run"));
+    };
+    let cancelled = facts.iter().any(|fact| matches!(fact, JobFact::Cancelled));
+    for fact in facts {
+        match fact {
+            JobFact::Value(id, got) => {
+                let right = answers.values.get(id.index());
+                verdict.require(Results, right == Some(got), || {
+                    format!("value {id} of `{job}` is {got:?}; the reference has {right:?}")
+                });
+            }
+            JobFact::Data(label, got) => {
+                verdict.require(Results, answers.data.get(label) == Some(got), || {
+                    format!("the data `{label}` of `{job}` differs from the reference's")
+                });
+            }
+            JobFact::Ended(outcome) => {
+                let right = match outcome {
+                    Outcome::Finished => !answers.fails,
+                    Outcome::Failed(_) => answers.fails,
+                    Outcome::Cancelled => cancelled,
+                };
+                verdict.require(Results, right, || format!("`{job}` ended as {outcome:?}"));
+            }
+            _ => {}
+        }
+    }
+    if facts.iter().any(|fact| matches!(fact, JobFact::Ended(Outcome::Finished))) {
+        for label in answers.data.keys() {
+            let got = facts.iter().any(|fact| matches!(fact, JobFact::Data(l, _) if l == label));
+            verdict.require(Results, got, || format!("`{job}` finished without giving `{label}`"));
+        }
+    }
+    // Whether it may wait is for promise 2 to say.
+    let settled = facts.iter().any(|fact| matches!(fact, JobFact::Ended(_) | JobFact::Waiting(_)));
+    verdict.require(Results, settled, || format!("`{job}` never ended, and did not say why"));
+}
