@@ -1,6 +1,8 @@
 //! Placement, seen from outside: what members are told, and what that costs.
 
+mod balance;
 mod jobs;
 mod layout;
 mod plans;
 mod rebuild;
+mod run;

@@ -36,9 +36,10 @@ fn an_unsound_plan_is_refused_and_changes_nothing() {
 #[test]
 fn plans_respect_memory() {
     let job = Job::grid(&[3, 4], 3);
-    let planner = job.placement.planner(&job.structure, &|member| [400, 950, 400][member.index()]);
+    let planner =
+        job.placement.planner(&job.structure, &|member| [400, 950, 400][member.index()] << 23);
     let first = *job.placement.partitions(MemberId(0)).first().unwrap();
-    let refusal = OutOfMemory { member: MemberId(1), needed: 1050, limit: 1000 };
+    let refusal = OutOfMemory { member: MemberId(1), needed: 1050 << 23, limit: 1000 << 23 };
     assert_eq!(planner.named(&[first], Some(MemberId(1))), Err(refusal));
     assert_eq!(planner.named(&[first], None).unwrap().moves[0].to, MemberId(2));
     let drain = planner.drain(&ids([0]), &members(0..0)).unwrap();

@@ -1,0 +1,176 @@
+//! The surveyed members and their partitions, in a form that is cheap to rearrange.
+
+use std::collections::BTreeSet;
+
+use super::quantile;
+use super::search::Trail;
+use crate::graph::Graph;
+use crate::{Capacity, MemberId, Move, Rearrangement};
+
+/// The search aims this far above the mean. Aiming lower moves more, for less than the noise.
+const TOLERANCE: f64 = 0.01;
+/// One partition's tasks run one after another, with a wait for halos between them. So on a slow
+/// machine it may hold up the job with cores to spare, unless it fits in this share of an iteration.
+const CHAIN_SHARE_MAX: f64 = 0.8;
+
+/// A partition.
+#[derive(Clone, Copy)]
+pub(super) struct Item {
+    /// Its task time in an iteration. In a model, that is on a machine of the usual speed.
+    pub ns: f64,
+    pub bytes: u64,
+    /// The bin that really holds it.
+    pub home: usize,
+}
+
+/// A member.
+pub(super) struct Bin {
+    pub member: MemberId,
+    pub capacity: Capacity,
+    pub slowness: f64,
+    /// The time that its cores need for an iteration.
+    pub load: f64,
+    pub bytes: u64,
+    /// The bytes that it would send, and receive.
+    pub transfers: [u64; 2],
+    pub vertices: Vec<usize>,
+}
+
+impl Bin {
+    pub fn new(member: MemberId, capacity: Capacity, slowness: f64) -> Self {
+        Self {
+            member,
+            capacity,
+            slowness,
+            load: 0.0,
+            bytes: 0,
+            transfers: [0; 2],
+            vertices: Vec::new(),
+        }
+    }
+
+    /// What this much task time adds to its load.
+    pub fn burden(&self, ns: f64) -> f64 {
+        ns * self.slowness / self.capacity.weight() as f64
+    }
+}
+
+pub(super) struct Model {
+    pub graph: Graph,
+    /// By vertex.
+    pub items: Vec<Item>,
+    /// By vertex.
+    pub owners: Vec<usize>,
+    pub bins: Vec<Bin>,
+    pub by_load: BTreeSet<(u64, usize)>,
+    /// The load that the search tries to bring every bin under.
+    pub ceiling: f64,
+    /// The longest that one partition may take on a bin.
+    chain_max: f64,
+    pub iteration_before_ns: f64,
+    pub trail: Trail,
+}
+
+impl Model {
+    /// `floor_ns` is the load of the members that were not surveyed: there is no gain below it.
+    pub fn new(graph: Graph, items: Vec<Item>, bins: Vec<Bin>, floor_ns: f64) -> Self {
+        let power: f64 = bins.iter().map(|bin| 1.0 / bin.burden(1.0)).sum();
+        let mean = (items.iter().map(|item| item.ns).sum::<f64>() / power).max(floor_ns);
+        let usual = quantile(bins.iter().map(|bin| bin.slowness).collect(), 0.5).unwrap_or(1.0);
+        let chain = items.iter().map(|item| item.ns * usual).fold(0.0, f64::max);
+        let mut model = Self {
+            owners: items.iter().map(|item| item.home).collect(),
+            by_load: (0..bins.len()).map(|bin| (0, bin)).collect(),
+            ceiling: (mean * (1.0 + TOLERANCE)).max(chain),
+            chain_max: (mean * CHAIN_SHARE_MAX).max(chain),
+            iteration_before_ns: 0.0,
+            trail: Trail::default(),
+            graph,
+            items,
+            bins,
+        };
+        (0..model.items.len()).for_each(|vertex| model.put(vertex, model.owners[vertex]));
+        model.iteration_before_ns = model.iteration_ns();
+        model.evict_long_chains();
+        model.trail.transfer_bytes = model.transfer_bytes();
+        model
+    }
+
+    /// How long an iteration would take at the least.
+    pub fn iteration_ns(&self) -> f64 {
+        let chains =
+            self.items.iter().zip(&self.owners).map(|(i, &bin)| i.ns * self.bins[bin].slowness);
+        self.bins.iter().map(|bin| bin.load).chain(chains).fold(1.0, f64::max)
+    }
+
+    /// The most that one member would send, or receive. Other pairs transfer at the same time.
+    pub fn transfer_bytes(&self) -> u64 {
+        self.bins.iter().flat_map(|bin| bin.transfers).max().unwrap_or(0)
+    }
+
+    /// The moves, and the members that they involve.
+    pub fn plan(&self) -> (Rearrangement, BTreeSet<MemberId>) {
+        let (mut moves, mut members) = (Vec::new(), BTreeSet::new());
+        for vertex in self.moved() {
+            let to = self.bins[self.owners[vertex]].member;
+            moves.push(Move { partition: self.graph.partitions[vertex], to });
+            members.extend([self.bins[self.items[vertex].home].member, to]);
+        }
+        (Rearrangement { moves, measured: true, ..Rearrangement::default() }, members)
+    }
+
+    /// Whether `bin` is fast enough for `vertex`.
+    pub fn keeps_up(&self, bin: usize, vertex: usize) -> bool {
+        self.items[vertex].ns * self.bins[bin].slowness <= self.chain_max
+    }
+
+    pub fn shift(&mut self, vertex: usize, to: usize) {
+        let (item, from) = (self.items[vertex], self.owners[vertex]);
+        if from != item.home {
+            self.bins[item.home].transfers[0] -= item.bytes;
+            self.bins[from].transfers[1] -= item.bytes;
+        }
+        if to != item.home {
+            self.bins[item.home].transfers[0] += item.bytes;
+            self.bins[to].transfers[1] += item.bytes;
+        }
+        self.update(from, |bin| {
+            bin.vertices.retain(|&other| other != vertex);
+            (bin.load, bin.bytes) = (bin.load - bin.burden(item.ns), bin.bytes - item.bytes);
+        });
+        self.put(vertex, to);
+    }
+
+    fn put(&mut self, vertex: usize, to: usize) {
+        let item = self.items[vertex];
+        self.owners[vertex] = to;
+        self.update(to, |bin| {
+            bin.vertices.push(vertex);
+            (bin.load, bin.bytes) = (bin.load + bin.burden(item.ns), bin.bytes + item.bytes);
+        });
+    }
+
+    fn update(&mut self, bin: usize, change: impl FnOnce(&mut Bin)) {
+        self.by_load.remove(&(self.bins[bin].load as u64, bin));
+        change(&mut self.bins[bin]);
+        self.by_load.insert((self.bins[bin].load as u64, bin));
+    }
+
+    fn moved(&self) -> impl Iterator<Item = usize> {
+        (0..self.items.len()).filter(|&vertex| self.owners[vertex] != self.items[vertex].home)
+    }
+
+    fn evict_long_chains(&mut self) {
+        for vertex in 0..self.items.len() {
+            let suits = |&bin: &usize| {
+                let Bin { capacity, bytes, .. } = self.bins[bin];
+                self.keeps_up(bin, vertex) && capacity.holds(bytes + self.items[vertex].bytes)
+            };
+            if !self.keeps_up(self.owners[vertex], vertex)
+                && let Some(to) = self.by_load.iter().map(|&(_, bin)| bin).find(suits)
+            {
+                self.shift(vertex, to);
+            }
+        }
+    }
+}

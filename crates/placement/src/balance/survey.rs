@@ -1,0 +1,107 @@
+//! Asks some members what their partitions cost.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stencil_model::Structure;
+
+use super::model::{Bin, Item, Model};
+use super::{Cost, Reading, Speeds};
+use crate::graph::{Graph, neighbours};
+use crate::{MemberId, Placement};
+
+/// Members with more load than this are asked, since they may have to shed some.
+const BUSY: f64 = 1.01;
+/// The idlest are asked until they and the busy ones together have no more load than this.
+const POOL_LOAD_MAX: f64 = 1.002;
+/// At least this many of them are, to give the search a choice.
+const IDLE_MEMBERS_MIN: usize = 32;
+/// About how many iterations a member's answer averages over.
+const ANSWER_ITERATIONS: f64 = 8.0;
+
+/// The members worth asking: the busy ones, their neighbours, and enough idle ones to relieve them.
+/// So one slow machine in a large job costs a small survey.
+pub(super) fn choose(
+    reading: &Reading,
+    placement: &Placement,
+    structure: &Structure,
+) -> BTreeSet<MemberId> {
+    let (busy, mut idle): (Vec<_>, Vec<_>) = reading.loads.iter().partition(|(_, l)| **l > BUSY);
+    let partitions = busy.iter().flat_map(|(member, _)| placement.partitions(**member));
+    let nearby = partitions.flat_map(|&partition| neighbours(structure, partition));
+    let mut chosen: BTreeSet<_> = nearby.filter_map(|p| placement.owner(p)).collect();
+    chosen.extend(busy.iter().map(|(member, _)| **member));
+    let excess = |member| {
+        (reading.loads[&member] - POOL_LOAD_MAX) * placement.capacity(member).weight() as f64
+    };
+    let mut unplaced: f64 = chosen.iter().map(|&member| excess(member)).sum();
+    idle.sort_by(|a, b| a.1.total_cmp(b.1));
+    for (rank, (&member, _)) in idle.into_iter().enumerate() {
+        if (unplaced > 0.0 || rank < IDLE_MEMBERS_MIN) && chosen.insert(member) {
+            unplaced += excess(member);
+        }
+    }
+    chosen
+}
+
+/// The answers so far.
+pub(super) struct Survey {
+    pub asked_at_ms: u64,
+    reading: Reading,
+    awaited: BTreeSet<MemberId>,
+    answers: BTreeMap<MemberId, Vec<Cost>>,
+}
+
+impl Survey {
+    pub fn new(asked_at_ms: u64, reading: Reading, members: &BTreeSet<MemberId>) -> Self {
+        Self { asked_at_ms, reading, awaited: members.clone(), answers: BTreeMap::new() }
+    }
+
+    pub fn on_loads(&mut self, member: MemberId, costs: Vec<Cost>) {
+        if self.awaited.remove(&member) {
+            self.answers.insert(member, costs);
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.awaited.is_empty()
+    }
+
+    /// Learns speeds from the answers, and sets up the search.
+    pub fn model(
+        self,
+        now_ms: u64,
+        speeds: &mut Speeds,
+        placement: &Placement,
+        structure: &Structure,
+    ) -> (Reading, Model) {
+        let members: Vec<_> = self.answers.keys().copied().collect();
+        let (mut items, mut totals_ns) = (BTreeMap::new(), vec![0.0; members.len()]);
+        for (home, (&member, costs)) in self.answers.iter().enumerate() {
+            for cost in costs.iter().filter(|c| placement.owner(c.partition) == Some(member)) {
+                let (ns, bytes) = (cost.iteration_ns.max(1) as f64, cost.state_bytes);
+                items.insert(cost.partition, Item { ns, bytes, home });
+                totals_ns[home] += ns;
+            }
+        }
+        let graph = Graph::new(structure, items.keys().copied().collect());
+        let mut items: Vec<_> = items.into_values().collect();
+        speeds.learn(now_ms, &graph, &items, &members, placement);
+
+        // Reports and answers measure a member's total at different times, so a blend is steadier.
+        let trust =
+            self.reading.iterations as f64 / (self.reading.iterations as f64 + ANSWER_ITERATIONS);
+        let reported = |m: MemberId| self.reading.loads[&m] * placement.capacity(m).weight() as f64;
+        let all_reported: f64 = members.iter().map(|&member| reported(member)).sum();
+        let mean_ns = totals_ns.iter().sum::<f64>() / all_reported.max(f64::MIN_POSITIVE);
+        for Item { ns, home, .. } in &mut items {
+            let steadied =
+                1.0 - trust + trust * reported(members[*home]) * mean_ns / totals_ns[*home];
+            *ns *= steadied / speeds.slowness(members[*home]);
+        }
+        let bins = members.iter().map(|&m| Bin::new(m, placement.capacity(m), speeds.slowness(m)));
+        let is_everyone = members.len() == placement.members.len();
+        let model =
+            Model::new(graph, items, bins.collect(), if is_everyone { 0.0 } else { mean_ns });
+        (self.reading, model)
+    }
+}

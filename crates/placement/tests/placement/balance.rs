@@ -1,0 +1,131 @@
+//! The balancer, on a model of a running job.
+
+use std::collections::BTreeMap;
+
+use stencil_placement::*;
+
+use crate::jobs::Job;
+use crate::run::Run;
+
+fn slow(member: u32, slowness: f64) -> BTreeMap<MemberId, f64> {
+    [(MemberId(member), slowness)].into()
+}
+
+#[test]
+fn hot_spots_are_evened_out_at_once_and_then_left_alone() {
+    for workers in [8, 56, 200] {
+        let mut run = Run::ocean(workers);
+        let cut = run.job.cut();
+        assert!(run.until(4).imbalance < 1.035, "{} on {workers}", run.imbalance);
+        assert!(run.moves * 5 < run.job.structure.partitions().len());
+        assert!(run.job.cut() * 10 < cut * 16);
+        let questions = run.until(30).questions;
+        assert!(run.until(90).patches <= 2);
+        assert!(run.questions - questions <= 2 * workers as usize);
+    }
+}
+
+#[test]
+fn an_even_job_is_asked_nothing_however_noisy() {
+    for (workers, noise) in [(2, 0.02), (9, 0.02), (45, 0.1)] {
+        let mut run = Run::of(Job::grid(&[30, 30], workers), 30);
+        (run.heat, run.noise) = (1.0, noise);
+        assert_eq!((run.until(60).patches, run.questions), (0, 0), "on {workers}");
+    }
+}
+
+#[test]
+fn what_cannot_be_mended_is_asked_about_ever_less() {
+    let mut run = Run::of(Job::grid(&[7, 7], 3), 7);
+    run.heat = 1.0;
+    let questions = run.until(100).questions;
+    assert!(run.until(400).questions <= questions + 2 * 3);
+    assert_eq!(run.patches, 0);
+}
+
+#[test]
+fn drifting_hot_spots_are_followed() {
+    let mut run = Run::ocean(16);
+    run.drift = 0.002;
+    assert!(run.until(200).goodput() > 0.92, "{}", run.goodput());
+}
+
+#[test]
+fn a_slow_machine_is_relieved_and_used_again_once_it_recovers() {
+    let mut run = Run::ocean(16);
+    run.until(100);
+    run.slowness = slow(3, 3.0);
+    assert!(run.until(115).imbalance < 1.05, "{}", run.imbalance);
+    run.slowness.clear();
+    assert!(run.until(200).imbalance < 1.04, "{}", run.imbalance);
+}
+
+#[test]
+fn a_machine_too_slow_for_any_partition_is_emptied() {
+    let mut run = Run::of(Job::grid(&[20, 20], 20), 20);
+    (run.heat, run.slowness) = (1.0, slow(7, 10.0));
+    run.until(30);
+    assert!(run.job.placement.partitions(MemberId(7)).is_empty());
+    assert!(run.patches <= 2);
+}
+
+#[test]
+fn one_slow_machine_in_a_large_job_costs_a_small_survey() {
+    let mut run = Run::of(Job::grid(&[120, 120], 120), 120);
+    (run.heat, run.noise, run.slowness) = (1.0, 0.002, slow(50, 1.1));
+    assert!(run.until(20).imbalance < 1.02, "{}", run.imbalance);
+    assert!(run.questions < 2 * 60, "{}", run.questions);
+}
+
+#[test]
+fn moves_that_cannot_pay_before_the_end_are_not_made() {
+    for (iterations_left, patched) in [(500, false), (50_000, true)] {
+        let mut run = Run::ocean(8);
+        (run.partition_bytes, run.iterations_left) = (125 << 20, Some(iterations_left));
+        assert_eq!(run.until(10).patches > 0, patched);
+    }
+}
+
+#[test]
+fn no_member_is_filled_beyond_its_memory() {
+    let mut run = Run::ocean(16);
+    (run.partition_bytes, run.iterations_left) = (375 << 20, Some(1 << 20));
+    assert!(run.until(60).patches > 0);
+    assert!(run.job.counts().1 <= 21);
+}
+
+/// Prints the table in the journal.
+#[test]
+#[ignore = "a study, not a check"]
+fn study() {
+    println!("case workers | off | at 3 s | at 60 s | goodput patches moved cut questions");
+    for case in ["static", "creep", "drift", "slow", "flat+slow", "noisy"] {
+        for workers in [8, 56, 1200] {
+            let mut run = Run::ocean(workers);
+            match case {
+                "creep" => run.drift = 0.001,
+                "drift" => run.drift = 0.005,
+                "slow" => run.slowness = slow(3, 3.0),
+                "flat+slow" => (run.heat, run.slowness) = (1.0, slow(3, 3.0)),
+                "noisy" => run.noise = 0.15,
+                _ => {}
+            }
+            let (cut, partitions) = (run.job.cut(), run.job.structure.partitions().len());
+            let balancer = run.balancer.take();
+            run.now_ms = 999.0;
+            let off = run.until(1).imbalance;
+            (run.balancer, run.now_ms, run.ideal_ms) = (balancer, 0.0, 0.0);
+            let early = run.until(3).imbalance;
+            run.until(60);
+            println!(
+                "{case:9} {workers:4} | {off:.2} | {early:.3} | {:.3} | {:.3} {:2} {:4.0}% {:.2}x {:.1}",
+                run.imbalance,
+                run.goodput(),
+                run.patches,
+                100.0 * run.moves as f64 / partitions as f64,
+                run.job.cut() as f64 / cut as f64,
+                run.questions as f64 / f64::from(workers),
+            );
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! A small model of a running job, to try the balancer on.
+//!
+//! An iteration takes as long as the busiest member or the costliest partition. A patch stalls the
+//! job for as long as the busiest member's transfers take.
+
+use std::collections::BTreeMap;
+
+use stencil_model::PartitionId;
+use stencil_placement::*;
+
+use crate::jobs::Job;
+
+const GRANT_ITERATIONS: u64 = 4;
+const BYTES_PER_MS: f64 = 150e3;
+
+pub struct Run {
+    pub job: Job,
+    side: u32,
+    /// How much costlier than the calmest a partition at the middle of a hot spot is.
+    pub heat: f64,
+    /// How far the hot spots go in a second, as a share of the grid's side.
+    pub drift: f64,
+    /// The most that a measurement is off by, as a share.
+    pub noise: f64,
+    pub slowness: BTreeMap<MemberId, f64>,
+    pub partition_bytes: u64,
+    pub iterations_left: Option<u64>,
+    pub balancer: Option<Balancer>,
+    pub now_ms: f64,
+    /// How long the iterations so far would have taken, if work could be divided at will.
+    pub ideal_ms: f64,
+    /// The latest iteration's time, over its ideal.
+    pub imbalance: f64,
+    pub patches: usize,
+    pub moves: usize,
+    /// How many times a member was asked for its costs.
+    pub questions: usize,
+    iterations: u64,
+    busy_us: BTreeMap<MemberId, f64>,
+    dice: u64,
+}
+
+impl Run {
+    /// A sea with one continent, and about twenty partitions for each of `workers`.
+    pub fn ocean(workers: u32) -> Self {
+        let side = (f64::from(workers) * 20.0 / 0.72).sqrt().round() as u32;
+        let wet = |partition: &PartitionId| distance(side, *partition, (0.6, 0.45)) > 0.3;
+        Self::of(Job::sea(&[side, side], workers, wet), side)
+    }
+
+    pub fn of(job: Job, side: u32) -> Self {
+        Self {
+            job,
+            side,
+            heat: 4.0,
+            drift: 0.0,
+            noise: 0.02,
+            slowness: BTreeMap::new(),
+            partition_bytes: 16 << 20,
+            iterations_left: None,
+            balancer: Some(Balancer::default()),
+            now_ms: 0.0,
+            ideal_ms: 0.0,
+            imbalance: 1.0,
+            patches: 0,
+            moves: 0,
+            questions: 0,
+            iterations: 0,
+            busy_us: BTreeMap::new(),
+            dice: 1,
+        }
+    }
+
+    pub fn until(&mut self, seconds: u32) -> &Self {
+        while self.now_ms < f64::from(seconds) * 1e3 {
+            self.grant();
+            self.consult();
+        }
+        self
+    }
+
+    /// The share of the best possible throughput so far.
+    pub fn goodput(&self) -> f64 {
+        self.ideal_ms / self.now_ms
+    }
+
+    /// The task time of `partition` in an iteration, at the usual speed.
+    pub fn cost_ms(&self, partition: PartitionId) -> f64 {
+        let shift = self.drift * self.now_ms / 1e3;
+        let warmth = [(0.15, 0.2), (0.25, 0.8), (0.85, 0.9)].map(|(row, column)| {
+            let reach = distance(self.side, partition, (row, (column + shift) % 1.0)) / 0.3;
+            (1.0 - reach * reach).max(0.0).powi(2)
+        });
+        4.0 * (1.0 + (self.heat - 1.0) * warmth.into_iter().fold(0.0, f64::max))
+    }
+
+    fn slowness(&self, member: MemberId) -> f64 {
+        self.slowness.get(&member).copied().unwrap_or(1.0)
+    }
+
+    fn blur(&mut self) -> f64 {
+        self.dice = self.dice.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        1.0 + self.noise * ((self.dice >> 40) as f64 / f64::from(1 << 23) - 1.0)
+    }
+
+    fn grant(&mut self) {
+        let (mut longest_ms, mut work_ms, mut power) = (0.0f64, 0.0, 0.0);
+        let members: Vec<_> = self.job.placement.members().collect();
+        for &member in &members {
+            let costs = self.job.placement.partitions(member).iter().map(|&p| self.cost_ms(p));
+            let (sum, most) = costs.fold((0.0, 0.0), |(sum, most), ms| (sum + ms, ms.max(most)));
+            let slowness = self.slowness(member);
+            longest_ms = longest_ms.max(slowness * most.max(sum / 8.0));
+            (work_ms, power) = (work_ms + sum, power + 8.0 / slowness);
+            let busy_us = sum * slowness * self.blur() * 1e3 * GRANT_ITERATIONS as f64;
+            *self.busy_us.entry(member).or_default() += busy_us;
+        }
+        self.imbalance = longest_ms / (work_ms / power);
+        self.now_ms += longest_ms * GRANT_ITERATIONS as f64;
+        self.ideal_ms += work_ms / power * GRANT_ITERATIONS as f64;
+        self.iterations += GRANT_ITERATIONS;
+        if let Some(balancer) = &mut self.balancer {
+            for member in members {
+                balancer.on_report(self.now_ms as u64, member, self.busy_us[&member] as u64, 0);
+            }
+        }
+    }
+
+    fn consult(&mut self) {
+        let Some(mut balancer) = self.balancer.take() else { return };
+        let (iterations, iterations_left) = (self.iterations, self.iterations_left);
+        let pace = Pace { iterations, iterations_left, settled: true };
+        match balancer.poll(self.now_ms as u64, pace, &self.job.placement, &self.job.structure) {
+            None => {}
+            Some(Advice::Measure(members)) => {
+                self.questions += members.len();
+                members
+                    .into_iter()
+                    .for_each(|member| balancer.on_loads(member, self.costs(member)));
+            }
+            Some(Advice::Rearrange { plan, .. }) => {
+                let patches = self.job.apply(&plan);
+                let most = patches.values().map(|p| p.arrivals.len().max(p.departures.len())).max();
+                self.now_ms += most.unwrap() as f64 * self.partition_bytes as f64 / BYTES_PER_MS;
+                (self.patches, self.moves) = (self.patches + 1, self.moves + plan.moves.len());
+                self.grant();
+            }
+        }
+        self.balancer = Some(balancer);
+    }
+
+    fn costs(&mut self, member: MemberId) -> Vec<Cost> {
+        let slowness = self.slowness(member) * self.blur();
+        let partitions = self.job.placement.partitions(member).clone().into_iter();
+        let cost = |partition| {
+            let iteration_ns = (self.cost_ms(partition) * slowness * self.blur() * 1e6) as u64;
+            Cost { partition, iteration_ns, state_bytes: self.partition_bytes }
+        };
+        partitions.map(cost).collect()
+    }
+}
+
+/// How far `partition` is from a point of the unit square, whose columns wrap around.
+fn distance(side: u32, partition: PartitionId, (row, column): (f64, f64)) -> f64 {
+    let at = |index: u32| (f64::from(index) + 0.5) / f64::from(side);
+    let across = (at(partition.0 % side) - column).abs();
+    ((at(partition.0 / side) - row).powi(2) + across.min(1.0 - across).powi(2)).sqrt()
+}
