@@ -1,0 +1,190 @@
+//! Runs a workload, and measures it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use stencil_client::model::Iteration;
+use stencil_client::protocol::client::JobSpec;
+use stencil_client::protocol::status::{Event, EventKind, Traffic};
+use stencil_client::{Cluster, Job, Result, bar};
+
+use crate::timeline::Timeline;
+use crate::{Burn, Pace, Report};
+
+/// A job whose tasks take a declared time.
+pub trait Workload {
+    /// What it is called.
+    fn name(&self) -> &'static str;
+
+    /// How many partitions it has. Every launch that declares time covers them all.
+    fn partitions(&self) -> u64;
+
+    /// How many launches declare time in the first `steps` steps.
+    fn launches(&self, steps: u64) -> u64;
+
+    /// Issues the whole job but its finish, and returns its digest, which does not depend on
+    /// `pace`. Calls `reached` before the first step and after each.
+    fn drive(
+        &self,
+        job: &mut Job,
+        pace: Pace,
+        steps: u64,
+        reached: &mut dyn FnMut(&mut Job) -> Result<()>,
+    ) -> Result<String>;
+}
+
+/// A workload, and how to run it.
+pub struct Bench<W> {
+    /// What to run.
+    pub workload: W,
+    /// For how many steps, warm-up included.
+    pub steps: u64,
+    /// How many of them are left out of the steady state.
+    pub warmup: u64,
+    /// The time that its tasks declare.
+    pub pace: Pace,
+    /// Whether to show a progress bar and the cluster's notices on stderr.
+    pub shows_progress: bool,
+}
+
+/// A moment at which everything issued was finished.
+#[derive(Clone, Copy)]
+struct Mark {
+    time: Instant,
+    steps: u64,
+    traffic: Traffic,
+}
+
+/// What is seen of one run.
+struct Run {
+    digest: String,
+    wall: Duration,
+    warm: Mark,
+    done: Mark,
+    timeline: Timeline,
+}
+
+impl<W: Workload> Bench<W> {
+    /// Runs `workload` for `steps`, a tenth of them as warm-up, with tasks that declare no time.
+    pub fn new(workload: W, steps: u64) -> Self {
+        Self { workload, steps, warmup: steps / 10, pace: Pace::default(), shows_progress: false }
+    }
+
+    /// Does only the arithmetic, in this process.
+    pub fn reference(&self) -> Result<Report> {
+        let job = Job::reference(Arc::new(crate::kernels()));
+        job.monitor().expect(Some(Iteration(self.steps)));
+        let run = self.observe(job, "reference", Pace::default(), Instant::now())?;
+        Ok(self.report(run, run_label(None)))
+    }
+
+    /// Runs on `cluster`, or carries on if the job that `spec` names is live.
+    pub fn run(&self, cluster: &Cluster, spec: JobSpec) -> Result<Report> {
+        let (name, submitted) = (spec.name.clone(), Instant::now());
+        let job = cluster.open(JobSpec { iterations: Some(Iteration(self.steps)), ..spec })?;
+        let resumed = job.is_catching_up();
+        let mut run = self.observe(job, &name, self.pace, submitted)?;
+        let (mut counted_from, ended) = (run.warm, SystemTime::now());
+        let has_failed_over = run.warm.traffic.term != run.done.traffic.term;
+        if resumed || has_failed_over {
+            let events: Vec<Event> = cluster.events(&name, false).collect::<Result<_>>()?;
+            if resumed && let Some(first) = events.first() {
+                let began = SystemTime::UNIX_EPOCH + Duration::from_millis(first.time_ms);
+                run.wall = run.wall.max(ended.duration_since(began).unwrap_or_default());
+            }
+            let took_over = EventKind::LeaderChanged { term: run.done.traffic.term };
+            if has_failed_over {
+                let event = events.iter().find(|event| event.kind == took_over);
+                counted_from.steps = event.map_or(run.warm.steps, |event| event.iteration.0);
+                counted_from.traffic = Traffic::default();
+            }
+        }
+        let (from, to) = (counted_from.traffic, run.done.traffic);
+        let counted_steps = self.steps.saturating_sub(counted_from.steps) as f64;
+        let per_step = |count: u64| ratio(count as f64, counted_steps);
+        Ok(Report {
+            name: Some(name),
+            resumed,
+            controller_messages_per_iteration: per_step(to.messages - from.messages),
+            controller_bytes_per_iteration: per_step(to.bytes - from.bytes),
+            ..self.report(run, run_label(Some(self.pace.burn)))
+        })
+    }
+
+    fn observe(&self, mut job: Job, name: &str, pace: Pace, submitted: Instant) -> Result<Run> {
+        let _bar = self.shows_progress.then(|| bar::follow(name, job.monitor()));
+        let timeline = Timeline::record(job.monitor());
+        let (mut warm, mut done) = (None, None);
+        let digest = self.workload.drive(&mut job, pace, self.steps, &mut |job| {
+            if job.iteration().0 == self.warmup.min(self.steps) {
+                // The timed steps begin with idle workers, so they cannot borrow from the warm-up.
+                job.wait()?;
+                let traffic = job.traffic()?;
+                let steps = job.monitor().progress().iterations.0;
+                warm = Some(Mark { time: Instant::now(), steps, traffic });
+            }
+            if job.iteration().0 == self.steps {
+                job.wait()?;
+                done =
+                    Some(Mark { time: Instant::now(), steps: self.steps, traffic: job.traffic()? });
+            }
+            Ok(())
+        })?;
+        let wall = submitted.elapsed();
+        job.finish()?;
+        let (warm, done) = warm.zip(done).expect("a workload reports every step");
+        Ok(Run { digest, wall, warm, done, timeline: timeline.join().expect("it cannot panic") })
+    }
+
+    fn report(&self, run: Run, (kernel, label): (&'static str, &'static str)) -> Report {
+        let Run { digest, wall, warm, done, timeline } = run;
+        let tasks = |steps| self.workload.launches(steps) * self.workload.partitions();
+        let (all_tasks, timed_tasks) = (tasks(done.steps), tasks(done.steps) - tasks(warm.steps));
+        let (wall_s, timed_wall_s) = (wall.as_secs_f64(), (done.time - warm.time).as_secs_f64());
+        let share_of_cores = |tasks: u64, seconds: f64| {
+            ratio(tasks as f64 * self.pace.task_us / 1e6, f64::from(timeline.cores) * seconds)
+        };
+        let spread = timeline.spread((warm.time, warm.steps));
+        let ms = |time: Duration| time.as_secs_f64() * 1e3;
+        Report {
+            bench: self.workload.name(),
+            name: None,
+            digest,
+            matches_reference: None,
+            kernel,
+            label,
+            resumed: false,
+            partitions: self.workload.partitions(),
+            steps: self.steps,
+            timed_steps: done.steps - warm.steps,
+            task_us: self.pace.task_us,
+            tasks: all_tasks,
+            cores: timeline.cores,
+            wall_s,
+            timed_wall_s,
+            tasks_per_s: ratio(timed_tasks as f64, timed_wall_s),
+            efficiency: share_of_cores(timed_tasks, timed_wall_s),
+            goodput: share_of_cores(all_tasks, wall_s),
+            controller_messages_per_iteration: 0.0,
+            controller_bytes_per_iteration: 0.0,
+            iteration_p50_ms: ms(spread.median),
+            iteration_p99_ms: ms(spread.p99),
+            iteration_worst_ms: ms(spread.worst),
+            commit_gap_worst_ms: ms(spread.gap),
+        }
+    }
+}
+
+/// What a report calls the kernel, and the figures that came from it.
+fn run_label(burn: Option<Burn>) -> (&'static str, &'static str) {
+    match burn {
+        Some(Burn::Spin) => ("spin", "real"),
+        Some(Burn::Wait) => ("wait", "emulated"),
+        None => ("none", "reference"),
+    }
+}
+
+/// Zero where there is nothing to divide by, since JSON has no NaN.
+fn ratio(amount: f64, over: f64) -> f64 {
+    if over > 0.0 { amount / over } else { 0.0 }
+}

@@ -1,0 +1,41 @@
+//! The ring and ocean benchmarks. They use the public client API alone, like any user's job.
+//!
+//! `docs/benchmarks.md` defines them and their measures.
+//!
+//! ```
+//! use stencil_workloads::{Bench, Ring, Size};
+//!
+//! let report = Bench::new(Ring::new(Size { x: 3, y: 2 }), 5).reference()?;
+//! assert!(report.digest.starts_with("481739a10bfe08e4"));
+//! # Ok::<(), stencil_client::Error>(())
+//! ```
+
+mod bench;
+mod mix;
+mod ocean;
+mod pace;
+mod report;
+mod ring;
+mod size;
+mod timeline;
+
+pub use bench::{Bench, Workload};
+pub use ocean::{Ocean, Steering};
+pub use pace::{Burn, Pace};
+pub use report::Report;
+pub use ring::Ring;
+pub use size::Size;
+use stencil_client::model::Registry;
+
+/// Adds the benchmarks' kernels, which a cluster's workers need in order to run them.
+pub fn register(registry: &mut Registry) {
+    ring::register(registry);
+    ocean::register(registry);
+}
+
+/// The benchmarks' kernels alone.
+pub fn kernels() -> Registry {
+    let mut registry = Registry::default();
+    register(&mut registry);
+    registry
+}

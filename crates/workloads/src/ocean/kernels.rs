@@ -1,0 +1,136 @@
+//! The ocean's kernels. Each hashes all of its inputs into one word, and stirs that into all of its
+//! outputs, so that one wrong bit anywhere spreads to the digest.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stencil_client::model::{Registry, Task};
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+
+use super::cost::{HotSpots, Weather};
+use crate::Pace;
+use crate::mix::{MULTIPLIER, decode, fraction, hash, splitmix64};
+
+pub const STAGES: u64 = 4;
+/// A tile of water is two columns each way, which keeps a task's own work small.
+pub const COLUMNS: u64 = 2;
+/// With two columns to an edge, this makes a halo 8 KiB.
+pub const LEVELS: u64 = 512;
+pub const WIND_WORDS: u64 = 64;
+/// The deep state is rewritten once in this many steps: within a minute, at up to 60 ms a step.
+const SWEEP_STEPS: u64 = 1000;
+
+/// A tile is stored as four by four columns. These are its own,
+const INTERIOR: [Range<usize>; 2] = [5..7, 9..11];
+/// and these add the margins, without the corners, which no halo fills.
+const WITH_HALOS: [Range<usize>; 3] = [1..3, 4..12, 13..15];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    pub pace: Pace,
+    pub seed: u64,
+    pub hot: HotSpots,
+}
+
+pub fn register(registry: &mut Registry) {
+    let mut add = |name, kernel: fn(&Config, &mut Task<'_>)| {
+        registry.add_configured(name, move |config| {
+            let config: Config = decode(config)?;
+            let config = Config { pace: config.pace.here()?, ..config };
+            Ok(move |task: &mut Task<'_>| {
+                kernel(&config, task);
+                Ok(())
+            })
+        });
+    };
+    add("ocean.start", start);
+    add("ocean", stage);
+    add("ocean.force", force);
+    add("ocean.diagnose", diagnose);
+    add("ocean.summarise", summarise);
+}
+
+fn start(config: &Config, task: &mut Task<'_>) {
+    for (field, buffer) in (0..).zip(&mut *task.writes) {
+        let first = hash(&[config.seed, task.partition.0.into(), field]);
+        for (index, word) in (0..).zip(buffer.as_mut_slice::<u64>()) {
+            *word = splitmix64(first.wrapping_add(index));
+        }
+    }
+}
+
+fn stage(config: &Config, task: &mut Task<'_>) {
+    let (stage, steer) = (task.params[2].u64(), task.params[3].u64());
+    let [water, deep] = task.writes else { panic!("a stage writes the water and the deep state") };
+    let (water, deep) = (water.as_mut_slice::<u64>(), deep.as_mut_slice::<u64>());
+    let window = window(deep.len(), task.iteration.0 * STAGES + stage);
+    let inputs = absorb(hash(&[task.iteration.0, stage, steer]), task.reads[0].as_slice());
+    let inputs = absorb_columns(absorb(inputs, &deep[window.clone()]), water, &WITH_HALOS);
+    INTERIOR.iter().for_each(|columns| stir(&mut water[words(columns)], inputs));
+    stir(&mut deep[window], inputs);
+    task.reductions.iter_mut().for_each(|energy| energy.add(fraction(inputs)));
+    take_time(config, task);
+}
+
+fn force(config: &Config, task: &mut Task<'_>) {
+    let wind = task.writes[0].as_mut_slice();
+    stir(wind, absorb(hash(&[task.params[2].u64(), task.partition.0.into()]), wind));
+    take_time(config, task);
+}
+
+fn diagnose(config: &Config, task: &mut Task<'_>) {
+    let measure = fraction(absorb_columns(0, task.reads[0].as_slice(), &WITH_HALOS));
+    task.reductions.iter_mut().for_each(|reduction| reduction.add(measure));
+    take_time(config, task);
+}
+
+fn summarise(_: &Config, task: &mut Task<'_>) {
+    let water = absorb_columns(task.partition.0.into(), task.reads[0].as_slice(), &INTERIOR);
+    task.writes[0].assign(&xxh3_128_with_seed(&task.reads[1], water).to_le_bytes());
+}
+
+fn take_time(config: &Config, task: &Task<'_>) {
+    let weather = Weather { shift: task.params[0].f64(), gain: task.params[1].f64() };
+    config.pace.pass(config.hot.cost(task.partition, weather));
+}
+
+/// The part of a deep state of `len` words that a partition's task number `turn` rewrites.
+fn window(len: usize, turn: u64) -> Range<usize> {
+    let turns = SWEEP_STEPS * STAGES;
+    let edge = |turn| (len as u64 * turn / turns) as usize;
+    edge(turn % turns)..edge(turn % turns + 1)
+}
+
+fn words(columns: &Range<usize>) -> Range<usize> {
+    columns.start * LEVELS as usize..columns.end * LEVELS as usize
+}
+
+fn absorb(hash: u64, words: &[u64]) -> u64 {
+    xxh3_64_with_seed(bytemuck::cast_slice(words), hash)
+}
+
+fn absorb_columns(hash: u64, water: &[u64], runs: &[Range<usize>]) -> u64 {
+    runs.iter().fold(hash, |hash, columns| absorb(hash, &water[words(columns)]))
+}
+
+fn stir(words: &mut [u64], inputs: u64) {
+    for word in words {
+        *word = (*word ^ inputs).wrapping_mul(MULTIPLIER).rotate_left(29);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_sweep_of_steps_rewrites_every_word_once() {
+        for len in [0, 7, 131_072] {
+            let mut writes = vec![0; len];
+            for turn in 123..123 + SWEEP_STEPS * STAGES {
+                writes[window(len, turn)].iter_mut().for_each(|count| *count += 1);
+            }
+            assert!(writes.iter().all(|&count| count == 1));
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The ocean benchmark: a job with the shape of a real ocean model, and hashes for its physics.
+
+mod coast;
+mod cost;
+mod kernels;
+
+use std::collections::VecDeque;
+
+use stencil_client::model::{Arithmetic, Dtype, Grid, Reduce};
+use stencil_client::{FieldRef, Job, Launch, Param, Result, Value};
+
+use self::cost::HotSpots;
+pub(crate) use self::kernels::register;
+use self::kernels::{COLUMNS, Config, LEVELS, STAGES, WIND_WORDS};
+use crate::mix::{digest, encode, hash};
+use crate::{Pace, Size, Workload};
+
+const FORCING_EVERY: u64 = 60;
+const DIAGNOSTICS_EVERY: u64 = 180;
+/// Drifting hot spots move in jumps this many steps apart.
+const DRIFT_EVERY: u64 = 20;
+
+/// How each step's reduction reaches the step that it steers. Both ways give the same digest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Steering {
+    /// From worker to worker, so the driver runs far ahead.
+    #[default]
+    Unread,
+    /// Through the driver, which can then be no more than the lag ahead.
+    Read,
+}
+
+/// The ocean benchmark.
+#[derive(Clone, Debug)]
+pub struct Ocean {
+    /// The size of each partition's deep state.
+    pub state_mib: f64,
+    /// How many steps later a reduction steers. At least one.
+    pub lag: u64,
+    /// How it gets there.
+    pub steering: Steering,
+    /// How many tiles east the hot spots move in 1,000 steps.
+    pub drift: f64,
+    size: Size,
+    seed: u64,
+    sea: Vec<bool>,
+}
+
+/// The launches that make up the job, still without their parameters.
+struct Model {
+    stage: Launch,
+    force: Launch,
+    diagnose: Launch,
+    summarise: Launch,
+    summary: FieldRef,
+}
+
+impl Ocean {
+    /// A world of this size, whose coasts, costs and data follow from `seed`.
+    pub fn new(size: Size, seed: u64) -> Self {
+        let sea = coast::sea(size, seed);
+        Self { state_mib: 1.0, lag: 4, steering: Steering::Unread, drift: 0.0, size, seed, sea }
+    }
+
+    /// Declares the job, and fills its fields.
+    fn start(&self, job: &mut Job, config: &Config) -> Result<Model> {
+        let Size { x, y } = self.size;
+        let grid = Grid { periodic: vec![false, true], ..Grid::new(&[y, x]) };
+        let globe = job.masked_grid(grid, &self.sea)?;
+        let shape = [u64::from(y) * COLUMNS, u64::from(x) * COLUMNS, LEVELS];
+        let water = job.tiled("water", Dtype::U64, globe, &shape)?;
+        let deep =
+            job.array("deep", Dtype::U64, &[(self.state_mib * f64::from(1 << 17)) as u64])?;
+        let wind = job.array("wind", Dtype::U64, &[WIND_WORDS])?;
+        let summary = job.array("summary", Dtype::U64, &[2])?;
+        let mut launch = |name| job.builtin_with(name, encode(config)).map(Launch::new);
+        let start = launch("ocean.start")?.writes(water).writes(deep);
+        let model = Model {
+            stage: launch("ocean")?.writes(water).writes(deep).reads(wind).halos(water, globe),
+            force: launch("ocean.force")?.writes(wind),
+            diagnose: launch("ocean.diagnose")?.reads(water).halos(water, globe),
+            summarise: launch("ocean.summarise")?.reads(water).reads(deep).writes(summary),
+            summary,
+        };
+        job.launch(&start)?;
+        Ok(model)
+    }
+
+    /// What a step takes from the `energy` of an earlier one.
+    fn steer(&self, job: &mut Job, energy: Param) -> Result<Param> {
+        Ok(match (self.steering, energy) {
+            (Steering::Unread, _) => job.compute(Arithmetic::Sqrt, energy, energy)?.into(),
+            (Steering::Read, Param::Value(energy)) => job.read(energy)?.f64().sqrt().into(),
+            (Steering::Read, Param::Literal(energy)) => energy.f64().sqrt().into(),
+        })
+    }
+}
+
+impl Workload for Ocean {
+    fn name(&self) -> &'static str {
+        "ocean"
+    }
+
+    fn partitions(&self) -> u64 {
+        self.sea.iter().filter(|&&is_sea| is_sea).count() as u64
+    }
+
+    fn launches(&self, steps: u64) -> u64 {
+        STAGES * steps + steps.div_ceil(FORCING_EVERY) + steps / DIAGNOSTICS_EVERY
+    }
+
+    fn drive(
+        &self,
+        job: &mut Job,
+        pace: Pace,
+        steps: u64,
+        reached: &mut dyn FnMut(&mut Job) -> Result<()>,
+    ) -> Result<String> {
+        let config = Config { pace, seed: self.seed, hot: HotSpots::new(self.size, self.seed) };
+        let model = self.start(job, &config)?;
+        reached(job)?;
+        let mut weather = config.hot.weather(0.0, &self.sea);
+        let mut energies = VecDeque::new();
+        let (mut unread, mut diagnostics) = (Vec::new(), Vec::new());
+        for step in 0..steps {
+            if self.drift != 0.0 && step % DRIFT_EVERY == 0 {
+                weather = config.hot.weather(self.drift * step as f64 / 1000.0, &self.sea);
+            }
+            let timed = |launch: &Launch| launch.clone().param(weather.shift).param(weather.gain);
+            let energy = if step < self.lag { None } else { energies.pop_front() };
+            let steer = self.steer(job, energy.unwrap_or(Param::from(1.0)))?;
+            if step % FORCING_EVERY == 0 {
+                job.launch(&timed(&model.force).param(hash(&[self.seed, step])))?;
+            }
+            let stage = |stage: u64| timed(&model.stage).param(stage).param(steer);
+            for early in 0..STAGES - 1 {
+                job.launch(&stage(early))?;
+            }
+            energies.push_back(job.launch(&stage(STAGES - 1).reduce(Reduce::Sum))?[0].into());
+            if (step + 1) % DIAGNOSTICS_EVERY == 0 {
+                // Reading the last period's, not this one's, keeps the workers supplied.
+                read_into(job, &unread, &mut diagnostics)?;
+                let all = timed(&model.diagnose).reduce(Reduce::Sum);
+                unread = job.launch(&all.reduce(Reduce::Min).reduce(Reduce::Max))?;
+            }
+            job.end_iteration()?;
+            reached(job)?;
+        }
+        job.launch(&model.summarise)?;
+        let summaries = job.fetch(model.summary)?;
+        read_into(job, &unread, &mut diagnostics)?;
+        let summaries = summaries.iter().map(|(_, summary)| &summary[..]);
+        Ok(digest(summaries.chain([&diagnostics[..]])))
+    }
+}
+
+fn read_into(job: &mut Job, values: &[Value], bytes: &mut Vec<u8>) -> Result<()> {
+    for &value in values {
+        bytes.extend(job.read(value)?.u64().to_le_bytes());
+    }
+    Ok(())
+}
