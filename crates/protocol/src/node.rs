@@ -30,6 +30,17 @@ pub enum FromNode {
     NotStored(PackId, String),
     /// The driver that it ran for this job ended.
     DriverEnded(JobId, DriverEnd),
+    /// Lines that a process printed. A flood is cut short, and only the node's files have it all.
+    Printed(Printer, String),
+}
+
+/// A process whose output the node captures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Printer {
+    /// The machine's worker with this index, and so its kernels.
+    Worker(u32),
+    /// The driver of this job.
+    Driver(JobId),
 }
 
 /// Who a node is, and what it holds.
@@ -72,7 +83,7 @@ pub struct WorkerEnd {
     /// The signal or exit code, in words.
     pub how: String,
     /// The tasks that may have caused it: the one that raised the signal if that is known, else all
-    /// that were running. None if the node killed it.
+    /// that were running. None if the node or anyone else killed it.
     pub suspects: Vec<(JobId, Place)>,
 }
 

@@ -1,0 +1,262 @@
+//! What a node decides, with no I/O and no clock.
+
+mod drivers;
+mod search;
+#[cfg(test)]
+mod tests;
+mod workers;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{Place, id_type};
+use stencil_protocol::node::{
+    Driver, DriverEnd, FromNode, HEARTBEAT_MS, Hello, Printer, ToNode, WorkerEnd,
+};
+use stencil_protocol::{Incarnation, JobId, MachineName, PackId};
+
+use drivers::Drivers;
+use search::Search;
+use workers::Workers;
+
+/// How often [`Node::on_tick`] should be called.
+pub const TICK_MS: u64 = 50;
+/// How many reports of ended processes are kept for the next leader.
+const UNSENT_MAX: usize = 256;
+
+id_type! {
+    /// One connection to a controller. Never reused.
+    CallId(u64)
+}
+
+/// Who a node is, and what it runs.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Its machine.
+    pub machine: MachineName,
+    /// Which run this is. Its workers' incarnations count up from here, so it must be random.
+    pub incarnation: Incarnation,
+    /// Where its checkpoint store is reached.
+    pub store: SocketAddr,
+    /// Its process id.
+    pub pid: u32,
+    /// Its folder.
+    pub data_dir: String,
+    /// The controllers' addresses.
+    pub controllers: Vec<String>,
+    /// How many workers it keeps running.
+    pub workers: u32,
+}
+
+/// What a node tells a worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// A controller has begun to lead, at this address.
+    Leader(String),
+    /// Show that you are alive.
+    Ping,
+}
+
+/// What a node wants done.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Connect to this controller, then call [`Node::on_connected`] or [`Node::on_closed`].
+    Dial(CallId, String),
+    /// Send [`Node::hello`], with the packs that the store holds now.
+    Greet(CallId),
+    /// Send a message.
+    Send(CallId, FromNode),
+    /// Close the connection, or stop dialling. No further event is needed.
+    HangUp(CallId),
+    /// Start the worker with this index. Call [`Node::on_worker_started`] if that works, and
+    /// [`Node::on_worker_ended`] in the end either way.
+    StartWorker(u32, Incarnation),
+    /// Pass an order to the worker with this index.
+    TellWorker(u32, Order),
+    /// This worker is late to answer. If it only waits for a core, answer in its place.
+    InspectWorker(u32),
+    /// Kill this worker.
+    KillWorker(u32),
+    /// Have the store copy a pack from one of these others.
+    Copy(PackId, Vec<SocketAddr>),
+    /// Have the store delete packs.
+    Delete(Vec<PackId>),
+    /// Run the driver of the job with this id and name, and call [`Node::on_driver_ended`] in the end.
+    StartDriver(JobId, String, Driver),
+    /// Kill this job's driver, and do not report its end.
+    StopDriver(JobId),
+}
+
+type Actions = VecDeque<Action>;
+
+/// A node's state. Give it events through the `on_` methods, and drain [`Node::poll`] after each.
+pub struct Node {
+    settings: Settings,
+    /// The time of the last tick, as given.
+    ticked_ms: Option<u64>,
+    /// Time that the node has been awake. A pause of its own adds almost nothing, so when it
+    /// wakes it blames nobody for the silence.
+    now_ms: u64,
+    heartbeat_due_ms: u64,
+    search: Search,
+    workers: Workers,
+    drivers: Drivers,
+    unsent: VecDeque<FromNode>,
+    actions: Actions,
+}
+
+impl Node {
+    /// A node that has started nothing yet. Its first tick does.
+    pub fn new(settings: Settings) -> Self {
+        Self {
+            ticked_ms: None,
+            now_ms: 0,
+            heartbeat_due_ms: 0,
+            search: Search::new(&settings.controllers),
+            workers: Workers::new(settings.workers, settings.incarnation),
+            drivers: Drivers::default(),
+            unsent: VecDeque::new(),
+            actions: Actions::new(),
+            settings,
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// The first message of a session, for [`Action::Greet`].
+    pub fn hello(&self, packs: Vec<(PackId, u64)>) -> FromNode {
+        let Settings { machine, incarnation, store, pid, data_dir, .. } = self.settings.clone();
+        let (workers, drivers) = (self.workers.list(), self.drivers.list());
+        let hello = Hello { machine, incarnation, store, pid, data_dir, workers, packs, drivers };
+        FromNode::Hello(Box::new(hello))
+    }
+
+    /// Time has passed, on any monotonic clock.
+    pub fn on_tick(&mut self, time_ms: u64) {
+        let before = self.ticked_ms.replace(time_ms).unwrap_or(time_ms);
+        self.now_ms += time_ms.saturating_sub(before).min(HEARTBEAT_MS);
+        if self.now_ms >= self.heartbeat_due_ms {
+            // Half a tick early, so that jitter does not round it up to the tick after.
+            self.heartbeat_due_ms = self.now_ms + HEARTBEAT_MS - TICK_MS / 2;
+            self.broadcast(&FromNode::Heartbeat);
+        }
+        for end in self.workers.tick(self.now_ms, &mut self.actions) {
+            self.report_worker(end);
+        }
+        self.search.tick(self.now_ms, &mut self.actions);
+        if self.search.is_searching(self.now_ms) {
+            self.drivers.note_outage();
+        }
+    }
+
+    /// A dial succeeded.
+    pub fn on_connected(&mut self, call: CallId) {
+        self.search.on_connected(call, self.now_ms, &mut self.actions);
+    }
+
+    /// A dial failed, or a connection broke.
+    pub fn on_closed(&mut self, call: CallId) {
+        self.search.on_closed(call, self.now_ms);
+        self.search.tick(self.now_ms, &mut self.actions);
+    }
+
+    /// A controller sent this.
+    pub fn on_message(&mut self, call: CallId, message: ToNode) {
+        let (now, actions) = (self.now_ms, &mut self.actions);
+        let from_leader = self.search.hear(call, now);
+        match message {
+            ToNode::NotLeader(hint) => self.search.on_not_leader(call, hint, now, actions),
+            ToNode::Rejected(why) => self.search.on_rejected(call, &why, now, actions),
+            ToNode::Welcome(term) => {
+                if let Some(address) = self.search.on_welcome(call, term, now, actions) {
+                    actions.extend(self.unsent.drain(..).map(|report| Action::Send(call, report)));
+                    self.workers.follow(address, term, actions);
+                }
+            }
+            // Only the leader of the highest term seen gives orders.
+            _ if !from_leader => {}
+            ToNode::Heartbeat => {}
+            ToNode::Copy(pack, sources) => actions.push_back(Action::Copy(pack, sources)),
+            ToNode::Delete(packs) => actions.push_back(Action::Delete(packs)),
+            ToNode::StartDriver(job, name, driver) => {
+                if self.drivers.start(job) {
+                    actions.push_back(Action::StartDriver(job, name, driver));
+                }
+            }
+            ToNode::StopDriver(job) => {
+                if self.drivers.stop(job) {
+                    actions.push_back(Action::StopDriver(job));
+                }
+            }
+        }
+    }
+
+    /// The store has gained, lost or refused a pack.
+    pub fn on_store(&mut self, news: &FromNode) {
+        self.broadcast(news);
+    }
+
+    /// Some of the store's news was lost, so the leader needs the whole list again.
+    pub fn on_store_overflow(&mut self) {
+        self.search.start_over(self.now_ms, &mut self.actions);
+    }
+
+    /// The worker with this index is running as this process.
+    pub fn on_worker_started(&mut self, index: u32, pid: u32) {
+        self.workers.on_started(index, pid, self.now_ms);
+        // The leader should hear of it from the node before it hears from the worker.
+        self.broadcast(&FromNode::Workers(self.workers.list()));
+        self.workers.tell_leader(index, &mut self.actions);
+    }
+
+    /// This worker showed that it is alive.
+    pub fn on_worker_answer(&mut self, index: u32) {
+        self.workers.on_answer(index, self.now_ms);
+    }
+
+    /// This worker's process is gone. See [`WorkerEnd`].
+    pub fn on_worker_ended(&mut self, index: u32, how: String, suspects: Vec<(JobId, Place)>) {
+        if let Some(process) = self.workers.on_ended(index, self.now_ms, &mut self.actions) {
+            self.report_worker(WorkerEnd { process, how, suspects });
+        }
+    }
+
+    /// This job's driver is gone.
+    pub fn on_driver_ended(&mut self, job: JobId, end: DriverEnd) {
+        if let Some(end) = self.drivers.on_ended(job, end) {
+            self.report(FromNode::DriverEnded(job, end));
+        }
+    }
+
+    /// A child printed these lines. With no leader they stay only in its file.
+    pub fn on_printed(&mut self, printer: Printer, text: String) {
+        if let Some(call) = self.search.leader() {
+            self.actions.push_back(Action::Send(call, FromNode::Printed(printer, text)));
+        }
+    }
+
+    fn report_worker(&mut self, end: WorkerEnd) {
+        let WorkerEnd { process, how, suspects } = &end;
+        tracing::warn!(index = process.index, pid = process.pid, how, ?suspects, "a worker ended");
+        self.report(FromNode::WorkerEnded(end));
+        self.broadcast(&FromNode::Workers(self.workers.list()));
+    }
+
+    /// Sends what must be heard at most once, now or to the next leader.
+    fn report(&mut self, report: FromNode) {
+        if let Some(call) = self.search.leader() {
+            self.actions.push_back(Action::Send(call, report));
+        } else if self.unsent.len() < UNSENT_MAX {
+            self.unsent.push_back(report);
+        }
+    }
+
+    /// Updates every controller that holds a hello, since any of them may turn out to lead.
+    fn broadcast(&mut self, update: &FromNode) {
+        self.actions.extend(self.search.greeted().map(|call| Action::Send(call, update.clone())));
+    }
+}

@@ -1,0 +1,244 @@
+//! Finding the leader, and finding the next one.
+//!
+//! A silent leader is not hung up on at once: the others are asked while its session stays open.
+//! So a leader that was only paused loses nobody, and a dead one costs no timeout.
+
+use stencil_protocol::Term;
+
+use super::{Action, Actions, CallId, TICK_MS};
+
+/// After three missed heartbeats, the other controllers are asked.
+const SILENCE_TO_SEARCH_MS: u64 = 600;
+/// After this the connection itself may be the trouble, and a new one is made.
+const SILENCE_TO_HANG_UP_MS: u64 = 5000;
+/// The time for a dial or an answer. It doubles with each timeout, in case the peer is only busy.
+const PATIENCE_MS: u64 = 2000;
+const DOUBLINGS_MAX: u32 = 2;
+const RETRY_MAX_MS: u64 = 400;
+const REJECTED_RETRY_MS: u64 = 1000;
+/// Hints can add addresses, since controllers can be replaced.
+const LINES_MAX: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Dialing,
+    /// It has our hello, and has not answered.
+    Asked,
+    /// It does not lead. The connection is kept, so that asking again needs no handshake.
+    Standby,
+    Leader,
+}
+
+#[derive(Clone, Copy)]
+struct Call {
+    id: CallId,
+    stage: Stage,
+    /// When the stage began; for the leader, when it last spoke.
+    since_ms: u64,
+}
+
+/// Our dealings with one controller.
+#[derive(Default)]
+struct Line {
+    address: String,
+    call: Option<Call>,
+    /// When it was last dialled or asked.
+    tried_ms: Option<u64>,
+    retry_ms: u64,
+    timeouts: u32,
+    /// Someone said that it leads.
+    hinted: bool,
+}
+
+pub(super) struct Search {
+    lines: Vec<Line>,
+    /// The highest term that has welcomed this node.
+    term: Term,
+    next_call: CallId,
+    /// When a leader last spoke.
+    led_ms: u64,
+}
+
+impl Search {
+    pub fn new(controllers: &[String]) -> Self {
+        let lines = controllers.iter().cloned().map(Line::new).collect();
+        Self { lines, term: Term(0), next_call: CallId(0), led_ms: 0 }
+    }
+
+    pub fn leader(&self) -> Option<CallId> {
+        self.calls().find(|call| call.stage == Stage::Leader).map(|call| call.id)
+    }
+
+    /// The calls on which a hello stands.
+    pub fn greeted(&self) -> impl Iterator<Item = CallId> {
+        let greeted = |call: &Call| matches!(call.stage, Stage::Asked | Stage::Leader);
+        self.calls().filter(greeted).map(|call| call.id)
+    }
+
+    pub fn is_searching(&self, now: u64) -> bool {
+        self.leader().is_none() || now - self.led_ms >= SILENCE_TO_SEARCH_MS
+    }
+
+    pub fn tick(&mut self, now: u64, actions: &mut Actions) {
+        let searching = self.is_searching(now);
+        for line in &mut self.lines {
+            line.expire(now, actions);
+            if line.is_due(now, searching) {
+                line.ask(now, &mut self.next_call, actions);
+            }
+        }
+    }
+
+    /// Notes that a message came, and says whether it came from the leader.
+    pub fn hear(&mut self, id: CallId, now: u64) -> bool {
+        let from_leader = self.leader() == Some(id);
+        if from_leader && let Some(line) = self.line(id) {
+            line.enter(Stage::Leader, now);
+            self.led_ms = now;
+        }
+        from_leader
+    }
+
+    pub fn on_connected(&mut self, id: CallId, now: u64, actions: &mut Actions) {
+        if let Some(line) = self.line(id) {
+            line.enter(Stage::Asked, now);
+            actions.push_back(Action::Greet(id));
+        }
+    }
+
+    pub fn on_closed(&mut self, id: CallId, now: u64) {
+        let retry_ms = self.retry_time(now);
+        if let Some(line) = self.line(id) {
+            (line.call, line.retry_ms) = (None, retry_ms);
+        }
+    }
+
+    pub fn on_not_leader(
+        &mut self,
+        id: CallId,
+        hint: Option<String>,
+        now: u64,
+        actions: &mut Actions,
+    ) {
+        let retry_ms = self.retry_time(now);
+        let Some(line) = self.line(id) else { return };
+        line.enter(Stage::Standby, now);
+        (line.retry_ms, line.timeouts) = (retry_ms, 0);
+        if let Some(address) = hint {
+            self.take_hint(address);
+        }
+        self.tick(now, actions);
+    }
+
+    pub fn on_rejected(&mut self, id: CallId, why: &str, now: u64, actions: &mut Actions) {
+        if let Some(line) = self.line(id) {
+            tracing::error!(why, "the leader does not let this node join; it will keep asking");
+            line.hang_up(actions);
+            (line.retry_ms, line.tried_ms) = (now + REJECTED_RETRY_MS, None);
+        }
+    }
+
+    /// Returns the new leader's address, unless its term is over.
+    pub fn on_welcome(
+        &mut self,
+        id: CallId,
+        term: Term,
+        now: u64,
+        actions: &mut Actions,
+    ) -> Option<String> {
+        let (seen, retry_ms) = (self.term, self.retry_time(now));
+        let line = self.line(id)?;
+        if term < seen {
+            tracing::warn!(address = line.address, %term, %seen, "hung up on a deposed leader");
+            line.hang_up(actions);
+            line.retry_ms = retry_ms;
+            return None;
+        }
+        line.enter(Stage::Leader, now);
+        (line.timeouts, line.hinted) = (0, false);
+        let address = line.address.clone();
+        let deposed = |call: Call| call.stage == Stage::Leader && call.id != id;
+        for line in self.lines.iter_mut().filter(|line| line.call.is_some_and(deposed)) {
+            line.hang_up(actions);
+        }
+        (self.term, self.led_ms) = (term, now);
+        tracing::info!(address, %term, "joined the leader");
+        Some(address)
+    }
+
+    pub fn start_over(&mut self, now: u64, actions: &mut Actions) {
+        self.lines.iter_mut().for_each(|line| line.hang_up(actions));
+        self.tick(now, actions);
+    }
+
+    fn take_hint(&mut self, address: String) {
+        if let Some(line) = self.lines.iter_mut().find(|line| line.address == address) {
+            line.hinted = line.is_free();
+        } else if self.lines.len() < LINES_MAX {
+            self.lines.push(Line { hinted: true, ..Line::new(address) });
+        }
+    }
+
+    /// Soon during an election, and less often in a long outage.
+    fn retry_time(&self, now: u64) -> u64 {
+        now + ((now - self.led_ms) / 16).clamp(TICK_MS, RETRY_MAX_MS)
+    }
+
+    fn calls(&self) -> impl Iterator<Item = Call> {
+        self.lines.iter().filter_map(|line| line.call)
+    }
+
+    fn line(&mut self, id: CallId) -> Option<&mut Line> {
+        self.lines.iter_mut().find(|line| line.call.is_some_and(|call| call.id == id))
+    }
+}
+
+impl Line {
+    fn new(address: String) -> Self {
+        Self { address, ..Self::default() }
+    }
+
+    fn is_free(&self) -> bool {
+        self.call.is_none_or(|call| call.stage == Stage::Standby)
+    }
+
+    fn is_due(&self, now: u64, searching: bool) -> bool {
+        // A hint is followed once a tick at most, or two controllers that name each other would spin.
+        let hinted = self.hinted && self.tried_ms.is_some_and(|tried| tried < now);
+        self.is_free() && (hinted || ((searching || self.hinted) && now >= self.retry_ms))
+    }
+
+    fn ask(&mut self, now: u64, next_call: &mut CallId, actions: &mut Actions) {
+        (self.tried_ms, self.hinted) = (Some(now), false);
+        if let Some(call) = self.call {
+            self.enter(Stage::Asked, now);
+            actions.push_back(Action::Greet(call.id));
+        } else {
+            let id = std::mem::replace(next_call, next_call.next());
+            self.call = Some(Call { id, stage: Stage::Dialing, since_ms: now });
+            actions.push_back(Action::Dial(id, self.address.clone()));
+        }
+    }
+
+    fn expire(&mut self, now: u64, actions: &mut Actions) {
+        let Some(call) = self.call else { return };
+        let limit_ms = match call.stage {
+            Stage::Dialing | Stage::Asked => PATIENCE_MS << self.timeouts.min(DOUBLINGS_MAX),
+            Stage::Standby => return,
+            Stage::Leader => SILENCE_TO_HANG_UP_MS,
+        };
+        if now - call.since_ms >= limit_ms {
+            tracing::warn!(address = self.address, "a controller does not answer");
+            self.timeouts += 1;
+            self.hang_up(actions);
+        }
+    }
+
+    fn enter(&mut self, stage: Stage, now: u64) {
+        self.call = self.call.map(|call| Call { stage, since_ms: now, ..call });
+    }
+
+    fn hang_up(&mut self, actions: &mut Actions) {
+        actions.extend(self.call.take().map(|call| Action::HangUp(call.id)));
+    }
+}

@@ -1,0 +1,223 @@
+//! The node's decisions, under a clock that the tests turn.
+
+use stencil_protocol::Term;
+
+use super::*;
+
+const CONTROLLERS: [&str; 3] = ["a:1", "b:1", "c:1"];
+
+struct Rig {
+    node: Node,
+    time_ms: u64,
+}
+
+impl Rig {
+    /// A node with one running worker, led by `a:1` on call 0, with calls 1 and 2 on standby.
+    fn led() -> Self {
+        let node = Node::new(Settings {
+            machine: MachineName("m".into()),
+            incarnation: Incarnation(100),
+            store: "127.0.0.1:1".parse().unwrap(),
+            pid: 1,
+            data_dir: String::new(),
+            controllers: CONTROLLERS.map(String::from).into(),
+            workers: 1,
+        });
+        let mut rig = Self { node, time_ms: 0 };
+        assert_eq!(count(&rig.pass(TICK_MS), |action| matches!(action, Action::Dial(..))), 3);
+        rig.node.on_worker_started(0, 10);
+        rig.node.on_worker_answer(0);
+        (0..3).for_each(|call| rig.node.on_connected(CallId(call)));
+        rig.hear(0, ToNode::Welcome(Term(5)));
+        rig.hear(1, ToNode::NotLeader(Some("a:1".into())));
+        rig.hear(2, ToNode::NotLeader(None));
+        rig
+    }
+
+    fn drain(&mut self) -> Vec<Action> {
+        std::iter::from_fn(|| self.node.poll()).collect()
+    }
+
+    fn hear(&mut self, call: u64, message: ToNode) -> Vec<Action> {
+        self.node.on_message(CallId(call), message);
+        self.drain()
+    }
+
+    fn pass_with(&mut self, ms: u64, each_tick: impl Fn(&mut Node)) -> Vec<Action> {
+        for _ in 0..ms / TICK_MS {
+            self.time_ms += TICK_MS;
+            self.node.on_tick(self.time_ms);
+            each_tick(&mut self.node);
+        }
+        self.drain()
+    }
+
+    fn pass(&mut self, ms: u64) -> Vec<Action> {
+        self.pass_with(ms, |_| {})
+    }
+
+    fn crash_worker(&mut self) -> Vec<Action> {
+        self.node.on_worker_ended(0, "aborted".into(), Vec::new());
+        self.drain()
+    }
+}
+
+fn count(actions: &[Action], wanted: impl Fn(&Action) -> bool) -> usize {
+    actions.iter().filter(|action| wanted(action)).count()
+}
+
+fn is_routine(action: &Action) -> bool {
+    matches!(action, Action::Send(_, FromNode::Heartbeat) | Action::TellWorker(_, Order::Ping))
+}
+
+fn is_start(action: &Action) -> bool {
+    matches!(action, Action::StartWorker(..))
+}
+
+fn healthy(node: &mut Node) {
+    node.on_message(CallId(0), ToNode::Heartbeat);
+    node.on_worker_answer(0);
+}
+
+#[test]
+fn a_healthy_node_only_beats() {
+    let actions = Rig::led().pass_with(10_000, healthy);
+    assert!(actions.iter().all(is_routine), "{actions:?}");
+    let beat = Action::Send(CallId(0), FromNode::Heartbeat);
+    assert_eq!(count(&actions, |action| *action == beat), 50);
+}
+
+#[test]
+fn a_silent_leader_is_kept_until_another_answers() {
+    let mut rig = Rig::led();
+    let actions = rig.pass(1000);
+    assert!(actions.contains(&Action::Greet(CallId(1))));
+    assert!(actions.contains(&Action::Greet(CallId(2))));
+    assert!(!actions.contains(&Action::HangUp(CallId(0))));
+    assert_eq!(
+        rig.hear(2, ToNode::Welcome(Term(6))),
+        [Action::HangUp(CallId(0)), Action::TellWorker(0, Order::Leader("c:1".into()))]
+    );
+}
+
+#[test]
+fn a_deposed_leader_is_not_obeyed() {
+    let mut rig = Rig::led();
+    rig.pass(1000);
+    assert_eq!(rig.hear(1, ToNode::Delete(Vec::new())), []);
+    assert_eq!(rig.hear(1, ToNode::Welcome(Term(4))), [Action::HangUp(CallId(1))]);
+    rig.hear(2, ToNode::Welcome(Term(6)));
+    assert_eq!(rig.hear(0, ToNode::Delete(Vec::new())), []);
+    assert_eq!(rig.hear(2, ToNode::Delete(Vec::new())), [Action::Delete(Vec::new())]);
+}
+
+#[test]
+fn a_hint_is_followed_at_once_even_to_a_new_address() {
+    let mut rig = Rig::led();
+    rig.pass_with(100, healthy);
+    assert_eq!(rig.hear(1, ToNode::NotLeader(Some("b:1".into()))), [Action::Greet(CallId(1))]);
+    let actions = rig.hear(2, ToNode::NotLeader(Some("d:1".into())));
+    assert_eq!(actions, [Action::Dial(CallId(3), "d:1".into())]);
+}
+
+#[test]
+fn controllers_that_name_each_other_do_not_spin() {
+    let mut rig = Rig::led();
+    rig.pass_with(100, healthy);
+    let mut actions = Vec::new();
+    for _ in 0..10 {
+        actions.extend(rig.hear(1, ToNode::NotLeader(Some("c:1".into()))));
+        actions.extend(rig.hear(2, ToNode::NotLeader(Some("b:1".into()))));
+    }
+    assert_eq!(actions.len(), 2, "{actions:?}");
+}
+
+#[test]
+fn store_news_reaches_a_controller_that_has_not_answered_yet() {
+    let mut rig = Rig::led();
+    rig.pass(1000);
+    let (job, checkpoint, shard, field) = Default::default();
+    let news = FromNode::Lost(PackId { job, checkpoint, shard, field });
+    rig.node.on_store(&news);
+    assert!(rig.drain().contains(&Action::Send(CallId(2), news)));
+}
+
+#[test]
+fn a_node_that_is_cut_off_never_gives_up() {
+    let mut rig = Rig::led();
+    rig.pass(3_600_000);
+    let actions = rig.pass(10_000);
+    for address in CONTROLLERS {
+        assert!(count(&actions, |action| matches!(action, Action::Dial(_, to) if to == address)) > 0);
+    }
+}
+
+#[test]
+fn a_pause_of_the_node_condemns_nobody() {
+    let mut rig = Rig::led();
+    rig.time_ms += 60_000;
+    let actions = rig.pass(100);
+    assert!(actions.iter().all(is_routine), "{actions:?}");
+}
+
+#[test]
+fn a_worker_is_killed_for_a_long_silence_but_not_a_short_one() {
+    let mut rig = Rig::led();
+    let beat = |node: &mut Node| node.on_message(CallId(0), ToNode::Heartbeat);
+    assert!(!rig.pass_with(2500, beat).contains(&Action::KillWorker(0)));
+    let mut actions = rig.pass_with(1000, beat);
+    actions.retain(|action| !is_routine(action) && *action != Action::InspectWorker(0));
+    assert!(
+        matches!(&actions[..], [
+            Action::KillWorker(0),
+            Action::Send(_, FromNode::WorkerEnded(_)),
+            Action::Send(_, FromNode::Workers(left)),
+        ] if left.is_empty()),
+        "{actions:?}"
+    );
+    assert_eq!(rig.crash_worker(), [Action::StartWorker(0, Incarnation(102))]);
+}
+
+#[test]
+fn workers_that_keep_dying_young_are_started_ever_more_slowly() {
+    let mut rig = Rig::led();
+    let mut delays = Vec::new();
+    for _ in 0..6 {
+        let (before, mut actions) = (rig.time_ms, rig.crash_worker());
+        while count(&actions, is_start) == 0 {
+            actions = rig.pass(TICK_MS);
+        }
+        delays.push(rig.time_ms - before);
+        rig.node.on_worker_started(0, 11);
+    }
+    assert_eq!(delays, [0, 0, 0, 100, 200, 400]);
+    rig.pass_with(3000, healthy);
+    assert_eq!(count(&rig.crash_worker(), is_start), 1);
+}
+
+#[test]
+fn a_crash_with_no_leader_is_reported_to_the_next() {
+    let mut rig = Rig::led();
+    rig.node.on_closed(CallId(0));
+    rig.crash_worker();
+    rig.pass(100);
+    let actions = rig.hear(1, ToNode::Welcome(Term(6)));
+    assert!(matches!(actions[..], [Action::Send(CallId(1), FromNode::WorkerEnded(_))]));
+}
+
+#[test]
+fn a_driver_that_lost_the_cluster_is_run_again() {
+    let start = || ToNode::StartDriver(JobId(1), "j".into(), Driver { files: vec![], command: vec![] });
+    let refused = DriverEnd::Exited(3, String::new());
+    let report = |end| [Action::Send(CallId(0), FromNode::DriverEnded(JobId(1), end))];
+    let mut rig = Rig::led();
+    assert_eq!(rig.hear(0, start()).len(), 1);
+    assert_eq!(rig.hear(0, start()), []);
+    rig.node.on_driver_ended(JobId(1), refused.clone());
+    assert_eq!(rig.drain(), report(refused.clone()));
+
+    rig.hear(0, start());
+    rig.pass(1000);
+    rig.node.on_driver_ended(JobId(1), refused);
+    assert_eq!(rig.drain(), report(DriverEnd::Killed));
+}

@@ -1,0 +1,155 @@
+//! Keeping a machine's workers running.
+
+use stencil_protocol::node::{WorkerEnd, WorkerProcess};
+use stencil_protocol::{Incarnation, Term};
+
+use super::{Action, Actions, Order};
+
+const PING_MS: u64 = 400;
+/// From here on, the operating system is asked whether the worker only lacks a core.
+const SILENCE_TO_INSPECT_MS: u64 = 1500;
+const SILENCE_TO_KILL_MS: u64 = 3000;
+/// The time for a first answer. An interpreter can be slow to load from shared storage.
+const START_MAX_MS: u64 = 120_000;
+/// A worker that ends sooner than this after its first answer has died young.
+const YOUNG_MS: u64 = 2000;
+/// This many early deaths in a row cost no delay, so that a crashing kernel is named quickly.
+const FREE_DEATHS: u32 = 3;
+const DELAY_FIRST_MS: u64 = 100;
+const DELAY_MAX_MS: u64 = 5000;
+
+enum State {
+    /// To be started at this time.
+    Resting(u64),
+    Starting(Incarnation),
+    Running(Run),
+    /// Killed and reported. Its successor waits until its memory is free.
+    Dying,
+}
+
+struct Run {
+    process: WorkerProcess,
+    /// When it first answered.
+    ready_ms: Option<u64>,
+    /// When it last answered, or else started.
+    heard_ms: u64,
+}
+
+struct Slot {
+    state: State,
+    early_deaths: u32,
+}
+
+pub(super) struct Workers {
+    slots: Vec<Slot>,
+    last_incarnation: Incarnation,
+    ping_due_ms: u64,
+    leader: Option<(String, Term)>,
+}
+
+impl Workers {
+    pub fn new(count: u32, node: Incarnation) -> Self {
+        let slots = (0..count).map(|_| Slot { state: State::Resting(0), early_deaths: 0 });
+        Self { slots: slots.collect(), last_incarnation: node, ping_due_ms: 0, leader: None }
+    }
+
+    pub fn list(&self) -> Vec<WorkerProcess> {
+        let process = |slot: &Slot| match &slot.state {
+            State::Running(run) => Some(run.process.clone()),
+            _ => None,
+        };
+        self.slots.iter().filter_map(process).collect()
+    }
+
+    /// Returns the workers that it has killed for their silence.
+    pub fn tick(&mut self, now: u64, actions: &mut Actions) -> Vec<WorkerEnd> {
+        self.start_rested(now, actions);
+        if now < self.ping_due_ms {
+            return Vec::new();
+        }
+        self.ping_due_ms = now + PING_MS;
+        self.slots.iter_mut().filter_map(|slot| slot.check(now, actions)).collect()
+    }
+
+    /// Points the workers at a leader. A new session with the same one is no news to them.
+    pub fn follow(&mut self, address: String, term: Term, actions: &mut Actions) {
+        let leader = Some((address, term));
+        if self.leader != leader {
+            self.leader = leader;
+            self.list().iter().for_each(|worker| self.tell_leader(worker.index, actions));
+        }
+    }
+
+    pub fn tell_leader(&self, index: u32, actions: &mut Actions) {
+        if let Some((address, _)) = &self.leader {
+            actions.push_back(Action::TellWorker(index, Order::Leader(address.clone())));
+        }
+    }
+
+    pub fn on_started(&mut self, index: u32, pid: u32, now: u64) {
+        let state = &mut self.slots[index as usize].state;
+        if let State::Starting(incarnation) = *state {
+            let process = WorkerProcess { index, incarnation, pid };
+            *state = State::Running(Run { process, ready_ms: None, heard_ms: now });
+        }
+    }
+
+    pub fn on_answer(&mut self, index: u32, now: u64) {
+        if let State::Running(run) = &mut self.slots[index as usize].state {
+            run.ready_ms.get_or_insert(now);
+            run.heard_ms = now;
+        }
+    }
+
+    /// Arranges a successor, and returns the process unless the leader knows that it is gone.
+    pub fn on_ended(&mut self, index: u32, now: u64, actions: &mut Actions) -> Option<WorkerProcess> {
+        let slot = &mut self.slots[index as usize];
+        let (process, young) = match &slot.state {
+            State::Running(run) => {
+                (Some(run.process.clone()), run.ready_ms.is_none_or(|at| now - at < YOUNG_MS))
+            }
+            State::Starting(_) => (None, true),
+            State::Dying => (None, false),
+            State::Resting(_) => return None,
+        };
+        slot.early_deaths = if young { slot.early_deaths + 1 } else { 0 };
+        slot.state = State::Resting(now + delay_ms(slot.early_deaths));
+        self.start_rested(now, actions);
+        process
+    }
+
+    fn start_rested(&mut self, now: u64, actions: &mut Actions) {
+        for (index, slot) in (0..).zip(&mut self.slots) {
+            if matches!(slot.state, State::Resting(until) if until <= now) {
+                self.last_incarnation.0 = self.last_incarnation.0.wrapping_add(1);
+                slot.state = State::Starting(self.last_incarnation);
+                actions.push_back(Action::StartWorker(index, self.last_incarnation));
+            }
+        }
+    }
+}
+
+impl Slot {
+    fn check(&mut self, now: u64, actions: &mut Actions) -> Option<WorkerEnd> {
+        let State::Running(run) = &self.state else { return None };
+        let (index, silence_ms) = (run.process.index, now - run.heard_ms);
+        let limit_ms = if run.ready_ms.is_some() { SILENCE_TO_KILL_MS } else { START_MAX_MS };
+        if silence_ms >= limit_ms {
+            let how = format!("silent for {} s, so its node killed it", limit_ms / 1000);
+            let end = WorkerEnd { process: run.process.clone(), how, suspects: Vec::new() };
+            self.state = State::Dying;
+            actions.push_back(Action::KillWorker(index));
+            return Some(end);
+        }
+        actions.push_back(Action::TellWorker(index, Order::Ping));
+        if silence_ms >= SILENCE_TO_INSPECT_MS {
+            actions.push_back(Action::InspectWorker(index));
+        }
+        None
+    }
+}
+
+fn delay_ms(early_deaths: u32) -> u64 {
+    let doublings = early_deaths.checked_sub(FREE_DEATHS + 1);
+    doublings.map_or(0, |doublings| (DELAY_FIRST_MS << doublings.min(16)).min(DELAY_MAX_MS))
+}

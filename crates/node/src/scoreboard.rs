@@ -1,0 +1,156 @@
+//! What each of a worker's cores is running, in memory that outlives the worker.
+//!
+//! The worker writes and its node reads, but only once the worker is dead. So plain stores are
+//! enough. A wild kernel can scribble here too, so the reader trusts nothing.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::atomic::AtomicU64;
+
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::mm::{MapFlags, ProtFlags, mmap};
+use stencil_model::{Iteration, PartitionId, Place};
+use stencil_protocol::JobId;
+
+/// The words of one core's slot. Its size keeps cores off each other's cache lines.
+const SLOT_WORDS: usize = 32;
+const STATE: usize = 0;
+const THREAD: usize = 1;
+const JOB: usize = 2;
+const PARTITION: usize = 3;
+const ITERATION: usize = 4;
+const NAME_BYTES: usize = 5;
+const NAME: usize = 6;
+const NAME_BYTES_MAX: usize = (SLOT_WORDS - NAME) * 8;
+
+const IDLE: u64 = 0;
+const RUNNING: u64 = 1;
+const GUILTY: u64 = 2;
+
+/// The worker's side of the board.
+#[derive(Clone, Copy)]
+pub struct Scoreboard {
+    slots: &'static [[AtomicU64; SLOT_WORDS]],
+}
+
+thread_local!(static THIS_THREAD: u64 = thread_id());
+
+fn thread_id() -> u64 {
+    rustix::thread::gettid().as_raw_pid() as u64
+}
+
+impl Scoreboard {
+    /// Maps the board for the rest of the process's life.
+    #[allow(unsafe_code)]
+    pub(crate) fn map(file: &File) -> io::Result<Self> {
+        let bytes = file.metadata()?.len() as usize;
+        let (access, anywhere) = (ProtFlags::READ | ProtFlags::WRITE, std::ptr::null_mut());
+        // SAFETY: the mapping is new, page-aligned, as long as the file, and never unmapped. Any
+        // bits are a valid `AtomicU64`, and the node never writes to the file or resizes it.
+        let slots = unsafe {
+            let start = mmap(anywhere, bytes, access, MapFlags::SHARED, file, 0)?;
+            std::slice::from_raw_parts(start.cast(), bytes / (SLOT_WORDS * 8))
+        };
+        Ok(Self { slots })
+    }
+
+    /// Records that the calling thread, as this core, begins a task.
+    pub fn begin(
+        &self,
+        core: usize,
+        job: JobId,
+        kernel: &str,
+        partition: PartitionId,
+        iteration: Iteration,
+    ) {
+        let slot = &self.slots[core];
+        let name = &kernel.as_bytes()[..kernel.len().min(NAME_BYTES_MAX)];
+        for (word, bytes) in slot[NAME..].iter().zip(name.chunks(8)) {
+            word.store(bytes.iter().rev().fold(0, |sum, &b| sum << 8 | u64::from(b)), Relaxed);
+        }
+        slot[NAME_BYTES].store(name.len() as u64, Relaxed);
+        slot[THREAD].store(THIS_THREAD.with(|id| *id), Relaxed);
+        slot[JOB].store(job.0, Relaxed);
+        slot[PARTITION].store(partition.0.into(), Relaxed);
+        slot[ITERATION].store(iteration.0, Relaxed);
+        slot[STATE].store(RUNNING, Release);
+    }
+
+    /// Records that this core's task has returned.
+    pub fn end(&self, core: usize) {
+        self.slots[core][STATE].store(IDLE, Relaxed);
+    }
+
+    /// Blames the calling thread's task, if it has one. Safe in a signal handler.
+    pub(crate) fn confess(&self) {
+        let thread = thread_id();
+        for slot in self.slots.iter().filter(|slot| slot[THREAD].load(Relaxed) == thread) {
+            let _ = slot[STATE].compare_exchange(RUNNING, GUILTY, Relaxed, Relaxed);
+        }
+    }
+}
+
+/// Makes a blank board.
+pub(crate) fn create(cores: u32) -> io::Result<File> {
+    let file = File::from(memfd_create("stencil-scoreboard", MemfdFlags::CLOEXEC)?);
+    file.set_len(u64::from(cores) * SLOT_WORDS as u64 * 8)?;
+    Ok(file)
+}
+
+/// The tasks that confessed, or else all that were running.
+pub(crate) fn suspects(file: &File, cores: u32) -> Vec<(JobId, Place)> {
+    let mut slots = vec![[[0; 8]; SLOT_WORDS]; cores as usize];
+    if file.read_exact_at(slots.as_flattened_mut().as_flattened_mut(), 0).is_err() {
+        return Vec::new();
+    }
+    let in_state = |state: u64| slots.iter().filter(move |slot| slot[STATE] == state.to_le_bytes());
+    let state = if in_state(GUILTY).next().is_some() { GUILTY } else { RUNNING };
+    in_state(state).map(task).collect()
+}
+
+fn task(slot: &[[u8; 8]; SLOT_WORDS]) -> (JobId, Place) {
+    let word = |index: usize| u64::from_le_bytes(slot[index]);
+    let name = &slot[NAME..].as_flattened()[..NAME_BYTES_MAX.min(word(NAME_BYTES) as usize)];
+    let place = Place {
+        kernel: String::from_utf8_lossy(name).into_owned(),
+        partition: Some(PartitionId(word(PARTITION) as u32)),
+        iteration: Iteration(word(ITERATION)),
+    };
+    (JobId(word(JOB)), place)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_confession_clears_the_other_running_tasks() {
+        let file = create(3).unwrap();
+        let board = Scoreboard::map(&file).unwrap();
+        let begin = move |core, name| board.begin(core, JobId(7), name, PartitionId(5), Iteration(9));
+        let names = || suspects(&file, 3).into_iter().map(|(_, at)| at.kernel).collect::<Vec<_>>();
+        begin(0, "a name that is longer than its successor");
+        board.end(0);
+        assert_eq!(names(), [""; 0]);
+
+        begin(0, "advect_tracers");
+        std::thread::spawn(move || begin(2, "bystander")).join().unwrap();
+        assert_eq!(names(), ["advect_tracers", "bystander"]);
+
+        board.confess();
+        let [(job, place)] = &suspects(&file, 3)[..] else { panic!("{:?}", names()) };
+        assert_eq!(*job, JobId(7));
+        assert_eq!(place.to_string(), "kernel `advect_tracers` in partition 5 at iteration 9");
+    }
+
+    #[test]
+    fn a_scribbled_length_is_survived() {
+        let file = create(1).unwrap();
+        let board = Scoreboard::map(&file).unwrap();
+        board.begin(0, JobId(1), &"é".repeat(500), PartitionId(0), Iteration(0));
+        board.slots[0][NAME_BYTES].store(u64::MAX, Relaxed);
+        assert_eq!(suspects(&file, 1)[0].1.kernel.len(), NAME_BYTES_MAX);
+    }
+}

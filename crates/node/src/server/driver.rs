@@ -1,0 +1,135 @@
+//! One run of a submitted driver.
+
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Component, Path, PathBuf};
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stencil_net::{Access, Role};
+use stencil_protocol::JobId;
+use stencil_protocol::node::{Driver, DriverEnd, Printer};
+use tokio::process::{Child, Command};
+
+use super::{Config, Event, Shared, output};
+use crate::crash::Coroner;
+
+/// What a shell exits with when its command was killed by SIGKILL or SIGTERM.
+const SHELL_KILLED: [i32; 2] = [137, 143];
+const BAD_INPUT: i32 = 2;
+/// The wait for the last output, which a process that left the driver's group could hold open.
+const OUTPUT_WAIT: Duration = Duration::from_secs(2);
+/// Keeps a driver that is killed at once, or cannot be started here, from spinning.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Runs the driver and reports its end. Dropping this kills the driver and all that it started.
+pub(super) async fn run(shared: Arc<Shared>, job: JobId, name: String, driver: Driver) {
+    let program = driver.command.first().cloned().unwrap_or_default();
+    let end = live(&shared, job, &name, driver).await.unwrap_or_else(|error| {
+        tracing::error!(job = name, %error, "cannot run a driver");
+        let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
+        match error.kind() {
+            // The machine's passing trouble is not the job's fault.
+            ErrorKind::StorageFull | ErrorKind::OutOfMemory | ErrorKind::WouldBlock => {
+                DriverEnd::Killed
+            }
+            _ => DriverEnd::Exited(BAD_INPUT, why),
+        }
+    });
+    if end == DriverEnd::Killed {
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+    shared.tell(Event::DriverEnded(job, end)).await;
+}
+
+async fn live(
+    shared: &Arc<Shared>,
+    job: JobId,
+    name: &str,
+    driver: Driver,
+) -> io::Result<DriverEnd> {
+    let home = shared.config.data_dir.join("drivers").join(job.to_string());
+    let mut command = command(&shared.config, &driver.command)?;
+    let (for_thread, folder) = (shared.clone(), home.clone());
+    tokio::task::spawn_blocking(move || furnish(&for_thread.config, &folder, &driver)).await??;
+
+    let (tether, minder) = start_minder(shared).await?;
+    command.process_group(minder.id().unwrap_or_default() as i32).stdin(Stdio::null());
+    command.kill_on_drop(true);
+    command.current_dir(home.join("work"));
+    command.env("STENCIL_CLUSTER", home.join("cluster")).env("STENCIL_JOB", name);
+    command.env("STENCIL_CONFIG", "");
+    let log = home.join("output.log");
+    let tail = output::capture(shared, &mut command, Printer::Driver(job), log)?;
+    let coroner = Coroner::new();
+    let mut child = shared.launcher.spawn(command).await?;
+    tracing::info!(job = name, pid = child.id(), folder = %home.display(), "started a driver");
+    let status = child.wait().await?;
+    drop(tether);
+
+    let death = coroner.examine(status);
+    tracing::info!(job = name, how = death.how, "a driver ended");
+    let tail = tokio::time::timeout(OUTPUT_WAIT, tail).await.ok().and_then(Result::ok);
+    Ok(match status.code().filter(|code| !SHELL_KILLED.contains(code)) {
+        Some(code) => DriverEnd::Exited(code, tail.unwrap_or_default()),
+        None => DriverEnd::Killed,
+    })
+}
+
+fn command(config: &Config, words: &[String]) -> io::Result<Command> {
+    let (program, args) = words.split_first().ok_or(io::Error::other("the command is empty"))?;
+    let mut command = if program == "stencil" { config.own_command() } else { Command::new(program) };
+    command.args(args);
+    Ok(command)
+}
+
+/// Starts a process group that kills itself once the returned pipe closes. So a driver's children
+/// do not outlive it or the node, however those end.
+async fn start_minder(shared: &Shared) -> io::Result<(io::PipeWriter, Child)> {
+    let (reader, tether) = io::pipe()?;
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", "read -r line; kill -9 0"]).stdin(reader).process_group(0);
+    Ok((tether, shared.launcher.spawn(command).await?))
+}
+
+/// Writes the driver's files, and a cluster folder without the cluster's own credentials. What an
+/// earlier run of the same job left in its folder stays.
+fn furnish(config: &Config, home: &Path, driver: &Driver) -> io::Result<()> {
+    let client = Role::Client.file_name();
+    Access::load_from(&config.cluster_dir, Role::Client).map_err(io::Error::other)?;
+    write(&home.join("cluster").join(client), &std::fs::read(config.cluster_dir.join(client))?)?;
+    write(&home.join("cluster/controllers"), config.controllers.join("\n").as_bytes())?;
+    let work = home.join("work");
+    std::fs::create_dir_all(&work)?;
+    driver.files.iter().try_for_each(|(name, bytes)| write(&inside(&work, name)?, bytes))
+}
+
+fn inside(folder: &Path, name: &str) -> io::Result<PathBuf> {
+    if Path::new(name).components().all(|part| matches!(part, Component::Normal(_))) {
+        Ok(folder.join(name))
+    } else {
+        Err(io::Error::other(format!("the file `{name}` lies outside the driver's folder")))
+    }
+}
+
+/// Owner-only, and executable since a file may be the program.
+fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    std::fs::create_dir_all(path.parent().unwrap_or(path))?;
+    let mut options = std::fs::File::options();
+    options.write(true).create(true).truncate(true).mode(0o700).open(path)?.write_all(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_cannot_leave_the_folder() {
+        let folder = Path::new("/data/work");
+        assert_eq!(inside(folder, "lib/model.py").unwrap(), folder.join("lib/model.py"));
+        for name in ["/etc/passwd", "../cluster/client.access", "lib/../../x"] {
+            assert!(inside(folder, name).is_err(), "{name}");
+        }
+    }
+}

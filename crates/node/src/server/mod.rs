@@ -1,0 +1,213 @@
+//! The real node: sockets, processes and a timer around [`Node`].
+//!
+//! The loop's thread never touches the disk or starts a process, so heartbeats wait for neither.
+
+mod call;
+mod config;
+mod driver;
+mod launcher;
+mod output;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use stencil_checkpoint::{StoreError, StoreServer};
+use stencil_model::Place;
+use stencil_net::Outbox;
+use stencil_protocol::node::{DriverEnd, Printer, ToNode};
+use stencil_protocol::{Incarnation, JobId};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio::time::MissedTickBehavior;
+
+use crate::{Action, CallId, Node, Settings, TICK_MS};
+pub use config::Config;
+use launcher::Launcher;
+
+const EVENTS_MAX: usize = 1024;
+
+/// Why a node could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum ServeError {
+    /// Its store could not open its folder or its port.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The system refused it a thread.
+    #[error("cannot start a thread: {0}; raise `ulimit -u`")]
+    Thread(std::io::Error),
+}
+
+/// What the tasks around the loop tell it.
+enum Event {
+    Connected(CallId, Outbox),
+    Message(CallId, ToNode),
+    Closed(CallId),
+    WorkerStarted(u32, u32),
+    WorkerAnswered(u32),
+    WorkerEnded(u32, String, Vec<(JobId, Place)>),
+    DriverEnded(JobId, DriverEnd),
+    Printed(Printer, String),
+}
+
+/// What those tasks share.
+struct Shared {
+    config: Config,
+    launcher: Launcher,
+    events: mpsc::Sender<Event>,
+}
+
+impl Shared {
+    async fn tell(&self, event: Event) {
+        let _ = self.events.send(event).await;
+    }
+}
+
+/// A task that ends when this is dropped.
+struct Task(JoinHandle<()>);
+
+impl Task {
+    fn spawn(work: impl Future<Output = ()> + Send + 'static) -> Self {
+        Self(tokio::spawn(work))
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+struct Call {
+    outbox: Option<Outbox>,
+    _reader: Task,
+}
+
+struct Server {
+    node: Node,
+    shared: Arc<Shared>,
+    store: StoreServer,
+    calls: BTreeMap<CallId, Call>,
+    workers: BTreeMap<u32, worker::Handle>,
+    drivers: BTreeMap<JobId, Task>,
+}
+
+/// Runs a node. It returns only if it cannot start.
+pub async fn serve(config: Config) -> Result<(), ServeError> {
+    let folder = config.data_dir.join("store");
+    let store = StoreServer::start(&folder, config.store_listen(), &config.access).await?;
+    let settings = Settings {
+        machine: config.machine.clone(),
+        incarnation: Incarnation(rand::random()),
+        store: SocketAddr::new(config.advertise, store.local_addr().port()),
+        pid: std::process::id(),
+        data_dir: config.data_dir.display().to_string(),
+        controllers: config.controllers.clone(),
+        workers: config.workers,
+    };
+    tracing::info!(machine = %settings.machine, store = %settings.store, "the node started");
+    let (events, inbox) = mpsc::channel(EVENTS_MAX);
+    let launcher = Launcher::start().map_err(ServeError::Thread)?;
+    let server = Server {
+        node: Node::new(settings),
+        shared: Arc::new(Shared { config, launcher, events }),
+        store,
+        calls: BTreeMap::new(),
+        workers: BTreeMap::new(),
+        drivers: BTreeMap::new(),
+    };
+    server.run(inbox).await
+}
+
+impl Server {
+    async fn run(mut self, mut inbox: mpsc::Receiver<Event>) -> ! {
+        let start = Instant::now();
+        let mut ticks = tokio::time::interval(Duration::from_millis(TICK_MS));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (_, mut store_news) = self.store.subscribe();
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.node.on_tick(start.elapsed().as_millis() as u64),
+                // Before the leader's orders, so that old news of a pack never follows its deletion.
+                news = store_news.recv() => match news {
+                    Some(news) => self.node.on_store(&news),
+                    None => {
+                        (_, store_news) = self.store.subscribe();
+                        self.node.on_store_overflow();
+                    }
+                },
+                Some(event) = inbox.recv() => self.handle(event),
+            }
+            while let Some(action) = self.node.poll() {
+                self.perform(action);
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Connected(id, outbox) => {
+                if let Some(call) = self.calls.get_mut(&id) {
+                    call.outbox = Some(outbox);
+                    self.node.on_connected(id);
+                }
+            }
+            Event::Message(id, message) => self.node.on_message(id, message),
+            Event::Closed(id) => {
+                self.hang_up(id);
+                self.node.on_closed(id);
+            }
+            Event::WorkerStarted(index, pid) => self.node.on_worker_started(index, pid),
+            Event::WorkerAnswered(index) => self.node.on_worker_answer(index),
+            Event::WorkerEnded(index, how, suspects) => {
+                self.node.on_worker_ended(index, how, suspects);
+            }
+            Event::DriverEnded(job, end) => {
+                self.drivers.remove(&job);
+                self.node.on_driver_ended(job, end);
+            }
+            Event::Printed(printer, text) => self.node.on_printed(printer, text),
+        }
+    }
+
+    fn perform(&mut self, action: Action) {
+        let shared = || self.shared.clone();
+        match action {
+            Action::Dial(id, address) => {
+                let reader = Task::spawn(call::run(shared(), id, address));
+                self.calls.insert(id, Call { outbox: None, _reader: reader });
+            }
+            Action::Greet(id) => {
+                let hello = self.node.hello(self.store.packs());
+                self.perform(Action::Send(id, hello));
+            }
+            Action::Send(id, message) => {
+                if let Some(Call { outbox: Some(outbox), .. }) = self.calls.get(&id) {
+                    outbox.send(&message);
+                }
+            }
+            Action::HangUp(id) => self.hang_up(id),
+            Action::StartWorker(index, incarnation) => {
+                self.workers.insert(index, worker::start(shared(), index, incarnation));
+            }
+            Action::TellWorker(index, order) => self.workers[&index].tell(order),
+            Action::InspectWorker(index) => self.workers[&index].inspect(),
+            Action::KillWorker(index) => self.workers[&index].kill(),
+            Action::Copy(pack, sources) => self.store.copy(pack, sources),
+            Action::Delete(packs) => self.store.delete(packs),
+            Action::StartDriver(job, name, driver) => {
+                self.drivers.insert(job, Task::spawn(driver::run(shared(), job, name, driver)));
+            }
+            Action::StopDriver(job) => drop(self.drivers.remove(&job)),
+        }
+    }
+
+    fn hang_up(&mut self, id: CallId) {
+        if let Some(Call { outbox: Some(outbox), .. }) = self.calls.remove(&id) {
+            outbox.close();
+        }
+    }
+}

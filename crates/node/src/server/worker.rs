@@ -1,0 +1,184 @@
+//! One run of one worker process, from the node's side of the tie in [`crate::supervised`].
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::process::ExitStatus;
+use std::sync::Arc;
+
+use serde::Serialize;
+use stencil_model::Place;
+use stencil_protocol::node::Printer;
+use stencil_protocol::{Incarnation, JobId, WorkerName};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use tokio::net::unix::{ReadHalf, WriteHalf};
+use tokio::process::Child;
+use tokio::sync::{Notify, mpsc};
+
+use super::{Config, Event, Shared, Task, output};
+use crate::crash::Coroner;
+use crate::{Order, WorkerSetup, scoreboard};
+
+/// A worker that falls this far behind is about to be killed for its silence.
+const ORDERS_MAX: usize = 64;
+
+#[derive(Default)]
+struct Bells {
+    inspect: Notify,
+    kill: Notify,
+}
+
+/// The loop's hold on a worker. No call waits.
+pub(super) struct Handle {
+    orders: mpsc::Sender<Order>,
+    bells: Arc<Bells>,
+    _task: Task,
+}
+
+impl Handle {
+    pub fn tell(&self, order: Order) {
+        let _ = self.orders.try_send(order);
+    }
+
+    pub fn inspect(&self) {
+        self.bells.inspect.notify_one();
+    }
+
+    pub fn kill(&self) {
+        self.bells.kill.notify_one();
+    }
+}
+
+pub(super) fn start(shared: Arc<Shared>, index: u32, incarnation: Incarnation) -> Handle {
+    let (orders, queue) = mpsc::channel(ORDERS_MAX);
+    let bells = Arc::<Bells>::default();
+    let run = Run { shared, index, incarnation, bells: bells.clone() };
+    let task = Task::spawn(async move {
+        let (how, suspects) = run.live(queue).await.unwrap_or_else(|error| {
+            tracing::error!(index, %error, "cannot run a worker");
+            (error.to_string(), Vec::new())
+        });
+        run.shared.tell(Event::WorkerEnded(index, how, suspects)).await;
+    });
+    Handle { orders, bells, _task: task }
+}
+
+struct Run {
+    shared: Arc<Shared>,
+    index: u32,
+    incarnation: Incarnation,
+    bells: Arc<Bells>,
+}
+
+impl Run {
+    async fn live(
+        &self,
+        orders: mpsc::Receiver<Order>,
+    ) -> io::Result<(String, Vec<(JobId, Place)>)> {
+        let cores = self.shared.config.cores;
+        let board = scoreboard::create(cores)?;
+        let setup = self.setup(&board);
+        let coroner = Coroner::new();
+        let (child, tie) = self.spawn(&setup.name).await?;
+        let death = coroner.examine(self.supervise(child, tie, &setup, orders).await?);
+        let suspects = death.self_inflicted.then(|| scoreboard::suspects(&board, cores));
+        Ok((death.how, suspects.unwrap_or_default()))
+    }
+
+    fn setup(&self, board: &File) -> WorkerSetup {
+        let config: &Config = &self.shared.config;
+        WorkerSetup {
+            name: WorkerName { machine: config.machine.clone(), index: self.index },
+            incarnation: self.incarnation,
+            cores: config.cores,
+            memory_bytes: config.memory_bytes,
+            listen: config.worker_listen(self.index),
+            advertise: config.advertise,
+            cluster_dir: config.cluster_dir.clone(),
+            data_dir: config.data_dir.clone(),
+            scoreboard: format!("/proc/{}/fd/{}", std::process::id(), board.as_raw_fd()).into(),
+        }
+    }
+
+    async fn spawn(&self, name: &WorkerName) -> io::Result<(Child, UnixStream)> {
+        let Shared { config, launcher, .. } = &*self.shared;
+        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+        let mut command = config.own_command();
+        command.arg("worker").arg(name.to_string()).env("STENCIL_WORKER", name.to_string());
+        // A config file that has gone bad since the node started must not keep workers down.
+        command.env("STENCIL_CONFIG", "").stdin(OwnedFd::from(theirs)).kill_on_drop(true);
+        let path = config.data_dir.join(format!("logs/worker-{}.out", self.index));
+        output::capture(&self.shared, &mut command, Printer::Worker(self.index), path)?;
+        ours.set_nonblocking(true)?;
+        Ok((launcher.spawn(command).await?, UnixStream::from_std(ours)?))
+    }
+
+    async fn supervise(
+        &self,
+        mut child: Child,
+        mut tie: UnixStream,
+        setup: &WorkerSetup,
+        orders: mpsc::Receiver<Order>,
+    ) -> io::Result<ExitStatus> {
+        let pid = child.id().unwrap_or_default();
+        tracing::info!(index = self.index, pid, "started a worker");
+        self.shared.tell(Event::WorkerStarted(self.index, pid)).await;
+        let (reader, writer) = tie.split();
+        // A broken tie is no event in itself: the worker's exit or its silence follows.
+        let converse = async {
+            let _ = tokio::join!(instruct(writer, setup, orders), self.listen(reader, pid));
+            std::future::pending().await
+        };
+        tokio::select! {
+            status = child.wait() => return status,
+            () = self.bells.kill.notified() => {}
+            () = converse => {}
+        }
+        child.start_kill()?;
+        child.wait().await
+    }
+
+    async fn listen(&self, mut reader: ReadHalf<'_>, pid: u32) -> io::Result<()> {
+        let thread = reader.read_i32().await?;
+        loop {
+            self.shared.tell(Event::WorkerAnswered(self.index)).await;
+            let mut answers = [0; 64];
+            tokio::select! {
+                count = reader.read(&mut answers) => if count? == 0 {
+                    return Ok(());
+                },
+                () = self.found_runnable(pid, thread) => {}
+            }
+        }
+    }
+
+    /// Returns once an inspection finds the answering thread waiting for a core.
+    async fn found_runnable(&self, pid: u32, thread: i32) {
+        loop {
+            self.bells.inspect.notified().await;
+            let stat = tokio::fs::read_to_string(format!("/proc/{pid}/task/{thread}/stat")).await;
+            if stat.is_ok_and(|stat| stat.contains(") R ")) {
+                return;
+            }
+        }
+    }
+}
+
+async fn instruct(
+    mut writer: WriteHalf<'_>,
+    setup: &WorkerSetup,
+    mut orders: mpsc::Receiver<Order>,
+) -> io::Result<()> {
+    writer.write_all(&line(setup)?).await?;
+    while let Some(order) = orders.recv().await {
+        writer.write_all(&line(&order)?).await?;
+    }
+    Ok(())
+}
+
+fn line(message: &impl Serialize) -> io::Result<Vec<u8>> {
+    let mut line = serde_json::to_vec(message)?;
+    line.push(b'\n');
+    Ok(line)
+}
