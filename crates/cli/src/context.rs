@@ -5,6 +5,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use serde::Serialize;
+use stencil_kernels::Loader;
 use stencil_model::{KernelLoader, Registry};
 
 use crate::{Error, Program};
@@ -20,9 +21,9 @@ pub struct Context {
 }
 
 impl Context {
-    /// Loads every kernel that this program's workers can run.
+    /// Loads kernels for a reference run in this process.
     pub fn loader(&self) -> Arc<dyn KernelLoader> {
-        Arc::new(self.kernels.clone())
+        Arc::new(Loader::for_reference(self.kernels.clone()))
     }
 
     /// Prints one result: `value` for scripts, or `text` for people.

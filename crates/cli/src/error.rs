@@ -16,6 +16,8 @@ pub enum Exit {
     Refused = 3,
     /// The request may or may not have been applied. It is safe to repeat under its key.
     Unknown = 4,
+    /// The user pressed Ctrl-C.
+    Interrupted = 130,
 }
 
 /// What went wrong and what to do next, with its exit code.
@@ -53,5 +55,13 @@ impl Error {
 impl From<stencil_net::AccessError> for Error {
     fn from(error: stencil_net::AccessError) -> Self {
         Self::bad_input(error)
+    }
+}
+
+impl From<stencil_client::Error> for Error {
+    fn from(error: stencil_client::Error) -> Self {
+        let others = [Exit::BadInput, Exit::Refused, Exit::Unknown, Exit::Interrupted];
+        let exit = others.into_iter().find(|exit| *exit as u8 == error.exit_code());
+        Self { exit: exit.unwrap_or(Exit::Failed), message: error.to_string() }
     }
 }

@@ -16,10 +16,14 @@
 mod commands;
 mod context;
 mod error;
+mod folder;
+mod host;
 mod local;
 mod logging;
 mod program;
+mod roles;
 mod settings;
+mod table;
 mod target;
 
 use std::ffi::OsString;

@@ -1,13 +1,84 @@
-//! Where a process's log goes.
+//! Where a process's log goes. `STENCIL_LOG` chooses how much, such as `debug`.
 
-use tracing_subscriber::EnvFilter;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
 
-/// Sends warnings to the terminal. `STENCIL_LOG` asks for more, such as `debug`.
+use tracing_subscriber::prelude::*;
+use tracing_subscriber::{EnvFilter, fmt};
+
+use crate::{Result, folder};
+
+/// A longer file becomes the `.old` one.
+const FILE_BYTES_MAX: u64 = 32 << 20;
+const QUEUED_LINES_MAX: usize = 4096;
+
+/// Sends warnings to the terminal.
 pub(crate) fn to_terminal() {
     let log = tracing_subscriber::fmt().with_env_filter(filter("warn"));
-    let _ = log.with_writer(std::io::stderr).try_init();
+    let _ = log.with_writer(io::stderr).try_init();
+}
+
+/// Writes JSON lines to `logs/NAME.log` in a data folder, and with `echo` text to standard error.
+pub(crate) fn to_folder(data: &Path, name: &str, echo: bool) -> Result<()> {
+    let path = folder::create(&data.join("logs"))?.join(format!("{name}.log"));
+    let file = Rotating::open(path).map_err(|error| folder::unwritable(data, &error))?;
+    let json = fmt::layer().json().flatten_event(true).with_span_list(false);
+    let text = echo.then(|| fmt::layer().with_ansi(false).with_writer(Queue::to(io::stderr())));
+    let log = tracing_subscriber::registry().with(filter("info,openraft=off"));
+    let _ = log.with(json.with_writer(Queue::to(file))).with(text).try_init();
+    Ok(())
 }
 
 fn filter(default: &str) -> EnvFilter {
     EnvFilter::try_from_env("STENCIL_LOG").unwrap_or_else(|_| EnvFilter::new(default))
+}
+
+/// Hands lines to a thread of their own. A stuck disk drops lines, and never delays a heartbeat.
+struct Queue(mpsc::SyncSender<Vec<u8>>);
+
+impl Queue {
+    fn to(mut sink: impl Write + Send + 'static) -> Arc<Self> {
+        let (queue, lines) = mpsc::sync_channel::<Vec<u8>>(QUEUED_LINES_MAX);
+        let write = move || lines.iter().for_each(|line| drop(sink.write_all(&line)));
+        let _ = std::thread::Builder::new().name("log".into()).spawn(write);
+        Arc::new(Self(queue))
+    }
+}
+
+impl Write for &Queue {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let _ = self.0.try_send(line.to_vec());
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct Rotating {
+    path: PathBuf,
+    file: File,
+}
+
+impl Rotating {
+    fn open(path: PathBuf) -> io::Result<Self> {
+        Ok(Self { file: File::options().create(true).append(true).open(&path)?, path })
+    }
+}
+
+impl Write for Rotating {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        if self.file.metadata()?.len() > FILE_BYTES_MAX {
+            fs::rename(&self.path, self.path.with_extension("old"))?;
+            *self = Self::open(self.path.clone())?;
+        }
+        self.file.write(line)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

@@ -23,6 +23,10 @@ impl Program {
         Self::new([std::env::current_exe().unwrap_or_else(|_| "stencil".into())])
     }
 
+    pub(crate) fn words(&self) -> &[OsString] {
+        &self.0
+    }
+
     /// A command that lacks only its subcommand and options.
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.0[0]);

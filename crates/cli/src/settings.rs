@@ -20,8 +20,10 @@ pub(crate) fn parse(args: Vec<OsString>) -> Result<CommandLine, clap::Error> {
             clap::Error::raw(ErrorKind::InvalidValue, format!("in {}: {why}\n", path.display()))
         })?;
     }
-    if let Some(cluster) = std::env::var_os("STENCIL_CLUSTER").filter(|value| !value.is_empty()) {
-        command = default_everywhere(command, "cluster", &[cluster]);
+    for (variable, option) in [("STENCIL_CLUSTER", "cluster"), ("STENCIL_JOB", "name")] {
+        if let Some(value) = std::env::var_os(variable).filter(|value| !value.is_empty()) {
+            command = default_everywhere(command, option, &[value]);
+        }
     }
     CommandLine::from_arg_matches(&command.try_get_matches_from(args)?)
 }

@@ -2,6 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
+use stencil_client::Cluster;
+
 use crate::{Context, Result, Shape, TemporaryCluster};
 
 /// Names a cluster that must exist.
@@ -10,6 +12,13 @@ pub struct ClusterArg {
     /// The cluster's folder [env: STENCIL_CLUSTER]
     #[arg(long = "cluster", value_name = "DIR")]
     pub folder: PathBuf,
+}
+
+impl ClusterArg {
+    /// A client of the cluster.
+    pub fn connect(&self) -> Result<Cluster> {
+        Ok(Cluster::connect(&self.folder)?)
+    }
 }
 
 /// Chooses between a running cluster, a temporary one, and the reference run.

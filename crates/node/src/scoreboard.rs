@@ -6,8 +6,8 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
@@ -129,7 +129,8 @@ mod tests {
     fn a_confession_clears_the_other_running_tasks() {
         let file = create(3).unwrap();
         let board = Scoreboard::map(&file).unwrap();
-        let begin = move |core, name| board.begin(core, JobId(7), name, PartitionId(5), Iteration(9));
+        let begin =
+            move |core, name| board.begin(core, JobId(7), name, PartitionId(5), Iteration(9));
         let names = || suspects(&file, 3).into_iter().map(|(_, at)| at.kernel).collect::<Vec<_>>();
         begin(0, "a name that is longer than its successor");
         board.end(0);

@@ -2,10 +2,17 @@
 
 mod bench;
 mod completions;
+mod events;
+mod init;
+mod jobs;
+mod requests;
+mod status;
+mod submit;
+mod up;
 
 use std::path::PathBuf;
 
-use crate::{Context, Result, logging};
+use crate::{ClusterArg, Context, Result, Shape, local, logging, roles};
 
 const EXIT_CODES: &str = "\
 Exit codes: 0 done, 1 job failed, 2 bad input, 3 refused, 4 outcome unknown (retry with --key).";
@@ -26,17 +33,77 @@ pub(crate) struct CommandLine {
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
+    /// Start a cluster on this host, restart what has died in it, or add machines to it
+    Up(up::Args),
+    /// End the cluster that `up` started. Its jobs and checkpoints stay in its folder
+    Down(ClusterArg),
+    /// Show a cluster's processes and jobs
+    Status(ClusterArg),
+    /// Have the cluster run a driver, and run it again if it dies
+    Submit(submit::Args),
+    /// List the jobs
+    Jobs(ClusterArg),
+    /// Show a job's progress until it ends, and fail if it does
+    Wait(JobArg),
+    /// Show what has happened to a job
+    Events(events::Args),
+    /// Say what a slow or stalled job waits for
+    Why(JobArg),
+    /// End a job
+    Cancel(requests::Cancel),
+    /// Move partitions of a running job to other workers
+    Move(requests::Move),
+    /// Take all work off a machine, and keep it off
+    Drain(requests::Drain),
+    /// Let a drained machine take work again
+    Undrain(requests::Drain),
     /// Run a benchmark
     #[command(subcommand)]
     Bench(bench::Bench),
     /// Print a completion script for a shell
     Completions(completions::Args),
+    /// Make the folder of a cluster that spans machines
+    Init(init::Args),
+    /// Run a machine's node and its workers, in the foreground
+    Node(roles::node::Args),
+    #[command(hide = true)]
+    Worker(roles::worker::Args),
+    /// Hold a temporary cluster until standard input closes
+    #[command(hide = true)]
+    Keeper(Shape),
+}
+
+/// Names a job in a cluster.
+#[derive(clap::Args)]
+pub(crate) struct JobArg {
+    /// The job's name
+    name: String,
+    #[command(flatten)]
+    cluster: ClusterArg,
 }
 
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
-        logging::to_terminal();
+        if !matches!(self, Self::Node(_) | Self::Worker(_)) {
+            logging::to_terminal();
+        }
         match self {
+            Self::Up(args) => up::up(args, context),
+            Self::Down(cluster) => up::down(cluster, context),
+            Self::Status(cluster) => status::run(cluster, context),
+            Self::Submit(args) => submit::run(args, context),
+            Self::Jobs(cluster) => jobs::run(cluster, context),
+            Self::Wait(job) => events::wait(&job.cluster.connect()?, &job.name, context),
+            Self::Events(args) => events::run(args, context),
+            Self::Why(job) => events::why(job, context),
+            Self::Cancel(args) => requests::cancel(args, context),
+            Self::Move(args) => requests::move_partitions(args, context),
+            Self::Drain(args) => requests::drain(args, true, context),
+            Self::Undrain(args) => requests::drain(args, false, context),
+            Self::Init(args) => init::run(args, context),
+            Self::Node(args) => roles::node::run(args, context),
+            Self::Worker(args) => roles::worker::run(args, context),
+            Self::Keeper(shape) => local::keep(&context.program, &shape),
             Self::Bench(bench) => bench.run(context),
             Self::Completions(args) => completions::run(args),
         }

@@ -1,7 +1,15 @@
 //! A whole cluster on this host, with folders standing in for machines.
 
+mod census;
+mod layout;
+mod ports;
 mod shape;
+mod start;
 mod temporary;
 
+pub(crate) use census::Census;
+pub(crate) use layout::Layout;
 pub use shape::Shape;
+pub(crate) use start::{Lifetime, up};
 pub use temporary::TemporaryCluster;
+pub(crate) use temporary::keep;

@@ -2,21 +2,22 @@
 
 use clap::value_parser;
 
+const HEADING: &str = "Size of the local cluster";
+
 /// The size asked for. What is left out is chosen to fit this host.
 #[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
-#[command(next_help_heading = "Size of the local cluster")]
 pub struct Shape {
     /// Controllers: 1, 3 or 5. With 3, any one may fail [default: 3]
-    #[arg(long, value_name = "N", value_parser = controller_count)]
+    #[arg(long, help_heading = HEADING, value_name = "N", value_parser = controller_count)]
     pub controllers: Option<u32>,
     /// Stand-in machines, each with its own folder. Checkpoints need 3 [default: 3 or 4]
-    #[arg(long, value_name = "M", value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, help_heading = HEADING, value_name = "M", value_parser = value_parser!(u32).range(1..))]
     pub machines: Option<u32>,
     /// Workers on each machine [default: 1]
-    #[arg(long, value_name = "W")]
+    #[arg(long, help_heading = HEADING, value_name = "W")]
     pub workers: Option<u32>,
     /// Cores for each worker [default: an even share of this host's]
-    #[arg(long, value_name = "C", value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, help_heading = HEADING, value_name = "C", value_parser = value_parser!(u32).range(1..))]
     pub cores: Option<u32>,
 }
 

@@ -3,11 +3,15 @@
 //! That program can be killed at any moment, so it cannot be the one to clean up. A keeper process
 //! starts the cluster, waits for its standard input to close, and then removes it.
 
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 
+use rustix::process::WaitOptions;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::{Census, Lifetime, up};
 use crate::{Error, Program, Result, Shape};
 
 /// A running local cluster. Its processes and folder go when this is dropped or this process dies.
@@ -23,7 +27,7 @@ impl TemporaryCluster {
         let failed = |error| Error::failed(format!("cannot start a local cluster: {error}"));
         let mut command = program.command();
         // In a group of its own, Ctrl-C does not reach it.
-        command.arg("keeper").args(shape.options()).process_group(0);
+        command.arg("keeper").args(shape.options()).env("STENCIL_CONFIG", "").process_group(0);
         let mut keeper =
             command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().map_err(failed)?;
         let mut output = BufReader::new(keeper.stdout.take().expect("it is piped"));
@@ -45,6 +49,36 @@ impl TemporaryCluster {
 impl Drop for TemporaryCluster {
     fn drop(&mut self) {
         // Waiting closes its standard input first.
-        let _ = self.keeper.wait();
+        let killed = self.keeper.wait().is_ok_and(|status| status.code().is_none());
+        if killed && self.folder.exists() {
+            let _ = Census::take(&self.folder).end();
+            let _ = std::fs::remove_dir_all(&self.folder);
+        }
     }
+}
+
+/// The keeper process.
+pub(crate) fn keep(program: &Program, shape: &Shape) -> Result<()> {
+    let runtime = crate::roles::runtime()?;
+    let _inside = runtime.enter();
+    let catch = |kind| signal(kind).map_err(Error::failed);
+    let (mut terminate, mut hang_up) =
+        (catch(SignalKind::terminate())?, catch(SignalKind::hangup())?);
+    let folder = tempfile::Builder::new().prefix("stencil-").tempdir();
+    let folder =
+        folder.map_err(|error| crate::folder::unwritable(&std::env::temp_dir(), &error))?;
+    let started = up(program, folder.path(), shape, Lifetime::ThisThread);
+    if started.is_ok() && writeln!(io::stdout(), "{}", folder.path().display()).is_ok() {
+        std::thread::spawn(|| while rustix::process::wait(WaitOptions::empty()).is_ok() {});
+        let (tell, input_closed) = tokio::sync::oneshot::channel();
+        std::thread::spawn(|| tell.send(io::copy(&mut io::stdin(), &mut io::sink())));
+        runtime.block_on(async {
+            tokio::select! {
+                _ = input_closed => {}
+                _ = terminate.recv() => {}
+                _ = hang_up.recv() => {}
+            }
+        });
+    }
+    started.and(Census::take(folder.path()).end())
 }

@@ -16,7 +16,7 @@ use crate::{Error, Result};
 const ANSWER_MAX: Duration = Duration::from_secs(2);
 
 /// The state of a cluster.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     /// The leader's address, if one answered.
     pub leader: Option<String>,

@@ -148,7 +148,9 @@ fn a_node_that_is_cut_off_never_gives_up() {
     rig.pass(3_600_000);
     let actions = rig.pass(10_000);
     for address in CONTROLLERS {
-        assert!(count(&actions, |action| matches!(action, Action::Dial(_, to) if to == address)) > 0);
+        assert!(
+            count(&actions, |action| matches!(action, Action::Dial(_, to) if to == address)) > 0
+        );
     }
 }
 
@@ -207,7 +209,8 @@ fn a_crash_with_no_leader_is_reported_to_the_next() {
 
 #[test]
 fn a_driver_that_lost_the_cluster_is_run_again() {
-    let start = || ToNode::StartDriver(JobId(1), "j".into(), Driver { files: vec![], command: vec![] });
+    let start =
+        || ToNode::StartDriver(JobId(1), "j".into(), Driver { files: vec![], command: vec![] });
     let refused = DriverEnd::Exited(3, String::new());
     let report = |end| [Action::Send(CallId(0), FromNode::DriverEnded(JobId(1), end))];
     let mut rig = Rig::led();

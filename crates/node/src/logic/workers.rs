@@ -102,7 +102,12 @@ impl Workers {
     }
 
     /// Arranges a successor, and returns the process unless the leader knows that it is gone.
-    pub fn on_ended(&mut self, index: u32, now: u64, actions: &mut Actions) -> Option<WorkerProcess> {
+    pub fn on_ended(
+        &mut self,
+        index: u32,
+        now: u64,
+        actions: &mut Actions,
+    ) -> Option<WorkerProcess> {
         let slot = &mut self.slots[index as usize];
         let (process, young) = match &slot.state {
             State::Running(run) => {

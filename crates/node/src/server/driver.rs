@@ -79,7 +79,8 @@ async fn live(
 
 fn command(config: &Config, words: &[String]) -> io::Result<Command> {
     let (program, args) = words.split_first().ok_or(io::Error::other("the command is empty"))?;
-    let mut command = if program == "stencil" { config.own_command() } else { Command::new(program) };
+    let mut command =
+        if program == "stencil" { config.own_command() } else { Command::new(program) };
     command.args(args);
     Ok(command)
 }

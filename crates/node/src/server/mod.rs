@@ -96,7 +96,7 @@ struct Server {
 
 /// Runs a node. It returns only if it cannot start.
 pub async fn serve(config: Config) -> Result<(), ServeError> {
-    let folder = config.data_dir.join("store");
+    let folder = config.data_dir.join("checkpoints");
     let store = StoreServer::start(&folder, config.store_listen(), &config.access).await?;
     let settings = Settings {
         machine: config.machine.clone(),

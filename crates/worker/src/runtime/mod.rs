@@ -36,8 +36,8 @@ pub struct Config {
     pub cores: u32,
     /// How much it may hold.
     pub memory_bytes: u64,
-    /// Where it listens for other workers, on any free port.
-    pub listen: IpAddr,
+    /// Where it listens for other workers, with port 0 for any.
+    pub listen: SocketAddr,
     /// Where they reach it.
     pub advertise: IpAddr,
     /// The cluster's credentials.
@@ -79,7 +79,7 @@ pub enum StartError {
 /// Runs a worker for as long as the process lives, or until `config.leader` is closed.
 pub async fn serve(config: Config) -> Result<(), StartError> {
     let Config { name, incarnation, cores, memory_bytes, access, observer, .. } = config;
-    let mesh = Mesh::bind(SocketAddr::new(config.listen, 0), &access)?;
+    let mesh = Mesh::bind(config.listen, &access)?;
     let address = SocketAddr::new(config.advertise, mesh.local_addr().port());
     let info = WorkerInfo { name, incarnation, address, cores, memory_bytes };
     let shared =

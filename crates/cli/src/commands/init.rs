@@ -1,0 +1,40 @@
+//! `stencil init`.
+
+use std::collections::BTreeSet;
+
+use serde_json::json;
+use stencil_net::Access;
+
+use crate::{ClusterArg, Context, Error, Result, folder, host};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Where the 1, 3 or 5 controllers will listen
+    #[arg(long, required = true, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(value_parser = host::host_and_port)]
+    controllers: Vec<String>,
+}
+
+pub(crate) fn run(Args { cluster, controllers }: Args, context: &Context) -> Result<()> {
+    let distinct = controllers.iter().collect::<BTreeSet<_>>().len();
+    if distinct != controllers.len() || ![1, 3, 5].contains(&distinct) {
+        return Err(Error::bad_input("give 1, 3 or 5 different addresses for the controllers"));
+    }
+    let path = folder::create(&cluster.folder)?;
+    let (access, _) = Access::create(&path)?;
+    folder::write_controllers(&path, &controllers)?;
+    let folder = cluster.folder.display().to_string();
+    let summary =
+        json!({ "cluster": folder, "id": access.cluster_id(), "controllers": controllers });
+    context.emit(&summary, || {
+        format!(
+            "Made {folder}. Copy it to every machine (`scp -rp`), and then run\n\
+             \x20 on each controller:  stencil controller --cluster {folder} --data DIR\n\
+             \x20 on every machine:    stencil node --cluster {folder} --data DIR\n\
+             Users need only `client.access` and `controllers`. Either access file lets its holder run code."
+        )
+    });
+    Ok(())
+}

@@ -1,0 +1,68 @@
+//! `stencil jobs`.
+
+use serde_json::{Value, json};
+use stencil_protocol::client::Outcome;
+use stencil_protocol::status::{JobState, JobStatus};
+
+use crate::table::{self, optional};
+use crate::{ClusterArg, Context, Result};
+
+pub(crate) fn run(cluster: ClusterArg, context: &Context) -> Result<()> {
+    let status = cluster.connect()?.status()?;
+    if status.leader.is_none() {
+        context.note("No controller leads, so this may be out of date.");
+    }
+    if context.json {
+        status.jobs.iter().for_each(|job| context.emit(&to_json(job), || ""));
+    } else if status.jobs.is_empty() {
+        context.note("There are no jobs.");
+    } else {
+        context.emit(&(), || to_table(&status.jobs));
+    }
+    Ok(())
+}
+
+/// The state in a word, and its cause if it has one.
+fn state(job: &JobStatus) -> (&'static str, Option<String>) {
+    match &job.state {
+        JobState::Queued => ("queued", None),
+        JobState::Running => ("running", None),
+        JobState::WaitingForMachines(machines) => ("waiting", Some(super::events::needs(machines))),
+        JobState::Ended(Outcome::Finished) => ("finished", None),
+        JobState::Ended(Outcome::Cancelled) => ("cancelled", None),
+        JobState::Ended(Outcome::Failed(failure)) => ("failed", Some(failure.to_string())),
+    }
+}
+
+pub(super) fn to_json(job: &JobStatus) -> Value {
+    let (state, reason) = state(job);
+    let worker =
+        |(name, held): &(_, u64)| json!({ "worker": format!("{name}"), "partitions": held });
+    let mut object = json!(job);
+    object["state"] = json!(state);
+    object["reason"] = json!(reason);
+    object["workers"] = job.workers.iter().map(worker).collect();
+    if let JobState::WaitingForMachines(machines) = &job.state {
+        object["machines"] = json!(machines);
+    }
+    object
+}
+
+pub(super) fn to_table(jobs: &[JobStatus]) -> String {
+    let row = |job: &JobStatus| {
+        let (state, reason) = state(job);
+        let expected = job.iterations.map(|total| format!("/{total}")).unwrap_or_default();
+        let policy = (job.state == JobState::Running).then(|| job.checkpoint_policy.clone());
+        [
+            job.name.clone(),
+            state.to_owned(),
+            format!("{}{expected}", job.iteration),
+            optional(job.checkpoint),
+            job.partitions.to_string(),
+            job.workers.len().to_string(),
+            reason.or(policy).unwrap_or_default().lines().next().unwrap_or_default().to_owned(),
+        ]
+    };
+    let header = ["JOB", "STATE", "ITERATION", "SAVED", "PARTITIONS", "WORKERS", "NOTE"];
+    table::render(header, jobs.iter().map(row))
+}

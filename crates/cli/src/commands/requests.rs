@@ -1,0 +1,121 @@
+//! `stencil cancel`, `move`, `drain` and `undrain`: requests that are applied at most once.
+
+use serde_json::json;
+use stencil_client::Key;
+use stencil_model::PartitionId;
+use stencil_protocol::client::{Moves, RetryKey};
+use stencil_protocol::{MachineName, WorkerName};
+
+use super::JobArg;
+use crate::table::count;
+use crate::{ClusterArg, Context, Error, Exit, Result};
+
+#[derive(clap::Args)]
+pub(crate) struct KeyArg {
+    /// Any text. However often a request is repeated under one key, it is applied once
+    #[arg(long, value_name = "KEY")]
+    key: Option<String>,
+}
+
+impl KeyArg {
+    /// Sends a request, and reports it as accepted, refused or unknown.
+    pub fn send(
+        &self,
+        context: &Context,
+        accepted: &str,
+        request: impl FnOnce(Key) -> stencil_client::Result<()>,
+    ) -> Result<()> {
+        let name = self.key.clone().unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
+        let digest = blake3::hash(name.as_bytes());
+        let key =
+            RetryKey(u128::from_le_bytes(*digest.as_bytes().first_chunk().expect("32 bytes")));
+        // A key from outside may have been sent before, so no silence can mean "never applied".
+        let key = if self.key.is_some() { Key::Again(key) } else { Key::First(key) };
+        let result = request(key).map_err(|error| match error {
+            stencil_client::Error::Unknown { why, .. } => Error::unknown(format!(
+                "the outcome is unknown ({why}); it is safe to repeat this with --key {name}"
+            )),
+            error => error.into(),
+        });
+        let outcome = match result.as_ref().map_err(|error| error.exit) {
+            Ok(()) => "accepted",
+            Err(Exit::Refused) => "refused",
+            Err(Exit::Unknown) => "unknown",
+            Err(_) => return result,
+        };
+        if context.json || result.is_ok() {
+            context.emit(&json!({ "outcome": outcome, "key": name }), || accepted);
+        }
+        result
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Cancel {
+    #[command(flatten)]
+    job: JobArg,
+    #[command(flatten)]
+    key: KeyArg,
+}
+
+pub(crate) fn cancel(Cancel { job, key }: Cancel, context: &Context) -> Result<()> {
+    let cluster = job.cluster.connect()?;
+    key.send(context, &format!("Cancelled {}.", job.name), |key| cluster.cancel(&job.name, key))
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Move {
+    #[command(flatten)]
+    job: JobArg,
+    /// Move this many partitions, of the cluster's choosing
+    #[arg(long, value_name = "N", required_unless_present = "partitions")]
+    #[arg(conflicts_with_all = ["partitions", "to"])]
+    count: Option<u32>,
+    /// Move these partitions
+    #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+    partitions: Vec<u32>,
+    /// The worker to move them to, such as m2/0 [default: the cluster's choice]
+    #[arg(long, value_name = "MACHINE/INDEX", value_parser = worker_name)]
+    to: Option<WorkerName>,
+    #[command(flatten)]
+    key: KeyArg,
+}
+
+pub(crate) fn move_partitions(args: Move, context: &Context) -> Result<()> {
+    let cluster = args.job.cluster.connect()?;
+    let moved = count(args.count.unwrap_or(args.partitions.len() as u32), "partition");
+    let named = || Moves::Named(args.partitions.into_iter().map(PartitionId).collect(), args.to);
+    let moves = args.count.map_or_else(named, Moves::Count);
+    let name = &args.job.name;
+    let accepted = format!("Moving {moved} of {name}.");
+    args.key.send(context, &accepted, |key| cluster.move_partitions(name, moves, key))
+}
+
+/// A machine alone means its first worker.
+fn worker_name(text: &str) -> std::result::Result<WorkerName, &'static str> {
+    let (machine, index) = text.split_once('/').unwrap_or((text, "0"));
+    let index =
+        index.parse().map_err(|_| "give a name that `stencil status` lists, such as m2/0")?;
+    Ok(WorkerName { machine: MachineName(machine.to_owned()), index })
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Drain {
+    /// The machine, as `stencil status` names it
+    machine: String,
+    #[command(flatten)]
+    cluster: ClusterArg,
+    #[command(flatten)]
+    key: KeyArg,
+}
+
+pub(crate) fn drain(args: Drain, drained: bool, context: &Context) -> Result<()> {
+    let cluster = args.cluster.connect()?;
+    let accepted = match drained {
+        true => {
+            format!("Work is moving off {}. `stencil status` shows when it is idle.", args.machine)
+        }
+        false => format!("{} takes work again.", args.machine),
+    };
+    args.key.send(context, &accepted, |key| cluster.drain(MachineName(args.machine), drained, key))
+}

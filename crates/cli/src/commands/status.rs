@@ -1,0 +1,115 @@
+//! `stencil status`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde_json::{Value, json};
+use stencil_client::Status;
+use stencil_protocol::status::{Process, Role};
+
+use super::jobs;
+use crate::local::{Census, Layout};
+use crate::table::{self, optional};
+use crate::{ClusterArg, Context, Result};
+
+/// People ask for the status when something is wrong, so it does not wait long.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Serialize)]
+struct Row {
+    #[serde(flatten)]
+    process: Process,
+    /// If false, it is running on this host, but the cluster has not heard from it.
+    connected: bool,
+}
+
+pub(crate) fn run(cluster: ClusterArg, context: &Context) -> Result<()> {
+    let asked = cluster.connect()?.with_patience(PATIENCE).status();
+    let census = Layout::read(&cluster.folder)?.map(|_| Census::take(&cluster.folder));
+    let mut status = match asked {
+        Err(stencil_client::Error::Unreachable(why))
+            if census.as_ref().is_some_and(|census| !census.processes.is_empty()) =>
+        {
+            context.note(format_args!("No controller answers: {why}"));
+            Status::default()
+        }
+        asked => asked?,
+    };
+    let rows = merge(std::mem::take(&mut status.processes), census);
+    context.emit(&to_json(&status, &rows), || to_text(&status, &rows));
+    Ok(())
+}
+
+/// Adds the local processes that no leader lists, and drops those that have died since.
+fn merge(listed: Vec<Process>, census: Option<Census>) -> Vec<Row> {
+    let key = |p: &Process| (p.role != Role::Controller, natural(&p.machine.0), p.index);
+    let mut rows = BTreeMap::new();
+    for process in census.iter().flat_map(|census| census.processes.clone()) {
+        rows.insert((key(&process), process.pid), Row { process, connected: false });
+    }
+    for process in listed {
+        let key = (key(&process), process.pid);
+        let has_died = census.as_ref().is_some_and(|census| census.would_have(&process));
+        if rows.contains_key(&key) || !has_died {
+            rows.insert(key, Row { process, connected: true });
+        }
+    }
+    rows.into_values().collect()
+}
+
+/// Sorts `m2` before `m10`.
+fn natural(name: &str) -> (String, usize, String) {
+    (name.trim_end_matches(|c: char| c.is_ascii_digit()).to_owned(), name.len(), name.to_owned())
+}
+
+fn to_json(status: &Status, rows: &[Row]) -> Value {
+    let excluded = status.excluded.iter();
+    let excluded =
+        excluded.map(|(machine, reason)| json!({ "machine": machine, "reason": reason }));
+    json!({
+        "leader": status.leader,
+        "processes": rows,
+        "jobs": status.jobs.iter().map(jobs::to_json).collect::<Vec<_>>(),
+        "excluded": excluded.collect::<Vec<_>>(),
+        "silent": status.silent,
+    })
+}
+
+fn to_text(status: &Status, rows: &[Row]) -> String {
+    let header = ["ROLE", "NAME", "PID", "ADDRESS", "STATE", "FOLDER"];
+    let mut sections = vec![table::render(header, rows.iter().map(|row| cells(row, status)))];
+    if !status.jobs.is_empty() {
+        sections.push(jobs::to_table(&status.jobs));
+    }
+    if !status.silent.is_empty() {
+        sections.push(format!("No answer from the controllers at {}.", status.silent.join(", ")));
+    }
+    if status.leader.is_none() {
+        sections.push("No controller leads, so jobs wait and requests are refused.".to_owned());
+    }
+    sections.join("\n\n")
+}
+
+fn cells(Row { process, connected }: &Row, status: &Status) -> [String; 6] {
+    let Process { machine, index, .. } = process;
+    let excluded = status.excluded.iter().find(|(excluded, _)| excluded == machine);
+    let (role, state) = match process.role {
+        Role::Controller => {
+            ("controller", if process.leader { "leader" } else { "follower" }.into())
+        }
+        Role::Node => ("node", excluded.map_or("up".into(), |(_, why)| why.clone())),
+        Role::Worker => {
+            let doing = process.job.as_ref().map_or("idle".into(), |job| format!("runs {job}"));
+            ("worker", format!("{doing}, {}", table::count(process.cores.unwrap_or(0), "core")))
+        }
+    };
+    [
+        role.to_owned(),
+        index.map_or(machine.to_string(), |index| format!("{machine}/{index}")),
+        process.pid.to_string(),
+        optional(Some(&process.address).filter(|address| !address.is_empty())),
+        if *connected { state } else { "not connected".to_owned() },
+        if index.is_some() { String::new() } else { process.data_dir.clone() },
+    ]
+}

@@ -1,0 +1,142 @@
+//! A cluster's folder, and the data folder of one controller or node.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// The version of every record that this crate writes.
+pub(crate) const FORMAT: u32 = 1;
+const CONTROLLERS_FILE: &str = "controllers";
+const IDENTITY_FILE: &str = "identity.json";
+/// A process that has just been killed holds its lock until the system has torn it down.
+const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+
+/// The controllers' addresses, from a cluster's folder.
+pub(crate) fn read_controllers(cluster: &Path) -> Result<Vec<String>> {
+    let path = cluster.join(CONTROLLERS_FILE);
+    let bad = |why: String| {
+        let mend = "copy it from the folder that `stencil init` made";
+        Error::bad_input(format!("cannot use {}: {why}; {mend}", path.display()))
+    };
+    let text = fs::read_to_string(&path).map_err(|error| bad(error.to_string()))?;
+    let addresses = text.split_whitespace().map(crate::host::host_and_port);
+    let addresses: Vec<_> = addresses.collect::<std::result::Result<_, _>>().map_err(bad)?;
+    if addresses.is_empty() { Err(bad("it lists no controller".into())) } else { Ok(addresses) }
+}
+
+pub(crate) fn write_controllers(cluster: &Path, addresses: &[String]) -> Result<()> {
+    replace(&cluster.join(CONTROLLERS_FILE), &addresses.join("\n"))
+}
+
+/// Makes a folder that only its owner can enter, unless it exists, and returns its real path.
+pub(crate) fn create(path: &Path) -> Result<PathBuf> {
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
+    made.and_then(|()| path.canonicalize()).map_err(|error| unwritable(path, &error))
+}
+
+pub(crate) fn unwritable(path: &Path, error: &io::Error) -> Error {
+    let path = path.display();
+    Error::bad_input(format!(
+        "cannot write to {path}: {error}; choose a folder that you can write to"
+    ))
+}
+
+/// Reads a JSON record that has a `format`, or `None` if there is no such file.
+pub(crate) fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    #[derive(Deserialize)]
+    struct Head {
+        format: u32,
+    }
+    let bad = |why: String| Error::bad_input(format!("cannot read {}: {why}", path.display()));
+    let damaged =
+        |error| bad(format!("it is damaged ({error}); restore it, or use another folder"));
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        bytes => bytes.map_err(|error| bad(error.to_string()))?,
+    };
+    if serde_json::from_slice::<Head>(&bytes).map_err(damaged)?.format > FORMAT {
+        return Err(bad("a newer release wrote it; upgrade Stencil".into()));
+    }
+    serde_json::from_slice(&bytes).map_err(damaged)
+}
+
+pub(crate) fn write_record(path: &Path, record: &impl Serialize) -> Result<()> {
+    replace(path, &serde_json::to_string_pretty(record).expect("records have string keys"))
+}
+
+/// Writes a file durably and all at once.
+fn replace(path: &Path, text: &str) -> Result<()> {
+    let folder = path.parent().expect("it is a file in a folder");
+    let write = || {
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        writeln!(file, "{text}")?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().map_err(|error| unwritable(folder, &error))
+}
+
+/// Whose a data folder is.
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    format: u32,
+    cluster: String,
+    role: String,
+}
+
+/// A data folder that this process alone is using.
+pub(crate) struct DataFolder {
+    pub path: PathBuf,
+    _lock: File,
+}
+
+impl DataFolder {
+    /// Whether a process of some cluster has ever run there.
+    pub fn is_claimed(path: &Path) -> bool {
+        path.join(IDENTITY_FILE).exists()
+    }
+
+    /// Takes the folder for `role` in the cluster with this id. If it refuses, nothing has changed.
+    pub fn claim(path: &Path, role: &str, cluster: &str) -> Result<Self> {
+        let path = create(path)?;
+        let refuse = |why: &str| {
+            let path = path.display();
+            Error::bad_input(format!("{path} {why}; give this {role} a --data folder of its own"))
+        };
+        let lock = File::open(&path).map_err(|error| unwritable(&path, &error))?;
+        if !lock_soon(&lock) {
+            return Err(refuse("is in use by another process"));
+        }
+        let record = path.join(IDENTITY_FILE);
+        match read_record::<Identity>(&record)? {
+            Some(found) if found.cluster != cluster => Err(refuse("belongs to another cluster")),
+            Some(found) if found.role != role => Err(refuse(&format!("is a {}'s", found.role))),
+            Some(_) => Ok(()),
+            None => {
+                let (cluster, role) = (cluster.to_owned(), role.to_owned());
+                write_record(&record, &Identity { format: FORMAT, cluster, role })
+            }
+        }?;
+        Ok(Self { path, _lock: lock })
+    }
+}
+
+/// Some shared file systems have no locks. They are no reason to refuse to run.
+fn lock_soon(file: &File) -> bool {
+    let start = Instant::now();
+    while let Err(fs::TryLockError::WouldBlock) = file.try_lock() {
+        if start.elapsed() > LOCK_PATIENCE {
+            return false;
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    true
+}

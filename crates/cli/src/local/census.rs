@@ -1,0 +1,197 @@
+//! Which processes belong to a local cluster.
+//!
+//! They are recognised by their command lines, and not by files of process ids. So the answer
+//! stays true when a folder is wiped or restored, or `up` is killed halfway.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
+use stencil_protocol::MachineName;
+use stencil_protocol::status::{Process, Role};
+
+use crate::{Error, Result};
+
+/// A process cannot die while it waits for a disk.
+const DEATH_PATIENCE: Duration = Duration::from_secs(60);
+/// The wait for dead processes to leave the process table, which in some containers they never do.
+const REAPING_PATIENCE: Duration = Duration::from_millis(300);
+
+/// A row of the system's process table.
+struct Entry {
+    pid: u32,
+    parent: u32,
+    /// With the id, it names a process for ever.
+    start_time: u64,
+    is_dead: bool,
+    is_stopped: bool,
+}
+
+impl Entry {
+    fn read(pid: u32) -> Option<Self> {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+        let (state, threads) = (*fields.first()?, *fields.get(17)?);
+        Some(Self {
+            pid,
+            parent: fields.get(1)?.parse().ok()?,
+            start_time: fields.get(19)?.parse().ok()?,
+            is_dead: state == "Z" && threads == "1",
+            is_stopped: state == "T",
+        })
+    }
+
+    /// The same process as it is now, unless it is gone.
+    fn again(&self) -> Option<Self> {
+        Self::read(self.pid).filter(|now| now.start_time == self.start_time)
+    }
+
+    fn words(&self) -> Vec<String> {
+        let line = fs::read(format!("/proc/{}/cmdline", self.pid)).unwrap_or_default();
+        String::from_utf8_lossy(&line).split_terminator('\0').map(String::from).collect()
+    }
+
+    fn kill(&self) {
+        let Some(pid) = Pid::from_raw(self.pid as i32) else { return };
+        // Opened before the check, so that the id cannot pass to a stranger in between.
+        let handle = pidfd_open(pid, PidfdFlags::empty());
+        if self.again().is_some() {
+            let _ = match handle {
+                Ok(handle) => pidfd_send_signal(handle, Signal::KILL),
+                Err(_) => kill_process(pid, Signal::KILL),
+            };
+        }
+    }
+}
+
+/// The processes of one local cluster at one moment.
+pub(crate) struct Census {
+    cluster: PathBuf,
+    /// Its controllers, nodes and workers.
+    pub processes: Vec<Process>,
+    /// Those, and everything that they started.
+    family: Vec<Entry>,
+}
+
+impl Census {
+    pub fn take(cluster: &Path) -> Self {
+        let cluster = cluster.canonicalize().or_else(|_| std::path::absolute(cluster));
+        let mut census =
+            Self { cluster: cluster.unwrap_or_default(), processes: vec![], family: vec![] };
+        let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let pids = pids.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        let mut table: Vec<_> = pids.filter_map(Entry::read).filter(|row| !row.is_dead).collect();
+        // Parents first.
+        table.sort_by_key(|row| (row.start_time, row.pid));
+        let mut pids = BTreeSet::new();
+        for row in table {
+            let is_descendant = pids.contains(&row.parent);
+            let process = if is_descendant { census.worker(&row) } else { census.server(&row) };
+            if is_descendant || process.is_some() {
+                pids.insert(row.pid);
+                census.family.push(row);
+            }
+            census.processes.extend(process);
+        }
+        census
+    }
+
+    /// The words by which `up` marks a controller or node, straight after its subcommand.
+    pub(super) fn marks(cluster: &Path, name: &str) -> [String; 3] {
+        [
+            format!("--cluster={}", cluster.display()),
+            format!("--data={}", cluster.join(name).display()),
+            format!("--machine={name}"),
+        ]
+    }
+
+    /// Whether the controller or node of this name is there.
+    pub fn has(&self, name: &str) -> bool {
+        self.processes.iter().any(|process| process.machine.0 == name)
+    }
+
+    /// Whether `up` started this process, so that it would be here if it were alive.
+    pub fn would_have(&self, process: &Process) -> bool {
+        Path::new(&process.data_dir).starts_with(self.cluster.join(&process.machine.0))
+            && !self.processes.is_empty()
+    }
+
+    pub fn is_stopped(&self, pid: u32) -> bool {
+        self.family.iter().any(|row| row.pid == pid && row.is_stopped)
+    }
+
+    /// Kills them all and waits until they are gone. They need no warning, since whatever they have
+    /// promised is on disk.
+    pub fn end(mut self) -> Result<()> {
+        // A node can start a child between the count and its own death, and that child follows it.
+        while !self.family.is_empty() {
+            self.family.iter().for_each(Entry::kill);
+            self.outwait(DEATH_PATIENCE, |row| !row.is_dead);
+            if let Some(row) = self.family.iter().filter_map(Entry::again).find(|row| !row.is_dead)
+            {
+                let pid = row.pid;
+                return Err(Error::failed(format!(
+                    "process {pid} will not end; it may be another user's, or stuck on a disk"
+                )));
+            }
+            self.outwait(REAPING_PATIENCE, |_| true);
+            self = Self::take(&self.cluster);
+        }
+        Ok(())
+    }
+
+    fn outwait(&self, patience: Duration, lingers: impl Fn(&Entry) -> bool) {
+        let start = Instant::now();
+        for row in &self.family {
+            while row.again().is_some_and(|row| lingers(&row)) && start.elapsed() < patience {
+                std::thread::sleep(Duration::from_millis(2));
+            }
+        }
+    }
+
+    fn server(&self, row: &Entry) -> Option<Process> {
+        let words = row.words();
+        let (role, name) = words.windows(4).find_map(|words| {
+            let role = match words[0].as_str() {
+                "controller" => Role::Controller,
+                "node" => Role::Node,
+                _ => return None,
+            };
+            let name = words[3].strip_prefix("--machine=")?;
+            (words[1..] == Self::marks(&self.cluster, name)).then_some((role, name))
+        })?;
+        self.sees_same_folder(row.pid).then(|| Process {
+            role,
+            machine: MachineName(name.to_owned()),
+            pid: row.pid,
+            data_dir: self.cluster.join(name).display().to_string(),
+            leader: false,
+            address: String::new(),
+            index: None,
+            cores: None,
+            job: None,
+        })
+    }
+
+    fn worker(&self, row: &Entry) -> Option<Process> {
+        let is_parent =
+            |process: &&Process| process.role == Role::Node && process.pid == row.parent;
+        let node = self.processes.iter().find(is_parent)?;
+        let [.., subcommand, name] = &row.words()[..] else { return None };
+        let index = name.rsplit_once('/')?.1.parse().ok().filter(|_| subcommand == "worker")?;
+        Some(Process { role: Role::Worker, pid: row.pid, index: Some(index), ..node.clone() })
+    }
+
+    /// In a container, the same path can be another cluster's folder.
+    fn sees_same_folder(&self, pid: u32) -> bool {
+        let identity = |path: String| fs::metadata(path).ok().map(|file| (file.dev(), file.ino()));
+        let cluster = self.cluster.display();
+        let mounts = |pid: &str| fs::read_link(format!("/proc/{pid}/ns/mnt")).ok();
+        let theirs = identity(format!("/proc/{pid}/root{cluster}"));
+        mounts(&pid.to_string()) == mounts("self")
+            || (theirs.is_some() && theirs == identity(cluster.to_string()))
+    }
+}

@@ -1,0 +1,178 @@
+//! Starting whatever a local cluster lacks, and waiting until all of it answers.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Signal, set_parent_process_death_signal, setsid};
+use stencil_client::Cluster;
+use stencil_protocol::status::Role;
+
+use super::layout::Part;
+use super::{Census, Layout, Shape};
+use crate::table::count;
+use crate::{Error, Program, Result, folder, host};
+
+/// How long `up` waits with no process becoming ready.
+const PATIENCE: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(10);
+const SPARE_FILES: u64 = 256;
+/// Where a process's last words go, such as why it could not start.
+const STDERR_FILE: &str = "logs/stderr.out";
+
+/// How long the processes that `up` starts may live.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lifetime {
+    UntilDown,
+    /// They are killed when the calling thread ends.
+    ThisThread,
+}
+
+/// A cluster that is ready.
+pub(crate) struct Up {
+    pub layout: Layout,
+    /// The controllers and nodes that had to be started.
+    pub started: Vec<String>,
+}
+
+/// Makes or restarts the cluster in `cluster`. If that fails, what it started is ended again.
+pub(crate) fn up(
+    program: &Program,
+    cluster: &Path,
+    shape: &Shape,
+    lifetime: Lifetime,
+) -> Result<Up> {
+    let cluster = folder::create(cluster)?;
+    // Two at once would each start what is missing.
+    let lock = File::open(&cluster).map_err(|error| folder::unwritable(&cluster, &error))?;
+    let _ = lock.lock();
+    let (mut layout, _ports) = match Layout::read(&cluster)? {
+        Some(layout) => (layout, Vec::new()),
+        None => Layout::found(&cluster, shape)?,
+    };
+    let census = Census::take(&cluster);
+    layout.fit(shape, |name| census.has(name))?;
+    // The leader inherits this limit, and has a connection to everyone.
+    host::require_files(SPARE_FILES + layout.machines.len() as u64 + u64::from(layout.workers()))?;
+    layout.write(&cluster)?;
+
+    let mut launch = Launch { program, cluster, lifetime, children: Vec::new() };
+    if let Err(error) = launch.until_ready(&layout, census) {
+        for (_, child) in &mut launch.children {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+        return Err(error);
+    }
+    Ok(Up { layout, started: launch.children.into_iter().map(|(name, _)| name).collect() })
+}
+
+struct Launch<'a> {
+    program: &'a Program,
+    cluster: PathBuf,
+    lifetime: Lifetime,
+    children: Vec<(String, Child)>,
+}
+
+impl Launch<'_> {
+    fn until_ready(&mut self, layout: &Layout, mut census: Census) -> Result<()> {
+        let client = Cluster::connect(&self.cluster)?.with_patience(Duration::ZERO);
+        let parts = layout.parts();
+        let (mut fewest, mut progressed) = (usize::MAX, Instant::now());
+        loop {
+            let round = Instant::now();
+            // Each round, since a process that was still dying at the last count may be gone now.
+            parts
+                .iter()
+                .filter(|part| !census.has(&part.name))
+                .try_for_each(|part| self.start(part))?;
+            self.check_children()?;
+            let (absent, has_leader) = absentees(&client, layout, &census);
+            if absent == 0 && has_leader {
+                return Ok(());
+            }
+            if absent < fewest {
+                (fewest, progressed) = (absent, Instant::now());
+            }
+            self.check_for_stall(&census, absent, progressed)?;
+            // Asking a large cluster costs it time that it needs for starting.
+            std::thread::sleep(round.elapsed().clamp(POLL, 20 * POLL));
+            census = Census::take(&self.cluster);
+        }
+    }
+
+    fn start(&mut self, part: &Part) -> Result<()> {
+        if self.children.iter().any(|(name, _)| *name == part.name) {
+            return Ok(());
+        }
+        let data = self.cluster.join(&part.name);
+        folder::create(&data.join("logs"))?;
+        let stderr = File::options().create(true).append(true).open(data.join(STDERR_FILE));
+        let stderr = stderr.map_err(|error| folder::unwritable(&data, &error))?;
+        let mut command = self.program.command();
+        command.arg(part.role).args(Census::marks(&self.cluster, &part.name));
+        command.args(&part.options).arg("--quiet");
+        // A config file's [node] and [controller] describe real machines, and not these.
+        command.env("STENCIL_CONFIG", "").stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr);
+        detach(&mut command, self.lifetime);
+        let child = command.spawn().map_err(|error| {
+            Error::failed(format!("cannot run {}: {error}", command.get_program().display()))
+        })?;
+        self.children.push((part.name.clone(), child));
+        Ok(())
+    }
+
+    fn check_children(&mut self) -> Result<()> {
+        for (name, child) in &mut self.children {
+            let Ok(Some(status)) = child.try_wait() else { continue };
+            let path = self.cluster.join(&name).join(STDERR_FILE);
+            let output = std::fs::read_to_string(&path).unwrap_or_default();
+            let last_error = output.lines().last().and_then(|line| line.strip_prefix("error: "));
+            return Err(match last_error.filter(|_| status.code().is_some()) {
+                Some(why) => Error::bad_input(format!("{name} could not start: {why}")),
+                None => Error::failed(format!("{name} ended ({status}); see {}", path.display())),
+            });
+        }
+        Ok(())
+    }
+
+    fn check_for_stall(&self, census: &Census, absent: usize, progressed: Instant) -> Result<()> {
+        if progressed.elapsed() < PATIENCE {
+            return Ok(());
+        }
+        let stopped = census.processes.iter().find(|process| census.is_stopped(process.pid));
+        Err(Error::failed(match stopped {
+            Some(process) => {
+                format!("{} is stopped; run: kill -CONT {}", process.machine, process.pid)
+            }
+            None => format!(
+                "the cluster did not become ready, with {} missing; see {}/*/logs",
+                count(absent, "member"),
+                self.cluster.display()
+            ),
+        }))
+    }
+}
+
+/// How many processes the controllers have not heard from, and whether one of them leads.
+fn absentees(client: &Cluster, layout: &Layout, census: &Census) -> (usize, bool) {
+    let listed = client.status().map(|status| status.processes).unwrap_or_default();
+    // The leader can list a dead process for a moment.
+    let alive: BTreeSet<_> = census.processes.iter().map(|process| process.pid).collect();
+    let present = listed.iter().filter(|process| alive.contains(&process.pid)).count();
+    let expected = layout.controllers.len() + layout.machines.len() + layout.workers() as usize;
+    let has_leader =
+        listed.iter().any(|process| process.role == Role::Controller && process.leader);
+    (expected.saturating_sub(present), has_leader)
+}
+
+/// Takes the child away from the terminal and its signals.
+#[allow(unsafe_code)]
+fn detach(command: &mut Command, lifetime: Lifetime) {
+    let signal = (lifetime == Lifetime::ThisThread).then_some(Signal::KILL);
+    let prepare = move || Ok(setsid().and_then(|_| set_parent_process_death_signal(signal))?);
+    // SAFETY: between fork and exec it makes two system calls, and allocates nothing.
+    unsafe { command.pre_exec(prepare) };
+}

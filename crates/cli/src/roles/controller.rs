@@ -1,0 +1,65 @@
+//! `stencil controller`.
+
+use std::net::SocketAddr;
+
+use stencil_controller::Config;
+
+use super::{Common, runtime};
+use crate::{Context, Error, Result, host};
+
+/// Enough for a small cluster. It takes one more for each node, worker and client.
+const FILES_MIN: u64 = 256;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    common: Common,
+    /// Which of the cluster's controllers this is [default: the one on this host]
+    #[arg(long, value_name = "HOST:PORT", value_parser = host::host_and_port)]
+    advertise: Option<String>,
+    /// Where to listen [default: the advertised port, on every interface]
+    #[arg(long, value_name = "IP:PORT", value_parser = host::host_and_port)]
+    listen: Option<String>,
+}
+
+pub(crate) fn run(args: Args, _: &Context) -> Result<()> {
+    host::require_files(FILES_MIN)?;
+    let membership = args.common.membership()?;
+    let advertise = own_address(&args, &membership.controllers)?;
+    let listen = args.listen.clone().unwrap_or_else(|| default_listen(&advertise));
+    let data = args.common.settle("controller", &membership)?;
+    let config = Config {
+        dir: data.path.clone(),
+        machine: args.common.machine(),
+        listen,
+        advertise,
+        controllers: membership.controllers,
+        access: membership.access,
+    };
+    runtime()?.block_on(stencil_controller::serve(config)).map_err(Error::bad_input)
+}
+
+fn own_address(args: &Args, controllers: &[String]) -> Result<String> {
+    let port = args.listen.as_deref().map(host::port_of);
+    let named = args.advertise.as_ref().or(args.listen.as_ref().filter(|a| controllers.contains(a)));
+    let is_ours = |address: &&String| match named {
+        Some(named) => *address == named,
+        None => port.is_none_or(|port| port == host::port_of(address)) && host::is_local(address),
+    };
+    match controllers.iter().filter(is_ours).collect::<Vec<_>>()[..] {
+        [address] => Ok(address.clone()),
+        _ => Err(Error::bad_input(format!(
+            "cannot tell which controller this is; give --advertise one of: {}",
+            controllers.join(", ")
+        ))),
+    }
+}
+
+fn default_listen(advertise: &str) -> String {
+    let port = host::port_of(advertise).unwrap_or_default();
+    match advertise.parse::<SocketAddr>() {
+        _ if host::is_loopback(advertise) => advertise.to_owned(),
+        Ok(address) => SocketAddr::new(host::every_interface(address.ip()), port).to_string(),
+        Err(_) => format!("0.0.0.0:{port}"),
+    }
+}

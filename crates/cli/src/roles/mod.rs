@@ -1,0 +1,99 @@
+//! The long-running processes of a cluster, and the start-up checks that they share.
+
+pub(crate) mod node;
+pub(crate) mod worker;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use stencil_net::{Access, Role, Service, connect_within};
+use stencil_protocol::MachineName;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinSet;
+
+use crate::folder::{self, DataFolder};
+use crate::{ClusterArg, Error, Result, host, logging};
+
+/// The time for controllers to object to the access file. Those that are not up yet cannot.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The options of both a controller and a node.
+#[derive(clap::Args)]
+pub(crate) struct Common {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// This process's own folder, on a local disk. Reuse it when restarting
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The machine's name, which must be unique [default: the host name]
+    #[arg(long, value_name = "NAME", value_parser = machine_name)]
+    machine: Option<String>,
+    /// Log only to the data folder, and not to standard error too
+    #[arg(long)]
+    quiet: bool,
+}
+
+/// What a cluster's folder says.
+struct Membership {
+    folder: PathBuf,
+    access: Access,
+    controllers: Vec<String>,
+}
+
+impl Common {
+    fn machine(&self) -> MachineName {
+        MachineName(self.machine.clone().unwrap_or_else(host::name))
+    }
+
+    fn membership(&self) -> Result<Membership> {
+        let folder = std::path::absolute(&self.cluster.folder).map_err(Error::bad_input)?;
+        let access = Access::load_from(&folder, Role::Cluster)?;
+        if access.role() != Role::Cluster {
+            return Err(Error::bad_input(stencil_net::Error::Forbidden));
+        }
+        Ok(Membership { controllers: folder::read_controllers(&folder)?, folder, access })
+    }
+
+    /// Takes the data folder and starts the log in it.
+    fn settle(&self, role: &str, membership: &Membership) -> Result<DataFolder> {
+        // Before the folder is stamped with the cluster of a wrong access file.
+        if !DataFolder::is_claimed(&self.data) {
+            runtime()?.block_on(probe(membership))?;
+        }
+        let data = DataFolder::claim(&self.data, role, membership.access.cluster_id())?;
+        logging::to_folder(&data.path, role, !self.quiet)?;
+        Ok(data)
+    }
+}
+
+/// Fails if a controller refuses our credentials or release, and none accepts them.
+async fn probe(membership: &Membership) -> Result<()> {
+    let mut dials = JoinSet::new();
+    for address in membership.controllers.clone() {
+        let access = membership.access.clone();
+        dials.spawn(async move {
+            (connect_within(&address, &access, Service::Driver, PROBE_TIMEOUT).await, address)
+        });
+    }
+    let mut verdict = Ok(());
+    while let Some(Ok((dial, address))) = dials.join_next().await {
+        match dial {
+            Ok(_) => return Ok(()),
+            Err(error) if error.is_misconfiguration() => {
+                verdict = Err(Error::bad_input(format!("cannot join {address}: {error}")));
+            }
+            Err(_) => {}
+        }
+    }
+    verdict
+}
+
+pub(crate) fn runtime() -> Result<Runtime> {
+    let runtime = Builder::new_current_thread().enable_all().build();
+    runtime.map_err(|error| Error::failed(format!("cannot start an event loop: {error}")))
+}
+
+fn machine_name(text: &str) -> std::result::Result<String, &'static str> {
+    let is_plain = !text.is_empty() && !text.contains(|c: char| c == '/' || c.is_whitespace());
+    is_plain.then(|| text.to_owned()).ok_or("a name may hold no slash or space")
+}

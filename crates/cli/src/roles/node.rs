@@ -1,0 +1,88 @@
+//! `stencil node`.
+
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+
+use stencil_node::Config;
+
+use super::{Common, runtime};
+use crate::{Context, Error, Result, host};
+
+const FILES_MIN: u64 = 256;
+/// The node's own for each worker, and the store's connections from it and its like elsewhere.
+const FILES_PER_WORKER: u64 = 12;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    common: Common,
+    /// Workers to keep running. With 0, the machine only holds checkpoints
+    #[arg(long, value_name = "W", default_value_t = 1)]
+    workers: u16,
+    /// Cores for each worker [default: an even share of all]
+    #[arg(long, value_name = "C", value_parser = clap::value_parser!(u32).range(1..))]
+    cores: Option<u32>,
+    /// The most state that each worker may hold, such as 16G [default: an even share of 45% of all]
+    #[arg(long, value_name = "SIZE", value_parser = host::parse_bytes)]
+    memory: Option<u64>,
+    /// The interface to listen on [default: every one, unless the cluster is on loopback]
+    #[arg(long, value_name = "IP")]
+    listen: Option<IpAddr>,
+    /// Where other machines reach this one [default: the address that reaches the controllers]
+    #[arg(long, value_name = "HOST")]
+    advertise: Option<String>,
+    /// Ports to use, for a firewall: one, and one more for each worker [default: any free ones]
+    #[arg(long, value_name = "FIRST-LAST", value_parser = port_range)]
+    ports: Option<RangeInclusive<u16>>,
+}
+
+pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
+    let workers = u32::from(args.workers);
+    host::require_files(FILES_MIN + FILES_PER_WORKER * u64::from(workers))?;
+    let membership = args.common.membership()?;
+    let advertise = match (&args.advertise, args.listen) {
+        (Some(name), _) => host::resolve(name)?,
+        (None, Some(listen)) if !listen.is_unspecified() => listen,
+        (None, _) => host::address_towards(&membership.controllers)?,
+    };
+    let open = if advertise.is_loopback() { advertise } else { host::every_interface(advertise) };
+    let listen = args.listen.unwrap_or(open);
+    let data = args.common.settle("node", &membership)?;
+    let config = Config {
+        machine: args.common.machine(),
+        access: membership.access,
+        cluster_dir: membership.folder,
+        data_dir: data.path.clone(),
+        controllers: membership.controllers,
+        workers,
+        cores: args.cores.unwrap_or_else(|| (host::cores() / workers.max(1)).max(1)),
+        memory_bytes: args.memory.unwrap_or_else(|| host::state_bytes_each(workers)),
+        listen,
+        advertise,
+        first_port: args.ports.map(|ports| first_port(ports, listen, args.workers)).transpose()?,
+        program: context.program.words().to_vec(),
+    };
+    runtime()?.block_on(stencil_node::serve(config)).map_err(Error::bad_input)
+}
+
+/// Checks the ports now, since a worker that cannot listen would only be restarted for ever.
+fn first_port(ports: RangeInclusive<u16>, listen: IpAddr, workers: u16) -> Result<u16> {
+    let (first, needed) = (*ports.start(), usize::from(workers) + 1);
+    if ports.len() < needed {
+        return Err(Error::bad_input(format!("--ports must cover {needed} ports; widen it")));
+    }
+    for port in ports.take(needed) {
+        std::net::TcpListener::bind((listen, port)).map_err(|error| {
+            Error::bad_input(format!("cannot listen on port {port}: {error}; choose other --ports"))
+        })?;
+    }
+    Ok(first)
+}
+
+fn port_range(text: &str) -> std::result::Result<RangeInclusive<u16>, &'static str> {
+    let ends = text.split_once('-').map(|(first, last)| (first.parse(), last.parse()));
+    match ends {
+        Some((Ok(first @ 1..), Ok(last))) if first <= last => Ok(first..=last),
+        _ => Err("give a range such as 7100-7199"),
+    }
+}

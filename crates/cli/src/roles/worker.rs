@@ -1,0 +1,56 @@
+//! `stencil worker`, which only a node runs.
+
+use std::sync::Arc;
+
+use stencil_kernels::Loader;
+use stencil_model::{Iteration, PartitionId};
+use stencil_net::{Access, Role};
+use stencil_node::{Scoreboard, Supervised};
+use stencil_protocol::JobId;
+use stencil_worker::{Config, TaskObserver};
+
+use super::runtime;
+use crate::{Context, Error, Result, logging};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The worker's name, for process listings. Its settings come on standard input
+    name: String,
+}
+
+struct Observer(Scoreboard);
+
+impl TaskObserver for Observer {
+    fn begin(&self, core: usize, job: JobId, kernel: &str, partition: PartitionId, at: Iteration) {
+        self.0.begin(core, job, kernel, partition, at);
+    }
+
+    fn end(&self, core: usize) {
+        self.0.end(core);
+    }
+}
+
+pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
+    let Supervised { setup, leader, scoreboard } = Supervised::attach().map_err(|error| {
+        let mend = "workers are started by `stencil node`";
+        Error::bad_input(format!("worker {} has no node ({error}); {mend}", args.name))
+    })?;
+    // A full disk is no reason to stay down.
+    if logging::to_folder(&setup.data_dir, &format!("worker-{}", setup.name.index), false).is_err()
+    {
+        logging::to_terminal();
+    }
+    let config = Config {
+        name: setup.name,
+        incarnation: setup.incarnation,
+        cores: setup.cores,
+        memory_bytes: setup.memory_bytes,
+        listen: setup.listen,
+        advertise: setup.advertise,
+        access: Access::load_from(&setup.cluster_dir, Role::Cluster)?,
+        loader: Arc::new(Loader::for_worker(context.kernels.clone())),
+        leader,
+        observer: Some(Arc::new(Observer(scoreboard))),
+    };
+    runtime()?.block_on(stencil_worker::serve(config)).map_err(Error::failed)
+}
