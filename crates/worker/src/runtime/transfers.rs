@@ -11,9 +11,6 @@ use tokio::task::AbortHandle;
 use super::shared::Shared;
 use crate::ShardData;
 
-/// Saving runs at this niceness, so that it takes the moments when a core is idle.
-const SAVING_NICENESS: i32 = 10;
-
 pub struct Transfers {
     access: Access,
     saving: Handle,
@@ -26,11 +23,7 @@ impl Transfers {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let saving = runtime.handle().clone();
         super::spawn("checkpoints".to_owned(), move || {
-            // Without the permission it merely competes with tasks.
-            let _ = rustix::process::setpriority_process(
-                Some(rustix::thread::gettid()),
-                SAVING_NICENESS,
-            );
+            stencil_checkpoint::lower_priority();
             runtime.block_on(std::future::pending())
         })?;
         Ok(Self { access, saving, save: None, restore: None })
@@ -41,10 +34,9 @@ impl Transfers {
         // The controller orders a checkpoint only when the one before is saved or given up.
         self.cancel(false);
         let save = self.saving.spawn(async move {
-            if let Err(error) = {
-                drop((access, data));
-                Err::<(), _>("checkpoints cannot be written yet")
-            } {
+            if let Err(error) =
+                stencil_checkpoint::write_shard(&access, seat.job, &write, data).await
+            {
                 shared.with(|state| {
                     state.engine.on_not_saved(seat, write.checkpoint, error.to_string())
                 });
@@ -56,10 +48,7 @@ impl Transfers {
     pub fn restore(&mut self, shared: &Arc<Shared>, seat: Seat, reads: Vec<PackRead>) {
         let (shared, access) = (shared.clone(), self.access.clone());
         let restore = self.saving.spawn(async move {
-            let read = {
-                drop(access);
-                Err(reads[0].pack)
-            };
+            let read = stencil_checkpoint::read_packs(&access, &reads).await;
             shared.with(|state| state.engine.on_restored(seat, read));
         });
         self.restore = Some(restore.abort_handle());
