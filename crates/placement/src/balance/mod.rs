@@ -7,7 +7,6 @@
 //! effort that comes to nothing doubles the rest before the next.
 
 mod model;
-mod rivals;
 mod search;
 mod speeds;
 mod survey;
@@ -156,15 +155,7 @@ impl Balancer {
                 self.measure(now_ms, reading, placement, structure)
             }
             Stage::Measuring(survey) if survey.is_complete() => {
-                let (reading, mut model) =
-                    survey.model(now_ms, &mut self.speeds, placement, structure);
-                if rivals::is("diffusion") {
-                    model.diffuse();
-                }
-                if rivals::is("recut") && self.patched_at_ms.is_none() {
-                    model.recut(structure);
-                }
-                model.trail.transfer_bytes = model.transfer_bytes();
+                let (reading, model) = survey.model(now_ms, &mut self.speeds, placement, structure);
                 self.search(now_ms, pace, reading, Box::new(model))
             }
             Stage::Measuring(survey) => {
@@ -199,9 +190,6 @@ impl Balancer {
             None => return None,
         };
         members.extend(survey::choose(&reading, placement, structure));
-        if rivals::is("diffusion") || rivals::is("recut") {
-            members.extend(placement.members());
-        }
         members.retain(|&member| placement.contains(member));
         self.stage = Stage::Measuring(Survey::new(now_ms, reading, &members));
         Some(Advice::Measure(members.into_iter().collect()))

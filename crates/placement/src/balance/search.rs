@@ -118,10 +118,8 @@ impl Model {
         let idlest = self.by_load.iter().map(|&(_, bin)| bin).take_while(has_room).filter(can_help);
         let nearby =
             vertices.iter().flat_map(|&v| self.graph.neighbours(v)).map(|v| self.owners[v]);
-        let mut partners: Vec<_> = nearby
-            .filter(has_room)
-            .chain(idlest.take(if super::rivals::is("diffusion") { 0 } else { FAR_PARTNERS }))
-            .collect();
+        let mut partners: Vec<_> =
+            nearby.filter(has_room).chain(idlest.take(FAR_PARTNERS)).collect();
         partners.sort_unstable();
         partners.dedup();
         partners

@@ -44,14 +44,6 @@ impl<'a> Tiles<'a> {
         })
     }
 
-    /// Along a Hilbert curve through the smallest cube that holds the grid.
-    pub fn hilbert(&self) -> Vec<usize> {
-        let axes = self.extents.len();
-        let longest = self.extents.iter().max().map_or(1, |&extent| extent.max(2));
-        let bits = ((longest - 1).ilog2() + 1).min(u128::BITS / axes as u32);
-        self.sorted_by(|&(mut point)| hilbert_index(&mut point[..axes], bits))
-    }
-
     /// Halves the members again and again, cutting their tiles across the longest axis.
     pub fn bisection(&self, bounds: &[usize]) -> Vec<usize> {
         let mut order: Vec<_> = (0..self.points.len()).collect();
@@ -82,37 +74,18 @@ impl<'a> Tiles<'a> {
     }
 }
 
-/// How far along the curve `point` lies, by Skilling's method (AIP Conf. Proc. 707, 2004).
-fn hilbert_index(point: &mut [u32], bits: u32) -> u128 {
-    // Undo the reflections and rotations of each level, which leaves a Gray code.
-    for level in (1..bits).rev() {
-        let below = (1 << level) - 1;
-        for axis in 0..point.len() {
-            if point[axis] >> level & 1 == 1 {
-                point[0] ^= below;
-            } else {
-                let differ = (point[0] ^ point[axis]) & below;
-                point[0] ^= differ;
-                point[axis] ^= differ;
-            }
-        }
-    }
-    let digits = (0..bits).rev().flat_map(|level| point.iter().map(move |at| at >> level & 1));
-    digits.fold(0, |index, digit| index << 1 | (index & 1 ^ u128::from(digit)))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn curves_step_from_a_tile_to_its_neighbour() {
+    fn thin_strips_step_from_a_tile_to_its_neighbour() {
         for extents in [&[16, 16][..], &[8, 8, 8], &[4, 4, 4, 4]] {
             let grid = Grid::new(extents);
             let partitions: Vec<_> = (0..grid.count() as u32).map(PartitionId).collect();
             let tiles = Tiles::new(&grid, &partitions);
-            for order in [tiles.hilbert(), tiles.strips(&[1, 0, 1, 1, 1, 1])] {
-                for pair in order.windows(2) {
+            for widths in [[0, 1, 1, 1, 1, 1], [1, 0, 1, 1, 1, 1]] {
+                for pair in tiles.strips(&widths).windows(2) {
                     let (a, b) = (tiles.points[pair[0]], tiles.points[pair[1]]);
                     assert_eq!(a.iter().zip(b).map(|(a, b)| a.abs_diff(b)).sum::<u32>(), 1);
                 }

@@ -18,26 +18,14 @@ pub(crate) fn first(structure: &Structure, placement: &Placement) -> Vec<Move> {
         (graph.len() as u64 * cores).div_ceil(placement.cores) as usize
     });
     let bounds: Vec<_> = [0].into_iter().chain(ends).collect();
-    if std::env::var("STENCIL_LAYOUTS").is_ok() {
-        let mut all = orders(structure, &graph, &bounds);
-        let begun = std::time::Instant::now();
-        all.push(bisect::order(&graph, &bounds));
-        let bisect_time = begun.elapsed();
-        let traffic: Vec<_> = all.iter().map(|order| traffic(&graph, order, &bounds) / 2).collect();
-        println!("ids, strips.., bisection, hilbert, graph ({bisect_time:?}): {traffic:?}");
-    }
-    let best = best_order(structure, &graph, &bounds);
+    let best = orders(structure, &graph, &bounds)
+        .into_iter()
+        .min_by_key(|order| traffic(&graph, order, &bounds))
+        .expect("the order of ids is always tried");
     let runs = placement.members().zip(bounds.windows(2));
     runs.flat_map(|(to, run)| best[run[0]..run[1]].iter().map(move |&vertex| (vertex, to)))
         .map(|(vertex, to)| Move { partition: graph.partitions[vertex], to })
         .collect()
-}
-
-pub(crate) fn best_order(structure: &Structure, graph: &Graph, bounds: &[usize]) -> Vec<usize> {
-    let orders = orders(structure, graph, bounds).into_iter();
-    orders
-        .min_by_key(|order| traffic(graph, order, bounds))
-        .expect("the order of ids is always tried")
 }
 
 /// Orders of the vertices that are worth trying. Run `i` is `bounds[i]..bounds[i + 1]`.
@@ -51,7 +39,7 @@ fn orders(structure: &Structure, graph: &Graph, bounds: &[usize]) -> Vec<Vec<usi
     if let Some(grid) = grid {
         let tiles = curves::Tiles::new(grid, &graph.partitions);
         orders.extend(tiles.strip_widths(bounds.len() - 1).map(|widths| tiles.strips(&widths)));
-        orders.extend([tiles.bisection(bounds), tiles.hilbert()]);
+        orders.push(tiles.bisection(bounds));
     }
     if topologies.contains(&Topology::Graph) {
         orders.push(bisect::order(graph, bounds));

@@ -6,16 +6,6 @@ use stencil_placement::*;
 use crate::jobs::{Job, members};
 
 #[test]
-#[ignore = "a study, not a check"]
-fn layouts() {
-    for workers in [8, 56, 1200] {
-        crate::run::Run::ocean(workers);
-    }
-    Job::grid(&[160, 150], 1200);
-    Job::grid(&[30, 30, 27], 1200);
-}
-
-#[test]
 fn a_grid_that_divides_is_tiled() {
     let job = Job::grid(&[40, 30], 60);
     assert_eq!(job.counts(), (20, 20));
