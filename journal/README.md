@@ -6,3 +6,5 @@ One file for each key design decision: the problem, the options with their numbe
 - [halo-transport](halo-transport.md): what a halo frame costs against bare TCP, and why each direction has its own connection.
 - [tape.md](tape.md): a worker's share is a tape and a cursor for each partition, not a task graph.
 - [exact-sums.md](exact-sums.md): the integer accumulator, and an oracle that was wrong.
+- [first-placement.md](first-placement.md): strips and bisection beat a Hilbert curve; try several orders and keep the best.
+- [balancer.md](balancer.md): direct trades with the idlest workers beat diffusion and recutting a curve.

@@ -1,0 +1,65 @@
+# The balancer: trade directly with the idlest workers
+
+**Problem.** An iteration takes as long as its busiest worker. With costs from 0.5 to 2 in a few hot
+regions, a placement by count leaves that worker at 1.4 to 2 times the mean. Moves are dear (a 16 MiB
+partition is a tenth of a second at 150 MB/s, and the job soon waits for it), and a hot partition is a
+tenth of a worker's load, where we want to be within 2 or 3%.
+
+## Three ways, on a model
+
+`crates/placement/tests/placement/run.rs` models a job: 20 partitions a worker, 16 MiB each, 2% noise,
+and a patch stalls everyone for as long as the busiest worker's transfers take. All figures here are
+**projected** by it, over a run of 60 s. The rivals are in commit 74b1047
+(`STENCIL_RIVAL=diffusion|recut cargo test --release -p stencil-placement study -- --ignored --nocapture`).
+
+- **Diffusion** passes border partitions to lighter neighbours until none can go, then swaps with neighbours.
+- **Recut** cuts the first placement's curve again by cost, then polishes with direct trades.
+- **Direct**: the busiest worker gives or swaps with a neighbour or one of the idlest workers anywhere.
+
+| Hot spots | Workers | Off: max/mean | Way | Max/mean at 3 s | At 60 s | Moved | Cut links | Goodput |
+|---|---|---|---|---|---|---|---|---|
+| Still | 8 | 1.44 | diffusion | 1.017 | 1.017 | 18% | 1.17x | 0.960 |
+| | | | recut | 1.014 | 1.014 | 21% | 1.67x | 0.965 |
+| | | | **direct** | 1.016 | 1.016 | 8% | 1.45x | **0.970** |
+| Still | 56 | 1.89 | diffusion | 1.062 | 1.041 | 49% | 1.12x | 0.894 |
+| | | | recut | 1.020 | 1.020 | 69% | 1.11x | 0.907 |
+| | | | **direct** | 1.024 | 1.024 | 12% | 1.34x | **0.953** |
+| Still | 1,200 | 1.96 | diffusion | 1.272 | 1.272 | 87% | 1.18x | 0.726 |
+| | | | recut | 1.051 | 1.026 | 101% | 1.47x | 0.877 |
+| | | | **direct** | 1.038 | 1.019 | 15% | 1.32x | **0.940** |
+| Cross the world in 1,000 s | 56 | 1.89 | diffusion | 1.074 | 1.128 | 70% | 1.19x | 0.817 |
+| | | | recut | 1.042 | 1.043 | 88% | 1.27x | 0.876 |
+| | | | **direct** | 1.037 | 1.018 | 27% | 1.44x | **0.919** |
+| In 200 s | 1,200 | 1.96 | diffusion | 1.357 | 2.748 | 311% | 1.24x | 0.333 |
+| | | | recut | 1.233 | 1.223 | 126% | 1.62x | 0.454 |
+| | | | **direct** | 1.111 | 1.079 | 65% | 1.63x | **0.797** |
+
+**Choice: direct.** Diffusion stops at a slope of one partition per border, which adds up across a wide
+hot region, and both rivals shift nearly every partition to relieve a few. The price is a third more cut
+links, which this model does not charge for. If halos are so large that this matters more than stalls,
+recutting once at the start would be the thing to add: at 56 workers it kept the cut at 1.11x.
+
+## What else mattered
+
+- **Reports are the trigger, and cost nothing.** A member's busy time over wall time gives its load with no
+  count of iterations. It must stand out in two windows in a row, by 2.5% plus twice the typical change
+  between windows. Only then is anyone asked about partitions, and only the busy, their neighbours and
+  enough of the idle. An effort that comes to nothing doubles the rest before the next, up to ten minutes.
+- **A slow machine can hold up the job with cores to spare.** At a third of the speed an 8 ms partition takes
+  24 ms, and the iteration should take 20. So a slow machine gets only cheap partitions, or none.
+- **Speed.** A jump in cost all along a worker's border hints that it is slow; a partition's change of cost
+  when it moves proves it. So the balancer measures once more after every patch.
+- **Stop the search at its best point,** counting the stall. The last trades often made one worker's
+  transfers longer for a small gain. With fast drift on 56 workers this raised goodput from 0.836 to 0.870.
+
+## What failed
+
+- Swapping any two partitions whose measured costs differed chased noise: with equal partitions and one
+  slow worker of 8, it moved 35% and tripled the cut. Requiring a 12% difference made that 13% and 1.74x.
+- Windows that doubled up to 2 s reacted late to drift (0.826 on 56 workers). Now they grow with the age
+  of the placement (0.836).
+- A slow machine that recovered stayed underused, as its partitions just looked cheap. A fall in all of a
+  slow member's costs is now put down to speed.
+
+**Left undone.** With 15% noise on 1,200 workers it stops at 1.22. It does not extrapolate a drift, so it
+is always half a period behind.
