@@ -87,4 +87,6 @@ pub enum Failure {
     Invalid(String),
     #[error("the driver failed: {0}")]
     Driver(String),
+    #[error("the job cannot be recovered: {0}")]
+    Unrecoverable(String),
 }

@@ -1,0 +1,142 @@
+//! One controller, free of I/O.
+
+use std::collections::VecDeque;
+
+use stencil_protocol::Term;
+use stencil_protocol::client::{FromDriver, Refusal, Reply, Request};
+use stencil_protocol::node::{FromNode, ToNode};
+use stencil_protocol::status::Process;
+use stencil_protocol::worker::{FromWorker, ToWorker};
+
+use crate::leader::{self, Leader};
+use crate::{Action, Command, ConnId, Now, Outgoing, State, Ticket};
+
+/// The longest that an owner should leave between calls to [`Controller::on_tick`].
+pub const TICK_MS: u64 = 20;
+
+/// The replicated state, and the leader's logic while this controller leads.
+///
+/// Call [`on_tick`](Self::on_tick), then any number of the other `on_` methods, and then
+/// [`poll`](Self::poll) until it gives nothing. What arrives between two polls is batched.
+pub struct Controller {
+    process: Process,
+    state: State,
+    now: Now,
+    leader: Option<Leader>,
+    /// The leader's address, while another leads.
+    following: Option<String>,
+    actions: VecDeque<Action>,
+}
+
+impl Controller {
+    /// A controller with an empty state that follows nobody. `process` describes it in statuses.
+    pub fn new(process: Process) -> Self {
+        let (state, now, actions) = Default::default();
+        Self { process, state, now, leader: None, following: None, actions }
+    }
+
+    /// Sets the time for the calls that follow, and runs what is due.
+    pub fn on_tick(&mut self, now: Now) {
+        self.now = now;
+        if let Some(leader) = &mut self.leader {
+            leader.on_tick(now);
+        }
+    }
+
+    /// Applies the next committed command.
+    pub fn on_apply(&mut self, command: Command) {
+        let applied = self.state.apply(command);
+        if let Some(leader) = &mut self.leader {
+            leader.on_applied(&self.state, applied);
+        }
+    }
+
+    /// The state as of the commands so far. It is quick, so that encoding can be done elsewhere.
+    pub fn snapshot(&self) -> State {
+        self.state.clone()
+    }
+
+    /// Replaces the state by a snapshot.
+    pub fn on_restore(&mut self, state: State) {
+        self.on_following(self.following.clone());
+        self.state = state;
+    }
+
+    /// Begins to lead, at most once for each term. Every command of earlier terms is applied, and
+    /// until [`on_following`](Self::on_following) only this term's proposals are.
+    pub fn on_leading(&mut self, term: Term) {
+        self.on_following(None);
+        self.leader = Some(Leader::new(term, self.process.clone(), self.now, &self.state));
+    }
+
+    /// Stops leading, if it did, and notes who does.
+    pub fn on_following(&mut self, leader: Option<String>) {
+        if let Some(deposed) = self.leader.take() {
+            self.actions.extend(deposed.resign(&self.state, leader.as_deref()));
+        }
+        self.following = leader;
+    }
+
+    /// Answers an [`Action::Confirm`]: whether a quorum still followed.
+    pub fn on_confirmed(&mut self, term: Term, ticket: Ticket, held: bool) {
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term() == term) {
+            leader.on_confirmed(&self.state, ticket, held);
+        }
+    }
+
+    /// Takes a client's request.
+    pub fn on_request(&mut self, conn: ConnId, request: Request) {
+        let reply = match (&mut self.leader, request) {
+            (Some(leader), request) => return leader.on_request(conn, request),
+            (None, Request::Status) => {
+                let status =
+                    leader::bare_status(&self.state, &self.process, self.following.clone());
+                Reply::Status(Box::new(status))
+            }
+            (None, _) => Reply::Refused(Refusal::NotLeader(self.following.clone())),
+        };
+        self.actions.push_back(Action::Send(conn, Outgoing::Reply(reply)));
+    }
+
+    /// Takes a message on a connection that was answered with [`Reply::Opened`].
+    pub fn on_driver(&mut self, conn: ConnId, message: FromDriver) {
+        match &mut self.leader {
+            Some(leader) => leader.on_driver(&self.state, conn, message),
+            None => self.actions.push_back(Action::Close(conn)),
+        }
+    }
+
+    /// Takes a worker's message.
+    pub fn on_worker(&mut self, conn: ConnId, message: FromWorker) {
+        match &mut self.leader {
+            Some(leader) => leader.on_worker(&self.state, conn, message),
+            None => {
+                self.redirect(conn, Outgoing::Worker(ToWorker::NotLeader(self.following.clone())))
+            }
+        }
+    }
+
+    /// Takes a node's message.
+    pub fn on_node(&mut self, conn: ConnId, message: FromNode) {
+        match &mut self.leader {
+            Some(leader) => leader.on_node(&self.state, conn, message),
+            None => self.redirect(conn, Outgoing::Node(ToNode::NotLeader(self.following.clone()))),
+        }
+    }
+
+    /// Notes that a connection has ended.
+    pub fn on_closed(&mut self, conn: ConnId) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_closed(&self.state, conn);
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front().or_else(|| self.leader.as_mut()?.poll(&self.state))
+    }
+
+    fn redirect(&mut self, conn: ConnId, message: Outgoing) {
+        self.actions.extend([Action::Send(conn, message), Action::Close(conn)]);
+    }
+}

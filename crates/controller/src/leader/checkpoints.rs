@@ -1,0 +1,135 @@
+//! Decides when a checkpoint begins, and when it is saved or given up.
+
+use stencil_checkpoint::{Load, Schedule};
+use stencil_protocol::CheckpointId;
+
+use super::{Conductor, Proposal, Scene};
+use crate::state::{Acknowledgement, AttemptOp, JobOp};
+
+/// A history this large is worth a checkpoint before one is due.
+const HISTORY_BYTES_EARLY: u64 = 256 << 20;
+const EARLY_GAP_MS: u64 = 2000;
+const OBSERVE_EVERY_MS: u64 = 100;
+
+#[derive(Default)]
+pub(super) struct Checkpoints {
+    pub schedule: Option<Schedule>,
+    /// Why none can begin. The driver hears this at once, however short its job.
+    pub impossible: Option<String>,
+    /// Only one proposal about checkpoints is in flight.
+    proposal: Proposal,
+    began_ms: u64,
+    next_observation_ms: u64,
+}
+
+impl Checkpoints {
+    pub fn on_new_attempt(&mut self, scene: &Scene) {
+        let (job, now) = (scene.job, scene.now_ms);
+        match &mut self.schedule {
+            _ if !job.is_running() => self.schedule = None,
+            Some(schedule) => schedule.on_rollback(now),
+            None => {
+                let safe_ms = job.saved.as_ref().map_or(job.started_ms, |cut| cut.began_ms);
+                let unsaved_ms = scene.out.wall_ms.saturating_sub(safe_ms);
+                let schedule = self.schedule.insert(Schedule::new(&job.spec, now, unsaved_ms));
+                if job.run.pending.is_some() {
+                    schedule.begin(now);
+                }
+            }
+        }
+    }
+}
+
+impl Conductor {
+    pub fn review_checkpoints(&mut self, scene: &mut Scene) {
+        self.observe_load(scene);
+        if !scene.out.is_applied(self.checkpoints.proposal) {
+            return;
+        }
+        match &scene.job.run.pending {
+            Some(cut) => {
+                self.finish_checkpoint(scene, cut.id, cut.until <= scene.job.run.committed)
+            }
+            None => self.begin_checkpoint(scene),
+        }
+    }
+
+    /// Does nothing unless this checkpoint is pending. The one before it stays.
+    pub fn give_up_checkpoint(&mut self, scene: &mut Scene, id: CheckpointId, reason: String) {
+        let (job, checkpoints) = (scene.job, &mut self.checkpoints);
+        if job.manifest.pending() == Some(id) && scene.out.is_applied(checkpoints.proposal) {
+            let reason = format!("checkpoint {id} was not saved: {reason}");
+            checkpoints.proposal =
+                scene.out.propose_for_job(job, JobOp::NotSaved(Some(id), reason));
+            checkpoints.schedule.iter_mut().for_each(|schedule| schedule.on_failed(scene.now_ms));
+        }
+    }
+
+    /// Says so if there are too few machines, as soon as that is known.
+    pub fn check_machines(&mut self, scene: &mut Scene) {
+        let few = scene.roster.node_conns().len() < 3 && self.has_heard_all(scene);
+        let (job, checkpoints) = (scene.job, &mut self.checkpoints);
+        if !few {
+            checkpoints.impossible = None;
+        } else if checkpoints.impossible.is_none() {
+            let reason = "no checkpoint can be saved, since fewer than three machines are up; \
+                          a failure would undo all work since the last one, or since the start";
+            scene.out.propose_for_job(job, JobOp::NotSaved(None, reason.into()));
+            checkpoints.impossible = Some(reason.into());
+        }
+    }
+
+    fn begin_checkpoint(&mut self, scene: &mut Scene) {
+        let (job, now, checkpoints) = (scene.job, scene.now_ms, &mut self.checkpoints);
+        let Some(schedule) = &mut checkpoints.schedule else { return };
+        let bulky = job.history.bytes() > HISTORY_BYTES_EARLY;
+        let due = schedule.is_due(now) || (bulky && now >= checkpoints.began_ms + EARLY_GAP_MS);
+        let has_news = job.run.placed && job.run.sequenced != job.history.base;
+        let is_well = self.view.seats.absent.is_empty() && self.view.seats.held_back.is_empty();
+        if !(due && has_news && is_well) || self.view.alarm.is_raised() {
+            return;
+        }
+        if let Some(copysets) = scene.inventory.copysets(now) {
+            let begin = AttemptOp::Checkpoint(Box::new(copysets), schedule.begin(now));
+            checkpoints.proposal = scene.out.propose_for_attempt(job, begin);
+        } else if job.saved.is_none() && job.history.bytes() > 2 * HISTORY_BYTES_EARLY {
+            checkpoints.proposal = scene.out.propose_for_job(job, JobOp::Forget);
+        } else {
+            return self.check_machines(scene);
+        }
+        (checkpoints.began_ms, checkpoints.impossible) = (now, None);
+    }
+
+    fn finish_checkpoint(&mut self, scene: &mut Scene, checkpoint: CheckpointId, committed: bool) {
+        let (job, now) = (scene.job, scene.now_ms);
+        let Some(schedule) = &mut self.checkpoints.schedule else { return };
+        if committed && let Some(safety) = scene.inventory.safety(&job.manifest) {
+            schedule.on_saved(now);
+            let (machines_min, bytes) = (safety.machines_min, safety.bytes);
+            let policy = schedule.policy().reason;
+            let saved = Box::new(Acknowledgement { checkpoint, machines_min, bytes, policy });
+            self.checkpoints.proposal =
+                scene.out.propose_for_attempt(job, AttemptOp::Acknowledge(saved));
+        } else if schedule.is_overdue(now) {
+            let reason = "its copies did not reach three machines in time".into();
+            self.give_up_checkpoint(scene, checkpoint, reason);
+        }
+    }
+
+    fn observe_load(&mut self, scene: &Scene) {
+        let (job, checkpoints) = (scene.job, &mut self.checkpoints);
+        if let Some(schedule) = &mut checkpoints.schedule
+            && scene.now_ms >= checkpoints.next_observation_ms
+        {
+            checkpoints.next_observation_ms = scene.now_ms + OBSERVE_EVERY_MS;
+            let load = Load {
+                machines: job.crew.iter().len().min(scene.roster.node_conns().len()) as u32,
+                cores: job.crew.cores,
+                state_bytes: self.view.seats.state_bytes,
+                iterations: job.run.committed_mark.iteration,
+                lag_ms: job.run.blocks_ahead() * self.view.pacer.block_us().unwrap_or(0) / 1000,
+            };
+            schedule.observe(scene.now_ms, load);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Finds the lowest watermark, and logs it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use stencil_model::{Scalar, ValueId};
+use stencil_protocol::Position;
+use stencil_protocol::worker::Report;
+
+use super::{Conductor, Proposal, Scene};
+use crate::state::{AttemptOp, Batch};
+
+/// More would only make the log's writes smaller.
+const COMMITS_IN_FLIGHT_MAX: usize = 8;
+
+/// Counts for each batch the members that have yet to finish it, so a report costs O(log batches)
+/// and nobody scans the members.
+#[derive(Default)]
+pub(super) struct Watermark {
+    /// By the batch's end: its start, and how many members owe it.
+    owed: BTreeMap<Position, (Position, usize)>,
+    /// Reported, and not yet proposed.
+    values: BTreeMap<ValueId, Scalar>,
+    proposed: Position,
+    /// Every value below this is logged or proposed.
+    values_proposed: ValueId,
+    /// With when each was proposed.
+    in_flight: VecDeque<(Proposal, u64)>,
+    pub has_advanced: bool,
+}
+
+impl Watermark {
+    pub fn expect(&mut self, batch: &Batch, members: usize) {
+        self.owed.insert(batch.until, (batch.from, members));
+    }
+
+    /// The start of the first batch that some member has not finished.
+    pub fn lowest(&self) -> Option<Position> {
+        self.owed.first_key_value().map(|(_, &(from, _))| from)
+    }
+
+    fn count_finished(&mut self, batch: &Batch) {
+        if let Some((_, members)) = self.owed.get_mut(&batch.until) {
+            *members -= 1;
+            if *members == 0 {
+                self.owed.remove(&batch.until);
+            }
+        }
+    }
+}
+
+impl Conductor {
+    pub fn on_report(&mut self, scene: &Scene, report: Report) {
+        let (id, run, view) = (report.seat.member, &scene.job.run, &mut self.view);
+        let (Some(member), Some(seat)) = (scene.job.crew.get(id), view.seats.all.get_mut(&id))
+        else {
+            return;
+        };
+        if Some(report.done) > seat.granted {
+            return view.alarm.raise(format!("{} ran beyond its grants", member.info.name));
+        }
+        let news = run.batches_after(seat.done).take_while(|batch| batch.until <= report.done);
+        news.filter(|b| b.concerns(id, member)).for_each(|b| view.watermark.count_finished(b));
+        seat.done = seat.done.max(report.done);
+        let before = std::mem::replace(&mut seat.state_bytes, report.state_bytes);
+        view.seats.state_bytes =
+            view.seats.state_bytes.wrapping_sub(before).wrapping_add(seat.state_bytes);
+
+        let awaited = run.committed_mark.value..run.sequenced.value;
+        view.watermark.values.extend(report.values.into_iter().filter(|v| awaited.contains(&v.0)));
+        if scene.job.spec.balance {
+            view.balancer.on_report(scene.now_ms, id, report.busy_us, report.state_bytes);
+        }
+    }
+
+    pub fn commit(&mut self, scene: &mut Scene) {
+        let (job, view) = (scene.job, &mut self.view);
+        let mark = &mut view.watermark;
+        while let Some((_, at_us)) = mark.in_flight.pop_front_if(|p| scene.out.is_applied(p.0)) {
+            view.pacer.on_logged(scene.now_us - at_us);
+        }
+        let from = mark.proposed.max(job.run.committed);
+        let until = mark.lowest().unwrap_or(view.seats.dispatched);
+        if until <= from || mark.in_flight.len() >= COMMITS_IN_FLIGHT_MAX {
+            return;
+        }
+        let finished = job.run.batches_after(from).take_while(|batch| batch.until <= until);
+        let Some(reached) = finished.last().map(|batch| batch.mark) else { return };
+
+        let first_new = mark.values_proposed.max(job.history.values_logged());
+        if !(first_new.0..reached.value.0).all(|id| mark.values.contains_key(&ValueId(id))) {
+            return view.alarm.raise("a block was finished without its values".into());
+        }
+        let later = mark.values.split_off(&reached.value);
+        let values = std::mem::replace(&mut mark.values, later).into_iter().collect();
+        let horizon = view.pacer.advance(job, scene.now_us, reached.blocks);
+        let proposal =
+            scene.out.propose_for_attempt(job, AttemptOp::Commit(until, values, horizon));
+        mark.in_flight.push_back((proposal, scene.now_us));
+        (mark.proposed, mark.values_proposed) = (until, reached.value);
+        mark.has_advanced |= reached.statement > job.history.base.statement;
+    }
+}

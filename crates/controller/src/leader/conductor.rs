@@ -1,0 +1,126 @@
+//! The leader's own knowledge of one job.
+
+use stencil_checkpoint::Inventory;
+use stencil_placement::Balancer;
+use stencil_protocol::Attempt;
+use stencil_protocol::status::Traffic;
+
+use super::checkpoints::Checkpoints;
+use super::commit::Watermark;
+use super::driver::{Notices, Session};
+use super::grants::Seats;
+use super::health::Health;
+use super::hosting::Hosting;
+use super::pace::Pacer;
+use super::recovery::Alarm;
+use super::roster::Roster;
+use super::staffing::Staffing;
+use super::{Output, Proposal};
+use crate::State;
+use crate::state::Job;
+
+/// How long a new leader gives everyone to reconnect before it remarks on their absence.
+const GATHERING_MS: u64 = 3000;
+
+/// What a conductor may see and use.
+pub(super) struct Scene<'a> {
+    pub state: &'a State,
+    pub job: &'a Job,
+    pub now_us: u64,
+    pub now_ms: u64,
+    pub out: &'a mut Output,
+    pub roster: &'a mut Roster,
+    pub inventory: &'a Inventory,
+    pub health: &'a mut Health,
+    pub staffing: &'a mut Staffing,
+}
+
+/// Leads one job. Its methods are spread over this module's siblings, by topic.
+#[derive(Default)]
+pub(super) struct Conductor {
+    /// Whether the job began under another leader.
+    inherited: bool,
+    pub driver: Option<Session>,
+    pub notices: Notices,
+    pub hosting: Hosting,
+    pub checkpoints: Checkpoints,
+    pub messages: u64,
+    pub bytes: u64,
+    /// How many attempts in a row have committed nothing.
+    pub futile_attempts: u32,
+    /// The latest proposal to change members or placement. Only one is in flight.
+    pub reshaping: Proposal,
+    pub view: View,
+}
+
+/// What a rollback replaces.
+#[derive(Default)]
+pub(super) struct View {
+    /// `None` unless the job is running.
+    pub attempt: Option<Attempt>,
+    pub seats: Seats,
+    pub watermark: Watermark,
+    pub pacer: Pacer,
+    pub alarm: Alarm,
+    pub balancer: Balancer,
+}
+
+impl Conductor {
+    pub fn inherited() -> Self {
+        Self { inherited: true, ..Self::default() }
+    }
+
+    /// Whether whoever is not connected is really away, and not just finding the new leader.
+    pub fn has_heard_all(&self, scene: &Scene) -> bool {
+        !self.inherited || scene.now_ms >= GATHERING_MS
+    }
+
+    /// Catches up with a command, before any other event is handled.
+    pub fn follow_state(&mut self, scene: &mut Scene) {
+        let attempt = scene.job.is_running().then_some(scene.job.attempt);
+        if attempt != self.view.attempt {
+            let futile = self.view.attempt.is_some() && !self.view.watermark.has_advanced;
+            self.futile_attempts = if futile { self.futile_attempts + 1 } else { 0 };
+            self.view = View { attempt, ..View::default() };
+            self.refetch();
+            self.checkpoints.on_new_attempt(scene);
+            scene.staffing.stir();
+        }
+        if attempt.is_some() {
+            self.seat_members(scene);
+            self.send_grants(scene);
+        } else if scene.job.outcome.is_some() {
+            self.stop_hosting(scene);
+        }
+    }
+
+    /// What lies on the driver's round trip, and so waits for no timer.
+    pub fn settle(&mut self, scene: &mut Scene) {
+        if self.view.attempt.is_some() {
+            self.commit(scene);
+        }
+        self.log_statements(scene);
+        self.serve_fetch(scene);
+        self.report_progress(scene);
+    }
+
+    /// What may wait for the next tick.
+    pub fn review(&mut self, scene: &mut Scene) {
+        self.host_driver(scene);
+        if self.view.attempt.is_some() {
+            self.review_checkpoints(scene);
+            self.recover(scene);
+            self.balance(scene);
+        }
+    }
+
+    pub fn traffic(&self, job: &Job, out: &Output) -> Traffic {
+        Traffic { term: out.term, messages: self.messages, bytes: self.bytes, ..job.traffic }
+    }
+
+    /// Counts a message to or from one of the job's workers.
+    pub fn count(&mut self, message: &impl serde::Serialize) {
+        self.messages += 1;
+        self.bytes += crate::action::encoded_len(message) as u64;
+    }
+}

@@ -1,0 +1,209 @@
+//! A driver's session: its statements in, and its job's progress out.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use stencil_model::{Failure, Statement, StatementId, ValueId};
+use stencil_protocol::client::{
+    FromDriver, Opened, Progress, RUN_AHEAD_MAX, Refusal, Reply, RetryKey, ToDriver,
+};
+use stencil_protocol::node::HEARTBEAT_MS;
+
+use super::fetch::Fetching;
+use super::{Conductor, Leader, Proposal, Scene};
+use crate::action::encoded_len;
+use crate::state::{Fetch, JobOp};
+use crate::{Action, ConnId, State, TICK_MS};
+
+/// Reading stops while this much of a driver's input is not yet logged, or not yet committed.
+const UNLOGGED_BYTES_MAX: usize = 32 << 20;
+const UNCOMMITTED_BYTES_MAX: u64 = 256 << 20;
+/// It also stops once this much awaits a checkpoint.
+const HISTORY_BYTES_MAX: u64 = 1 << 30;
+const VALUES_PER_MESSAGE: usize = 1 << 16;
+
+/// One connection from a job's driver.
+pub(super) struct Session {
+    pub conn: ConnId,
+    pub key: RetryKey,
+    pub fetch: Option<Fetching>,
+    /// The next value to send. Nothing is sent before the driver says.
+    watch: Option<ValueId>,
+    /// Statements to propose together at the next poll, and the id of the first.
+    issued: (StatementId, Vec<Statement>),
+    /// Proposed statements, with their size.
+    unlogged: VecDeque<(Proposal, usize)>,
+    /// What was last sent: how many statements were accepted and committed, and the cores.
+    told: Option<(StatementId, StatementId, u32)>,
+    told_ms: u64,
+    told_end: bool,
+    throttled: bool,
+}
+
+/// A standing condition that a driver hears of once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Topic {
+    Workers,
+    Machines,
+    Checkpoints,
+}
+
+/// The text of each condition that holds, and whether the driver has heard it.
+#[derive(Default)]
+pub(super) struct Notices(BTreeMap<Topic, (String, bool)>);
+
+impl Notices {
+    pub fn set(&mut self, topic: Topic, text: Option<&str>) {
+        match text {
+            None => drop(self.0.remove(&topic)),
+            Some(text) if self.get(topic) == Some(text) => {}
+            Some(text) => drop(self.0.insert(topic, (text.into(), false))),
+        }
+    }
+
+    pub fn get(&self, topic: Topic) -> Option<&str> {
+        self.0.get(&topic).map(|(text, _)| &**text)
+    }
+}
+
+impl Leader {
+    pub fn on_driver(&mut self, state: &State, conn: ConnId, message: FromDriver) {
+        self.unsettled = true;
+        let taken = self.drivers.get(&conn).copied().and_then(|id| {
+            self.conduct(state, id, |job, scene| job.on_driver(scene, conn, message))
+        });
+        if taken != Some(true) {
+            self.hang_up(state, conn);
+        }
+    }
+}
+
+impl Conductor {
+    /// Makes this connection the driver's, in place of any other.
+    pub fn attach_driver(&mut self, scene: &mut Scene, conn: ConnId, key: RetryKey) {
+        self.dismiss_replaced_driver(scene);
+        self.driver.take().into_iter().for_each(|earlier| scene.out.close(earlier.conn));
+        self.notices.0.values_mut().for_each(|(_, heard)| *heard = false);
+        self.driver = Some(Session {
+            conn,
+            key,
+            fetch: None,
+            watch: None,
+            issued: Default::default(),
+            unlogged: VecDeque::new(),
+            told: None,
+            told_ms: 0,
+            told_end: false,
+            throttled: false,
+        });
+        let (job, builtins) = (scene.job, scene.roster.builtins.clone());
+        let opened = Opened { job: job.id, logged: job.history.head.statement, builtins };
+        scene.out.reply(conn, Reply::Opened(opened));
+    }
+
+    pub fn dismiss_driver(&mut self, scene: &mut Scene, last_word: ToDriver) {
+        if let Some(session) = self.driver.take() {
+            scene.out.tell_driver(session.conn, last_word);
+            scene.out.close(session.conn);
+        }
+    }
+
+    /// What it sent before it hung up is still logged.
+    pub fn on_driver_closed(&mut self, scene: &mut Scene, conn: ConnId) {
+        if self.driver.as_ref().is_some_and(|session| session.conn == conn) {
+            self.log_statements(scene);
+        }
+    }
+
+    pub fn log_statements(&mut self, scene: &mut Scene) {
+        self.dismiss_replaced_driver(scene);
+        let (Some(session), job) = (&mut self.driver, scene.job) else { return };
+        while session.unlogged.pop_front_if(|issue| scene.out.is_applied(issue.0)).is_some() {}
+        let (first, statements) = std::mem::take(&mut session.issued);
+        if !statements.is_empty() && job.outcome.is_none() {
+            let bytes = encoded_len(&statements);
+            let issue = JobOp::Issue(session.key, first, statements);
+            session.unlogged.push_back((scene.out.propose_for_job(job, issue), bytes));
+        }
+        let head = job.history.head;
+        let full = session.unlogged.iter().map(|issue| issue.1).sum::<usize>() > UNLOGGED_BYTES_MAX
+            || job.history.bytes() > HISTORY_BYTES_MAX
+            || head.bytes - job.committed.bytes > UNCOMMITTED_BYTES_MAX
+            || head.statement.0 - job.committed.statement.0 > 2 * RUN_AHEAD_MAX;
+        let full = full && job.outcome.is_none();
+        if std::mem::replace(&mut session.throttled, full) != full {
+            scene.out.actions.push_back(Action::Throttle(session.conn, full));
+        }
+    }
+
+    pub fn report_progress(&mut self, scene: &mut Scene) {
+        let job = scene.job;
+        let unsaved = job.not_saved.as_deref().or(self.checkpoints.impossible.as_deref());
+        self.notices.set(Topic::Checkpoints, unsaved);
+        let (Some(session), Some(driver)) = (&mut self.driver, job.driver) else { return };
+        let Some(next_value) = &mut session.watch else { return };
+        for (text, heard) in self.notices.0.values_mut() {
+            if !std::mem::replace(heard, true) {
+                scene.out.tell_driver(session.conn, ToDriver::Notice(text.clone()));
+            }
+        }
+        let news = (driver.accepted, job.committed.statement, job.crew.cores);
+        let mut due = session.told.replace(news) != Some(news)
+            || scene.now_ms >= session.told_ms + HEARTBEAT_MS - TICK_MS;
+        while due {
+            let values = job.history.values.iter_from(next_value.0).take(VALUES_PER_MESSAGE);
+            let (first_value, values) = (*next_value, values.copied().collect::<Vec<_>>());
+            next_value.0 += values.len() as u64;
+            (due, session.told_ms) = (values.len() == VALUES_PER_MESSAGE, scene.now_ms);
+            let ((accepted, committed, cores), iterations) = (news, job.committed.iteration);
+            let progress = Progress { accepted, committed, iterations, first_value, values, cores };
+            scene.out.tell_driver(session.conn, ToDriver::Progress(progress));
+        }
+        if let Some(outcome) = &job.outcome
+            && !std::mem::replace(&mut session.told_end, true)
+        {
+            scene.out.tell_driver(session.conn, ToDriver::Ended(outcome.clone()));
+        }
+    }
+
+    /// Returns false if the connection is not the driver's.
+    fn on_driver(&mut self, scene: &mut Scene, conn: ConnId, message: FromDriver) -> bool {
+        self.dismiss_replaced_driver(scene);
+        let Some(session) = self.driver.as_mut().filter(|session| session.conn == conn) else {
+            return false;
+        };
+        match message {
+            FromDriver::Watch(value) => (session.watch, session.told) = (Some(value), None),
+            FromDriver::Issue(first, mut statements) => {
+                let (start, waiting) = &mut session.issued;
+                if start.0.checked_add(waiting.len() as u64) == Some(first.0) {
+                    waiting.append(&mut statements);
+                } else {
+                    self.log_statements(scene);
+                    self.driver
+                        .iter_mut()
+                        .for_each(|s| s.issued = (first, std::mem::take(&mut statements)));
+                }
+            }
+            FromDriver::Fetch(after, field, partitions) => {
+                session.fetch = Some(Fetching::new(Fetch { after, field, partitions }));
+            }
+            FromDriver::Fail(why) => {
+                self.log_statements(scene);
+                scene.out.propose_for_job(scene.job, JobOp::Fail(Failure::Driver(why)));
+            }
+            FromDriver::Count => {
+                let traffic = self.traffic(scene.job, scene.out);
+                scene.out.tell_driver(conn, ToDriver::Traffic(traffic));
+            }
+        }
+        true
+    }
+
+    fn dismiss_replaced_driver(&mut self, scene: &mut Scene) {
+        if self.driver.as_ref().is_some_and(|session| !scene.job.is_driven_by(session.key)) {
+            self.hosting.displaced = true;
+            let refusal = Refusal::Replaced(scene.job.spec.name.clone());
+            self.dismiss_driver(scene, ToDriver::Refused(refusal));
+        }
+    }
+}

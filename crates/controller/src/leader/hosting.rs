@@ -1,0 +1,101 @@
+//! Keeps a submitted job's driver running on some machine.
+
+use stencil_model::Failure;
+use stencil_protocol::MachineName;
+use stencil_protocol::client::Outcome;
+use stencil_protocol::node::{DriverEnd, ToNode};
+
+use super::{Conductor, Proposal, Scene};
+use crate::state::JobOp;
+
+/// A driver that is killed this often without adding a statement is killing itself.
+const FUTILE_RUNS_MAX: u32 = 10;
+const RESTART_MS: u64 = 100;
+
+#[derive(Default)]
+pub(super) struct Hosting {
+    /// Whether another driver took over since the last start, so that an exit is no verdict.
+    pub displaced: bool,
+    proposal: Proposal,
+    not_before_ms: u64,
+    futile_runs: u32,
+    /// How many statements were logged when the last run ended.
+    logged: u64,
+}
+
+impl Conductor {
+    pub fn host_driver(&mut self, scene: &mut Scene) {
+        let (job, now, hosting) = (scene.job, scene.now_ms, &mut self.hosting);
+        let Some(submitted) = &job.submitted else { return };
+        if job.history.finished
+            || now < hosting.not_before_ms
+            || !scene.out.is_applied(hosting.proposal)
+        {
+            return;
+        }
+        let Some(host) = submitted.host.as_ref().filter(|host| !scene.roster.is_silent(host, now))
+        else {
+            let connected = scene.roster.nodes.iter().filter(|(_, node)| node.conn.is_some());
+            let best = connected.min_by_key(|(name, node)| {
+                (
+                    scene.state.excluded.contains_key(name),
+                    node.drivers.len(),
+                    now - node.heard_ms > 500,
+                )
+            });
+            if let Some((machine, _)) = best {
+                hosting.displaced = false;
+                hosting.proposal =
+                    scene.out.propose_for_job(job, JobOp::HostDriver(machine.clone()));
+            }
+            return;
+        };
+        // Someone has taken the job over by hand. It is theirs while they stay.
+        if hosting.displaced && self.driver.is_some() {
+            return;
+        }
+        if let Some(node) = scene.roster.nodes.get_mut(host)
+            && let Some(conn) = node.conn
+            && node.drivers.insert(job.id)
+        {
+            hosting.displaced = false;
+            let start =
+                ToNode::StartDriver(job.id, job.spec.name.clone(), submitted.driver.clone());
+            scene.out.tell_node(conn, start);
+        }
+    }
+
+    pub fn on_driver_ended(&mut self, scene: &mut Scene, machine: &MachineName, end: DriverEnd) {
+        let (job, hosting) = (scene.job, &mut self.hosting);
+        let host = job.submitted.as_ref().and_then(|submitted| submitted.host.as_ref());
+        if host != Some(machine) || job.history.finished || job.outcome.is_some() {
+            return;
+        }
+        let logged = job.history.head.statement.0;
+        let futile = std::mem::replace(&mut hosting.logged, logged) == logged;
+        hosting.futile_runs = if futile { hosting.futile_runs + 1 } else { 0 };
+        hosting.not_before_ms = scene.now_ms + (RESTART_MS << hosting.futile_runs.min(4));
+        let why = match end {
+            DriverEnd::Exited(code, output) if !hosting.displaced => {
+                format!("it exited with code {code} before finishing the job\n{output}")
+            }
+            _ if hosting.futile_runs >= FUTILE_RUNS_MAX => {
+                format!("it was killed {FUTILE_RUNS_MAX} times in a row without getting further")
+            }
+            _ => return,
+        };
+        let failure = Failure::Driver(why.trim_end().into());
+        hosting.proposal = scene.out.propose_for_job(job, JobOp::Fail(failure));
+    }
+
+    /// The driver of a job that has finished is left to write its results.
+    pub fn stop_hosting(&mut self, scene: &mut Scene) {
+        let job = scene.job;
+        if job.outcome != Some(Outcome::Finished)
+            && let Some(host) = job.submitted.as_ref().and_then(|submitted| submitted.host.as_ref())
+            && let Some(conn) = scene.roster.node_conn(host)
+        {
+            scene.out.tell_node(conn, ToNode::StopDriver(job.id));
+        }
+    }
+}

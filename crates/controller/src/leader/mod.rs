@@ -1,0 +1,228 @@
+//! What a controller does while it leads. None of it outlives the term.
+//!
+//! Most of it is level-triggered: it compares the state with what it has sent and heard, and
+//! proposes what is missing. So a proposal that turns out stale is simply made again.
+
+mod balance;
+mod checkpoints;
+mod commit;
+mod conductor;
+mod driver;
+mod fetch;
+mod grants;
+mod health;
+mod hosting;
+mod output;
+mod pace;
+mod recovery;
+mod requests;
+mod roster;
+mod sessions;
+mod staffing;
+mod status;
+mod why;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use conductor::{Conductor, Scene};
+use output::{Output, Proposal};
+pub(crate) use status::bare_status;
+use stencil_checkpoint::Inventory;
+use stencil_protocol::client::ToDriver;
+use stencil_protocol::node::{HEARTBEAT_MS, ToNode};
+use stencil_protocol::status::Process;
+use stencil_protocol::worker::ToWorker;
+use stencil_protocol::{JobId, Term};
+
+use crate::state::{Applying, Effect, Op};
+use crate::{Action, ConnId, Now, State, TICK_MS};
+
+/// A longer gap between ticks is a pause of this process, and counts as no more than this.
+const STEP_MAX_US: u64 = 250_000;
+
+pub(crate) struct Leader {
+    process: Process,
+    /// Whether the cluster has had jobs, and so has nodes that are looking for this leader.
+    inherited: bool,
+    /// Time for which this leader has been running. All silences are measured by it, so neither a
+    /// new leader nor one that was paused condemns anybody.
+    awake_us: u64,
+    last_tick_us: u64,
+    next_review_ms: u64,
+    next_heartbeat_ms: u64,
+    out: Output,
+    roster: roster::Roster,
+    inventory: Inventory,
+    health: health::Health,
+    staffing: staffing::Staffing,
+    requests: requests::Requests,
+    jobs: BTreeMap<JobId, Conductor>,
+    drivers: BTreeMap<ConnId, JobId>,
+    /// The jobs that have had news since the last poll.
+    stirred: BTreeSet<JobId>,
+    /// Whether anything has happened since the last poll.
+    unsettled: bool,
+}
+
+impl Leader {
+    pub fn new(term: Term, process: Process, now: Now, state: &State) -> Self {
+        let mut leader = Self {
+            process: Process { leader: true, ..process },
+            inherited: state.next_job > JobId(0),
+            awake_us: 0,
+            last_tick_us: now.monotonic_us,
+            next_review_ms: 0,
+            next_heartbeat_ms: 0,
+            out: Output::new(term, now.wall_ms),
+            roster: Default::default(),
+            inventory: Inventory::new(0),
+            health: Default::default(),
+            staffing: Default::default(),
+            requests: Default::default(),
+            jobs: state.live.keys().map(|&id| (id, Conductor::inherited())).collect(),
+            drivers: BTreeMap::new(),
+            stirred: BTreeSet::new(),
+            unsettled: true,
+        };
+        if !state.live.is_empty() {
+            leader.out.propose(Op::Lead(term));
+        }
+        state.live.keys().for_each(|&id| drop(leader.conduct(state, id, Conductor::follow_state)));
+        leader
+    }
+
+    pub fn term(&self) -> Term {
+        self.out.term
+    }
+
+    pub fn on_tick(&mut self, now: Now) {
+        self.awake_us += now.monotonic_us.saturating_sub(self.last_tick_us).min(STEP_MAX_US);
+        (self.last_tick_us, self.out.wall_ms, self.unsettled) =
+            (now.monotonic_us, now.wall_ms, true);
+    }
+
+    pub fn on_applied(&mut self, state: &State, applied: Applying) {
+        self.out.count_applied();
+        self.unsettled = true;
+        if let Some(id) = applied.job {
+            self.conduct(state, id, Conductor::follow_state);
+        }
+        for effect in applied.effects {
+            match effect {
+                Effect::Settled(key) => self.on_settled(state, key),
+                Effect::Released(worker, seat) => {
+                    self.staffing.hurry();
+                    self.jobs.entry(seat.job).and_modify(|job| job.unseat(seat));
+                    let conn = self.roster.session(&worker);
+                    conn.into_iter().for_each(|c| self.out.tell_worker(c, ToWorker::Leave(seat)));
+                }
+                Effect::Strayed(id, key, refusal) => {
+                    self.conduct(state, id, |job, scene| {
+                        if job.driver.as_ref().is_some_and(|session| session.key == key) {
+                            job.dismiss_driver(scene, ToDriver::Refused(refusal));
+                        }
+                    });
+                }
+                Effect::Fetching(id, fetch, position, members) => {
+                    self.conduct(state, id, |job, _| job.on_fetching(&fetch, position, members));
+                }
+            }
+        }
+    }
+
+    pub fn poll(&mut self, state: &State) -> Option<Action> {
+        if std::mem::take(&mut self.unsettled) {
+            self.settle(state);
+        }
+        self.out.actions.pop_front()
+    }
+
+    /// Sends everyone away. A client whose request may be in the log hears nothing.
+    pub fn resign(mut self, state: &State, leader: Option<&str>) -> VecDeque<Action> {
+        let leader = leader.map(str::to_owned);
+        self.resign_requests(state, leader.clone());
+        for conn in self.roster.worker_conns() {
+            self.out.tell_worker(conn, ToWorker::NotLeader(leader.clone()));
+            self.out.close(conn);
+        }
+        for conn in self.roster.node_conns() {
+            self.out.tell_node(conn, ToNode::NotLeader(leader.clone()));
+            self.out.close(conn);
+        }
+        self.drivers.keys().for_each(|&conn| self.out.close(conn));
+        self.out.actions
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.awake_us / 1000
+    }
+
+    /// Acts on all that has happened since the last poll, at once.
+    fn settle(&mut self, state: &State) {
+        let now = self.now_ms();
+        if now >= self.next_heartbeat_ms {
+            self.next_heartbeat_ms = now + HEARTBEAT_MS - TICK_MS;
+            self.roster.node_conns().for_each(|conn| self.out.tell_node(conn, ToNode::Heartbeat));
+            self.tend_stores(state);
+            self.jobs.retain(|&id, job| job.driver.is_some() || state.job(id).is_some());
+        }
+        if now >= self.next_review_ms {
+            self.next_review_ms = now + TICK_MS / 2;
+            self.review(state);
+        }
+        self.staff(state);
+        let stirred = std::mem::take(&mut self.stirred);
+        for &id in &stirred {
+            self.conduct(state, id, Conductor::settle);
+        }
+        self.stirred.clear();
+        self.feed_followers(state, &stirred);
+    }
+
+    /// Everything that depends on the passing of time.
+    fn review(&mut self, state: &State) {
+        self.drop_silent_machines(state);
+        self.pardon(state);
+        let ended = self.drivers.values().filter(|id| !state.live.contains_key(id));
+        self.stirred.extend(ended);
+        for &id in state.live.keys() {
+            self.conduct(state, id, Conductor::review);
+        }
+        self.answer_inquiries(state);
+        self.serve_deferred(state);
+    }
+
+    /// Lets a job's conductor act, if the job is still remembered.
+    fn conduct<T>(
+        &mut self,
+        state: &State,
+        id: JobId,
+        act: impl FnOnce(&mut Conductor, &mut Scene) -> T,
+    ) -> Option<T> {
+        let job = state.job(id)?;
+        self.stirred.insert(id);
+        let mut scene = Scene {
+            state,
+            job,
+            now_us: self.awake_us,
+            now_ms: self.awake_us / 1000,
+            out: &mut self.out,
+            roster: &mut self.roster,
+            inventory: &self.inventory,
+            health: &mut self.health,
+            staffing: &mut self.staffing,
+        };
+        Some(act(self.jobs.entry(id).or_default(), &mut scene))
+    }
+}
+
+/// The first few of some names, for a sentence.
+fn list(names: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
+    const SHOWN: usize = 8;
+    let mut names = names.into_iter();
+    let shown: Vec<_> = names.by_ref().take(SHOWN).map(|name| name.to_string()).collect();
+    match names.count() {
+        0 => shown.join(", "),
+        more => format!("{} and {more} more", shown.join(", ")),
+    }
+}

@@ -1,0 +1,89 @@
+//! The leader's actions, and the count that tells which of its proposals are applied.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use stencil_protocol::Term;
+use stencil_protocol::client::{Reply, ToDriver};
+use stencil_protocol::node::ToNode;
+use stencil_protocol::worker::ToWorker;
+
+use crate::action::encoded_len;
+use crate::state::{AttemptOp, Job, JobOp, Op};
+use crate::{Action, Command, ConnId, Outgoing};
+
+/// A larger op is logged in parts.
+const ENTRY_BYTES_MAX: usize = 16 << 20;
+
+/// How many proposals had been made once this one was. The default counts as applied.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Proposal(u64);
+
+pub(super) struct Output {
+    pub term: Term,
+    pub wall_ms: u64,
+    pub actions: VecDeque<Action>,
+    proposed: u64,
+    applied: u64,
+}
+
+impl Output {
+    pub fn new(term: Term, wall_ms: u64) -> Self {
+        Self { term, wall_ms, actions: VecDeque::new(), proposed: 0, applied: 0 }
+    }
+
+    pub fn propose(&mut self, op: Op) -> Proposal {
+        let total = encoded_len(&op);
+        if total <= ENTRY_BYTES_MAX {
+            self.append(op);
+        } else {
+            let whole = Bytes::from(postcard::to_stdvec(&op).expect("every op can be encoded"));
+            for offset in (0..total).step_by(ENTRY_BYTES_MAX) {
+                let part = whole.slice(offset..total.min(offset + ENTRY_BYTES_MAX));
+                self.append(Op::Part(total, offset, part));
+            }
+        }
+        Proposal(self.proposed)
+    }
+
+    pub fn propose_for_job(&mut self, job: &Job, op: JobOp) -> Proposal {
+        self.propose(Op::Job(job.id, op))
+    }
+
+    pub fn propose_for_attempt(&mut self, job: &Job, op: AttemptOp) -> Proposal {
+        self.propose(Op::Attempt(job.id, job.attempt, op))
+    }
+
+    pub fn count_applied(&mut self) {
+        self.applied += 1;
+    }
+
+    pub fn is_applied(&self, proposal: Proposal) -> bool {
+        proposal.0 <= self.applied
+    }
+
+    pub fn reply(&mut self, conn: ConnId, reply: Reply) {
+        self.actions.push_back(Action::Send(conn, Outgoing::Reply(reply)));
+    }
+
+    pub fn tell_driver(&mut self, conn: ConnId, message: ToDriver) {
+        self.actions.push_back(Action::Send(conn, Outgoing::Driver(message)));
+    }
+
+    pub fn tell_worker(&mut self, conn: ConnId, message: ToWorker) {
+        self.actions.push_back(Action::Send(conn, Outgoing::Worker(message)));
+    }
+
+    pub fn tell_node(&mut self, conn: ConnId, message: ToNode) {
+        self.actions.push_back(Action::Send(conn, Outgoing::Node(message)));
+    }
+
+    pub fn close(&mut self, conn: ConnId) {
+        self.actions.push_back(Action::Close(conn));
+    }
+
+    fn append(&mut self, op: Op) {
+        self.proposed += 1;
+        self.actions.push_back(Action::Propose(self.term, Command { time_ms: self.wall_ms, op }));
+    }
+}

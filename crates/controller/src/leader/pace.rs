@@ -1,0 +1,64 @@
+//! Chooses the size of grants, and how many are outstanding (`journal/grants.md`).
+
+use std::collections::VecDeque;
+
+use crate::state::{Horizon, Job};
+
+/// Grants are sized by count, so that traffic per iteration does not depend on how long one takes.
+const GRANT_BLOCKS_MIN: u64 = 8;
+const GRANT_BLOCKS_MAX: u64 = 64;
+const WORKERS_PER_GRANT_BLOCK: u64 = 150;
+/// Patches and checkpoints wait for every outstanding grant, so slow blocks get smaller ones.
+const GRANT_US_MAX: u64 = 2_000_000;
+/// Workers hold this many grants and this much work at least, so that they never wait for the log.
+const GRANTS_AHEAD_MIN: u64 = 3;
+const AHEAD_US_MIN: u64 = 200_000;
+const AHEAD_BLOCKS_MAX: u64 = 4096;
+/// Speed is measured over this many commits or this long, whichever is more.
+const SAMPLES_MIN: usize = 8;
+const SAMPLE_SPAN_US: u64 = 100_000;
+
+/// Measures how fast an attempt goes.
+#[derive(Default)]
+pub(super) struct Pacer {
+    /// When each recent commit was proposed, and the count of blocks that it reached.
+    samples: VecDeque<(u64, u64)>,
+    log_latency_us: u64,
+    horizon: Option<Horizon>,
+}
+
+impl Pacer {
+    pub fn on_logged(&mut self, latency_us: u64) {
+        self.log_latency_us = (3 * self.log_latency_us + latency_us) / 4;
+    }
+
+    /// The time that one block takes, once two commits have shown it.
+    pub fn block_us(&self) -> Option<u64> {
+        let (first, last) = (self.samples.front()?, self.samples.back()?);
+        Some((last.0 - first.0).checked_div(last.1 - first.1)?.max(1))
+    }
+
+    /// The horizon to log with a commit that reaches this count of blocks.
+    pub fn advance(&mut self, job: &Job, now_us: u64, blocks: u64) -> Horizon {
+        let before = self.horizon.or(job.run.horizon).unwrap_or(Horizon::FIRST);
+        if blocks <= self.samples.back().map_or(job.run.committed_mark.blocks, |last| last.1) {
+            return before;
+        }
+        self.samples.push_back((now_us, blocks));
+        while self.samples.len() > SAMPLES_MIN && now_us - self.samples[1].0 >= SAMPLE_SPAN_US {
+            self.samples.pop_front();
+        }
+        let Some(block_us) = self.block_us() else { return before };
+
+        let workers = job.crew.iter().len() as u64;
+        let by_count =
+            (workers / WORKERS_PER_GRANT_BLOCK).clamp(GRANT_BLOCKS_MIN, GRANT_BLOCKS_MAX);
+        let grant_us = GRANT_US_MAX.min(job.spec.work_lost_max_ms.saturating_mul(1000) / 12);
+        let grant = by_count.min(grant_us / block_us).max(1);
+        let by_time = AHEAD_US_MIN.max(4 * self.log_latency_us) / block_us;
+        // It at most doubles, since a few quick blocks say little about those that follow.
+        let ahead = by_time.min(2 * u64::from(before.ahead_blocks)).min(AHEAD_BLOCKS_MAX);
+        let ahead = ahead.max(GRANTS_AHEAD_MIN * grant);
+        *self.horizon.insert(Horizon { grant_blocks: grant as u32, ahead_blocks: ahead as u32 })
+    }
+}

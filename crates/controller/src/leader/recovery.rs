@@ -1,0 +1,260 @@
+//! Decides when an attempt is beyond saving, and who runs the next (`journal/recovery.md`).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stencil_protocol::node::WorkerEnd;
+use stencil_protocol::worker::{Trouble, WorkerInfo};
+use stencil_protocol::{MachineName, MemberId, WorkerName};
+
+use super::driver::Topic;
+use super::health::Incident;
+use super::roster::SILENCE_MS;
+use super::{Conductor, Proposal, Scene, list};
+use crate::state::{AttemptOp, JobOp, Rollback};
+
+/// Failures this close together share one recovery.
+const GATHER_MS: u64 = 150;
+/// How long a node is given to replace a worker that ended. The new one has the data at hand.
+const RESTART_MS: u64 = 700;
+/// A machine this quiet may be about to fall silent, so a recovery waits to find out.
+const DOUBT_MS: u64 = 700;
+/// How often a recovery that lacks machines or workers looks again.
+const RETRY_MS: u64 = 100;
+
+/// What has gone wrong in one attempt.
+#[derive(Default)]
+pub(super) struct Alarm {
+    /// The first thing that only a rollback can mend.
+    reason: Option<String>,
+    /// Since when a rollback has been called for.
+    since_ms: Option<u64>,
+    next_try_ms: u64,
+    /// Who complained of a link, and to whom it led.
+    broken: BTreeSet<(MemberId, MemberId)>,
+    accused: BTreeSet<MemberId>,
+    /// Members that failed at their part, though they are alive.
+    failed: BTreeSet<MemberId>,
+    /// How members ended, and whether a kernel is known to be the cause.
+    ends: BTreeMap<WorkerName, (String, bool)>,
+    waiting: Proposal,
+}
+
+impl Alarm {
+    pub fn raise(&mut self, reason: String) {
+        self.reason.get_or_insert(reason);
+    }
+
+    pub fn is_raised(&self) -> bool {
+        self.reason.is_some() || self.since_ms.is_some()
+    }
+}
+
+impl Conductor {
+    pub fn on_trouble(&mut self, scene: &mut Scene, member: MemberId, trouble: Trouble) {
+        let (job, alarm) = (scene.job, &mut self.view.alarm);
+        let name = |id| job.crew.get(id).map(|member| &member.info.name);
+        let Some(worker) = name(member) else { return };
+        match trouble {
+            Trouble::Failed(failure) => drop(scene.out.propose_for_job(job, JobOp::Fail(failure))),
+            Trouble::LinkBroken(peer) => {
+                let Some(other) = name(peer) else { return };
+                alarm.raise(format!("the link from {worker} to {other} broke"));
+                alarm.broken.insert((member, peer));
+                alarm.accused.insert(peer);
+            }
+            Trouble::Unreadable(pack) => {
+                alarm.raise(format!("{worker} could not read checkpoint {}", pack.checkpoint));
+                alarm.failed.insert(member);
+            }
+            Trouble::Inconsistent(what) => alarm.raise(format!("{worker} stopped, since {what}")),
+            Trouble::NotSaved(id, why) => {
+                self.give_up_checkpoint(scene, id, format!("{worker}: {why}"))
+            }
+        }
+    }
+
+    pub fn on_worker_ended(&mut self, scene: &mut Scene, name: WorkerName, end: WorkerEnd) {
+        let job = scene.job;
+        let places: Vec<_> =
+            end.suspects.into_iter().filter(|s| s.0 == job.id).map(|s| s.1).collect();
+        if job.crew.id_of(&name).is_some() {
+            self.view.alarm.ends.insert(name, (end.how.clone(), job.has_crashed_at(&places)));
+        }
+        if !places.is_empty() {
+            scene.out.propose_for_job(job, JobOp::Crashed(places, end.how));
+        }
+    }
+
+    /// Nothing is decided until the rollback is proposed: a member that returns by then is kept.
+    pub fn recover(&mut self, scene: &mut Scene) {
+        let now = scene.now_ms;
+        if now < self.view.alarm.next_try_ms || !scene.out.is_applied(self.reshaping) {
+            return;
+        }
+        let lost = self.lost_members(scene);
+        if lost.is_empty() && self.view.alarm.reason.is_none() {
+            self.view.alarm.since_ms = None;
+            self.notices.set(Topic::Workers, None);
+            return self.admit_held_back(scene);
+        }
+        let waited = now - *self.view.alarm.since_ms.get_or_insert(now);
+        let gather = GATHER_MS << self.futile_attempts.saturating_sub(2).min(5);
+        if waited < gather
+            || (waited < gather + SILENCE_MS && self.is_unfolding(scene, &lost, waited))
+        {
+            return;
+        }
+        if !(self.has_checkpoint(scene) && self.roll_back(scene, lost)) {
+            self.view.alarm.next_try_ms = now + RETRY_MS;
+        }
+    }
+
+    /// With what became of each.
+    fn lost_members(&self, scene: &Scene) -> BTreeMap<MemberId, String> {
+        let (alarm, now) = (&self.view.alarm, scene.now_ms);
+        let verdicts = self.view.seats.absent.iter().filter_map(|(&id, absence)| {
+            let worker = &scene.job.crew.get(id)?.info;
+            let name = &worker.name;
+            let verdict = if let Some((how, _)) =
+                alarm.ends.get(name).filter(|_| scene.roster.has_ended(worker))
+            {
+                format!("worker {name} ended ({how})")
+            } else if scene.roster.has_ended(worker) {
+                format!("worker {name} ended")
+            } else if scene.roster.is_silent(&name.machine, now) {
+                format!("machine {} fell silent", name.machine)
+            } else if now - absence.since_ms >= SILENCE_MS
+                || (absence.hung_up && alarm.accused.contains(&id))
+            {
+                format!("worker {name} was cut off")
+            } else {
+                return None;
+            };
+            Some((id, verdict))
+        });
+        verdicts.collect()
+    }
+
+    /// Whether waiting a little may show more losses, or bring better replacements.
+    fn is_unfolding(&self, scene: &Scene, lost: &BTreeMap<MemberId, String>, waited: u64) -> bool {
+        let (roster, now) = (&*scene.roster, scene.now_ms);
+        let in_doubt = |(id, worker): (MemberId, &WorkerInfo)| {
+            let quiet = roster.quiet_ms(&worker.name.machine, now) >= DOUBT_MS;
+            if !lost.contains_key(&id) {
+                return quiet || self.view.seats.absent.contains_key(&id);
+            }
+            let restarts = !quiet && roster.node_conn(&worker.name.machine).is_some();
+            waited < RESTART_MS && restarts && roster.usable(&worker.name).is_none()
+        };
+        scene.job.crew.staying().any(in_doubt)
+    }
+
+    /// Whether every pack can be read. If not, says which machines the job waits for.
+    fn has_checkpoint(&mut self, scene: &mut Scene) -> bool {
+        let (job, mut needed) = (scene.job, scene.inventory.needed(&scene.job.manifest));
+        let readable = needed.is_empty();
+        if !self.has_heard_all(scene) {
+            needed.clear();
+        }
+        let text = format!("the job waits for a copy of its checkpoint, from {}", list(&needed));
+        self.notices.set(Topic::Machines, (!needed.is_empty()).then_some(&text));
+        let is_known = readable || !needed.is_empty();
+        if is_known && needed != job.waiting && scene.out.is_applied(self.view.alarm.waiting) {
+            self.view.alarm.waiting = scene.out.propose_for_job(job, JobOp::Wait(needed));
+        }
+        readable
+    }
+
+    fn admit_held_back(&mut self, scene: &mut Scene) {
+        if self.view.seats.held_back.is_empty() && scene.job.waiting.is_empty() {
+            return self.notices.set(Topic::Machines, None);
+        }
+        self.view.alarm.next_try_ms = scene.now_ms + RETRY_MS;
+        if self.has_checkpoint(scene) {
+            let members = std::mem::take(&mut self.view.seats.held_back);
+            let unjoined = |id: &MemberId| {
+                self.view.seats.all.get(id).is_some_and(|s| s.conn.is_some() && s.granted.is_none())
+            };
+            let members: Vec<_> = members.into_iter().filter(unjoined).collect();
+            members.into_iter().for_each(|member| self.catch_up(scene, member));
+        }
+    }
+
+    /// Returns false if there are too few workers.
+    fn roll_back(&mut self, scene: &mut Scene, lost: BTreeMap<MemberId, String>) -> bool {
+        let incident = self.incident(scene, &lost);
+        let mut unfit = scene.health.unfit(&incident);
+        let mut rollback = self.plan_rollback(scene, &lost, &unfit);
+        if rollback.is_none() && !unfit.is_empty() {
+            unfit.clear();
+            rollback = self.plan_rollback(scene, &lost, &unfit);
+        }
+        let Some(rollback) = rollback else {
+            let text =
+                "the job waits for workers, since too few are left to hold it; add a machine";
+            self.notices.set(Topic::Workers, self.has_heard_all(scene).then_some(text));
+            return false;
+        };
+        scene.record(incident, unfit);
+        let rollback = AttemptOp::Rollback(Box::new(rollback));
+        self.reshaping = scene.out.propose_for_attempt(scene.job, rollback);
+        true
+    }
+
+    fn incident(&self, scene: &Scene, lost: &BTreeMap<MemberId, String>) -> Incident {
+        let alarm = &self.view.alarm;
+        let name = |id: &MemberId| scene.job.crew.get(*id).map(|member| &member.info.name);
+        let culprits = lost.keys().chain(&alarm.failed).filter_map(name);
+        let culprits = culprits.filter(|name| !alarm.ends.get(name).is_some_and(|end| end.1));
+        let live = |id| name(id).filter(|_| !lost.contains_key(id)).map(|w| w.machine.clone());
+        Incident {
+            at_ms: scene.now_ms,
+            culprits: culprits.map(|name| name.machine.clone()).collect(),
+            links: alarm.broken.iter().filter_map(|(a, b)| Some((live(a)?, live(b)?))).collect(),
+        }
+    }
+
+    /// A lost member's place goes to its own machine's new worker, a spare, or an idle worker.
+    fn plan_rollback(
+        &self,
+        scene: &Scene,
+        lost: &BTreeMap<MemberId, String>,
+        unfit: &BTreeMap<MachineName, String>,
+    ) -> Option<Rollback> {
+        let (job, roster) = (scene.job, &*scene.roster);
+        let is_fit = |worker: &&WorkerInfo| {
+            let machine = &worker.name.machine;
+            !unfit.contains_key(machine) && !scene.state.excluded.contains_key(machine)
+        };
+        let spares = job.crew.spares().filter_map(|name| roster.usable(name));
+        let mut others = spares.chain(roster.idle(scene.state)).filter(is_fit);
+        let (mut gone, mut recruits, mut memory) = (BTreeSet::new(), Vec::new(), 0_u64);
+        for (id, worker) in job.crew.staying() {
+            let is_kept = !lost.contains_key(&id)
+                && (is_fit(&worker) || scene.state.is_drained(&worker.name.machine));
+            let successor = match is_kept {
+                true => Some(worker),
+                false => roster.usable(&worker.name).filter(is_fit).or_else(|| others.next()),
+            };
+            memory = memory.saturating_add(successor.map_or(0, |worker| worker.memory_bytes));
+            if !is_kept {
+                gone.insert(id);
+                recruits.extend(successor.cloned());
+            }
+        }
+        let has_members = gone.len() < job.crew.staying().count() || !recruits.is_empty();
+        let shrinks = recruits.len() < gone.len();
+        if !has_members || (shrinks && memory < self.view.seats.state_bytes) {
+            return None;
+        }
+        let verdicts: BTreeSet<_> = lost.values().collect();
+        let mut reason = match &self.view.alarm.reason {
+            Some(reason) if verdicts.is_empty() => reason.clone(),
+            _ => list(verdicts),
+        };
+        for (machine, why) in unfit {
+            reason += &format!("; {machine} is quarantined, since {why}");
+        }
+        Some(Rollback { lost: gone, recruits, reason })
+    }
+}

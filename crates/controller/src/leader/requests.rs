@@ -1,0 +1,276 @@
+//! Answers clients. A request is first confirmed with a quorum, so a deposed leader refuses it;
+//! from when it is proposed, only the log may answer it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stencil_protocol::client::{JobSpec, Moves, Outcome, Refusal, Reply, Request, RetryKey};
+use stencil_protocol::{JobId, MachineName};
+
+use super::roster::SILENCE_MS;
+use super::why::Inquiry;
+use super::{Leader, bare_status};
+use crate::state::{Answer, Ask, Op, Reshape};
+use crate::{Action, ConnId, State, Ticket};
+
+/// Each connection is in at most one of these.
+#[derive(Default)]
+pub(super) struct Requests {
+    /// The ticket is the connection's number, since it has one request at a time.
+    confirming: BTreeMap<ConnId, Request>,
+    /// Confirmed, but not to be judged until nodes and workers have found this leader.
+    deferred: BTreeMap<ConnId, Request>,
+    proposed: BTreeMap<RetryKey, Vec<(ConnId, Request)>>,
+    /// The job and the next event for each client that follows one.
+    followers: BTreeMap<ConnId, (JobId, u64)>,
+    pub inquiries: BTreeMap<ConnId, Inquiry>,
+    /// The connections that await an answer.
+    busy: BTreeSet<ConnId>,
+}
+
+impl Requests {
+    pub fn forget(&mut self, conn: ConnId) {
+        self.busy.remove(&conn);
+        self.confirming.remove(&conn);
+        self.deferred.remove(&conn);
+        self.followers.remove(&conn);
+        self.inquiries.remove(&conn);
+    }
+}
+
+impl Leader {
+    pub fn on_request(&mut self, conn: ConnId, request: Request) {
+        if !self.requests.busy.insert(conn) {
+            self.requests.forget(conn);
+            return self.out.close(conn);
+        }
+        self.requests.confirming.insert(conn, request);
+        self.out.actions.push_back(Action::Confirm(self.out.term, Ticket(conn.0)));
+    }
+
+    pub fn on_confirmed(&mut self, state: &State, ticket: Ticket, held: bool) {
+        self.unsettled = true;
+        let conn = ConnId(ticket.0);
+        match self.requests.confirming.remove(&conn) {
+            Some(request) if held => self.serve(state, conn, request),
+            Some(request) => self.decline(state, conn, &request, None),
+            None => {}
+        }
+    }
+
+    pub(super) fn answer(&mut self, conn: ConnId, reply: Reply) {
+        self.requests.busy.remove(&conn);
+        self.out.reply(conn, reply);
+    }
+
+    pub(super) fn on_settled(&mut self, state: &State, key: RetryKey) {
+        self.staffing.hurry();
+        for (conn, request) in self.requests.proposed.remove(&key).unwrap_or_default() {
+            if let Request::Drain(_, machine, _) = &request {
+                self.inventory.set_drained(machine, state.is_drained(machine));
+            }
+            if self.requests.busy.contains(&conn) {
+                self.serve(state, conn, request);
+            }
+        }
+    }
+
+    pub(super) fn serve_deferred(&mut self, state: &State) {
+        for (conn, request) in std::mem::take(&mut self.requests.deferred) {
+            self.serve(state, conn, request);
+        }
+    }
+
+    pub(super) fn feed_followers(&mut self, state: &State, stirred: &BTreeSet<JobId>) {
+        self.requests.followers.retain(|&conn, (id, next)| {
+            let Some(job) = state.job(*id).filter(|_| stirred.contains(id)) else { return true };
+            if job.events.next() > *next {
+                let events = job.events.since(std::mem::replace(next, job.events.next()));
+                self.out.reply(conn, Reply::Events(job.id, events));
+            }
+            if job.outcome.is_some() {
+                self.out.close(conn);
+            }
+            job.outcome.is_none()
+        });
+    }
+
+    pub(super) fn resign_requests(&mut self, state: &State, leader: Option<String>) {
+        let Requests { confirming, .. } = &mut self.requests;
+        for (conn, request) in std::mem::take(confirming) {
+            self.decline(state, conn, &request, leader.clone());
+        }
+        self.requests.busy.iter().for_each(|&conn| self.out.close(conn));
+    }
+
+    fn decline(&mut self, state: &State, conn: ConnId, request: &Request, leader: Option<String>) {
+        let reply = match request {
+            Request::Status => Reply::Status(Box::new(bare_status(state, &self.process, leader))),
+            _ => Reply::Refused(Refusal::NotLeader(leader)),
+        };
+        self.answer(conn, reply);
+    }
+
+    fn serve(&mut self, state: &State, conn: ConnId, request: Request) {
+        let unknown = |name: String| Reply::Refused(Refusal::UnknownJob(name));
+        match request {
+            Request::Status => self.answer(conn, Reply::Status(Box::new(self.status(state)))),
+            Request::Why(name) => match state.named(&name) {
+                Some(job) => self.inquire(state, conn, job),
+                None => self.answer(conn, unknown(name)),
+            },
+            Request::Events { name, from, follow } => {
+                let Some(job) = state.named(&name) else { return self.answer(conn, unknown(name)) };
+                self.answer(conn, Reply::Events(job.id, job.events.since(from)));
+                if follow {
+                    self.requests.busy.insert(conn);
+                    self.requests.followers.insert(conn, (job.id, from.max(job.events.next())));
+                    self.stirred.insert(job.id);
+                }
+            }
+            Request::Open(key, _)
+            | Request::Submit(key, ..)
+            | Request::Cancel(key, _)
+            | Request::Move(key, ..)
+            | Request::Drain(key, ..) => match state.answer(key) {
+                Some(answer) => self.repeat_answer(state, conn, key, request, answer),
+                None => self.propose_request(state, conn, key, request),
+            },
+        }
+    }
+
+    fn repeat_answer(
+        &mut self,
+        state: &State,
+        conn: ConnId,
+        key: RetryKey,
+        request: Request,
+        answer: Answer,
+    ) {
+        let refusal = match (answer, request) {
+            (Answer::Refused(refusal), _) => refusal,
+            (Answer::Opened(id), Request::Open(_, spec)) => match state.job(id) {
+                Some(job) if job.is_driven_by(key) => {
+                    self.requests.busy.remove(&conn);
+                    self.drivers.insert(conn, id);
+                    self.conduct(state, id, |job, scene| job.attach_driver(scene, conn, key));
+                    return;
+                }
+                Some(_) => Refusal::Replaced(spec.name),
+                None => Refusal::Ended(spec.name),
+            },
+            (Answer::Opened(_), _) | (Answer::Accepted, Request::Open(..)) => {
+                Refusal::Invalid("that key was used for another request; use a fresh one".into())
+            }
+            (Answer::Accepted, _) => return self.answer(conn, Reply::Accepted),
+        };
+        self.answer(conn, Reply::Refused(refusal));
+    }
+
+    fn propose_request(&mut self, state: &State, conn: ConnId, key: RetryKey, request: Request) {
+        if !self.requests.proposed.contains_key(&key) {
+            let ask = match request.clone() {
+                Request::Open(_, spec) => self.judge_open(state, spec),
+                Request::Submit(_, spec, driver) => Ok(Ask::Submit(spec, driver)),
+                Request::Cancel(_, name) => Ok(Ask::Cancel(name)),
+                Request::Move(_, name, moves) => self.plan_move(state, &name, moves),
+                Request::Drain(_, machine, drained) => self.judge_drain(state, machine, drained),
+                Request::Status | Request::Events { .. } | Request::Why(_) => return,
+            };
+            let hasty =
+                matches!(ask, Err(Refusal::Invalid(_))) || matches!(ask, Ok(Ask::Drain(_, true)));
+            if hasty && self.inherited && self.now_ms() < SILENCE_MS {
+                return drop(self.requests.deferred.insert(conn, request));
+            }
+            self.out.propose(Op::Ask(key, Box::new(ask.unwrap_or_else(Ask::Refuse))));
+        }
+        self.requests.proposed.entry(key).or_default().push((conn, request));
+    }
+
+    /// A submitted driver that is being stopped must not start its job anew.
+    fn judge_open(&self, state: &State, spec: JobSpec) -> Result<Ask, Refusal> {
+        let is_stopping = state.named(&spec.name).is_some_and(|job| {
+            let host = job.submitted.as_ref().and_then(|s| self.roster.nodes.get(s.host.as_ref()?));
+            job.outcome.as_ref().is_some_and(|outcome| *outcome != Outcome::Finished)
+                && host.is_some_and(|node| node.conn.is_some() && node.drivers.contains(&job.id))
+                && self.out.wall_ms < job.events.last_ms() + SILENCE_MS
+        });
+        if is_stopping { Err(Refusal::Ended(spec.name)) } else { Ok(Ask::Open(spec)) }
+    }
+
+    fn plan_move(&self, state: &State, name: &str, moves: Moves) -> Result<Ask, Refusal> {
+        let job = state.live_job(name)?;
+        let Some(seats) = self.jobs.get(&job.id).filter(|_| job.run.placed).map(|j| &j.view.seats)
+        else {
+            let why = format!(
+                "the job `{name}` has no partitions on workers yet; try again once it runs"
+            );
+            return Err(Refusal::Invalid(why));
+        };
+        let held = |member| seats.state_bytes_of(member);
+        let planner = job.placement.planner(&job.run.structure, &held);
+        let plan = match moves {
+            Moves::Count(count) => planner.count(count),
+            Moves::Named(partitions, None) => planner.named(&partitions, None),
+            Moves::Named(partitions, Some(worker)) => {
+                let why = match job.crew.id_of(&worker).filter(|&id| job.placement.contains(id)) {
+                    None => Err("is not one of the job's workers; `stencil status` lists them"),
+                    Some(id) if seats.absent.contains_key(&id) => Err("is not alive; pick another"),
+                    Some(_) if state.excluded.contains_key(&worker.machine) => {
+                        Err("is on a machine that gets no work; pick another")
+                    }
+                    Some(id) => Ok(id),
+                };
+                let to = why.map_err(|why| Refusal::Invalid(format!("worker {worker} {why}")))?;
+                planner.named(&partitions, Some(to))
+            }
+        };
+        let plan = plan.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let (base, reason) = (job.placement.epoch(), "a user asked for it".into());
+        Ok(Ask::Move(job.id, job.attempt, Reshape { base, plan, recruits: Vec::new(), reason }))
+    }
+
+    fn judge_drain(
+        &self,
+        state: &State,
+        machine: MachineName,
+        drained: bool,
+    ) -> Result<Ask, Refusal> {
+        let refuse = |why: String| Err(Refusal::Invalid(format!("cannot drain {machine}: {why}")));
+        if !self.roster.nodes.contains_key(&machine) && !state.excluded.contains_key(&machine) {
+            let why =
+                format!("there is no machine called `{machine}`; `stencil status` lists them");
+            return Err(Refusal::Invalid(why));
+        }
+        if !drained || state.is_drained(&machine) {
+            return Ok(Ask::Drain(machine, drained));
+        }
+        let stays = |name: &MachineName| *name != machine && !state.is_drained(name);
+        let left =
+            self.roster.nodes.iter().filter(|(name, n)| n.conn.is_some() && stays(name)).count();
+        if self.roster.node_conn(&machine).is_some() && (left == 0 || left == 2) {
+            let need = if left == 0 { "jobs need one" } else { "checkpoints need three" };
+            return refuse(format!(
+                "{left} machines would be left, and {need}; add a machine first"
+            ));
+        }
+        for job in state.live.values().filter(|job| job.started) {
+            let leaving = job.crew.members_on(&machine).count();
+            let spares = job.crew.spares().filter_map(|name| self.roster.usable(name));
+            let others = spares.chain(self.roster.idle(state)).filter(|w| stays(&w.name.machine));
+            let kept =
+                job.crew.staying().map(|(_, worker)| worker).filter(|w| stays(&w.name.machine));
+            let memory = kept
+                .chain(others.take(leaving))
+                .map(|w| w.memory_bytes)
+                .reduce(u64::saturating_add);
+            let needed = self.jobs.get(&job.id).map_or(0, |job| job.view.seats.state_bytes);
+            if leaving > 0 && memory < Some(needed) {
+                let name = &job.spec.name;
+                return refuse(format!(
+                    "the workers left could not hold the job `{name}`; add a machine first"
+                ));
+            }
+        }
+        Ok(Ask::Drain(machine, true))
+    }
+}

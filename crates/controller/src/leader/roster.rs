@@ -1,0 +1,142 @@
+//! The nodes and workers that this leader has heard from.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use stencil_protocol::node::{Hello, WorkerProcess};
+use stencil_protocol::worker::WorkerInfo;
+use stencil_protocol::{Incarnation, JobId, MachineName, WorkerName};
+
+use crate::{ConnId, State};
+
+/// A machine or a worker that has not been heard for this long is lost. It outlasts a pause of a
+/// second together with a failover.
+pub(super) const SILENCE_MS: u64 = 3000;
+
+/// A node, as of its latest session.
+pub(super) struct Node {
+    pub conn: Option<ConnId>,
+    pub incarnation: Incarnation,
+    pub store: SocketAddr,
+    pub pid: u32,
+    pub data_dir: String,
+    pub workers: Vec<WorkerProcess>,
+    /// The jobs whose drivers it runs, or was told to.
+    pub drivers: BTreeSet<JobId>,
+    pub heard_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Roster {
+    pub nodes: BTreeMap<MachineName, Node>,
+    machines: BTreeMap<ConnId, MachineName>,
+    workers: BTreeMap<ConnId, WorkerInfo>,
+    /// By incarnation too, so that a worker that wakes late cannot displace its successor.
+    sessions: BTreeMap<WorkerName, BTreeMap<Incarnation, ConnId>>,
+    /// The kernels compiled into the latest worker to connect.
+    pub builtins: Option<Vec<String>>,
+    /// When a worker last came or went.
+    pub changed_ms: u64,
+}
+
+impl Roster {
+    pub fn add_node(&mut self, conn: ConnId, hello: Hello, now_ms: u64) {
+        let Hello { machine, incarnation, store, pid, data_dir, workers, drivers, .. } = hello;
+        let (drivers, heard_ms) = (drivers.into_iter().collect(), now_ms);
+        self.machines.insert(conn, machine.clone());
+        let conn = Some(conn);
+        let node = Node { conn, incarnation, store, pid, data_dir, workers, drivers, heard_ms };
+        self.nodes.insert(machine, node);
+        self.changed_ms = now_ms;
+    }
+
+    pub fn remove_node(&mut self, conn: ConnId) -> Option<MachineName> {
+        let machine = self.machines.remove(&conn)?;
+        self.nodes.get_mut(&machine)?.conn = None;
+        Some(machine)
+    }
+
+    pub fn add_worker(&mut self, conn: ConnId, worker: WorkerInfo, now_ms: u64) {
+        self.sessions.entry(worker.name.clone()).or_default().insert(worker.incarnation, conn);
+        self.workers.insert(conn, worker);
+        self.changed_ms = now_ms;
+    }
+
+    pub fn remove_worker(&mut self, conn: ConnId, now_ms: u64) -> Option<WorkerInfo> {
+        let worker = self.workers.remove(&conn)?;
+        let runs = self.sessions.get_mut(&worker.name)?;
+        runs.remove(&worker.incarnation);
+        if runs.is_empty() {
+            self.sessions.remove(&worker.name);
+        }
+        self.changed_ms = now_ms;
+        Some(worker)
+    }
+
+    pub fn machine_on(&self, conn: ConnId) -> Option<&MachineName> {
+        self.machines.get(&conn)
+    }
+
+    pub fn has_worker_on(&self, conn: ConnId) -> bool {
+        self.workers.contains_key(&conn)
+    }
+
+    pub fn node_conns(&self) -> impl ExactSizeIterator<Item = ConnId> {
+        self.machines.keys().copied()
+    }
+
+    pub fn worker_conns(&self) -> impl Iterator<Item = ConnId> {
+        self.workers.keys().copied()
+    }
+
+    pub fn node_conn(&self, machine: &MachineName) -> Option<ConnId> {
+        self.nodes.get(machine)?.conn
+    }
+
+    /// The connection of this very run of a worker.
+    pub fn session(&self, worker: &WorkerInfo) -> Option<ConnId> {
+        self.sessions.get(&worker.name)?.get(&worker.incarnation).copied()
+    }
+
+    pub fn sessions_on(&self, machine: &MachineName) -> Vec<ConnId> {
+        let name = |index| WorkerName { machine: machine.clone(), index };
+        let runs = self.sessions.range(name(0)..=name(u32::MAX));
+        runs.flat_map(|(_, runs)| runs.values().copied()).collect()
+    }
+
+    /// How long a machine has not been heard, by this leader.
+    pub fn quiet_ms(&self, machine: &MachineName, now_ms: u64) -> u64 {
+        now_ms - self.nodes.get(machine).map_or(0, |node| node.heard_ms)
+    }
+
+    pub fn is_silent(&self, machine: &MachineName, now_ms: u64) -> bool {
+        self.quiet_ms(machine, now_ms) >= SILENCE_MS
+    }
+
+    /// Whether a worker that its node once listed is listed no longer.
+    pub fn has_ended(&self, worker: &WorkerInfo) -> bool {
+        let lists_it =
+            |node: &Node| node.workers.iter().any(|w| w.incarnation == worker.incarnation);
+        self.nodes.get(&worker.name.machine).is_some_and(|node| !lists_it(node))
+    }
+
+    /// The worker of this name, if it is connected and so is a node that vouches for it.
+    pub fn usable(&self, name: &WorkerName) -> Option<&WorkerInfo> {
+        let node = self.nodes.get(&name.machine).filter(|node| node.conn.is_some())?;
+        let process = node.workers.iter().find(|process| process.index == name.index)?;
+        self.workers.get(self.sessions.get(name)?.get(&process.incarnation)?)
+    }
+
+    /// In order of name, so that one machine's workers get neighbouring partitions.
+    pub fn all_usable(&self) -> impl Iterator<Item = &WorkerInfo> {
+        self.sessions.keys().filter_map(|name| self.usable(name))
+    }
+
+    /// The usable workers that may be given work, and that no job holds.
+    pub fn idle<'a>(&'a self, state: &'a State) -> impl Iterator<Item = &'a WorkerInfo> {
+        let is_free = |name: &&WorkerName| {
+            state.holder(name).is_none() && !state.excluded.contains_key(&name.machine)
+        };
+        self.sessions.keys().filter(is_free).filter_map(|name| self.usable(name))
+    }
+}

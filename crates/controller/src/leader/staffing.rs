@@ -1,0 +1,185 @@
+//! Hands out idle workers: to queued jobs in turn, and to running jobs that lack some.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use stencil_protocol::worker::WorkerInfo;
+use stencil_protocol::{MemberId, WorkerName};
+
+use super::driver::Topic;
+use super::roster::SILENCE_MS;
+use super::{Conductor, Leader, Proposal, Scene, list};
+use crate::State;
+use crate::state::{AttemptOp, Job, JobOp, Reshape};
+
+/// Workers that connect within this of each other join a job in one patch.
+const ARRIVALS_MS: u64 = 300;
+const REVIEW_MS: u64 = 1000;
+/// After a stir. A review costs O(workers), and thousands may connect at once.
+const STIRRED_REVIEW_MS: u64 = 50;
+
+#[derive(Default)]
+pub(super) struct Staffing {
+    /// Only one proposal that takes idle workers is in flight.
+    proposal: Proposal,
+    stirred: bool,
+    reviewed_ms: Option<u64>,
+}
+
+impl Staffing {
+    /// Workers have come or gone.
+    pub fn stir(&mut self) {
+        self.stirred = true;
+    }
+
+    /// Someone waits for the result.
+    pub fn hurry(&mut self) {
+        self.reviewed_ms = None;
+    }
+}
+
+impl Leader {
+    pub(super) fn staff(&mut self, state: &State) {
+        let now = self.now_ms();
+        let gap = if self.staffing.stirred { STIRRED_REVIEW_MS } else { REVIEW_MS };
+        if self.staffing.reviewed_ms.is_some_and(|then| now < then + gap)
+            || !self.out.is_applied(self.staffing.proposal)
+            || state.live.is_empty()
+        {
+            return;
+        }
+        (self.staffing.reviewed_ms, self.staffing.stirred) = (Some(now), false);
+        let idle: Vec<_> = self.roster.idle(state).cloned().collect();
+        // Jobs that run come first, but only for what they started with.
+        let running = || state.live.values().filter(|job| job.started).map(|job| job.id);
+        let restaff = |leader: &mut Self, expand| {
+            running()
+                .find_map(|id| leader.conduct(state, id, |job, s| job.restaff(s, &idle, expand))?)
+        };
+        let proposal = restaff(self, false).or_else(|| match self.admit(state, &idle) {
+            Queue::Admitted(proposal) => Some(proposal),
+            Queue::Blocked => None,
+            Queue::Empty => restaff(self, true),
+        });
+        if let Some(proposal) = proposal {
+            self.staffing = Staffing { proposal, ..Staffing::default() };
+        }
+    }
+
+    /// First come, first served, but a job that the cluster is too small for blocks nobody.
+    fn admit(&mut self, state: &State, idle: &[WorkerInfo]) -> Queue {
+        let mut queue = Queue::Empty;
+        let mut total = None;
+        for job in state.live.values().filter(|job| !job.started && job.driver.is_some()) {
+            let spares = job.spec.spares as usize;
+            let wanted =
+                job.spec.workers.map_or(idle.len().saturating_sub(spares).max(1), |n| n as usize);
+            if wanted + spares <= idle.len() && matches!(queue, Queue::Empty) {
+                let start =
+                    JobOp::Start(idle[..wanted].to_vec(), idle[idle.len() - spares..].to_vec());
+                let proposal = self.out.propose_for_job(job, start);
+                self.conduct(state, job.id, |job, scene| {
+                    job.notices.set(Topic::Workers, None);
+                    job.check_machines(scene);
+                });
+                return Queue::Admitted(proposal);
+            }
+            let fit = |worker: &&WorkerInfo| !state.is_drained(&worker.name.machine);
+            let total = *total.get_or_insert_with(|| self.roster.all_usable().filter(fit).count());
+            let asked = wanted + spares;
+            let text = match asked > total {
+                true => format!(
+                    "the job needs {asked} workers and the cluster has {total}, so it waits until \
+                     more join; add machines, or cancel it and ask for fewer"
+                ),
+                false => "the job is queued until other jobs free the workers that it needs".into(),
+            };
+            let known = self.conduct(state, job.id, |job, scene| {
+                let known = job.has_heard_all(scene);
+                job.notices.set(Topic::Workers, known.then_some(&text));
+                known
+            });
+            if asked <= total || known != Some(true) {
+                queue = Queue::Blocked;
+            }
+        }
+        queue
+    }
+}
+
+enum Queue {
+    Empty,
+    Blocked,
+    Admitted(Proposal),
+}
+
+impl Conductor {
+    /// Makes one step toward the crew that the job should have. With `expand`, a job that asked
+    /// for all workers takes all.
+    fn restaff(
+        &mut self,
+        scene: &mut Scene,
+        idle: &[WorkerInfo],
+        expand: bool,
+    ) -> Option<Proposal> {
+        let (job, state) = (scene.job, scene.state);
+        let members = job.crew.staying().count();
+        let is_excluded = |name: &WorkerName| state.excluded.contains_key(&name.machine);
+        let evicted = job.crew.staying().filter(|(_, worker)| is_excluded(&worker.name));
+        let evicted: BTreeSet<_> = evicted.map(|(id, _)| id).collect();
+        let spares = job.crew.spares().filter(|name| !is_excluded(name));
+        let spares: Vec<_> = spares.filter_map(|name| scene.roster.usable(name)).collect();
+        let mut candidates: VecDeque<_> = spares.iter().copied().chain(idle).cloned().collect();
+
+        let mut vacancies = (job.crew.strength + evicted.len()).saturating_sub(members);
+        if expand && job.spec.workers.is_none() {
+            vacancies = vacancies.max(candidates.len().saturating_sub(job.spec.spares as usize));
+        }
+        let recruits: Vec<_> = candidates.drain(..vacancies.min(candidates.len())).collect();
+        if !evicted.is_empty() || !recruits.is_empty() {
+            if !self.is_steady(scene) || scene.now_ms < scene.roster.changed_ms + ARRIVALS_MS {
+                scene.staffing.stir();
+                return None;
+            }
+            let reshape = self.plan_crew(scene, evicted, recruits)?;
+            self.reshaping =
+                scene.out.propose_for_attempt(job, AttemptOp::Reshape(Box::new(reshape)));
+            return Some(self.reshaping);
+        }
+        // A spare that is away may only be restarting, or finding the new leader.
+        let settled = scene.now_ms >= scene.roster.changed_ms + SILENCE_MS;
+        let away = job.crew.spares().len() - spares.len();
+        candidates.truncate(job.spec.spares as usize);
+        let improves = if away > 0 { settled } else { candidates.len() > spares.len() };
+        improves.then(|| scene.out.propose_for_job(job, JobOp::Reserve(candidates.into())))
+    }
+
+    /// Whether the job has its shares and all its members, and no change to them is in flight.
+    pub fn is_steady(&self, scene: &Scene) -> bool {
+        scene.job.run.placed
+            && self.view.seats.absent.is_empty()
+            && self.view.seats.held_back.is_empty()
+            && !self.view.alarm.is_raised()
+            && scene.out.is_applied(self.reshaping)
+    }
+
+    fn plan_crew(
+        &self,
+        scene: &Scene,
+        evicted: BTreeSet<MemberId>,
+        recruits: Vec<WorkerInfo>,
+    ) -> Option<Reshape> {
+        let job: &Job = scene.job;
+        let held = |member| self.view.seats.state_bytes_of(member);
+        let planner = job.placement.planner(&job.run.structure, &held);
+        let joining = job.crew.capacities(&recruits);
+        let (plan, reason) = if evicted.is_empty() {
+            (planner.grow(&joining), format!("{} joined", list(recruits.iter().map(|w| &w.name))))
+        } else {
+            let machines =
+                evicted.iter().filter_map(|&id| Some(&job.crew.get(id)?.info.name.machine));
+            let machines = list(machines.collect::<BTreeSet<_>>());
+            (planner.drain(&evicted, &joining), format!("{machines} must be left without work"))
+        };
+        Some(Reshape { base: job.placement.epoch(), plan: plan.ok()?, recruits, reason })
+    }
+}

@@ -1,0 +1,74 @@
+//! Describes the cluster.
+
+use stencil_protocol::status::{ClusterStatus, JobStatus, Process, Role};
+
+use super::Leader;
+use crate::State;
+use crate::state::{Exclusion, Job};
+
+/// What any controller knows.
+pub(crate) fn bare_status(
+    state: &State,
+    process: &Process,
+    leader: Option<String>,
+) -> ClusterStatus {
+    let mut jobs: Vec<_> = state.jobs().map(Job::status).collect();
+    jobs.sort_by_key(|job| job.id);
+    let excluded = state.excluded.iter().map(|(machine, exclusion)| match exclusion {
+        Exclusion::Drained => (machine.clone(), "drained".into()),
+        Exclusion::Quarantined { reason, .. } => {
+            (machine.clone(), format!("quarantined: {reason}"))
+        }
+    });
+    let controller = Process { leader: false, ..process.clone() };
+    ClusterStatus { controller, leader, processes: Vec::new(), jobs, excluded: excluded.collect() }
+}
+
+impl Leader {
+    pub(super) fn status(&self, state: &State) -> ClusterStatus {
+        let mut status = bare_status(state, &self.process, Some(self.process.address.clone()));
+        status.controller.leader = true;
+        status.jobs.iter_mut().for_each(|job| self.complete(state, job));
+        for (machine, node) in self.roster.nodes.iter().filter(|(_, node)| node.conn.is_some()) {
+            let process = Process {
+                role: Role::Node,
+                machine: machine.clone(),
+                pid: node.pid,
+                data_dir: node.data_dir.clone(),
+                leader: false,
+                address: node.store.to_string(),
+                index: None,
+                cores: None,
+                job: None,
+            };
+            status.processes.push(process.clone());
+            status.processes.extend(node.workers.iter().filter_map(|listed| {
+                let name =
+                    stencil_protocol::WorkerName { machine: machine.clone(), index: listed.index };
+                let worker = self.roster.usable(&name)?;
+                Some(Process {
+                    role: Role::Worker,
+                    pid: listed.pid,
+                    address: worker.address.to_string(),
+                    index: Some(listed.index),
+                    cores: Some(worker.cores),
+                    job: state.holder(&name).map(|job| job.spec.name.clone()),
+                    ..process.clone()
+                })
+            }));
+        }
+        status
+    }
+
+    fn complete(&self, state: &State, status: &mut JobStatus) {
+        let (Some(job), Some(conductor)) = (state.job(status.id), self.jobs.get(&status.id)) else {
+            return;
+        };
+        status.traffic = conductor.traffic(job, &self.out);
+        if let Some(schedule) =
+            conductor.checkpoints.schedule.as_ref().filter(|_| job.not_saved.is_none())
+        {
+            status.checkpoint_policy = schedule.policy().reason;
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Says in a sentence what a job waits for.
+
+use std::collections::BTreeSet;
+
+use stencil_protocol::client::{Outcome, Reply};
+use stencil_protocol::worker::{Cause, ToWorker, Wait};
+use stencil_protocol::{JobId, MemberId, Seat};
+
+use super::driver::Topic;
+use super::{Conductor, Leader, Scene, list};
+use crate::state::Job;
+use crate::{ConnId, State};
+
+const ASKED_MAX: usize = 2048;
+const PATIENCE_MS: u64 = 1000;
+
+/// A question that has been put to the hindmost members.
+pub(super) struct Inquiry {
+    job: JobId,
+    until_ms: u64,
+    silent: BTreeSet<MemberId>,
+    /// The wait that is nearest to the root of the delay.
+    best: Option<(MemberId, Wait)>,
+}
+
+impl Leader {
+    pub(super) fn inquire(&mut self, state: &State, conn: ConnId, job: &Job) {
+        let asked = self.conduct(state, job.id, |job, scene| match job.own_reason(scene) {
+            Some(reason) => Err(reason),
+            None => Ok(job.ask_hindmost(scene)),
+        });
+        match asked.unwrap_or(Ok(BTreeSet::new())) {
+            Err(reason) => self.answer(conn, Reply::Why(reason)),
+            Ok(silent) => {
+                let until_ms = self.now_ms() + PATIENCE_MS;
+                self.requests
+                    .inquiries
+                    .insert(conn, Inquiry { job: job.id, until_ms, silent, best: None });
+            }
+        }
+    }
+
+    pub(super) fn on_waits(&mut self, seat: Seat, waits: Vec<Wait>) {
+        // At one tick, what is running or queued holds up what waits for it.
+        let rank = |wait: &Wait| {
+            let cause = match wait.cause {
+                Cause::Running | Cause::Restore => 0,
+                Cause::Core | Cause::Move(_) => 1,
+                _ => 2,
+            };
+            (wait.cause == Cause::Grant, wait.tick, cause)
+        };
+        for inquiry in self.requests.inquiries.values_mut().filter(|each| each.job == seat.job) {
+            if inquiry.silent.remove(&seat.member) {
+                let waits = waits.iter().map(|wait| (seat.member, wait.clone()));
+                inquiry.best =
+                    inquiry.best.take().into_iter().chain(waits).min_by_key(|w| rank(&w.1));
+            }
+        }
+    }
+
+    pub(super) fn answer_inquiries(&mut self, state: &State) {
+        let now = self.now_ms();
+        let is_over =
+            |_: &ConnId, each: &mut Inquiry| each.silent.is_empty() || now >= each.until_ms;
+        for (conn, inquiry) in self.requests.inquiries.extract_if(.., is_over).collect::<Vec<_>>() {
+            let sentence = state.job(inquiry.job).map(|job| match &inquiry.best {
+                _ if !inquiry.silent.is_empty() => {
+                    let names = list(inquiry.silent.iter().map(|&id| name_of(job, id)));
+                    format!("The job waits for {names}, which did not answer.")
+                }
+                Some((member, wait)) => describe(job, *member, wait),
+                None => "The job is not held up: its workers have just finished a grant.".into(),
+            });
+            self.answer(conn, Reply::Why(sentence.unwrap_or_else(|| "The job has ended.".into())));
+        }
+    }
+}
+
+impl Conductor {
+    /// The reason, if no worker need be asked.
+    fn own_reason(&self, scene: &Scene) -> Option<String> {
+        let (job, absent) = (scene.job, &self.view.seats.absent);
+        let notice = self.notices.get(Topic::Machines).or(self.notices.get(Topic::Workers));
+        let clause = match &job.outcome {
+            Some(Outcome::Finished) => "the job has finished".into(),
+            Some(Outcome::Cancelled) => "the job was cancelled".into(),
+            Some(Outcome::Failed(failure)) => format!("the job failed: {failure}"),
+            None if job.driver.is_none() => "the job waits for its driver to start".into(),
+            None if notice.is_some() => notice?.into(),
+            None if !job.started => "the job is queued for workers".into(),
+            None if !absent.is_empty() => {
+                let names = list(absent.keys().map(|&id| name_of(job, id)));
+                format!("the job waits for {names} to reconnect, and otherwise will roll back")
+            }
+            None if self.view.alarm.is_raised() => "the job is about to roll back".into(),
+            None if !job.run.batches.is_empty() => return None,
+            None if self.driver.is_some() => {
+                format!("the job waits for its driver, in iteration {}", job.committed.iteration)
+            }
+            None => "the job's driver is gone; run it again under the same name, or cancel the job"
+                .into(),
+        };
+        Some(format!("T{}.", &clause[1..]))
+    }
+
+    fn ask_hindmost(&mut self, scene: &mut Scene) -> BTreeSet<MemberId> {
+        let (job, seats) = (scene.job, &self.view.seats.all);
+        let lowest = self.view.watermark.lowest();
+        let Some(batch) = lowest.and_then(|from| job.run.batches_after(from).next()) else {
+            return BTreeSet::new();
+        };
+        let owes = |id| seats.get(&id).is_some_and(|seat| seat.done < batch.until);
+        let hindmost =
+            job.crew.iter().filter(|(id, member)| batch.concerns(*id, member) && owes(*id));
+        let hindmost: BTreeSet<_> = hindmost.map(|(id, _)| id).take(ASKED_MAX).collect();
+        for &member in &hindmost {
+            self.tell_member(scene, member, ToWorker::Explain(job.seat(member)));
+        }
+        hindmost
+    }
+}
+
+fn name_of(job: &Job, member: MemberId) -> String {
+    job.crew.get(member).map_or("a former worker".into(), |member| member.info.name.to_string())
+}
+
+fn describe(job: &Job, member: MemberId, wait: &Wait) -> String {
+    let name = |member: &MemberId| name_of(job, *member);
+    let who = match wait.partition {
+        Some(partition) => format!("partition {partition} on worker {}", name(&member)),
+        None => format!("worker {}", name(&member)),
+    };
+    let kernel = wait.kernel.as_ref().map_or("a kernel".into(), |kernel| format!("`{kernel}`"));
+    let what = match &wait.cause {
+        Cause::Running => format!("is running {kernel}"),
+        Cause::Core => format!("waits for a core to run {kernel}"),
+        Cause::Halo(field, from, on) => {
+            format!("waits for a halo of `{field}` from partition {from} on worker {}", name(on))
+        }
+        Cause::Value => format!("waits for a reduced value to run {kernel}"),
+        Cause::Reduction(on) => format!("waits for worker {} in a reduction", name(on)),
+        Cause::Move(from) => format!("waits for its data to move from worker {}", name(from)),
+        Cause::Restore => "is being restored from the checkpoint".into(),
+        Cause::Grant => "waits for the controller's next grant".into(),
+    };
+    format!("Furthest behind, in iteration {}, is {who}, which {what}.", wait.iteration)
+}

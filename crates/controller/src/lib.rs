@@ -1,0 +1,18 @@
+//! The controller: its replicated state, its leader, and the server that drives them.
+//!
+//! - `state` is what the log says. Orders, positions, epochs and templates are computed there.
+//! - `leader` adds sessions, watermarks and clocks. It proposes commands, and tells workers and
+//!   drivers what the state says. A new leader rebuilds all of it as they reconnect.
+//! - [`Controller`] joins the two. Up to here nothing does I/O or reads a clock.
+//! - [`serve`] connects a controller to sockets and to the replicated log.
+
+mod action;
+mod controller;
+mod leader;
+mod server;
+pub mod state;
+
+pub use action::{Action, ConnId, Now, Outgoing, Ticket};
+pub use controller::{Controller, TICK_MS};
+pub use server::{Config, ServeError, serve};
+pub use state::{Command, State};

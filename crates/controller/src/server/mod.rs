@@ -1,0 +1,171 @@
+//! Connects a [`Controller`] to sockets, clocks and the replicated log.
+//!
+//! Connections are served by the caller's runtime. The log has threads of its own, and the
+//! controller runs beside them a batch of inputs at a time, so that none can hold up a heartbeat.
+
+mod connections;
+mod turn;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant, SystemTime};
+
+use connections::Connections;
+use stencil_consensus::{Log, Update};
+use stencil_net::{Access, Listener, Service};
+use stencil_protocol::MachineName;
+use stencil_protocol::status::{Process, Role};
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc;
+use turn::{Input, Task};
+
+use crate::{Controller, Now, TICK_MS};
+
+/// Readers wait while this many inputs do.
+const INPUTS_MAX: usize = 4096;
+
+/// What a controller needs to start.
+#[derive(Clone)]
+pub struct Config {
+    /// Its folder.
+    pub dir: PathBuf,
+    /// The machine that it runs on.
+    pub machine: MachineName,
+    /// The address to bind.
+    pub listen: String,
+    /// Where others reach it: one of `controllers`.
+    pub advertise: String,
+    /// All 1, 3 or 5 controllers.
+    pub controllers: Vec<String>,
+    /// The cluster's credentials.
+    pub access: Access,
+    /// The operator's word that this disk was never restored from an old copy.
+    pub trust_disk: bool,
+}
+
+/// Why a controller stopped.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ServeError {
+    #[error("cannot listen on {0}: {1}")]
+    Listen(String, stencil_net::Error),
+    #[error(transparent)]
+    Open(#[from] stencil_consensus::OpenError),
+    #[error("cannot start a thread: {0}")]
+    Threads(#[from] std::io::Error),
+    #[error("this controller's log has stopped: {0}")]
+    Log(String),
+    #[error(
+        "the log was written by another version of Stencil ({0}); run the same on all machines"
+    )]
+    Decode(#[from] postcard::Error),
+    #[error("the controller met a fault of its own, which is a bug: {0}")]
+    Bug(#[from] tokio::task::JoinError),
+}
+
+/// Runs a controller until it fails, or until the future is dropped.
+pub async fn serve(config: Config) -> Result<(), ServeError> {
+    let listener = Listener::bind(&config.listen, &config.access).await;
+    let listener = listener.map_err(|error| ServeError::Listen(config.listen.clone(), error))?;
+    serve_on(listener, config).await
+}
+
+pub(crate) async fn serve_on(listener: Listener, config: Config) -> Result<(), ServeError> {
+    let Config { dir, machine, advertise, controllers, access, trust_disk, .. } = config;
+    let process = Process {
+        role: Role::Controller,
+        machine,
+        pid: std::process::id(),
+        data_dir: dir.display().to_string(),
+        leader: false,
+        address: advertise.clone(),
+        index: None,
+        cores: None,
+        job: None,
+    };
+    let threads = LogThreads::start()?;
+    let config = stencil_consensus::Config::new(dir.join("log"), advertise, controllers, access);
+    let (log, updates) = threads.handle.spawn(Log::open(config)).await??;
+    if trust_disk {
+        log.trust_disk();
+    }
+    run(Controller::new(process), listener, log, updates).await
+}
+
+async fn run(
+    mut controller: Controller,
+    mut listener: Listener,
+    log: Log,
+    mut updates: mpsc::Receiver<Update>,
+) -> Result<(), ServeError> {
+    let (sender, mut inputs) = mpsc::channel(INPUTS_MAX);
+    let mut connections = Connections::new(sender.clone());
+    let mut ticks = tokio::time::interval(Duration::from_millis(TICK_MS));
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let started = Instant::now();
+    loop {
+        let mut batch = Vec::new();
+        tokio::select! {
+            connection = listener.accept() => {
+                match connection.service() {
+                    Service::Raft => log.serve(connection),
+                    _ => connections.add(connection),
+                }
+                continue;
+            }
+            update = updates.recv() => {
+                batch.push(Input::Log(update.ok_or_else(|| ServeError::Log("it ended".into()))?));
+            }
+            input = inputs.recv() => batch.extend(input),
+            _ = ticks.tick() => {}
+        }
+        batch.extend(
+            std::iter::from_fn(|| updates.try_recv().ok()).map(Input::Log).take(INPUTS_MAX),
+        );
+        batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(INPUTS_MAX));
+        connections.note_closed(&batch);
+
+        let (log_handle, now) = (log.clone(), now(started));
+        let turn = tokio::task::spawn_blocking(move || {
+            turn::take(&mut controller, now, batch, &log_handle).map(|tasks| (controller, tasks))
+        });
+        let tasks;
+        (controller, tasks) = turn.await??;
+        for task in tasks {
+            match task {
+                Task::Confirm(term, ticket) => {
+                    let (log, sender) = (log.clone(), sender.clone());
+                    tokio::spawn(async move {
+                        let held = log.confirm(term.0).await;
+                        sender.send(Input::Confirmed(term, ticket, held)).await.ok();
+                    });
+                }
+                Task::Connection(conn, order) => connections.carry_out(conn, order),
+            }
+        }
+    }
+}
+
+fn now(started: Instant) -> Now {
+    let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Now { monotonic_us: started.elapsed().as_micros() as u64, wall_ms: wall.as_millis() as u64 }
+}
+
+/// A runtime that may be dropped from within another.
+struct LogThreads {
+    handle: tokio::runtime::Handle,
+    runtime: Option<Runtime>,
+}
+
+impl LogThreads {
+    fn start() -> std::io::Result<Self> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(2).thread_name("stencil-log").enable_all().build()?;
+        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
+    }
+}
+
+impl Drop for LogThreads {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}

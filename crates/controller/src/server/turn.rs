@@ -1,0 +1,91 @@
+//! One turn of the controller: a batch of inputs in, and encoded frames out.
+
+use stencil_consensus::{Log, Update};
+use stencil_net::Frame;
+use stencil_protocol::Term;
+use stencil_protocol::client::{FromDriver, Reply, Request};
+use stencil_protocol::node::FromNode;
+use stencil_protocol::worker::FromWorker;
+
+use super::ServeError;
+use super::connections::Order;
+use crate::{Action, ConnId, Controller, Now, Outgoing, Ticket};
+
+pub(super) enum Input {
+    Log(Update),
+    Confirmed(Term, Ticket, bool),
+    Request(ConnId, Box<Request>),
+    Driver(ConnId, FromDriver),
+    Worker(ConnId, FromWorker),
+    Node(ConnId, FromNode),
+    Closed(ConnId),
+}
+
+/// What is left for the runtime to do.
+pub(super) enum Task {
+    Confirm(Term, Ticket),
+    Connection(ConnId, Order),
+}
+
+pub(super) fn take(
+    controller: &mut Controller,
+    now: Now,
+    inputs: Vec<Input>,
+    log: &Log,
+) -> Result<Vec<Task>, ServeError> {
+    controller.on_tick(now);
+    for input in inputs {
+        match input {
+            Input::Log(update) => apply(controller, update)?,
+            Input::Confirmed(term, ticket, held) => controller.on_confirmed(term, ticket, held),
+            Input::Request(conn, request) => controller.on_request(conn, *request),
+            Input::Driver(conn, message) => controller.on_driver(conn, message),
+            Input::Worker(conn, message) => controller.on_worker(conn, message),
+            Input::Node(conn, message) => controller.on_node(conn, message),
+            Input::Closed(conn) => controller.on_closed(conn),
+        }
+    }
+    let mut tasks = Vec::new();
+    while let Some(action) = controller.poll() {
+        match action {
+            Action::Propose(term, command) => {
+                // An error ends the term, and an update will say so.
+                if let Err(error) = log.propose(term.0, postcard::to_stdvec(&command)?) {
+                    tracing::debug!(%error, "a proposal was refused");
+                }
+            }
+            Action::Confirm(term, ticket) => tasks.push(Task::Confirm(term, ticket)),
+            Action::Send(conn, message) => {
+                if matches!(message, Outgoing::Reply(Reply::Opened(_))) {
+                    tasks.push(Task::Connection(conn, Order::ExpectDriver));
+                }
+                let frame = Frame::encode(&message).inspect_err(|error| tracing::error!(%error));
+                tasks.push(Task::Connection(conn, frame.map_or(Order::Close, Order::Send)));
+            }
+            Action::Close(conn) => tasks.push(Task::Connection(conn, Order::Close)),
+            Action::Throttle(conn, on) => tasks.push(Task::Connection(conn, Order::Throttle(on))),
+        }
+    }
+    Ok(tasks)
+}
+
+fn apply(controller: &mut Controller, update: Update) -> Result<(), ServeError> {
+    match update {
+        Update::Apply { command, .. } => controller.on_apply(postcard::from_bytes(&command)?),
+        Update::Restore(state) => controller.on_restore(postcard::from_bytes(&state)?),
+        Update::TakeSnapshot(reply) => {
+            let state = controller.snapshot();
+            tokio::task::spawn_blocking(move || postcard::to_stdvec(&state).map(|s| reply.send(s)));
+        }
+        Update::Leading { term } => {
+            tracing::info!(term, "this controller leads");
+            controller.on_leading(Term(term));
+        }
+        Update::Following { leader } => {
+            tracing::info!(?leader, "this controller follows");
+            controller.on_following(leader);
+        }
+        Update::Failed(reason) => return Err(ServeError::Log(reason)),
+    }
+    Ok(())
+}

@@ -1,0 +1,83 @@
+//! Orders checkpoints, and records which one is saved.
+
+use serde::{Deserialize, Serialize};
+use stencil_checkpoint::Copysets;
+use stencil_protocol::status::EventKind;
+use stencil_protocol::worker::Order;
+use stencil_protocol::{CheckpointId, Position};
+
+use super::history::Mark;
+use super::{Acknowledgement, Applying, Job};
+
+/// Where a checkpoint lies in the job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Cut {
+    pub id: CheckpointId,
+    pub mark: Mark,
+    /// The end of its order.
+    pub until: Position,
+    /// When it was ordered, by the wall clock.
+    pub began_ms: u64,
+}
+
+impl Job {
+    pub(super) fn checkpoint(&mut self, copysets: &Copysets, pace_ms: u32, cx: &Applying) {
+        if !self.run.placed || self.run.pending.is_some() {
+            return;
+        }
+        let shards = self.crew.staying().map(|(id, worker)| {
+            (&worker.name.machine, self.placement.partitions(id).iter().copied())
+        });
+        let (id, writes) = self.manifest.begin(copysets, shards, pace_ms);
+        let orders =
+            self.crew.staying().zip(writes).filter_map(|((member, _), write)| {
+                Some((member, Order::Checkpoint(Box::new(write?))))
+            });
+        let mut batch = self.open_batch();
+        batch.push_private(self.placement.epoch(), orders);
+        let (mark, until) = (self.run.sequenced, batch.until);
+        self.run.pending = Some(Cut { id, mark, until, began_ms: cx.time_ms });
+        self.close_batch(batch);
+    }
+
+    pub(super) fn acknowledge(&mut self, acknowledgement: Acknowledgement, cx: &Applying) {
+        let Acknowledgement { checkpoint, machines_min, bytes, policy } = acknowledgement;
+        let committed = self.run.committed;
+        let Some(cut) =
+            self.run.pending.take_if(|cut| cut.id == checkpoint && cut.until <= committed)
+        else {
+            return;
+        };
+        if !self.manifest.acknowledge(checkpoint) {
+            return;
+        }
+        self.history.advance_base(cut.mark);
+        (self.not_saved, self.policy) = (None, policy.clone());
+        let saved = EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy };
+        self.events.push(cx.time_ms, cut.mark.iteration, saved);
+        self.saved = Some(cut);
+    }
+
+    pub(super) fn give_up_checkpoint(
+        &mut self,
+        checkpoint: Option<CheckpointId>,
+        reason: String,
+        cx: &Applying,
+    ) {
+        match checkpoint {
+            Some(id) if self.run.pending.take_if(|cut| cut.id == id).is_some() => {
+                self.manifest.abandon(id);
+            }
+            None if self.not_saved.as_ref() != Some(&reason) => {}
+            _ => return,
+        }
+        self.note(EventKind::CheckpointFailed { reason: reason.clone() }, cx);
+        self.not_saved = Some(reason);
+    }
+
+    pub(super) fn forget(&mut self) {
+        if self.saved.is_none() && self.run.pending.is_none() {
+            self.history.advance_base(self.run.committed_mark);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! What is written in the log, and what applying it tells the leader.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stencil_checkpoint::Copysets;
+use stencil_model::{
+    Failure, FieldId, PartitionId, Place, Scalar, Statement, StatementId, ValueId,
+};
+use stencil_placement::Rearrangement;
+use stencil_protocol::client::{JobSpec, Refusal, RetryKey};
+use stencil_protocol::node::Driver;
+use stencil_protocol::worker::WorkerInfo;
+use stencil_protocol::*;
+
+/// One entry in the log. Whatever state it meets, applying it is safe: a stale one does nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Command {
+    /// The leader's wall clock, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// What to do.
+    pub op: Op,
+}
+
+/// A change to the cluster's state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Op {
+    /// Another leader has taken over.
+    Lead(Term),
+    /// A client's request, applied once for each key.
+    Ask(RetryKey, Box<Ask>),
+    /// Keep work off a machine until this wall time, for this reason.
+    Quarantine(MachineName, u64, String),
+    /// End a quarantine.
+    Pardon(MachineName),
+    /// A change to a live job.
+    Job(JobId, JobOp),
+    /// A change to a live job that is still in this attempt.
+    Attempt(JobId, Attempt, AttemptOp),
+    /// Of an encoded op of this size, too large for one entry: the bytes from this offset.
+    Part(usize, usize, Bytes),
+}
+
+/// A request that changes something.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    /// Become a job's driver.
+    Open(JobSpec),
+    /// Start a job whose driver the cluster runs.
+    Submit(JobSpec, Driver),
+    /// End the named job.
+    Cancel(String),
+    /// Move partitions, as the leader planned.
+    Move(JobId, Attempt, Reshape),
+    /// Drain a machine, or let it back.
+    Drain(MachineName, bool),
+    /// Refuse it for good, so that an earlier sending that is still on its way is refused too.
+    Refuse(Refusal),
+}
+
+/// A change to a job, whatever its attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum JobOp {
+    /// Statements from this id on, from the driver with this key.
+    Issue(RetryKey, StatementId, Vec<Statement>),
+    /// Leave the queue, with these workers and these spares.
+    Start(Vec<WorkerInfo>, Vec<WorkerInfo>),
+    /// Hold these spares in place of the others.
+    Reserve(Vec<WorkerInfo>),
+    /// End the job.
+    Fail(Failure),
+    /// A worker ended in this way while it ran these tasks.
+    Crashed(Vec<Place>, String),
+    /// The submitted driver is to run on this machine.
+    HostDriver(MachineName),
+    /// The job waits for one of these machines; or for none, any more.
+    Wait(Vec<MachineName>),
+    /// The pending checkpoint with this id is given up, or none can begin; and why.
+    NotSaved(Option<CheckpointId>, String),
+    /// These packs have gained these holders.
+    Repaired(Vec<(PackId, MachineName)>),
+    /// Drop the committed history of a job that cannot checkpoint, and with it the means to recover.
+    Forget,
+}
+
+/// A change to one attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AttemptOp {
+    /// Every member has finished the orders before this position, which made these values.
+    Commit(Position, Vec<(ValueId, Scalar)>, Horizon),
+    /// Order a fetch for the driver with this key.
+    Fetch(RetryKey, Fetch),
+    /// Order a patch.
+    Reshape(Box<Reshape>),
+    /// Order a checkpoint, written over about this many milliseconds.
+    Checkpoint(Box<Copysets>, u32),
+    /// The pending checkpoint is saved.
+    Acknowledge(Box<Acknowledgement>),
+    /// Begin the next attempt.
+    Rollback(Box<Rollback>),
+}
+
+/// How far ahead of the committed position blocks are sequenced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    /// The blocks in a full grant.
+    pub grant_blocks: u32,
+    /// The most blocks that may be granted and not committed.
+    pub ahead_blocks: u32,
+}
+
+/// A driver's wish to read a field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    /// How many statements come before it.
+    pub after: StatementId,
+    /// The field.
+    pub field: FieldId,
+    /// The partitions, or else all.
+    pub partitions: Option<Vec<PartitionId>>,
+}
+
+/// A change of placement.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reshape {
+    /// The epoch that it was planned in.
+    pub base: Epoch,
+    /// What moves, who joins and who leaves.
+    pub plan: Rearrangement,
+    /// The workers that join, in the order of their new member ids.
+    pub recruits: Vec<WorkerInfo>,
+    /// Why.
+    pub reason: String,
+}
+
+/// What the leader knew when it called a checkpoint saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    /// The checkpoint.
+    pub checkpoint: CheckpointId,
+    /// The fewest distinct machines that held any pack.
+    pub machines_min: u32,
+    /// Its size.
+    pub bytes: u64,
+    /// When the next is due, and why.
+    pub policy: String,
+}
+
+/// Who runs the next attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rollback {
+    /// The members that do not.
+    pub lost: BTreeSet<MemberId>,
+    /// Their replacements, in the same order.
+    pub recruits: Vec<WorkerInfo>,
+    /// Why.
+    pub reason: String,
+}
+
+/// Something that a command did, which cannot be read from the state afterwards.
+#[derive(Clone, Debug)]
+pub(crate) enum Effect {
+    /// The request with this key is settled. Without an answer its plan was stale: make another.
+    Settled(RetryKey),
+    /// This worker no longer has this seat.
+    Released(WorkerInfo, Seat),
+    /// The driver with this key may not go on.
+    Strayed(JobId, RetryKey, Refusal),
+    /// This fetch has this position, and these members will answer.
+    Fetching(JobId, Fetch, Position, BTreeSet<MemberId>),
+}
+
+/// The command being applied.
+#[derive(Debug)]
+pub(crate) struct Applying {
+    pub time_ms: u64,
+    pub effects: Vec<Effect>,
+    /// The job that it concerns.
+    pub job: Option<JobId>,
+}

@@ -1,0 +1,87 @@
+//! Commits what every member has finished.
+
+use stencil_model::{Failure, Op, Place, Register, Scalar, Statement, ValueId};
+use stencil_protocol::Position;
+use stencil_protocol::client::Outcome;
+use stencil_protocol::status::EventKind;
+
+use super::{Applying, Effect, Horizon, Job};
+
+impl Job {
+    pub(super) fn commit(
+        &mut self,
+        until: Position,
+        values: &[(ValueId, Scalar)],
+        horizon: Horizon,
+        cx: &mut Applying,
+    ) {
+        for &(id, value) in values {
+            match self.history.values.get(id.0) {
+                Some(&recorded) if recorded != value => {
+                    return self.fail(Failure::NotDeterministic { place: self.source_of(id) }, cx);
+                }
+                None if id == self.history.values_logged() => self.history.values.push(value),
+                _ => {}
+            }
+        }
+        let logged = self.history.values_logged();
+        let finished = self.run.batches.iter().take_while(|batch| batch.until <= until);
+        if let Some(last) = finished.take_while(|batch| batch.mark.value <= logged).last() {
+            self.run.committed = last.until;
+        }
+        self.run.horizon = Some(horizon);
+        self.drop_committed(cx);
+    }
+
+    /// Drops the committed batches, and any behind them that hold no orders.
+    pub(super) fn drop_committed(&mut self, cx: &mut Applying) {
+        let committed = self.run.committed;
+        while let Some(batch) = self.run.batches.pop_front_if(|batch| batch.until <= committed) {
+            self.run.committed_mark = batch.mark;
+            for &member in &batch.leavers {
+                let seat = self.seat(member);
+                cx.effects.extend(self.crew.remove(member).map(|w| Effect::Released(w, seat)));
+            }
+        }
+        let mark = self.run.committed_mark;
+        // A replay passes old marks again, and none of that is announced.
+        if mark.statement <= self.committed.statement || self.outcome.is_some() {
+            return;
+        }
+        let before = std::mem::replace(&mut self.committed, mark);
+        if mark.iteration > before.iteration {
+            self.note(EventKind::Committed, cx);
+        }
+        if self.history.finished && mark == self.history.head {
+            self.end(Outcome::Finished, cx);
+        }
+    }
+
+    /// The launch that made a value, or the last reduction before the arithmetic that did.
+    fn source_of(&self, value: ValueId) -> Place {
+        let mut mark = self.history.base;
+        let mut kernel = None;
+        while let Some((statement, next)) = self.history.read(mark) {
+            if let Statement::Block(block) = statement
+                && next.value > value
+            {
+                let register = Register(value.0.saturating_sub(mark.value.0) as u32);
+                let sets_it = |op: &Op| match op {
+                    Op::Launch(launch) => launch.reductions.iter().any(|r| r.1 == register),
+                    Op::Compute(compute) => compute.out == register,
+                    Op::Repeat | Op::Until(_) => false,
+                };
+                let end = block.body.ops.iter().rposition(sets_it).map_or(0, |at| at + 1);
+                kernel = block.body.ops[..end].iter().rev().find_map(|op| match op {
+                    Op::Launch(launch) if !launch.reductions.is_empty() => Some(launch.kernel),
+                    _ => None,
+                });
+                break;
+            }
+            mark = next;
+        }
+        let schema = self.history.head_structure.schema();
+        let kernel = kernel.map_or("(unknown)".into(), |id| schema.kernel(id).name.clone());
+        Place { kernel, partition: None, iteration: mark.iteration }
+    }
+}

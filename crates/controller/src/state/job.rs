@@ -1,0 +1,213 @@
+//! One job, from its opening to its end.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use stencil_checkpoint::Manifest;
+use stencil_model::{Failure, Place};
+use stencil_placement::Placement;
+use stencil_protocol::client::{JobSpec, Outcome};
+use stencil_protocol::node::Driver;
+use stencil_protocol::status::{EventKind, JobState, JobStatus, Traffic};
+use stencil_protocol::*;
+
+use super::checkpoints::Cut;
+use super::crew::Crew;
+use super::driver::DriverRecord;
+use super::events::Events;
+use super::history::{History, Mark};
+use super::orders::Run;
+use super::{Applying, AttemptOp, Effect, JobOp};
+
+/// A job. Its methods are spread over this module's siblings, by topic.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Job {
+    pub id: JobId,
+    pub spec: JobSpec,
+    pub driver: Option<DriverRecord>,
+    pub submitted: Option<Submitted>,
+    pub history: History,
+    /// The furthest that any attempt has committed. It is what clients see.
+    pub committed: Mark,
+    pub events: Events,
+    /// Whether it has left the queue.
+    pub started: bool,
+    /// When it did.
+    pub started_ms: u64,
+    pub crew: Crew,
+    pub placement: Placement,
+    pub attempt: Attempt,
+    pub run: Run,
+    pub manifest: Manifest,
+    /// The newest saved checkpoint.
+    pub saved: Option<Cut>,
+    /// Why the last checkpoint failed, or none can begin, if none was saved since.
+    pub not_saved: Option<String>,
+    /// When the next checkpoint is due and why, as of the last one saved.
+    pub policy: String,
+    /// It needs one of these to resume.
+    pub waiting: Vec<MachineName>,
+    /// How it ran its blocks. The leader fills in the rest.
+    pub traffic: Traffic,
+    pub outcome: Option<Outcome>,
+    pub(super) crashes: BTreeMap<Place, u32>,
+    /// The furthest that any attempt has sequenced.
+    pub(super) sequenced_max: Mark,
+    /// The status as the job ended.
+    last_status: Option<Box<JobStatus>>,
+}
+
+/// A driver that the cluster runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Submitted {
+    pub driver: Driver,
+    pub host: Option<MachineName>,
+}
+
+impl Job {
+    pub(super) fn new(id: JobId, spec: JobSpec, time_ms: u64) -> Self {
+        Self {
+            id,
+            spec,
+            driver: None,
+            submitted: None,
+            history: History::default(),
+            committed: Mark::default(),
+            events: Events::default(),
+            started: false,
+            started_ms: time_ms,
+            crew: Crew::default(),
+            placement: Placement::default(),
+            attempt: Attempt::default(),
+            run: Run::default(),
+            manifest: Manifest::new(id, time_ms),
+            saved: None,
+            not_saved: None,
+            policy: String::new(),
+            waiting: Vec::new(),
+            traffic: Traffic::default(),
+            outcome: None,
+            crashes: BTreeMap::new(),
+            sequenced_max: Mark::default(),
+            last_status: None,
+        }
+    }
+
+    pub fn seat(&self, member: MemberId) -> Seat {
+        Seat { job: self.id, attempt: self.attempt, member }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.started && self.outcome.is_none()
+    }
+
+    pub fn status(&self) -> JobStatus {
+        if let Some(status) = &self.last_status {
+            return (**status).clone();
+        }
+        let state = match &self.outcome {
+            Some(outcome) => JobState::Ended(outcome.clone()),
+            None if !self.started => JobState::Queued,
+            None if self.waiting.is_empty() => JobState::Running,
+            None => JobState::WaitingForMachines(self.waiting.clone()),
+        };
+        let held = |id| match self.placement.contains(id) {
+            true => self.placement.partitions(id).len() as u64,
+            false => 0,
+        };
+        JobStatus {
+            id: self.id,
+            name: self.spec.name.clone(),
+            state,
+            iteration: self.committed.iteration,
+            iterations: self.spec.iterations,
+            partitions: self.history.head_structure.partitions().len() as u64,
+            workers: self.crew.iter().map(|(id, m)| (m.info.name.clone(), held(id))).collect(),
+            spares: self.crew.spares().len() as u32,
+            attempt: self.attempt,
+            epoch: self.placement.epoch(),
+            checkpoint: self.saved.as_ref().map(|cut| cut.mark.iteration),
+            checkpoint_policy: self.not_saved.as_ref().unwrap_or(&self.policy).clone(),
+            traffic: self.traffic,
+        }
+    }
+
+    pub(super) fn apply(&mut self, op: JobOp, cx: &mut Applying) {
+        match op {
+            JobOp::Issue(key, first, statements) => self.issue(key, first, statements, cx),
+            JobOp::Start(workers, spares) => self.start(workers, spares, cx),
+            JobOp::Reserve(spares) => self.crew.reserve(spares),
+            JobOp::Fail(failure) => self.fail(failure, cx),
+            JobOp::Crashed(places, how) => self.count_crash(places, how, cx),
+            JobOp::HostDriver(machine) => {
+                self.submitted.iter_mut().for_each(|s| s.host = Some(machine.clone()));
+            }
+            JobOp::Wait(machines) => {
+                if !machines.is_empty() && machines != self.waiting {
+                    self.note(EventKind::Waiting { machines: machines.clone() }, cx);
+                }
+                self.waiting = machines;
+            }
+            JobOp::NotSaved(checkpoint, reason) => self.give_up_checkpoint(checkpoint, reason, cx),
+            JobOp::Repaired(holders) => self.manifest.add_holders(&holders),
+            JobOp::Forget => self.forget(),
+        }
+    }
+
+    pub(super) fn apply_to_attempt(&mut self, op: AttemptOp, cx: &mut Applying) {
+        match op {
+            AttemptOp::Commit(until, values, horizon) => self.commit(until, &values, horizon, cx),
+            AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),
+            AttemptOp::Reshape(reshape) => drop(self.reshape(*reshape, cx)),
+            AttemptOp::Checkpoint(copysets, pace_ms) => self.checkpoint(&copysets, pace_ms, cx),
+            AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, cx),
+            AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
+        }
+    }
+
+    /// Records an event at the committed iteration.
+    pub(super) fn note(&mut self, kind: EventKind, cx: &Applying) {
+        self.events.push(cx.time_ms, self.committed.iteration, kind);
+    }
+
+    pub(super) fn fail(&mut self, failure: Failure, cx: &Applying) {
+        self.end(Outcome::Failed(failure), cx);
+    }
+
+    pub(super) fn end(&mut self, outcome: Outcome, cx: &Applying) {
+        if self.outcome.is_some() {
+            return;
+        }
+        let kind = match &outcome {
+            Outcome::Finished => EventKind::Finished,
+            Outcome::Failed(failure) => EventKind::Failed { reason: failure.to_string() },
+            Outcome::Cancelled => EventKind::Failed { reason: "it was cancelled".into() },
+        };
+        self.note(kind, cx);
+        self.outcome = Some(outcome);
+    }
+
+    /// Releases the workers of an ended job, and drops all that nobody will ask for.
+    pub(super) fn retire(self, cx: &mut Applying) -> Self {
+        let released =
+            self.crew.iter().map(|(id, m)| Effect::Released(m.info.clone(), self.seat(id)));
+        cx.effects.extend(released);
+        let host = self.submitted.as_ref().map(|submitted| Submitted {
+            driver: Driver { files: Vec::new(), command: Vec::new() },
+            host: submitted.host.clone(),
+        });
+        Self {
+            last_status: Some(Box::new(self.status())),
+            submitted: host,
+            driver: self.driver,
+            history: self.history.retire(),
+            committed: self.committed,
+            events: self.events,
+            crew: self.crew.retire(),
+            not_saved: self.not_saved,
+            traffic: self.traffic,
+            outcome: self.outcome,
+            ..Self::new(self.id, self.spec, self.started_ms)
+        }
+    }
+}

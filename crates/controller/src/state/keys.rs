@@ -1,0 +1,41 @@
+//! Remembers how requests were answered, so that a repeat is not applied again.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use stencil_protocol::JobId;
+use stencil_protocol::client::{Refusal, RetryKey};
+
+/// A client retries for minutes at most, and requests come from people and their scripts.
+const KEYS_MAX: usize = 1 << 16;
+
+/// What became of a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Accepted,
+    Opened(JobId),
+    Refused(Refusal),
+}
+
+/// The answers to the latest requests.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Keys {
+    answers: BTreeMap<RetryKey, Answer>,
+    by_age: VecDeque<RetryKey>,
+}
+
+impl Keys {
+    pub fn get(&self, key: RetryKey) -> Option<&Answer> {
+        self.answers.get(&key)
+    }
+
+    pub fn insert(&mut self, key: RetryKey, answer: Answer) {
+        if self.by_age.len() == KEYS_MAX
+            && let Some(oldest) = self.by_age.pop_front()
+        {
+            self.answers.remove(&oldest);
+        }
+        self.by_age.push_back(key);
+        self.answers.insert(key, answer);
+    }
+}

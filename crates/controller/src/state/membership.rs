@@ -1,0 +1,163 @@
+//! Who runs a job: its start, its patches and its rollbacks.
+
+use std::collections::BTreeSet;
+
+use stencil_model::{Channel, Failure, Place};
+use stencil_placement::{Members, Patches};
+use stencil_protocol::MemberId;
+use stencil_protocol::status::EventKind;
+use stencil_protocol::worker::{Order, Patch, WorkerInfo};
+
+use super::crew::capacity;
+use super::orders::{Joining, Run};
+use super::{Applying, Batch, Effect, Job, Reshape, Rollback};
+
+/// A task that has ended its worker this often would go on doing so.
+const CRASHES_MAX: u32 = 3;
+const CRASH_PLACES_MAX: usize = 4096;
+
+impl Job {
+    /// Whether a worker has ended while it ran one of these before.
+    pub fn has_crashed_at(&self, places: &[Place]) -> bool {
+        places.iter().any(|place| self.crashes.contains_key(place))
+    }
+
+    pub(super) fn start(
+        &mut self,
+        workers: Vec<WorkerInfo>,
+        spares: Vec<WorkerInfo>,
+        cx: &Applying,
+    ) {
+        if self.started || workers.is_empty() {
+            return;
+        }
+        (self.started, self.started_ms, self.crew.strength) = (true, cx.time_ms, workers.len());
+        self.note(EventKind::Started { workers: workers.len() as u32 }, cx);
+        workers.into_iter().for_each(|worker| self.crew.add(worker, self.run.next));
+        self.crew.reserve(spares);
+    }
+
+    /// Gives every member its whole share, as the attempt's first order.
+    pub(super) fn place(&mut self, cx: &Applying) {
+        let lost = self.placement.members().filter(|&id| self.crew.get(id).is_none()).collect();
+        let fresh = self.crew.staying().filter(|(id, _)| !self.placement.contains(*id));
+        let fresh: Members = fresh.map(|(id, worker)| (id, capacity(worker))).collect();
+        let patches = match self.placement.restart(&self.run.structure, &lost, &fresh) {
+            Ok(patches) => patches,
+            Err(error) => return self.fail(Failure::Unrecoverable(error.to_string()), cx),
+        };
+        self.run.placed = true;
+        let mut batch = self.open_batch();
+        self.welcome(patches.keys().copied().collect(), self.saved.is_some(), &mut batch);
+        self.order_patches(patches, Vec::new(), &mut batch);
+        self.close_batch(batch);
+    }
+
+    /// Returns false, having changed nothing, if the plan is stale.
+    pub(super) fn reshape(&mut self, reshape: Reshape, cx: &Applying) -> bool {
+        let Reshape { base, plan, recruits, reason } = reshape;
+        let current = self.run.placed
+            && base == self.placement.epoch()
+            && plan.join == self.crew.capacities(&recruits)
+            && recruits.iter().all(|worker| self.crew.id_of(&worker.name).is_none());
+        if !current {
+            return false;
+        }
+        let Ok(patches) = self.placement.rearrange(&self.run.structure, &plan) else {
+            return false;
+        };
+        if patches.is_empty() {
+            return true;
+        }
+        let mut batch = self.open_batch();
+        if !recruits.is_empty() {
+            recruits.into_iter().for_each(|worker| self.crew.add(worker, batch.from));
+            self.welcome(plan.join.keys().copied().collect(), false, &mut batch);
+        }
+        self.order_patches(patches, Vec::new(), &mut batch);
+        batch.leavers = plan.leave.into_iter().collect();
+        batch.leavers.iter().for_each(|&member| self.crew.dismiss(member, batch.until));
+        self.close_batch(batch);
+        self.note_patch(plan.moves.len(), reason, cx);
+        true
+    }
+
+    pub(super) fn roll_back(&mut self, rollback: Rollback, cx: &mut Applying) {
+        let Rollback { lost, recruits, reason } = rollback;
+        let gone = self.crew.iter().filter(|(id, m)| m.left.is_some() || lost.contains(id));
+        let gone: Vec<_> = gone.map(|(id, _)| id).collect();
+        if gone.len() == self.crew.iter().len() && recruits.is_empty() {
+            return;
+        }
+        let base = self.history.base;
+        if base != self.saved.as_ref().map(|cut| cut.mark).unwrap_or_default() {
+            let why = format!(
+                "{reason}, no checkpoint was saved, and the job has run too long to be replayed \
+                 from its start; run it on three machines or more"
+            );
+            return self.fail(Failure::Unrecoverable(why), cx);
+        }
+        for member in gone {
+            let seat = self.seat(member);
+            cx.effects.extend(self.crew.remove(member).map(|w| Effect::Released(w, seat)));
+        }
+        self.attempt = self.attempt.next();
+        self.run = Run::starting_at(base, self.history.base_structure.clone());
+        self.crew.rejoin();
+        recruits.into_iter().for_each(|worker| self.crew.add(worker, self.run.next));
+        self.manifest.roll_back();
+        self.waiting.clear();
+        let resumed = EventKind::Resumed { attempt: self.attempt, reason };
+        self.events.push(cx.time_ms, base.iteration, resumed);
+        if self.saved.is_some() {
+            self.place(cx);
+        }
+    }
+
+    pub(super) fn count_crash(&mut self, places: Vec<Place>, how: String, cx: &Applying) {
+        // A task that has once run to its end is not to blame.
+        let iteration = self.committed.iteration;
+        self.crashes.retain(|place, _| place.iteration >= iteration);
+        let places: BTreeSet<_> = places.into_iter().filter(|p| p.iteration >= iteration).collect();
+        for place in places {
+            if self.crashes.len() == CRASH_PLACES_MAX {
+                self.crashes.pop_last();
+            }
+            let times = self.crashes.entry(place.clone()).or_default();
+            *times += 1;
+            if *times == CRASHES_MAX {
+                return self.fail(Failure::Crashes { place, times: CRASHES_MAX, how }, cx);
+            }
+        }
+    }
+
+    pub(super) fn order_patches(
+        &mut self,
+        patches: Patches,
+        refresh: Vec<Channel>,
+        batch: &mut Batch,
+    ) {
+        if patches.is_empty() {
+            return;
+        }
+        let address = |id| Some((id, self.crew.get(id)?.info.address));
+        let orders = patches.into_iter().map(|(member, share)| {
+            let addresses = share.members().into_iter().filter_map(address).collect();
+            (member, Order::Patch(Box::new(Patch { share, addresses, refresh: refresh.clone() })))
+        });
+        batch.push_private(self.placement.epoch(), orders);
+        self.run.patched = batch.until;
+    }
+
+    pub(super) fn note_patch(&mut self, partitions: usize, reason: String, cx: &Applying) {
+        let (epoch, partitions) = (self.placement.epoch(), partitions as u64);
+        let patched = EventKind::Patched { epoch, partitions, reason };
+        self.events.push(cx.time_ms, self.run.sequenced.iteration, patched);
+    }
+
+    fn welcome(&mut self, members: BTreeSet<MemberId>, restores: bool, batch: &mut Batch) {
+        let (schema, templates) = (self.run.structure.schema().clone(), self.run.cache.templates());
+        batch.joining = Some(Joining { members, schema, templates, restores });
+        self.run.values_unseen = self.run.sequenced.value;
+    }
+}

@@ -1,0 +1,165 @@
+//! The replicated state: a function of the log alone, and so the same on every controller.
+
+mod checkpoints;
+mod command;
+mod commit;
+mod crew;
+mod driver;
+mod events;
+mod history;
+mod job;
+mod keys;
+mod membership;
+mod orders;
+mod requests;
+mod rope;
+mod sequencer;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+pub use command::{
+    Acknowledgement, Ask, AttemptOp, Command, Fetch, Horizon, JobOp, Op, Reshape, Rollback,
+};
+pub(crate) use command::{Applying, Effect};
+pub(crate) use job::Job;
+pub(crate) use keys::Answer;
+pub(crate) use orders::Batch;
+use serde::{Deserialize, Serialize};
+use stencil_protocol::status::EventKind;
+use stencil_protocol::{JobId, MachineName, WorkerName};
+
+/// How many ended jobs are remembered.
+const ENDED_MAX: usize = 128;
+
+/// Everything that the controllers agree on. Cloning it shares the bulky parts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    pub(crate) live: BTreeMap<JobId, Job>,
+    /// The oldest first.
+    pub(crate) ended: VecDeque<Arc<Job>>,
+    pub(crate) next_job: JobId,
+    pub(crate) excluded: BTreeMap<MachineName, Exclusion>,
+    keys: keys::Keys,
+    /// The parts so far of a large op.
+    parts: Vec<Bytes>,
+}
+
+/// Why a machine gets no work.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Exclusion {
+    Drained,
+    Quarantined { until_ms: u64, reason: String },
+}
+
+impl State {
+    pub(crate) fn apply(&mut self, Command { time_ms, op }: Command) -> Applying {
+        let mut applying = Applying { time_ms, effects: Vec::new(), job: None };
+        let cx = &mut applying;
+        match op {
+            Op::Lead(term) => {
+                self.live.values_mut().for_each(|j| j.note(EventKind::LeaderChanged { term }, cx));
+            }
+            Op::Ask(key, ask) => self.ask(key, *ask, cx),
+            Op::Quarantine(machine, until_ms, reason) => {
+                self.excluded.entry(machine).or_insert(Exclusion::Quarantined { until_ms, reason });
+            }
+            Op::Pardon(machine) if !self.is_drained(&machine) => {
+                self.excluded.remove(&machine);
+            }
+            Op::Pardon(_) => {}
+            Op::Part(total, offset, bytes) => {
+                if let Some(op) = self.assemble(total, offset, bytes) {
+                    return self.apply(Command { time_ms, op });
+                }
+            }
+            Op::Job(id, mut op) => {
+                match &mut op {
+                    JobOp::Start(workers, _) if !self.are_free(id, workers) => return applying,
+                    JobOp::Start(_, spares) | JobOp::Reserve(spares) => {
+                        spares.retain(|worker| self.is_free(id, &worker.name));
+                    }
+                    _ => {}
+                }
+                self.change_job(id, cx, |job, cx| job.apply(op, cx));
+            }
+            Op::Attempt(id, attempt, op) => {
+                let possible = match &op {
+                    AttemptOp::Reshape(reshape) => self.are_free(id, &reshape.recruits),
+                    AttemptOp::Rollback(rollback) => self.are_free(id, &rollback.recruits),
+                    _ => true,
+                };
+                self.change_job(id, cx, |job, cx| {
+                    if possible && job.started && job.attempt == attempt {
+                        job.apply_to_attempt(op, cx);
+                    }
+                });
+            }
+        }
+        applying
+    }
+
+    /// The job with this id, if it is live or ended lately.
+    pub(crate) fn job(&self, id: JobId) -> Option<&Job> {
+        self.live.get(&id).or_else(|| self.jobs().find(|job| job.id == id))
+    }
+
+    /// The live job of this name, or else the last one that ended.
+    pub(crate) fn named(&self, name: &str) -> Option<&Job> {
+        self.jobs().find(|job| job.spec.name == name)
+    }
+
+    /// Live jobs, and then ended ones from the latest back.
+    pub(crate) fn jobs(&self) -> impl Iterator<Item = &Job> {
+        self.live.values().chain(self.ended.iter().rev().map(|job| &**job))
+    }
+
+    /// The job that holds this worker, as a member or as a spare.
+    pub(crate) fn holder(&self, worker: &WorkerName) -> Option<&Job> {
+        self.live.values().find(|job| job.crew.holds(worker))
+    }
+
+    pub(crate) fn is_drained(&self, machine: &MachineName) -> bool {
+        self.excluded.get(machine) == Some(&Exclusion::Drained)
+    }
+
+    /// A leader that is deposed may leave an op unfinished, which the next one's first part drops.
+    fn assemble(&mut self, total: usize, offset: usize, bytes: Bytes) -> Option<Op> {
+        if offset == 0 {
+            self.parts.clear();
+        }
+        let is_last = offset + bytes.len() == total;
+        self.parts.push(bytes);
+        postcard::from_bytes(&is_last.then(|| std::mem::take(&mut self.parts).concat())?).ok()
+    }
+
+    fn is_free(&self, taker: JobId, worker: &WorkerName) -> bool {
+        self.holder(worker).is_none_or(|job| job.id == taker)
+    }
+
+    fn are_free(&self, taker: JobId, workers: &[stencil_protocol::worker::WorkerInfo]) -> bool {
+        workers.iter().all(|worker| self.is_free(taker, &worker.name))
+    }
+
+    /// Changes a live job, sequences what that allows, and retires the job if it is over.
+    fn change_job(
+        &mut self,
+        id: JobId,
+        cx: &mut Applying,
+        change: impl FnOnce(&mut Job, &mut Applying),
+    ) {
+        cx.job = Some(id);
+        let Some(job) = self.live.get_mut(&id) else { return };
+        change(job, cx);
+        job.sequence(cx);
+        if job.outcome.is_some()
+            && let Some(job) = self.live.remove(&id)
+        {
+            if self.ended.len() == ENDED_MAX {
+                self.ended.pop_front();
+            }
+            self.ended.push_back(Arc::new(job.retire(cx)));
+        }
+    }
+}

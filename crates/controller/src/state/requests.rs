@@ -1,0 +1,104 @@
+//! Applies clients' requests.
+
+use stencil_protocol::JobId;
+use stencil_protocol::client::{JobSpec, Outcome, Refusal, RetryKey};
+
+use super::job::Submitted;
+use super::{Answer, Applying, Ask, Effect, Exclusion, Job, State};
+
+const LIVE_JOBS_MAX: usize = 4096;
+const NAME_BYTES_MAX: usize = 200;
+
+impl State {
+    /// How the request with this key was answered, if it was.
+    pub(crate) fn answer(&self, key: RetryKey) -> Option<Answer> {
+        // A driver may reconnect long after the table has forgotten its key.
+        let driven = || self.jobs().find(|job| job.is_driven_by(key));
+        self.keys.get(key).cloned().or_else(|| driven().map(|job| Answer::Opened(job.id)))
+    }
+
+    /// The live job of this name.
+    pub(crate) fn live_job(&self, name: &str) -> Result<&Job, Refusal> {
+        match self.named(name) {
+            None => Err(Refusal::UnknownJob(name.into())),
+            Some(job) if job.outcome.is_some() => Err(Refusal::Ended(name.into())),
+            Some(job) => Ok(job),
+        }
+    }
+
+    pub(super) fn ask(&mut self, key: RetryKey, ask: Ask, cx: &mut Applying) {
+        if self.answer(key).is_none()
+            && let Some(answer) = self.grant(key, ask, cx).transpose()
+        {
+            self.keys.insert(key, answer.unwrap_or_else(Answer::Refused));
+        }
+        cx.effects.push(Effect::Settled(key));
+    }
+
+    /// `None` means that the leader's plan was stale, and nothing happened.
+    fn grant(
+        &mut self,
+        key: RetryKey,
+        ask: Ask,
+        cx: &mut Applying,
+    ) -> Result<Option<Answer>, Refusal> {
+        match ask {
+            Ask::Open(spec) => {
+                check_spec(&spec)?;
+                let id = match self.live_job(&spec.name) {
+                    Ok(job) => job.id,
+                    Err(_) => self.create(spec.clone(), cx)?,
+                };
+                self.change_job(id, cx, |job, _| job.open(key, spec));
+                return Ok(Some(Answer::Opened(id)));
+            }
+            Ask::Submit(spec, driver) => {
+                check_spec(&spec)?;
+                if self.live_job(&spec.name).is_ok() {
+                    return Err(Refusal::NameTaken(spec.name));
+                }
+                let id = self.create(spec, cx)?;
+                let submitted = Submitted { driver, host: None };
+                self.change_job(id, cx, |job, _| job.submitted = Some(submitted));
+            }
+            Ask::Cancel(name) => {
+                let id = self.live_job(&name)?.id;
+                self.change_job(id, cx, |job, cx| job.end(Outcome::Cancelled, cx));
+            }
+            Ask::Move(id, attempt, reshape) => {
+                let mut moved = false;
+                self.change_job(id, cx, |job, cx| {
+                    moved = job.attempt == attempt && job.reshape(reshape, cx);
+                });
+                return Ok(moved.then_some(Answer::Accepted));
+            }
+            Ask::Drain(machine, true) => drop(self.excluded.insert(machine, Exclusion::Drained)),
+            Ask::Drain(machine, false) => drop(self.excluded.remove(&machine)),
+            Ask::Refuse(refusal) => return Err(refusal),
+        }
+        Ok(Some(Answer::Accepted))
+    }
+
+    fn create(&mut self, spec: JobSpec, cx: &Applying) -> Result<JobId, Refusal> {
+        if self.live.len() >= LIVE_JOBS_MAX {
+            let why =
+                format!("{LIVE_JOBS_MAX} jobs are live already; wait for some, or cancel them");
+            return Err(Refusal::Invalid(why));
+        }
+        let id = self.next_job;
+        self.next_job = id.next();
+        self.live.insert(id, Job::new(id, spec, cx.time_ms));
+        Ok(id)
+    }
+}
+
+fn check_spec(spec: &JobSpec) -> Result<(), Refusal> {
+    let why = if !(1..=NAME_BYTES_MAX).contains(&spec.name.len()) {
+        format!("give the job a name of 1 to {NAME_BYTES_MAX} bytes")
+    } else if spec.workers == Some(0) {
+        "a job needs at least one worker; ask for one or more, or for all".into()
+    } else {
+        return Ok(());
+    };
+    Err(Refusal::Invalid(why))
+}

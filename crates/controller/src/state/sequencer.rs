@@ -1,0 +1,208 @@
+//! Turns statements into orders, as far as the horizon allows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use stencil_model::{Arg, Block, Change, FieldId, PartitionId, Pieces, Statement};
+use stencil_protocol::MemberId;
+use stencil_protocol::worker::{Instance, Order, Plan};
+use stencil_template::{Lookup, Template};
+
+use super::{Applying, Batch, Effect, Horizon, Job};
+
+/// A batch ends once it has this many statements, or this many bytes.
+const BATCH_STATEMENTS: u64 = 1024;
+const BATCH_BYTES: u64 = 16 << 20;
+/// Limits on what is sequenced and not committed, besides the horizon's on blocks.
+const AHEAD_BYTES: u64 = 128 << 20;
+const AHEAD_BATCHES: usize = 4096;
+
+impl Horizon {
+    /// Lets out grants of 1, 2 and 4 blocks before anything is known of their cost.
+    pub(crate) const FIRST: Self = Self { grant_blocks: 8, ahead_blocks: 7 };
+}
+
+impl Job {
+    pub(super) fn sequence(&mut self, cx: &mut Applying) {
+        if !self.is_running() {
+            return;
+        }
+        while let Some(blocks) = self.next_batch_blocks()
+            && self.sequence_batch(blocks, cx)
+        {
+            self.drop_committed(cx);
+        }
+        if self.run.sequenced == self.history.head {
+            self.order_fetch(cx);
+        }
+        self.drop_committed(cx);
+    }
+
+    /// An empty batch at the end of the orders.
+    pub(super) fn open_batch(&self) -> Batch {
+        let (from, values_logged) = (self.run.next, self.history.values_logged());
+        Batch { from, until: from, values_logged, ..Batch::default() }
+    }
+
+    pub(super) fn close_batch(&mut self, mut batch: Batch) {
+        batch.mark = self.run.sequenced;
+        self.run.next = batch.until;
+        self.run.batches.push_back(Arc::new(batch));
+    }
+
+    /// How many blocks the next batch may have, or `None` if it must wait.
+    fn next_batch_blocks(&self) -> Option<u64> {
+        let (run, head) = (&self.run, self.history.head);
+        let full = run.sequenced.bytes - run.committed_mark.bytes >= AHEAD_BYTES
+            || run.batches.len() >= AHEAD_BATCHES;
+        if run.sequenced == head || full || self.outcome.is_some() {
+            return None;
+        }
+        let horizon = run.horizon.unwrap_or(Horizon::FIRST);
+        let size = u64::from(horizon.grant_blocks.clamp(1, 1 << run.block_batches.min(16)));
+        let (ahead, ready) = (run.blocks_ahead(), head.blocks - run.sequenced.blocks);
+        let driver_waits = self.history.finished || run.fetch.is_some();
+        if ahead == 0 && ready <= size {
+            // Two grants, so that a driver that waits for the first refills behind the second.
+            return Some(ready.div_ceil(2).max(1));
+        }
+        let fits = ahead == 0 || ahead + ready.min(size) <= horizon.ahead_blocks.into();
+        (fits && (ready >= size || ready == 0 || ahead < size || driver_waits)).then_some(size)
+    }
+
+    /// Returns whether it made any progress.
+    fn sequence_batch(&mut self, blocks_max: u64, cx: &mut Applying) -> bool {
+        let (start, mut batch) = (self.run.sequenced, self.open_batch());
+        while let Some((statement, next)) = self.history.read(self.run.sequenced) {
+            match statement {
+                Statement::Block(_) | Statement::Upload(..) if !self.run.placed => {
+                    self.place(cx);
+                    return true;
+                }
+                Statement::Block(block) if self.lacks_value(&block) => break,
+                Statement::Block(block) => self.order_block(block, &mut batch),
+                Statement::Upload(field, pieces) => self.order_upload(field, pieces, &mut batch),
+                Statement::Change(change) => self.order_change(change, &mut batch, cx),
+                Statement::Fetched(..) | Statement::Finish => {}
+            }
+            self.run.sequenced = next;
+            if next.blocks - start.blocks == blocks_max
+                || next.statement.0 - start.statement.0 == BATCH_STATEMENTS
+                || next.bytes - start.bytes >= BATCH_BYTES
+            {
+                break;
+            }
+        }
+        let end = self.run.sequenced;
+        if end == start {
+            return false;
+        }
+        if end.statement > self.sequenced_max.statement {
+            self.sequenced_max = end;
+        }
+        self.run.block_batches =
+            self.run.block_batches.saturating_add((end.blocks > start.blocks).into());
+        self.close_batch(batch);
+        true
+    }
+
+    /// Whether the block names a value that neither the log nor the newest member has.
+    fn lacks_value(&self, block: &Block) -> bool {
+        let missing = self.history.values_logged()..self.run.values_unseen;
+        block.args.iter().any(|arg| matches!(arg, Arg::Value(value) if missing.contains(value)))
+    }
+
+    fn order_block(&mut self, Block { body, mut args, .. }: Block, batch: &mut Batch) {
+        let epoch = self.placement.epoch();
+        let lookup = match self.spec.templates {
+            true => self.run.cache.lookup(&body),
+            false => Lookup::Once(Arc::new(Template::compile(&body))),
+        };
+        let (plan, template) = match lookup {
+            Lookup::Once(template) => (Plan::Once(template.clone()), template),
+            Lookup::Hit(id, template) => (Plan::Installed(id), template),
+            Lookup::Install(id, template) => {
+                batch.push_common(epoch, Order::Install(id, template.clone()));
+                (Plan::Installed(id), template)
+            }
+        };
+        for arg in &mut args {
+            if let Arg::Value(value) = *arg
+                && let Some(&logged) = self.history.values.get(value.0)
+            {
+                *arg = Arg::Literal(logged);
+            }
+        }
+        template.writes.iter().for_each(|&field| self.manifest.mark_written(field));
+        let fixups = self.run.halos.run(&template);
+        self.traffic.fixups += fixups.len() as u64;
+        match plan {
+            Plan::Installed(_) => self.traffic.blocks_replayed += 1,
+            Plan::Once(_) => self.traffic.blocks_sent += 1,
+        }
+        let (first_value, iteration) = (self.run.sequenced.value, self.run.sequenced.iteration);
+        let instance = Instance { plan, args, fixups, first_value, iteration };
+        batch.push_common(epoch, Order::Instantiate(instance));
+    }
+
+    fn order_upload(&mut self, field: FieldId, pieces: Pieces, batch: &mut Batch) {
+        self.run.halos.spoil(field);
+        self.manifest.mark_written(field);
+        let shares = self.by_owner(pieces, |piece| piece.0).into_iter();
+        let orders = shares.map(|(member, pieces)| (member, Order::Upload(field, pieces)));
+        batch.push_private(self.placement.epoch(), orders);
+    }
+
+    fn order_change(&mut self, change: Change, batch: &mut Batch, cx: &Applying) {
+        let structure = Arc::make_mut(&mut self.run.structure);
+        if !self.run.placed {
+            return structure.apply(&change);
+        }
+        if let Change::Declare(declaration) = &change {
+            batch.push_common(self.placement.epoch(), Order::Declare(declaration.clone()));
+        }
+        let patches = self.placement.follow(structure, &change);
+        let patched = !patches.is_empty();
+        self.order_patches(patches, self.run.halos.iter().collect(), batch);
+        if let Change::Edit(edit) = change {
+            self.manifest.mark_all_written();
+            if patched && self.run.sequenced.statement >= self.sequenced_max.statement {
+                let reason = "the driver changed the graph".into();
+                self.note_patch(edit.add.len() + edit.remove.len(), reason, cx);
+            }
+        }
+    }
+
+    fn order_fetch(&mut self, cx: &mut Applying) {
+        let Some(fetch) = self.run.fetch.take() else { return };
+        if !self.run.placed {
+            self.place(cx);
+        }
+        let shares: Vec<_> = match fetch.partitions.clone() {
+            Some(partitions) => {
+                self.by_owner(partitions, |&p| p).into_iter().map(|(m, p)| (m, Some(p))).collect()
+            }
+            None => self.placement.members().map(|member| (member, None)).collect(),
+        };
+        let members: BTreeSet<_> = shares.iter().map(|share| share.0).collect();
+        let mut batch = self.open_batch();
+        let orders = shares.into_iter().map(|(m, share)| (m, Order::Fetch(fetch.field, share)));
+        batch.push_private(self.placement.epoch(), orders);
+        cx.effects.push(Effect::Fetching(self.id, fetch, batch.from, members));
+        self.close_batch(batch);
+    }
+
+    fn by_owner<T>(
+        &self,
+        items: Vec<T>,
+        partition: impl Fn(&T) -> PartitionId,
+    ) -> BTreeMap<MemberId, Vec<T>> {
+        let mut shares = BTreeMap::<_, Vec<_>>::new();
+        for item in items {
+            if let Some(owner) = self.placement.owner(partition(&item)) {
+                shares.entry(owner).or_default().push(item);
+            }
+        }
+        shares
+    }
+}
