@@ -93,7 +93,71 @@ impl Grid {
         Some(PartitionId(id))
     }
 
+    /// Calls `visit` with each of [`Self::sides`] that has a [`Self::neighbour`], and with that tile.
+    pub fn visit_neighbours(
+        &self,
+        partition: PartitionId,
+        mut visit: impl FnMut(Side, PartitionId),
+    ) {
+        self.visit_from(0, &self.coordinates(partition), (0, 0, false), &mut visit);
+    }
+
+    /// Tries each offset on `axis`, given the side's code and the tile's id over the axes before it.
+    fn visit_from(
+        &self,
+        axis: usize,
+        origin: &[u32],
+        (code, id, moved): (u16, u32, bool),
+        visit: &mut impl FnMut(Side, PartitionId),
+    ) {
+        let Some(&tiles) = self.tiles.get(axis) else {
+            if moved {
+                visit(Side(code), PartitionId(id));
+            }
+            return;
+        };
+        let (at, wraps, may_move) = (origin[axis], self.periodic[axis], self.corners || !moved);
+        let mut go = |digit, to| {
+            self.visit_from(
+                axis + 1,
+                origin,
+                (code * 3 + digit, id * tiles + to, moved || digit != 1),
+                visit,
+            )
+        };
+        if may_move && (at > 0 || wraps) {
+            go(0, at.checked_sub(1).unwrap_or(tiles - 1));
+        }
+        go(1, at);
+        if may_move && (at + 1 < tiles || wraps) {
+            go(2, if at + 1 < tiles { at + 1 } else { 0 });
+        }
+    }
+
     fn side_codes(&self) -> u16 {
         3u16.pow(self.tiles.len() as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn visiting_neighbours_agrees_with_asking_side_by_side() {
+        for (tiles, flags) in [&[1][..], &[2, 1], &[3, 4], &[2, 3, 4]]
+            .into_iter()
+            .flat_map(|t| (0..16).map(move |f| (t, f)))
+        {
+            let periodic = (0..tiles.len()).map(|axis| flags >> axis & 1 == 1).collect();
+            let grid = Grid { periodic, corners: flags >= 8, ..Grid::new(tiles) };
+            for tile in (0..grid.count() as u32).map(PartitionId) {
+                let mut visited = Vec::new();
+                grid.visit_neighbours(tile, |side, other| visited.push((side, other)));
+                let asked =
+                    grid.sides().filter_map(|side| Some((side, grid.neighbour(tile, side)?)));
+                assert_eq!(visited, asked.collect::<Vec<_>>());
+            }
+        }
     }
 }

@@ -81,12 +81,15 @@ impl Structure {
     /// The links of `partition` in `topology`, in key order.
     pub fn links(&self, partition: PartitionId, topology: TopologyId) -> Vec<Link> {
         match self.schema.topology(topology) {
-            Topology::Grid(grid) if grid.contains(partition) => grid
-                .sides()
-                .filter_map(|side| Some((side, grid.neighbour(partition, side)?)))
-                .filter(|(_, neighbour)| self.partitions.contains(neighbour))
-                .map(|(side, neighbour)| Link { side, neighbour, sends: true, receives: true })
-                .collect(),
+            Topology::Grid(grid) if grid.contains(partition) => {
+                let mut links = Vec::new();
+                grid.visit_neighbours(partition, |side, neighbour| {
+                    if self.partitions.contains(&neighbour) {
+                        links.push(Link { side, neighbour, sends: true, receives: true });
+                    }
+                });
+                links
+            }
             Topology::Grid(_) => Vec::new(),
             Topology::Graph => {
                 let key = |neighbour| (partition, topology, PartitionId(neighbour));

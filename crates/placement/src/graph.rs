@@ -1,6 +1,6 @@
 //! Who is linked to whom, over all topologies.
 
-use stencil_model::{PartitionId, Structure};
+use stencil_model::{PartitionId, Structure, Topology};
 
 /// The other end of each link of `partition`. A neighbour comes once for each link.
 pub(crate) fn neighbours(
@@ -9,6 +9,27 @@ pub(crate) fn neighbours(
 ) -> impl Iterator<Item = PartitionId> {
     let links = structure.topologies().flat_map(move |t| structure.links(partition, t));
     links.map(|link| link.neighbour).filter(move |&neighbour| neighbour != partition)
+}
+
+/// Like [`neighbours`], but cheaper for a caller that looks each one up anyway: it also visits land.
+pub(crate) fn visit_nearby(
+    structure: &Structure,
+    partition: PartitionId,
+    mut visit: impl FnMut(PartitionId),
+) {
+    let mut visit = |other| {
+        if other != partition {
+            visit(other)
+        }
+    };
+    for id in structure.topologies() {
+        match structure.schema().topology(id) {
+            Topology::Grid(grid) if grid.contains(partition) => {
+                grid.visit_neighbours(partition, |_, tile| visit(tile))
+            }
+            _ => structure.links(partition, id).iter().for_each(|link| visit(link.neighbour)),
+        }
+    }
 }
 
 /// The links among some partitions, which it numbers from zero as *vertices*.
@@ -25,7 +46,7 @@ impl Graph {
         let (mut starts, mut ends) = (vec![0], Vec::new());
         for &partition in &partitions {
             let vertex = |other| partitions.binary_search(&other).ok().map(|v| v as u32);
-            ends.extend(neighbours(structure, partition).filter_map(vertex));
+            visit_nearby(structure, partition, |other| ends.extend(vertex(other)));
             starts.push(ends.len());
         }
         Self { partitions, starts, ends }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use stencil_model::PartitionId;
 
 use super::{Draft, Planned};
+use crate::graph::visit_nearby;
 use crate::{MemberId, Move, PlacementError, Planner};
 
 /// A partition that a member could give up, and the neighbour that has most links to it.
@@ -74,17 +75,29 @@ impl Shuffle<'_> {
     }
 
     fn offers(&mut self, member: MemberId) -> &mut Vec<Offer> {
+        self.offers.entry(member).or_insert_with(|| self.draft.planner.offers(member))
+    }
+}
+
+impl Planner<'_> {
+    /// What `member` could give, the best last.
+    fn offers(self, member: MemberId) -> Vec<Offer> {
+        let share: Vec<_> = self.placement.partitions(member).iter().copied().collect();
+        let mut owners = Vec::new();
         let offer = |&partition: &PartitionId| {
-            let mut ties = self.draft.ties(partition);
-            let own = ties.remove(&member).unwrap_or(0);
-            let (links, to) = ties.into_iter().map(|(to, links)| (links, to)).max().unzip();
-            Offer { links_healed: links.unwrap_or(0) - own, partition, to }
+            let mut own = 0;
+            owners.clear();
+            visit_nearby(self.structure, partition, |other| match share.binary_search(&other) {
+                Ok(_) => own += 1,
+                Err(_) => owners.extend(self.placement.owner(other)),
+            });
+            owners.sort_unstable();
+            let most =
+                owners.chunk_by(MemberId::eq).max_by_key(|links| links.len()).unwrap_or_default();
+            Offer { links_healed: most.len() as i64 - own, partition, to: most.first().copied() }
         };
-        self.offers.entry(member).or_insert_with(|| {
-            let partitions = self.draft.planner.placement.partitions(member);
-            let mut offers: Vec<_> = partitions.iter().map(offer).collect();
-            offers.sort_unstable();
-            offers
-        })
+        let mut offers: Vec<_> = share.iter().map(offer).collect();
+        offers.sort_unstable();
+        offers
     }
 }
