@@ -1,7 +1,8 @@
 //! A real folder.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -9,7 +10,7 @@ use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
 
 use super::Disk;
 
-/// How much is written at once.
+/// How much is written or read at once. Smaller files go through the page cache.
 const BLOCK_BYTES: usize = 2 << 20;
 /// What direct writes need of their memory, offset and length.
 const ALIGNMENT: usize = 4096;
@@ -25,9 +26,11 @@ pub struct Folder {
 #[derive(Debug)]
 pub struct OpenFile {
     file: File,
-    /// Some padding for alignment, and then the bytes that are not yet written.
+    /// Some padding for alignment, and then the bytes that are not yet written, or were last read.
     block: Vec<u8>,
     padding: usize,
+    /// The part of the file that was last read.
+    held: Range<u64>,
     is_direct: bool,
 }
 
@@ -61,7 +64,7 @@ fn sync_parents(path: &Path) -> io::Result<()> {
 
 impl OpenFile {
     fn new(file: File) -> Self {
-        Self { file, block: Vec::new(), padding: 0, is_direct: false }
+        Self { file, block: Vec::new(), padding: 0, held: 0..0, is_direct: false }
     }
 
     fn set_direct(&mut self, direct: bool) {
@@ -71,23 +74,52 @@ impl OpenFile {
         }
     }
 
-    fn write_block(&mut self) -> io::Result<()> {
-        let mut written = self.padding;
-        while written < self.block.len() {
-            match self.file.write(&self.block[written..]) {
-                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Ok(count) => written += count,
+    fn make_block(&mut self) {
+        if self.block.capacity() == 0 {
+            self.block.reserve_exact(BLOCK_BYTES + ALIGNMENT);
+            self.padding = self.block.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+            self.block.resize(self.padding, 0);
+        }
+    }
+
+    /// Repeats a call that was interrupted, or that found the file system's alignment too strict.
+    fn persist(&mut self, call: impl Fn(&mut Self) -> io::Result<usize>) -> io::Result<usize> {
+        loop {
+            match call(self) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                // The file system wants a stricter alignment than ours.
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput && self.is_direct => {
                     fcntl_setfl(&self.file, OFlags::empty())?;
                     self.is_direct = false;
                 }
-                Err(error) => return Err(error),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn write_block(&mut self) -> io::Result<()> {
+        let mut written = self.padding;
+        while written < self.block.len() {
+            match self.persist(|open| open.file.write(&open.block[written..]))? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                count => written += count,
             }
         }
         self.block.truncate(self.padding);
         Ok(())
+    }
+
+    /// The bytes from `offset` to the end of a block; none at the end of the file.
+    fn read_block(&mut self, offset: u64) -> io::Result<&[u8]> {
+        if !self.held.contains(&offset) {
+            self.make_block();
+            self.block.resize(self.padding + BLOCK_BYTES, 0);
+            let start = offset - offset % ALIGNMENT as u64;
+            self.held = 0..0;
+            let read = |open: &mut Self| open.file.read_at(&mut open.block[open.padding..], start);
+            self.held = start..start + self.persist(read)? as u64;
+        }
+        let index = |offset| self.padding + (offset - self.held.start) as usize;
+        Ok(self.block.get(index(offset)..index(self.held.end)).unwrap_or_default())
     }
 }
 
@@ -110,11 +142,7 @@ impl Disk for Folder {
     }
 
     fn append(&self, file: &mut OpenFile, mut bytes: &[u8]) -> io::Result<()> {
-        if file.block.capacity() == 0 {
-            file.block.reserve_exact(BLOCK_BYTES + ALIGNMENT);
-            file.padding = file.block.as_ptr().addr().wrapping_neg() % ALIGNMENT;
-            file.block.resize(file.padding, 0);
-        }
+        file.make_block();
         while !bytes.is_empty() {
             let room = file.padding + BLOCK_BYTES - file.block.len();
             let (piece, rest) = bytes.split_at(room.min(bytes.len()));
@@ -144,11 +172,23 @@ impl Disk for Folder {
     fn open(&self, name: &str) -> io::Result<(OpenFile, u64)> {
         let file = File::open(self.path.join(name))?;
         let len = file.metadata()?.len();
-        Ok((OpenFile::new(file), len))
+        let mut file = OpenFile::new(file);
+        file.set_direct(len >= BLOCK_BYTES as u64);
+        Ok((file, len))
     }
 
-    fn read_at(&self, file: &OpenFile, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        file.file.read_exact_at(bytes, offset)
+    fn read_at(&self, file: &mut OpenFile, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        if !file.is_direct {
+            return file.file.read_exact_at(bytes, offset);
+        }
+        let mut filled = 0;
+        while filled < bytes.len() {
+            match file.read_block(offset + filled as u64)?.read(&mut bytes[filled..])? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                count => filled += count,
+            }
+        }
+        Ok(())
     }
 
     fn evict(&self, file: &OpenFile) {

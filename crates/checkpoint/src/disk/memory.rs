@@ -129,7 +129,7 @@ impl Disk for MemoryDisk {
         Ok((file, len))
     }
 
-    fn read_at(&self, file: &MemoryFile, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+    fn read_at(&self, file: &mut MemoryFile, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
         let contents = file.0.lock();
         io::Read::read_exact(&mut contents.bytes.get(offset as usize..).unwrap_or_default(), bytes)
     }

@@ -29,7 +29,7 @@ pub trait Disk {
     /// Opens a file to read, and gives its length.
     fn open(&self, name: &str) -> io::Result<(Self::File, u64)>;
     /// Fills `bytes` from this offset.
-    fn read_at(&self, file: &Self::File, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
+    fn read_at(&self, file: &mut Self::File, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
     /// Hints that the next read of this file should come from the medium, and not from a cache.
     fn evict(&self, _file: &Self::File) {}
     /// Renames a file in one step, in place of any called `to`.

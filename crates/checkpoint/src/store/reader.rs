@@ -27,15 +27,15 @@ pub struct PackReader<'a, D: Disk> {
 
 /// Opens a pack's file, and checks its header and its length.
 pub fn read_header<D: Disk>(disk: &D, pack: PackId) -> Result<(D::File, Header), StoreError> {
-    let (file, file_len) = disk.open(&file_name(pack))?;
+    let (mut file, file_len) = disk.open(&file_name(pack))?;
     let mut bytes = vec![0; Header::PREFIX_BYTES];
-    disk.read_at(&file, 0, &mut bytes)?;
+    disk.read_at(&mut file, 0, &mut bytes)?;
     let header_len = Header::len_from_prefix(pack, &bytes)?;
     if header_len as u64 > file_len {
         return Err(Damage::Length.into());
     }
     bytes.resize(header_len, 0);
-    disk.read_at(&file, 0, &mut bytes)?;
+    disk.read_at(&mut file, 0, &mut bytes)?;
     let header = Header::decode(pack, &bytes)?;
     if header.pack_len() != file_len {
         return Err(Damage::Length.into());
@@ -101,7 +101,7 @@ impl<D: Disk> PackReader<'_, D> {
             let count = (extent.end - extent.start).min((CHUNK_BYTES - len) as u64);
             let end = len + count as usize;
             self.chunk.resize(end.max(self.chunk.len()), 0);
-            self.store.disk.read_at(&self.file, extent.start, &mut self.chunk[len..end])?;
+            self.store.disk.read_at(&mut self.file, extent.start, &mut self.chunk[len..end])?;
             (len, extent.start) = (end, extent.start + count);
             self.extents.pop_front_if(|extent| extent.is_empty());
         }

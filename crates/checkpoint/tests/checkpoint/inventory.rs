@@ -1,0 +1,306 @@
+//! Acknowledgement, repair, deletion and restore, against a model of the machines' disks.
+
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+use stencil_checkpoint::{Inventory, Manifest, Owner, Safety};
+use stencil_model::{FieldId, PartitionId};
+use stencil_protocol::node::{FromNode, Hello, ToNode};
+use stencil_protocol::{Incarnation, MachineName, PackId};
+
+use crate::{JOB, address, machine};
+
+/// Machine `m` owns partitions `6m..6m + 6`, and every pack is 10 bytes long.
+#[derive(Clone)]
+pub struct World {
+    pub now_ms: u64,
+    pub manifest: Manifest,
+    pub inventory: Inventory,
+    pub disks: Vec<BTreeSet<PackId>>,
+    /// Copies that workers have yet to deliver.
+    unsent: Vec<(u16, PackId)>,
+}
+
+pub fn number(name: &MachineName) -> u16 {
+    name.0[1..].parse().unwrap()
+}
+
+fn owned_by(owner: u16) -> Vec<PartitionId> {
+    (0..6).map(|index| PartitionId(6 * u32::from(owner) + index)).collect()
+}
+
+impl World {
+    pub fn new(machines: u16) -> Self {
+        let (manifest, inventory) = (Manifest::new(JOB, 0), Inventory::new(0));
+        let disks = vec![BTreeSet::new(); machines.into()];
+        let mut world = Self { now_ms: 0, manifest, inventory, disks, unsent: Vec::new() };
+        (0..machines).for_each(|number| world.connect(number));
+        world
+    }
+
+    pub fn connect(&mut self, number: u16) {
+        self.inventory.connect(&Hello {
+            machine: machine(number),
+            incarnation: Incarnation(0),
+            store: address(number),
+            pid: 0,
+            data_dir: String::new(),
+            workers: Vec::new(),
+            packs: self.disks[usize::from(number)].iter().map(|&pack| (pack, 10)).collect(),
+            drivers: Vec::new(),
+        });
+    }
+
+    pub fn disconnect(&mut self, number: u16) {
+        self.inventory.disconnect(&machine(number), self.now_ms);
+    }
+
+    fn tell(&mut self, number: u16, message: &FromNode) {
+        self.inventory.on_message(&machine(number), message, self.now_ms);
+    }
+
+    pub fn store(&mut self, number: u16, pack: PackId) {
+        self.disks[usize::from(number)].insert(pack);
+        self.tell(number, &FromNode::Stored(pack, 10));
+    }
+
+    fn begin(&mut self, fields: &[u32]) {
+        let Some(copysets) = self.inventory.copysets(self.now_ms) else { return };
+        fields.iter().for_each(|&field| self.manifest.mark_written(FieldId(field)));
+        let names: Vec<_> = (0..self.disks.len() as u16).map(machine).collect();
+        let members = names.iter().map(|name| (name, owned_by(number(name))));
+        let (checkpoint, writes) = self.manifest.begin(&copysets, members, 0);
+        for write in writes.into_iter().flatten() {
+            for &field in &write.fields {
+                let pack = PackId { job: JOB, checkpoint, shard: write.shard, field };
+                self.unsent.extend(write.holders.iter().map(|holder| (holder.port(), pack)));
+            }
+        }
+    }
+
+    fn deliver(&mut self, but: usize) {
+        for (holder, pack) in self.unsent.split_off(but.min(self.unsent.len())) {
+            self.store(holder, pack);
+        }
+    }
+
+    fn acknowledge(&mut self) -> bool {
+        self.inventory.safety(&self.manifest).is_some()
+            && self.manifest.acknowledge(self.manifest.pending().unwrap())
+    }
+
+    pub fn save(&mut self, fields: &[u32]) {
+        self.begin(fields);
+        self.deliver(0);
+        assert!(self.acknowledge());
+    }
+
+    fn tend(&mut self, after_ms: u64) -> Vec<(MachineName, ToNode)> {
+        self.now_ms += after_ms;
+        self.inventory.tend(self.now_ms, |_| Owner::Live(&self.manifest))
+    }
+
+    /// Tends until nothing more is ordered, and carries out the orders.
+    pub fn settle(&mut self, after_ms: u64) {
+        let orders = self.tend(after_ms);
+        for (name, order) in &orders {
+            match order {
+                ToNode::Copy(pack, _) => self.store(number(name), *pack),
+                ToNode::Delete(packs) => {
+                    self.disks[usize::from(number(name))].retain(|pack| !packs.contains(pack));
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+        if !orders.is_empty() {
+            self.settle(0);
+        }
+    }
+
+    pub fn holders(&self, pack: PackId) -> Vec<u16> {
+        (0..).zip(&self.disks).filter(|(_, disk)| disk.contains(&pack)).map(|(m, _)| m).collect()
+    }
+
+    fn first_pack(&self) -> PackId {
+        self.manifest.saved_packs().next().unwrap()
+    }
+}
+
+#[test]
+fn nothing_is_safe_before_the_last_copy_of_the_last_pack() {
+    let mut world = World::new(1200);
+    world.begin(&[0, 1]);
+    while let Some((holder, pack)) = world.unsent.pop() {
+        assert_eq!(world.inventory.safety(&world.manifest), None);
+        world.store(holder, pack);
+        world.store(holder, pack);
+    }
+    let safety = world.inventory.safety(&world.manifest);
+    assert_eq!(safety, Some(Safety { machines_min: 3, bytes: 24_000 }));
+    world.disconnect(7);
+    assert_eq!(world.inventory.safety(&world.manifest), None);
+}
+
+#[test]
+fn inherited_packs_must_be_safe_too() {
+    let mut world = World::new(4);
+    world.save(&[0, 1]);
+    let inherited = world.first_pack();
+    world.begin(&[1]);
+    world.deliver(0);
+    world.disks[0].remove(&inherited);
+    world.tell(0, &FromNode::Lost(inherited));
+    assert!(!world.acknowledge());
+    world.settle(0);
+    assert!(world.acknowledge());
+}
+
+#[test]
+fn with_two_machines_not_even_an_empty_checkpoint_is_safe() {
+    let mut world = World::new(3);
+    world.begin(&[]);
+    world.disconnect(0);
+    assert!(!world.acknowledge());
+    assert_eq!(world.inventory.copysets(0), None);
+}
+
+#[test]
+fn a_silent_machine_gets_a_grace_but_a_wiped_one_does_not() {
+    let mut world = World::new(5);
+    world.save(&[0]);
+    world.disconnect(0);
+    assert_eq!(world.tend(2_000), []);
+    world.connect(0);
+    assert_eq!(world.tend(60_000), []);
+    world.disconnect(0);
+    assert_eq!(world.clone().tend(6_000).len(), 3);
+    world.disks[0].clear();
+    world.connect(0);
+    assert_eq!(world.tend(0).len(), 3);
+}
+
+#[test]
+fn repairs_are_bounded_and_move_on_from_targets_that_fail() {
+    let mut world = World::new(6);
+    world.save(&(0..50).collect::<Vec<_>>());
+    world.disconnect(0);
+    let orders = world.tend(6_000);
+    assert!((1..=20).contains(&orders.len()));
+    assert_eq!(world.tend(1_000), []);
+    let (target, ToNode::Copy(pack, sources)) = &orders[0] else { panic!() };
+    assert_eq!(sources.len(), 2);
+    let retries = world.tend(20_000);
+    let retry = retries.iter().find(|(_, order)| matches!(order, ToNode::Copy(p, _) if p == pack));
+    assert_ne!(&retry.unwrap().0, target);
+    world.settle(20_000);
+    assert!(
+        world
+            .manifest
+            .saved_packs()
+            .all(|p| world.holders(p).iter().filter(|&&m| m > 0).count() == 3)
+    );
+}
+
+#[test]
+fn a_holder_that_fails_or_is_late_is_passed_over_for_a_while() {
+    let mut world = World::new(4);
+    let is_used = |world: &World, number| {
+        let copysets = world.inventory.copysets(world.now_ms).unwrap();
+        copysets.of(&machine(number)).any(|(name, _)| *name == machine(number))
+    };
+    world.begin(&[0]);
+    world.deliver(1);
+    let (late, pack) = world.unsent[0];
+    world.settle(6_000);
+    assert!(world.acknowledge() && !is_used(&world, late));
+    let full = (late + 1) % 4;
+    world.now_ms += 1;
+    world.tell(full, &FromNode::NotStored(pack, "full".into()));
+    assert!(is_used(&world, late) && !is_used(&world, full));
+    world.now_ms += 600_000;
+    assert!(is_used(&world, full));
+}
+
+#[test]
+fn packs_go_only_when_superseded_or_their_job_has_ended() {
+    let mut world = World::new(3);
+    world.save(&[0, 1]);
+    world.begin(&[1]);
+    world.deliver(0);
+    assert_eq!(world.tend(60_000), []);
+    assert!(world.acknowledge());
+    world.settle(0);
+    assert_eq!(world.disks[0], world.manifest.saved_packs().collect());
+    assert_eq!(world.inventory.tend(world.now_ms, |_| Owner::Unknown), []);
+    assert_eq!(world.inventory.tend(world.now_ms, |_| Owner::Ended).len(), 3);
+}
+
+#[test]
+fn a_survivor_reads_at_home_and_a_spare_from_all_holders_at_once() {
+    let mut world = World::new(5);
+    let plan = |world: &World, reader| {
+        world.inventory.plan_restore(&world.manifest, &machine(reader), &owned_by(2)).unwrap()
+    };
+    assert_eq!(plan(&world, 2), []);
+    world.save(&[0]);
+    let [read] = &plan(&world, 2)[..] else { panic!() };
+    assert_eq!((read.holders[0], read.holders.len()), (address(2), 3));
+    world.disconnect(2);
+    let [a, b] = &plan(&world, 99)[..] else { panic!() };
+    assert_eq!([&a.partitions[..], &b.partitions].concat(), owned_by(2));
+    assert_eq!(a.holders, [b.holders[1], b.holders[0]]);
+}
+
+#[test]
+fn a_new_leader_names_the_machines_that_it_needs_repairs_included() {
+    let mut world = World::new(8);
+    world.save(&[0]);
+    world.disconnect(0);
+    world.settle(6_000);
+    world.manifest.add_holders(&world.inventory.take_repaired());
+    let holders = world.holders(world.first_pack());
+    assert_eq!(holders.len(), 4);
+    world.inventory = Inventory::new(0);
+    (0..8).filter(|m| !holders.contains(m)).for_each(|m| world.connect(m));
+    let plan = world.inventory.plan_restore(&world.manifest, &machine(99), &owned_by(0));
+    assert_eq!(plan, Err(holders.iter().copied().map(machine).collect()));
+    assert!(world.inventory.needed(&world.manifest).contains(&machine(0)));
+    holders.into_iter().for_each(|m| world.connect(m));
+    assert_eq!(world.inventory.needed(&world.manifest), []);
+}
+
+proptest! {
+    /// Any earlier state may act as a deposed leader, which even sees today's disks.
+    #[test]
+    fn no_leader_ever_takes_a_saved_pack_below_three_copies(
+        steps in prop::collection::vec((0..10_u8, 0..5_u16), 1..120),
+    ) {
+        let mut world = World::new(5);
+        let mut deposed = vec![world.manifest.clone()];
+        for (step, m) in steps {
+            match step {
+                0 => world.begin(&[u32::from(m) % 3]),
+                1 | 2 => world.deliver(usize::from(m / 4)),
+                3 | 4 => drop(world.acknowledge()),
+                5 if m < 2 => world.disconnect(m),
+                5 => world.connect(m % 2),
+                6 if m == 0 => world.manifest.roll_back(),
+                7 => world.settle(2_000 * u64::from(m)),
+                8 => {
+                    let manifest = deposed[deposed.len() * usize::from(m) / 5].clone();
+                    let mut stale = World { manifest, ..world.clone() };
+                    (0..5).for_each(|m| stale.connect(m));
+                    stale.settle(10_000);
+                    world.disks = stale.disks;
+                }
+                _ => deposed.push(world.manifest.clone()),
+            }
+            prop_assert!(world.manifest.saved_packs().all(|pack| world.holders(pack).len() >= 3));
+        }
+        world.manifest.roll_back();
+        (0..5).for_each(|m| world.connect(m));
+        world.settle(0);
+        let on_disk: BTreeSet<_> = world.disks.iter().flatten().copied().collect();
+        prop_assert_eq!(on_disk, world.manifest.saved_packs().collect());
+    }
+}

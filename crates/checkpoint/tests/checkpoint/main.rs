@@ -1,0 +1,44 @@
+//! The crate's tests, in one binary.
+
+mod inventory;
+mod manifest;
+mod packs;
+mod schedule;
+mod store;
+mod transfer;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use stencil_checkpoint::pack::Partitions;
+use stencil_model::{Buffer, FieldId, PartitionId};
+use stencil_protocol::{CheckpointId, JobId, MachineName, PackId, ShardId};
+
+const JOB: JobId = JobId(1);
+
+fn pack_id(field: u32) -> PackId {
+    PackId { job: JOB, checkpoint: CheckpointId(2), shard: ShardId(3), field: FieldId(field) }
+}
+
+fn machine(number: u16) -> MachineName {
+    MachineName(format!("m{number}"))
+}
+
+fn address(number: u16) -> SocketAddr {
+    ([10, 0, 0, 1], number).into()
+}
+
+/// Partitions 0, 1 and so on, of these lengths, no stretch of which is like another.
+fn partitions(lens: &[usize]) -> Partitions {
+    let mut state = 1_u64;
+    let mut next = move || {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (state >> 56) as u8
+    };
+    let mut fill = |len| Buffer::from(&(0..len).map(|_| next()).collect::<Vec<_>>()[..]);
+    (0..).map(PartitionId).zip(lens).map(|(id, &len)| (id, Arc::new(fill(len)))).collect()
+}
+
+fn owned(partitions: &Partitions) -> Vec<(PartitionId, Buffer)> {
+    partitions.iter().map(|(id, data)| (*id, Buffer::clone(data))).collect()
+}

@@ -1,0 +1,81 @@
+//! Copysets, and what each checkpoint writes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stencil_checkpoint::{Copysets, Manifest};
+use stencil_model::{FieldId, PartitionId};
+use stencil_protocol::{CheckpointId, MachineName};
+
+use crate::{JOB, address, machine};
+
+fn copysets(numbers: impl IntoIterator<Item = u16>) -> Option<Copysets> {
+    Copysets::new(numbers.into_iter().map(|number| (machine(number), address(number))))
+}
+
+fn set_of(copysets: &Copysets, owner: u16) -> Vec<MachineName> {
+    copysets.of(&machine(owner)).map(|(name, _)| name.clone()).collect()
+}
+
+#[test]
+fn copysets_are_even_and_stable() {
+    assert_eq!(copysets([1, 2, 2]), None);
+    let (before, after) = (copysets(0..1200).unwrap(), copysets(1..1200).unwrap());
+    let mut loads = BTreeMap::<_, u32>::new();
+    for owner in 0..1200 {
+        let set = set_of(&before, owner);
+        assert_eq!((&set[0], set.iter().collect::<BTreeSet<_>>().len()), (&machine(owner), 3));
+        set.into_iter().for_each(|holder| *loads.entry(holder).or_default() += 1);
+    }
+    assert!(loads.values().all(|&load| load == 3));
+    let changed = (1..1200).filter(|&owner| set_of(&before, owner) != set_of(&after, owner));
+    assert_eq!(changed.count(), 2);
+}
+
+/// Begins a checkpoint of one member, beside one with no partitions, and gives its fields.
+fn begin(manifest: &mut Manifest) -> (CheckpointId, Vec<u32>) {
+    let members = [(&machine(0), vec![]), (&machine(1), vec![PartitionId(0)])];
+    let (id, writes) = manifest.begin(&copysets(0..3).unwrap(), members, 0);
+    assert_eq!(writes[0], None);
+    (id, writes[1].iter().flat_map(|write| &write.fields).map(|field| field.0).collect())
+}
+
+fn saved(manifest: &Manifest) -> Vec<(u32, CheckpointId)> {
+    manifest.saved_packs().map(|pack| (pack.field.0, pack.checkpoint)).collect()
+}
+
+#[test]
+fn only_fields_written_since_the_saved_checkpoint_are_written_again() {
+    let mut manifest = Manifest::new(JOB, 100);
+    (0..2).for_each(|field| manifest.mark_written(FieldId(field)));
+    let (first, fields) = begin(&mut manifest);
+    assert_eq!((first, fields), (CheckpointId(100), vec![0, 1]));
+    manifest.mark_written(FieldId(1));
+    assert!(manifest.acknowledge(first));
+
+    let (abandoned, fields) = begin(&mut manifest);
+    assert_eq!(fields, [1]);
+    assert!(manifest.abandon(abandoned) && !manifest.acknowledge(abandoned));
+    let (second, fields) = begin(&mut manifest);
+    assert_eq!(fields, [1]);
+    assert!(!manifest.abandon(abandoned) && manifest.acknowledge(second));
+    assert_eq!(saved(&manifest), [(0, first), (1, second)]);
+
+    manifest.mark_written(FieldId(2));
+    let (undone, _) = begin(&mut manifest);
+    manifest.roll_back();
+    assert!(!manifest.acknowledge(undone));
+    assert_eq!(begin(&mut manifest), (undone.next(), vec![]));
+}
+
+#[test]
+fn a_graph_edit_rewrites_fields_that_only_the_pending_checkpoint_has() {
+    let mut manifest = Manifest::new(JOB, 0);
+    manifest.mark_written(FieldId(0));
+    let (first, _) = begin(&mut manifest);
+    manifest.acknowledge(first);
+    manifest.mark_written(FieldId(1));
+    let (second, _) = begin(&mut manifest);
+    manifest.mark_all_written();
+    manifest.acknowledge(second);
+    assert_eq!(begin(&mut manifest).1, [0, 1]);
+}

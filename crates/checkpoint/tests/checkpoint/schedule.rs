@@ -1,0 +1,101 @@
+//! The interval, against a model of a job.
+
+use stencil_checkpoint::{Load, Schedule};
+use stencil_model::Iteration;
+use stencil_protocol::client::JobSpec;
+
+const TICK_MS: u64 = 20;
+
+fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
+    JobSpec {
+        name: "job".into(),
+        workers: None,
+        spares: 0,
+        iterations: None,
+        checkpoint_every_ms,
+        work_lost_max_ms,
+        templates: true,
+        balance: false,
+    }
+}
+
+fn load(machines: u32, bytes_each: u64) -> Load {
+    let state_bytes = u64::from(machines) * bytes_each;
+    Load { machines, cores: 8 * machines, state_bytes, iterations: Iteration(0), lag_ms: 400 }
+}
+
+/// Runs for an hour, at half speed during checkpoints if `slowed`. Returns the greatest age of the
+/// saved checkpoint, and the number saved.
+fn run(schedule: &mut Schedule, mut load: Load, unpaced_ms: u64, slowed: bool) -> (u64, u32) {
+    let (mut saved_ms, mut oldest_ms, mut count) = (0, 0, 0);
+    let mut pending = None;
+    for now_ms in (0..3_600_000).step_by(TICK_MS as usize) {
+        if !(slowed && pending.is_some() && now_ms % (2 * TICK_MS) == 0) {
+            load.iterations = load.iterations.next();
+            schedule.observe(now_ms, load);
+        }
+        oldest_ms = oldest_ms.max(now_ms - saved_ms);
+        assert!(!schedule.is_overdue(now_ms));
+        if let Some((began_ms, _)) = pending.take_if(|&mut (_, end_ms)| now_ms >= end_ms) {
+            schedule.on_saved(now_ms);
+            (saved_ms, count) = (began_ms, count + 1);
+        } else if schedule.is_due(now_ms) {
+            // Every third takes 30% longer.
+            let takes_ms = u64::from(schedule.begin(now_ms)).max(unpaced_ms) + load.lag_ms;
+            pending = Some((now_ms, now_ms + takes_ms * if count % 3 == 2 { 13 } else { 10 } / 10));
+        }
+    }
+    (oldest_ms, count)
+}
+
+#[test]
+fn the_saved_checkpoint_is_never_older_than_the_cap() {
+    for (bytes_each, unpaced_ms) in [(1 << 10, 50), (320 << 20, 3_000), (2_500_000_000, 21_000)] {
+        let mut schedule = Schedule::new(&spec(None, 60_000), 0, 0);
+        let (oldest_ms, _) = run(&mut schedule, load(8, bytes_each), unpaced_ms, false);
+        assert!((45_000..=60_000).contains(&oldest_ms), "{oldest_ms} with {bytes_each}");
+    }
+}
+
+#[test]
+fn an_impossible_cap_is_owned_up_to() {
+    let mut schedule = Schedule::new(&spec(None, 10_000), 0, 0);
+    run(&mut schedule, load(8, 1 << 30), 9_000, false);
+    assert!(schedule.policy().reason.contains("may undo more than the 10 s"));
+}
+
+#[test]
+fn the_interval_follows_the_measured_cost_and_the_failures() {
+    let interval_ms = |slowed, rollbacks| {
+        let mut schedule = Schedule::new(&spec(None, 3_600_000), 0, 0);
+        run(&mut schedule, load(1200, 1 << 20), 4_000, slowed);
+        (0..rollbacks).for_each(|_| schedule.on_rollback(3_600_000));
+        assert!(schedule.policy().reason.contains("the Young/Daly interval"));
+        schedule.policy().interval_ms
+    };
+    // A failure every 2,160 s. The cost is 50 ms at least, and about 2.4 s when slowed.
+    assert!((14_000..15_500).contains(&interval_ms(false, 0)));
+    assert!((90_000..110_000).contains(&interval_ms(true, 0)));
+    assert!((25_000..33_000).contains(&interval_ms(true, 18)));
+}
+
+#[test]
+fn a_fixed_interval_is_kept() {
+    let mut schedule = Schedule::new(&spec(Some(100_000), 60_000), 0, 0);
+    assert_eq!(run(&mut schedule, load(8, 320 << 20), 1_000, false).1, 35);
+    assert_eq!(schedule.policy().reason, "every 100 s, as the job asked");
+}
+
+#[test]
+fn misses_are_retried_with_growing_rests_and_timeouts() {
+    let mut schedule = Schedule::new(&spec(None, 60_000), 0, 59_000);
+    assert!(schedule.is_due(0));
+    schedule.begin(0);
+    assert!(!schedule.is_due(31_000) && schedule.is_overdue(31_000));
+    schedule.on_failed(31_000);
+    assert!(!schedule.is_due(31_100) && schedule.is_due(31_500));
+    schedule.begin(31_500);
+    assert!(!schedule.is_overdue(70_000));
+    schedule.on_failed(70_000);
+    assert!(!schedule.is_due(70_500) && schedule.is_due(71_000));
+}
