@@ -1,0 +1,136 @@
+//! The roles started one by one, as on separate machines, and what stops them from starting.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::SHORT_JOB;
+use crate::support::*;
+
+/// A cluster's folder from `stencil init`, and room for data folders.
+struct Site {
+    root: TempDir,
+    addresses: Vec<String>,
+}
+
+impl Site {
+    fn new(controllers: usize) -> Self {
+        let address = |_| format!("127.0.0.1:{}", json_lines(&mut stencil("free-port"))[0]);
+        let addresses: Vec<_> = (0..controllers).map(address).collect();
+        let site = Self { root: TempDir::new().unwrap(), addresses };
+        json_lines(&mut site.command(&format!("init --json --controllers {}", site.addresses.join(","))));
+        site
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    fn command(&self, words: &str) -> Command {
+        let mut command = stencil(&format!("{words} --cluster cluster"));
+        command.current_dir(self.root.path());
+        command
+    }
+
+    fn start(&self, words: &str) -> Background {
+        Background::start(self.command(words).arg("--quiet").stderr(Stdio::inherit()))
+    }
+
+    fn await_connected(&self, processes: usize) {
+        let cluster = self.path("cluster");
+        eventually("all have joined", || Lab(&cluster).processes().len() == processes);
+    }
+
+    /// A folder with only what users are given.
+    fn client_folder(&self) -> PathBuf {
+        let folder = self.path("client");
+        std::fs::create_dir(&folder).unwrap();
+        for file in ["client.access", "controllers"] {
+            std::fs::copy(self.path("cluster").join(file), folder.join(file)).unwrap();
+        }
+        folder
+    }
+}
+
+#[test]
+fn roles_started_in_any_order_form_a_cluster() {
+    let site = Site::new(3);
+    let node = |n| site.start(&format!("node --data n{n} --machine n{n} --workers 2 --cores 1"));
+    let _nodes: Vec<_> = (0..3).map(node).collect();
+    let controller = |(n, at)| site.start(&format!("controller --data c{n} --listen {at}"));
+    let _controllers: Vec<_> = site.addresses.iter().enumerate().map(controller).collect();
+    site.await_connected(3 + 3 + 6);
+
+    let folder = site.client_folder();
+    let lab = Lab(&folder);
+    assert_eq!(lab.start(SHORT_JOB).digest(), reference(SHORT_JOB));
+    fails(&mut lab.command("up"), 2, "did not make");
+    fails(&mut lab.command("down"), 2, "has started no cluster");
+    let log = std::fs::read_to_string(site.path("n0/logs/node.log")).unwrap();
+    let is_join = |line: &str| line.parse::<serde_json::Value>().unwrap()["message"] == "joined the leader";
+    assert!(log.lines().any(is_join), "{log}");
+}
+
+#[test]
+fn a_killed_node_takes_even_its_stopped_workers_with_it() {
+    let site = Site::new(1);
+    let _controller = site.start("controller --data c");
+    let node = site.start("node --data n --workers 2 --cores 1");
+    site.await_connected(4);
+    let workers = Lab(&site.path("cluster")).pids("worker");
+    signal(workers[0], Signal::STOP);
+    drop(node);
+    eventually("the workers are gone", || !workers.iter().copied().any(is_alive));
+}
+
+#[test]
+fn a_folder_that_is_not_this_process_s_is_refused_and_left_alone() {
+    let (site, other) = (Site::new(1), Site::new(1));
+    let node = site.start("node --data n --workers 0");
+    eventually("the node has started", || site.path("n/logs/node.log").exists());
+    fails(&mut site.command("node --data n"), 2, "in use by another process");
+    drop(node);
+
+    let identity = site.path("n/identity.json");
+    let before = std::fs::read_to_string(&identity).unwrap();
+    fails(&mut site.command("controller --data n"), 2, "is a node's");
+    let mut foreign = other.command(&format!("node --data {}", site.path("n").display()));
+    fails(&mut foreign, 2, "belongs to another cluster");
+    assert_eq!(std::fs::read_to_string(&identity).unwrap(), before);
+
+    std::fs::write(&identity, r#"{"format": 99}"#).unwrap();
+    fails(&mut site.command("node --data n"), 2, "a newer release");
+    fails(&mut site.command("node --data /proc/nowhere"), 2, "cannot write to /proc/nowhere");
+    fails(&mut site.command("init --controllers a:1"), 2, "already exists");
+}
+
+#[test]
+fn a_wrong_access_file_is_refused_before_anything_is_written() {
+    let (site, other) = (Site::new(1), Site::new(1));
+    let _controller = site.start("controller --data c");
+    site.await_connected(1);
+    let copy = |from: &Path, to: &str| std::fs::copy(from, other.path(to)).unwrap();
+    copy(&site.path("cluster/controllers"), "cluster/controllers");
+    fails(&mut other.command("node --data n"), 2, "authentication failed");
+    fails(&mut other.command("status"), 2, "authentication failed");
+    copy(&site.path("cluster/client.access"), "cluster/cluster.access");
+    fails(&mut other.command("node --data n"), 2, "only lets you drive jobs");
+    assert!(!other.path("n").exists());
+}
+
+#[test]
+fn ports_in_use_and_a_low_file_limit_are_named() {
+    let site = Site::new(1);
+    let taken = std::net::TcpListener::bind(&site.addresses[0]).unwrap();
+    let port = taken.local_addr().unwrap().port();
+    fails(&mut site.command("controller --data c"), 2, &format!("cannot listen on 127.0.0.1:{port}"));
+    let ports = format!("node --data n --ports {}-{}", port - 1, port);
+    fails(&mut site.command(&ports), 2, "choose other --ports");
+
+    let script = r#"ulimit -n 64 && exec "$0" node --cluster cluster --data n"#;
+    let mut limited = Command::new("sh");
+    limited.args(["-c", script, env!("CARGO_BIN_EXE_stencil")]).current_dir(site.root.path());
+    fails(limited.stderr(Stdio::piped()), 2, "raise `ulimit -Hn`");
+}

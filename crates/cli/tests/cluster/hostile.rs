@@ -1,0 +1,49 @@
+//! Strangers on every port of a cluster at work.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use stencil_net::{Access, Role, Service, connect};
+
+use crate::LONG_JOB;
+use crate::support::*;
+
+const SERVICES: [Service; 5] =
+    [Service::Raft, Service::Worker, Service::Node, Service::Store, Service::Peer];
+
+#[tokio::test]
+async fn hostile_peers_are_dropped_and_logged_while_a_job_goes_on() {
+    let cluster = small_cluster();
+    let lab = Lab(cluster.folder());
+    let pids = lab.pids_where(|_| true);
+    let job = lab.start(&format!("{LONG_JOB} --name j"));
+    lab.await_event("j", "committed");
+
+    let (foreign, _) = Access::generate().unwrap();
+    let client = Access::load_from(lab.0, Role::Client).unwrap();
+    let mut idlers = Vec::new();
+    for process in lab.processes() {
+        let address = process["address"].as_str().unwrap();
+        for garbage in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[0xff; 100_000], &[22, 3, 1, 0xff, 0xff]] {
+            let _ = TcpStream::connect(address).unwrap().write_all(garbage);
+        }
+        idlers.extend((0..20).map(|_| TcpStream::connect(address).unwrap()));
+        for service in SERVICES {
+            assert!(connect(address, &foreign, service).await.is_err(), "{process}");
+            assert!(connect(address, &client, service).await.is_err(), "{process}");
+        }
+        if process["role"] == "controller" {
+            let mut connection = connect(address, &client, Service::Driver).await.unwrap();
+            connection.send_bytes(&[0xff; 1000]).await.unwrap();
+            assert!(connection.recv_bytes().await.is_err());
+        }
+    }
+
+    assert_eq!(job.digest(), reference(LONG_JOB));
+    assert_eq!(lab.pids_where(|_| true), pids);
+    assert_eq!(lab.events("j", "resumed").len(), 0);
+    for log in ["c0/logs/controller.log", "m0/logs/node.log", "m0/logs/worker-0.log"] {
+        let text = std::fs::read_to_string(lab.0.join(log)).unwrap();
+        assert!(text.contains("authentication failed"), "{log}: {text}");
+    }
+}

@@ -1,0 +1,128 @@
+//! `up`, `down`, `status`, and temporary clusters.
+
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::support::*;
+use crate::{ENDLESS_JOB, LONG_JOB, SHORT_JOB};
+
+/// A folder whose cluster is taken down even if the test fails.
+struct Home(TempDir);
+
+impl Drop for Home {
+    fn drop(&mut self) {
+        let _ = Lab(self.0.path()).command("down").output();
+    }
+}
+
+#[test]
+fn up_runs_a_job_and_down_leaves_nothing_with_1_3_or_5_controllers() {
+    for controllers in [1, 3, 5] {
+        let home = Home(TempDir::new().unwrap());
+        let lab = Lab(home.0.path());
+        lab.ask(&format!("up --controllers {controllers} --machines 3 --workers 2 --cores 1"));
+        let processes = lab.processes();
+        let counts = ["controller", "node", "worker"].map(|role| lab.pids(role).len());
+        assert_eq!(counts, [controllers, 3, 6]);
+        assert_eq!(processes.iter().filter(|process| process["leader"] == true).count(), 1);
+        for process in &processes {
+            let folder = lab.0.canonicalize().unwrap().join(process["machine"].as_str().unwrap());
+            assert_eq!(process["data_dir"], json!(folder));
+            assert!(process["connected"] == true && folder.is_dir(), "{process}");
+        }
+        assert_eq!(lab.start(SHORT_JOB).digest(), reference(SHORT_JOB));
+
+        let pids = lab.pids_where(|_| true);
+        lab.ask("down");
+        assert!(!pids.into_iter().any(is_alive));
+        fails(&mut lab.command("status"), 3, "no controller answers");
+    }
+}
+
+#[test]
+fn down_ends_stopped_processes_and_spares_another_cluster() {
+    let (doomed, spared) = (small_cluster(), small_cluster());
+    let [doomed_pids, spared_pids] = [&doomed, &spared].map(|c| Lab(c.folder()).pids_where(|_| true));
+    doomed_pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    assert_eq!(Lab(doomed.folder()).ask("down")[0]["ended"], 11);
+    assert!(!doomed_pids.into_iter().any(is_alive));
+    assert!(spared_pids.into_iter().all(is_alive));
+}
+
+#[test]
+fn up_restarts_only_what_died_and_can_add_machines() {
+    let cluster = small_cluster();
+    let lab = Lab(cluster.folder());
+    assert_eq!(lab.ask("up")[0]["started"], json!([]));
+    let victims = lab.pids_where(|p| p["role"] != "worker" && (p["machine"] == "c1" || p["machine"] == "m2"));
+    victims.into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    let mut started = lab.ask("up --machines 5")[0]["started"].as_array().unwrap().clone();
+    started.sort_by_key(ToString::to_string);
+    assert_eq!(started, ["c1", "m2", "m4"]);
+    assert_eq!(lab.pids_where(|process| process["connected"] == true).len(), 13);
+    fails(&mut lab.command("up --machines 2"), 2, "has 5 machines");
+    fails(&mut lab.command("up --controllers 5"), 2, "--controllers 3");
+}
+
+#[test]
+fn a_job_resumes_from_its_checkpoint_after_everything_is_killed() {
+    let cluster = small_cluster();
+    let lab = Lab(cluster.folder());
+    let job = lab.start(&format!("{LONG_JOB} --name j --checkpoint-every 0.5"));
+    let saved = || lab.events("j", "checkpoint_saved").pop().map(|e| e["iteration"].as_u64().unwrap());
+    eventually("some progress is saved", || saved() > Some(0));
+    let (saved, pids) = (saved(), lab.pids_where(|process| process["role"] != "worker"));
+    pids.into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    lab.ask("up");
+    assert_eq!(job.digest(), reference(LONG_JOB));
+    assert!(lab.events("j", "resumed")[0]["iteration"].as_u64() >= saved);
+}
+
+#[test]
+fn with_no_leader_status_lists_everyone_and_requests_are_refused() {
+    let cluster = small_cluster();
+    let lab = Lab(cluster.folder());
+    let controllers = lab.pids("controller");
+    controllers[1..].iter().for_each(|&pid| signal(pid, Signal::KILL));
+    eventually("nobody leads", || lab.ask("status")[0]["leader"].is_null());
+    assert_eq!(["controller", "node", "worker"].map(|role| lab.pids(role).len()), [1, 4, 4]);
+    fails(&mut lab.command("submit -- true"), 3, "no controller leads");
+    signal(controllers[0], Signal::KILL);
+    eventually("only the machines are listed", || lab.processes().len() == 8);
+}
+
+#[test]
+fn up_says_which_port_was_taken_and_leaves_nothing_running() {
+    let cluster = small_cluster();
+    let lab = Lab(cluster.folder());
+    let address = lab.ask("up")[0]["controllers"][0].as_str().unwrap().to_owned();
+    lab.ask("down");
+    let _squatter = std::net::TcpListener::bind(&address).unwrap();
+    fails(&mut lab.command("up"), 2, &format!("cannot listen on {address}"));
+    assert_eq!(lab.pids("node"), [0; 0]);
+}
+
+#[test]
+fn a_temporary_cluster_goes_with_its_parent() {
+    for death in [Signal::INT, Signal::KILL] {
+        let temporary = TempDir::new().unwrap();
+        let mut command = stencil(&format!("{ENDLESS_JOB} --name j --machines 3 --cores 1"));
+        let parent = Background::start(command.env("TMPDIR", temporary.path()).process_group(0));
+        let folder = || first_entry(temporary.path());
+        eventually("the cluster has a folder", || folder().is_some());
+        let folder = folder().unwrap();
+        Lab(&folder).await_event("j", "committed");
+        let pids = Lab(&folder).pids_where(|_| true);
+        assert_eq!(pids.len(), 9);
+        kill_process_group(Pid::from_raw(parent.pid() as i32).unwrap(), death).unwrap();
+        eventually("it is all gone", || !folder.exists() && !pids.iter().copied().any(is_alive));
+    }
+}
+
+fn first_entry(folder: &Path) -> Option<std::path::PathBuf> {
+    Some(folder.read_dir().unwrap().next()?.unwrap().path())
+}

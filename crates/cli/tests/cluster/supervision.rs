@@ -1,0 +1,74 @@
+//! What nodes do when processes die or pause under a running job.
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use crate::support::*;
+use crate::{ENDLESS_JOB, LONG_JOB};
+
+fn committed(lab: Lab) -> u64 {
+    lab.ask("jobs")[0]["iteration"].as_u64().unwrap()
+}
+
+fn await_progress(lab: Lab) {
+    let before = committed(lab);
+    eventually("the job goes on", || committed(lab) > before + 10);
+}
+
+#[test]
+fn killed_and_stopped_workers_are_replaced_and_the_answer_is_right() {
+    for fault in [Signal::KILL, Signal::STOP] {
+        let cluster = small_cluster();
+        let lab = Lab(cluster.folder());
+        let job = lab.start(&format!("{LONG_JOB} --name j --checkpoint-every 1"));
+        lab.await_event("j", "checkpoint_saved");
+        let victim = lab.pids("worker")[1];
+        signal(victim, fault);
+        assert_eq!(job.digest(), reference(LONG_JOB));
+        assert!(!is_alive(victim));
+        assert_eq!(lab.pids("worker").len(), 4);
+        assert_eq!(lab.events("j", "resumed").len(), 1);
+    }
+}
+
+#[test]
+fn a_pause_of_one_second_in_any_process_rolls_nothing_back() {
+    let cluster = small_cluster();
+    let lab = Lab(cluster.folder());
+    let _job = lab.start(&format!("{ENDLESS_JOB} --name j --checkpoint-every 1"));
+    lab.await_event("j", "committed");
+    let pids = lab.pids_where(|_| true);
+    for victim in lab.pids_where(|process| process["machine"] == "m1" || process["leader"] == true) {
+        signal(victim, Signal::STOP);
+        std::thread::sleep(Duration::from_secs(1));
+        signal(victim, Signal::CONT);
+        await_progress(lab);
+    }
+    assert_eq!(lab.pids_where(|_| true), pids);
+    assert_eq!(lab.events("j", "resumed").len(), 0);
+}
+
+#[test]
+fn nodes_lead_their_workers_to_the_next_leader() {
+    for fault in [Signal::KILL, Signal::STOP] {
+        let cluster = small_cluster();
+        let lab = Lab(cluster.folder());
+        let job = lab.start(&format!("{LONG_JOB} --name j"));
+        lab.await_event("j", "committed");
+        signal(lab.pids_where(|process| process["leader"] == true)[0], fault);
+        assert_eq!(job.digest(), reference(LONG_JOB));
+        assert_eq!(lab.events("j", "resumed").len(), 0);
+    }
+}
+
+#[test]
+fn kernels_that_hold_every_core_for_long_are_not_silence() {
+    let cluster = small_cluster();
+    let lab = Lab(cluster.folder());
+    let slow = "bench ring --grid 4x2 --steps 1 --task-us 4000000 --kernel wait";
+    let pids = lab.pids("worker");
+    assert_eq!(lab.start(&format!("{slow} --name j")).digest(), reference(slow));
+    assert_eq!(lab.pids("worker"), pids);
+    assert_eq!(lab.events("j", "resumed").len(), 0);
+}
