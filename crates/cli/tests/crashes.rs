@@ -39,7 +39,8 @@ fn main() -> ExitCode {
         trial("kills_from_outside_blame_no_kernel".into(), Box::new(kills_blame_no_kernel)),
         trial("what_a_kernel_prints_is_kept".into(), Box::new(printing_is_kept)),
     ];
-    libtest_mimic::run(&Arguments::from_args(), named.into_iter().chain(others).collect()).exit_code()
+    libtest_mimic::run(&Arguments::from_args(), named.into_iter().chain(others).collect())
+        .exit_code()
 }
 
 #[allow(unsafe_code)]
@@ -69,7 +70,11 @@ fn kernels() -> Registry {
         });
     }
     kernels.add("stall", |_: &mut Task<'_>| {
-        println!("stalling in {} as {}", std::env::var("STENCIL_WORKER").unwrap(), std::process::id());
+        println!(
+            "stalling in {} as {}",
+            std::env::var("STENCIL_WORKER").unwrap(),
+            std::process::id()
+        );
         std::thread::sleep(Duration::from_secs(1000));
         Ok(())
     });

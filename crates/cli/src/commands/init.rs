@@ -1,10 +1,12 @@
 //! `stencil init`.
 
 use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 
 use serde_json::json;
 use stencil_net::Access;
 
+use crate::local::Reservation;
 use crate::{ClusterArg, Context, Error, Result, folder, host};
 
 #[derive(clap::Args)]
@@ -36,5 +38,11 @@ pub(crate) fn run(Args { cluster, controllers }: Args, context: &Context) -> Res
              Users need only `client.access` and `controllers`. Either access file lets its holder run code."
         )
     });
+    Ok(())
+}
+
+pub(crate) fn free_port(context: &Context) -> Result<()> {
+    let port = Reservation::new(Ipv4Addr::UNSPECIFIED)?.address.port();
+    context.emit(&port, || port);
     Ok(())
 }

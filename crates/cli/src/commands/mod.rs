@@ -64,6 +64,8 @@ pub(crate) enum Command {
     Completions(completions::Args),
     /// Make the folder of a cluster that spans machines
     Init(init::Args),
+    /// Run a controller, in the foreground
+    Controller(roles::controller::Args),
     /// Run a machine's node and its workers, in the foreground
     Node(roles::node::Args),
     #[command(hide = true)]
@@ -71,6 +73,9 @@ pub(crate) enum Command {
     /// Hold a temporary cluster until standard input closes
     #[command(hide = true)]
     Keeper(Shape),
+    /// Print a port that a controller on this host could use
+    #[command(hide = true)]
+    FreePort,
 }
 
 /// Names a job in a cluster.
@@ -84,7 +89,7 @@ pub(crate) struct JobArg {
 
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
-        if !matches!(self, Self::Node(_) | Self::Worker(_)) {
+        if !matches!(self, Self::Controller(_) | Self::Node(_) | Self::Worker(_)) {
             logging::to_terminal();
         }
         match self {
@@ -101,8 +106,10 @@ impl Command {
             Self::Drain(args) => requests::drain(args, true, context),
             Self::Undrain(args) => requests::drain(args, false, context),
             Self::Init(args) => init::run(args, context),
+            Self::Controller(args) => roles::controller::run(args, context),
             Self::Node(args) => roles::node::run(args, context),
             Self::Worker(args) => roles::worker::run(args, context),
+            Self::FreePort => init::free_port(context),
             Self::Keeper(shape) => local::keep(&context.program, &shape),
             Self::Bench(bench) => bench.run(context),
             Self::Completions(args) => completions::run(args),

@@ -1,5 +1,6 @@
 //! What a local cluster is made of. It is kept in its folder, so that `up` can restart any part.
 
+use std::net::Ipv4Addr;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -48,7 +49,8 @@ impl Layout {
                 cluster.display()
             )));
         }
-        let ports = (0..shape.controllers.unwrap_or(CONTROLLERS)).map(|_| Reservation::new());
+        let ports = (0..shape.controllers.unwrap_or(CONTROLLERS))
+            .map(|_| Reservation::new(Ipv4Addr::LOCALHOST));
         let ports = ports.collect::<Result<Vec<_>>>()?;
         let controllers = ports.iter().map(|port| port.address.to_string()).collect();
         Ok((Self { format: folder::FORMAT, controllers, machines: Vec::new() }, ports))

@@ -12,22 +12,20 @@ use crate::{Error, Result};
 const CANDIDATES: Range<u16> = 10_000..32_000;
 const TRIES: usize = 1000;
 
-/// A loopback port that nobody else can choose, but that a controller can listen on.
-pub(super) struct Reservation {
+/// A port that nobody else can choose, but that a controller can listen on.
+pub(crate) struct Reservation {
     pub address: SocketAddr,
     _socket: Socket,
 }
 
 impl Reservation {
-    pub fn new() -> Result<Self> {
-        let mut tries = (0..TRIES).map(|_| Self::of(rand::random_range(CANDIDATES)));
-        let none =
-            || Error::failed("cannot open a port on 127.0.0.1; is the loopback interface up?");
+    pub fn new(ip: Ipv4Addr) -> Result<Self> {
+        let mut tries = (0..TRIES).map(|_| Self::of((ip, rand::random_range(CANDIDATES)).into()));
+        let none = || Error::failed(format!("cannot open a port on {ip}; is its interface up?"));
         tries.find_map(std::io::Result::ok).ok_or_else(none)
     }
 
-    fn of(port: u16) -> std::io::Result<Self> {
-        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+    fn of(address: SocketAddr) -> std::io::Result<Self> {
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
         // In this order, binding fails if anyone holds the port, and then lets a listener share it.
         socket.bind(&address.into())?;
@@ -42,8 +40,8 @@ mod tests {
 
     #[test]
     fn a_reserved_port_can_be_listened_on_but_not_reserved_again() {
-        let reserved = Reservation::new().unwrap();
-        assert!(Reservation::of(reserved.address.port()).is_err());
+        let reserved = Reservation::new(Ipv4Addr::LOCALHOST).unwrap();
+        assert!(Reservation::of(reserved.address).is_err());
         std::net::TcpListener::bind(reserved.address).unwrap();
     }
 }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use stencil_controller::Config;
+use stencil_controller::{Config, ServeError};
 
 use super::{Common, runtime};
 use crate::{Context, Error, Result, host};
@@ -20,6 +20,10 @@ pub(crate) struct Args {
     /// Where to listen [default: the advertised port, on every interface]
     #[arg(long, value_name = "IP:PORT", value_parser = host::host_and_port)]
     listen: Option<String>,
+    /// Vote without waiting for an absent controller. If this folder was ever restored from a
+    /// copy, that can lose accepted work
+    #[arg(long)]
+    trust_disk: bool,
 }
 
 pub(crate) fn run(args: Args, _: &Context) -> Result<()> {
@@ -35,13 +39,19 @@ pub(crate) fn run(args: Args, _: &Context) -> Result<()> {
         advertise,
         controllers: membership.controllers,
         access: membership.access,
+        trust_disk: args.trust_disk,
     };
-    runtime()?.block_on(stencil_controller::serve(config)).map_err(Error::bad_input)
+    runtime()?.block_on(stencil_controller::serve(config)).map_err(|error| match error {
+        ServeError::Listen(_, error) => Error::bad_input(error),
+        ServeError::Open(_) | ServeError::Decode(_) => Error::bad_input(error),
+        _ => Error::failed(error),
+    })
 }
 
 fn own_address(args: &Args, controllers: &[String]) -> Result<String> {
     let port = args.listen.as_deref().map(host::port_of);
-    let named = args.advertise.as_ref().or(args.listen.as_ref().filter(|a| controllers.contains(a)));
+    let named =
+        args.advertise.as_ref().or(args.listen.as_ref().filter(|a| controllers.contains(a)));
     let is_ours = |address: &&String| match named {
         Some(named) => *address == named,
         None => port.is_none_or(|port| port == host::port_of(address)) && host::is_local(address),

@@ -1,5 +1,6 @@
 //! The long-running processes of a cluster, and the start-up checks that they share.
 
+pub(crate) mod controller;
 pub(crate) mod node;
 pub(crate) mod worker;
 

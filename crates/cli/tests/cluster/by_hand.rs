@@ -20,7 +20,9 @@ impl Site {
         let address = |_| format!("127.0.0.1:{}", json_lines(&mut stencil("free-port"))[0]);
         let addresses: Vec<_> = (0..controllers).map(address).collect();
         let site = Self { root: TempDir::new().unwrap(), addresses };
-        json_lines(&mut site.command(&format!("init --json --controllers {}", site.addresses.join(","))));
+        json_lines(
+            &mut site.command(&format!("init --json --controllers {}", site.addresses.join(","))),
+        );
         site
     }
 
@@ -69,7 +71,8 @@ fn roles_started_in_any_order_form_a_cluster() {
     fails(&mut lab.command("up"), 2, "did not make");
     fails(&mut lab.command("down"), 2, "has started no cluster");
     let log = std::fs::read_to_string(site.path("n0/logs/node.log")).unwrap();
-    let is_join = |line: &str| line.parse::<serde_json::Value>().unwrap()["message"] == "joined the leader";
+    let is_join =
+        |line: &str| line.parse::<serde_json::Value>().unwrap()["message"] == "joined the leader";
     assert!(log.lines().any(is_join), "{log}");
 }
 
@@ -125,7 +128,11 @@ fn ports_in_use_and_a_low_file_limit_are_named() {
     let site = Site::new(1);
     let taken = std::net::TcpListener::bind(&site.addresses[0]).unwrap();
     let port = taken.local_addr().unwrap().port();
-    fails(&mut site.command("controller --data c"), 2, &format!("cannot listen on 127.0.0.1:{port}"));
+    fails(
+        &mut site.command("controller --data c"),
+        2,
+        &format!("cannot listen on 127.0.0.1:{port}"),
+    );
     let ports = format!("node --data n --ports {}-{}", port - 1, port);
     fails(&mut site.command(&ports), 2, "choose other --ports");
 

@@ -46,7 +46,8 @@ fn up_runs_a_job_and_down_leaves_nothing_with_1_3_or_5_controllers() {
 #[test]
 fn down_ends_stopped_processes_and_spares_another_cluster() {
     let (doomed, spared) = (small_cluster(), small_cluster());
-    let [doomed_pids, spared_pids] = [&doomed, &spared].map(|c| Lab(c.folder()).pids_where(|_| true));
+    let [doomed_pids, spared_pids] =
+        [&doomed, &spared].map(|c| Lab(c.folder()).pids_where(|_| true));
     doomed_pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
     assert_eq!(Lab(doomed.folder()).ask("down")[0]["ended"], 11);
     assert!(!doomed_pids.into_iter().any(is_alive));
@@ -58,7 +59,8 @@ fn up_restarts_only_what_died_and_can_add_machines() {
     let cluster = small_cluster();
     let lab = Lab(cluster.folder());
     assert_eq!(lab.ask("up")[0]["started"], json!([]));
-    let victims = lab.pids_where(|p| p["role"] != "worker" && (p["machine"] == "c1" || p["machine"] == "m2"));
+    let victims =
+        lab.pids_where(|p| p["role"] != "worker" && (p["machine"] == "c1" || p["machine"] == "m2"));
     victims.into_iter().for_each(|pid| signal(pid, Signal::KILL));
     let mut started = lab.ask("up --machines 5")[0]["started"].as_array().unwrap().clone();
     started.sort_by_key(ToString::to_string);
@@ -73,7 +75,8 @@ fn a_job_resumes_from_its_checkpoint_after_everything_is_killed() {
     let cluster = small_cluster();
     let lab = Lab(cluster.folder());
     let job = lab.start(&format!("{LONG_JOB} --name j --checkpoint-every 0.5"));
-    let saved = || lab.events("j", "checkpoint_saved").pop().map(|e| e["iteration"].as_u64().unwrap());
+    let saved =
+        || lab.events("j", "checkpoint_saved").pop().map(|e| e["iteration"].as_u64().unwrap());
     eventually("some progress is saved", || saved() > Some(0));
     let (saved, pids) = (saved(), lab.pids_where(|process| process["role"] != "worker"));
     pids.into_iter().for_each(|pid| signal(pid, Signal::KILL));

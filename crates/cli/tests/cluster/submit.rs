@@ -82,7 +82,10 @@ fn requests_are_applied_once_under_their_keys() {
 
     let held = |worker: &str| {
         let workers = lab.ask("jobs")[0]["workers"].as_array().unwrap().clone();
-        workers.iter().find(|w| w["worker"] == worker).map_or(0, |w| w["partitions"].as_u64().unwrap())
+        workers
+            .iter()
+            .find(|w| w["worker"] == worker)
+            .map_or(0, |w| w["partitions"].as_u64().unwrap())
     };
     let moves = || lab.events("j", "patched").into_iter().filter(|e| e["partitions"] == 7).count();
     lab.ask("move j --count 7 --key c");

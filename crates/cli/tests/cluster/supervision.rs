@@ -39,7 +39,8 @@ fn a_pause_of_one_second_in_any_process_rolls_nothing_back() {
     let _job = lab.start(&format!("{ENDLESS_JOB} --name j --checkpoint-every 1"));
     lab.await_event("j", "committed");
     let pids = lab.pids_where(|_| true);
-    for victim in lab.pids_where(|process| process["machine"] == "m1" || process["leader"] == true) {
+    for victim in lab.pids_where(|process| process["machine"] == "m1" || process["leader"] == true)
+    {
         signal(victim, Signal::STOP);
         std::thread::sleep(Duration::from_secs(1));
         signal(victim, Signal::CONT);
