@@ -1,0 +1,100 @@
+//! Random programs that check a cluster against the reference run.
+//!
+//! A seed decides everything: grids and graphs, fields of every layout, launches over subsets,
+//! reductions that are read or passed on, nested loops, branches, uploads, fetches and edits.
+//! Every bit that a task writes depends on all that it reads. Each word also carries a stamp of
+//! who wrote it and when, so a task that is given a wrong version says so itself, even one whose
+//! result is later thrown away.
+//!
+//! ```
+//! use stencil_programs::Program;
+//!
+//! let program = Program::new(7);
+//! // To check a cluster, compare with `program.run(cluster.open(spec)?)?`.
+//! assert_eq!(program.reference()?, program.reference()?);
+//! # Ok::<(), stencil_client::Error>(())
+//! ```
+
+mod audit;
+mod driver;
+mod faulty;
+mod kernel;
+mod plan;
+mod script;
+mod stamp;
+mod world;
+
+use std::sync::Arc;
+
+pub use audit::{Audit, WRONG_INPUT};
+pub use faulty::Fault;
+pub use script::{Call, record};
+use stencil_client::model::{FieldId, Iteration, Registry, Scalar, ValueId};
+use stencil_client::{Job, Result};
+
+/// One random program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Program {
+    /// Decides what it does.
+    pub seed: u64,
+    /// How many iterations it runs.
+    pub iterations: u64,
+    /// Roughly the most partitions that it has.
+    pub partitions_max: u32,
+    /// The longest that a task sleeps, in microseconds. Sleeps vary, which shuffles the order of
+    /// tasks, and change no answer.
+    pub sleep_us_max: u64,
+}
+
+/// One thing that a program's driver was told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// A value that it read.
+    Value(ValueId, Scalar),
+    /// The hash of a field that it fetched in this iteration.
+    Data(FieldId, Iteration, u64),
+}
+
+impl Program {
+    /// A small, short program.
+    pub fn new(seed: u64) -> Self {
+        Self { seed, iterations: 24, partitions_max: 24, sleep_us_max: 0 }
+    }
+
+    /// Issues the whole program but its finish, and shows `told` each answer as it comes. It ends
+    /// by fetching every field.
+    pub fn drive(&self, job: &mut Job, told: &mut dyn FnMut(Answer)) -> Result<()> {
+        driver::drive(self, job, told)
+    }
+
+    /// Runs it to the end as `job`, and returns every answer.
+    pub fn run(&self, mut job: Job) -> Result<Vec<Answer>> {
+        let mut answers = Vec::new();
+        self.drive(&mut job, &mut |answer| answers.push(answer))?;
+        job.finish()?;
+        Ok(answers)
+    }
+
+    /// The right answers.
+    pub fn reference(&self) -> Result<Vec<Answer>> {
+        Self { sleep_us_max: 0, ..*self }.run(Job::reference(Arc::new(kernels())))
+    }
+
+    /// What its driver asks of a cluster, with the right answers, for a simulator to play.
+    pub fn script(&self) -> Result<Vec<Call>> {
+        record(Arc::new(kernels()), |job| self.run(job).map(drop))
+    }
+}
+
+/// Adds the programs' kernels, which count the inputs that they check in `audit`.
+pub fn register(registry: &mut Registry, audit: Arc<Audit>) {
+    kernel::register(registry, audit);
+    faulty::register(registry);
+}
+
+/// The programs' kernels alone.
+pub fn kernels() -> Registry {
+    let mut registry = Registry::default();
+    register(&mut registry, Arc::default());
+    registry
+}

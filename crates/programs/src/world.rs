@@ -1,0 +1,134 @@
+//! A program's partitions, topologies and fields, and edits to them.
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use stencil_client::model::*;
+use stencil_client::{FieldRef, Job, KernelRef, Result, SetRef, TopologyRef};
+
+use crate::stamp::{Random, SETS, is_member};
+use crate::{Program, kernel};
+
+/// How many ids are kept for partitions that edits add beyond the grid.
+const IDS_SPARE: u32 = 3;
+
+pub struct World {
+    pub kernel: KernelRef,
+    pub topologies: Vec<TopologyRef>,
+    pub fields: Vec<FieldRef>,
+    pub sets: Vec<SetRef>,
+    /// Every partition's id is below this.
+    ids: u32,
+}
+
+impl World {
+    pub fn declare(program: &Program, job: &mut Job, random: &mut Random) -> Result<Self> {
+        let kernel = job.builtin_with(kernel::NAME, kernel::config(program))?;
+        let mut world = Self { kernel, topologies: vec![], fields: vec![], sets: vec![], ids: 0 };
+        let first = grid(program.partitions_max, random);
+        world.ids = first.count() as u32 + IDS_SPARE;
+        let topologies = match random.random_range(0..6) {
+            0 | 1 => vec![Topology::Grid(first)],
+            2 | 3 => vec![Topology::Graph],
+            4 => vec![Topology::Grid(first), Topology::Graph],
+            _ => vec![Topology::Grid(first), Topology::Grid(grid(program.partitions_max, random))],
+        };
+        for topology in topologies {
+            world.topologies.push(job.topology(topology)?);
+        }
+        let land = *[0.0, 0.0, 0.3].choose(random).expect("it is not empty");
+        let is_sea = |&id: &u32| id == 0 || !random.random_bool(land);
+        let add: Vec<_> = (0..world.ids - IDS_SPARE).filter(is_sea).map(PartitionId).collect();
+        let edge_count = random.random_range(0..=3 * add.len());
+        let add_edges = edges(job.structure(), &add, edge_count, random);
+        job.edit(Edit { add, add_edges, ..Edit::default() })?;
+        for set in 0..SETS {
+            let ids = (0..world.ids).map(PartitionId);
+            world.sets.push(job.set(ids.filter(|&id| is_member(program.seed, set, id)))?);
+        }
+        for _ in 0..random.random_range(1..=5) {
+            world.add_field(job, random)?;
+        }
+        Ok(world)
+    }
+
+    pub fn add_field(&mut self, job: &mut Job, random: &mut Random) -> Result<FieldRef> {
+        let topology = self.topologies.choose(random).expect("there is one").id();
+        let layout = match (random.random_range(0..6), job.structure().schema().topology(topology))
+        {
+            (0..3, Topology::Grid(grid)) => tiled(topology, grid, random),
+            (0 | 3, _) => Layout::Messages,
+            (1 | 4, _) => Layout::List(if random.random() { Dtype::U8 } else { Dtype::F64 }),
+            _ => Layout::Array { dtype: Dtype::I32, shape: vec![random.random_range(0..9), 3] },
+        };
+        let field = job.field(&format!("field {}", self.fields.len()), layout)?;
+        self.fields.push(field);
+        Ok(field)
+    }
+
+    /// Adds and removes a few partitions and edges.
+    pub fn edit(&self, job: &mut Job, random: &mut Random) -> Result<()> {
+        let structure = job.structure();
+        let ids = (0..self.ids).map(PartitionId);
+        let (present, absent): (Vec<_>, Vec<_>) =
+            ids.partition(|id| structure.partitions().contains(id));
+        let removed = random.random_range(0..present.len().min(3));
+        let remove = present.iter().copied().sample(random, removed);
+        let added = random.random_range(0..3);
+        let add = absent.into_iter().sample(random, added);
+        let mut remove_edges = Vec::new();
+        for topology in graphs(structure) {
+            let to = *present.choose(random).expect("one always stays");
+            let links = structure.links(to, topology);
+            remove_edges.extend(links.choose(random).map(|link| Edge {
+                topology,
+                from: link.neighbour,
+                to,
+            }));
+        }
+        let after: Vec<_> =
+            present.iter().filter(|id| !remove.contains(id)).chain(&add).copied().collect();
+        let edge_count = random.random_range(0..6);
+        let add_edges = edges(structure, &after, edge_count, random);
+        job.edit(Edit { remove_edges, remove, add, add_edges })
+    }
+}
+
+fn grid(tiles_max: u32, random: &mut Random) -> Grid {
+    let (mut tiles, mut left) = (Vec::new(), tiles_max.max(1));
+    for axes_left in (1..=random.random_range(1..=3_u32)).rev() {
+        let most = if axes_left == 1 { left } else { left.isqrt() };
+        tiles.push(random.random_range(1..=most));
+        left /= tiles[tiles.len() - 1];
+    }
+    let periodic = tiles.iter().map(|_| random.random()).collect();
+    let width = *[0, 1, 1, 1, 2].choose(random).expect("it is not empty");
+    Grid { tiles, periodic, width, corners: random.random() }
+}
+
+/// A field whose tiles are uneven, and whose cells are whole words.
+fn tiled(id: TopologyId, grid: &Grid, random: &mut Random) -> Layout {
+    let cells =
+        |&tiles: &u32| u64::from(tiles * grid.width.max(1) + random.random_range(0..=tiles));
+    let mut shape: Vec<_> = grid.tiles.iter().map(cells).collect();
+    let dtype = if random.random() { Dtype::U64 } else { Dtype::F32 };
+    if dtype == Dtype::F32 {
+        shape.push(2 * random.random_range(1..3));
+    }
+    Layout::Tiled { dtype, grid: id, shape }
+}
+
+fn graphs(structure: &Structure) -> impl Iterator<Item = TopologyId> {
+    structure.topologies().filter(|&id| *structure.schema().topology(id) == Topology::Graph)
+}
+
+/// `count` edges in each graph. Chance supplies sources, sinks, self-edges and repeats.
+fn edges(
+    structure: &Structure,
+    ends: &[PartitionId],
+    count: usize,
+    random: &mut Random,
+) -> Vec<Edge> {
+    let mut end = || *ends.choose(random).expect("there is a partition");
+    let topologies = graphs(structure).flat_map(|graph| std::iter::repeat_n(graph, count));
+    topologies.map(|topology| Edge { topology, from: end(), to: end() }).collect()
+}
