@@ -45,7 +45,7 @@ pub fn main(args: impl IntoIterator<Item = impl Into<OsString>>, kernels: Regist
 pub fn main_as(
     program: Program,
     args: impl IntoIterator<Item = impl Into<OsString>>,
-    kernels: Registry,
+    mut kernels: Registry,
 ) -> u8 {
     let line = match settings::parse(args.into_iter().map(Into::into).collect()) {
         Ok(line) => line,
@@ -54,6 +54,8 @@ pub fn main_as(
             return if error.use_stderr() { Exit::BadInput as u8 } else { 0 };
         }
     };
+    stencil_workloads::register(&mut kernels);
+    stencil_programs::register(&mut kernels, Default::default());
     let context = Context { json: line.json, program, kernels };
     match line.command.run(&context) {
         Ok(()) => 0,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stencil_model::{FieldId, PartitionId, Pieces, Scalar, Statement, ValueId};
+use stencil_protocol::JobId;
 use stencil_protocol::status::Traffic;
 
 use crate::{Error, Monitor, Result};
@@ -44,6 +45,11 @@ pub trait Backend: Send {
     /// The controller's traffic with the job's workers, where there is a controller.
     fn traffic(&mut self) -> Result<Traffic> {
         Ok(Traffic::default())
+    }
+
+    /// The job's id in its cluster, where there is a cluster.
+    fn job_id(&self) -> Option<JobId> {
+        None
     }
 
     /// Whether an earlier driver got further than this one has yet.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 use stencil_model::{FieldId, PartitionId, Pieces, Scalar, Statement, ValueId};
 use stencil_net::Connection;
+use stencil_protocol::JobId;
 use stencil_protocol::client::{Opened, Outcome, Refusal, Request};
 use stencil_protocol::status::Traffic;
 
@@ -23,6 +24,7 @@ const FAREWELL: Duration = Duration::from_secs(5);
 
 pub(super) struct Remote {
     name: String,
+    job: JobId,
     link: Arc<Link>,
     builtins: Option<Vec<String>>,
     is_finishing: bool,
@@ -39,6 +41,7 @@ impl Remote {
         let run = link.clone().run(cluster.controllers.clone(), open, opened.job, connection);
         Self {
             name,
+            job: opened.job,
             link,
             builtins: opened.builtins,
             is_finishing: false,
@@ -143,6 +146,10 @@ impl Backend for Remote {
     fn traffic(&mut self) -> Result<Traffic> {
         self.link.session.lock().count();
         self.wait_for(|session| session.traffic())
+    }
+
+    fn job_id(&self) -> Option<JobId> {
+        Some(self.job)
     }
 
     fn is_catching_up(&self) -> bool {

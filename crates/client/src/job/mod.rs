@@ -11,6 +11,7 @@ mod declare;
 use std::sync::Arc;
 
 use stencil_model::{Iteration, KernelLoader, Statement, Structure};
+use stencil_protocol::JobId;
 use stencil_protocol::status::Traffic;
 
 use self::block::OpenBlock;
@@ -62,6 +63,12 @@ impl Job {
         if let Some(backend) = &mut self.backend {
             backend.set_interrupt(interrupt);
         }
+    }
+
+    /// The job's id in its cluster, the same for a driver that is run again. `None` in the reference
+    /// run, and once the driver has left.
+    pub fn id(&self) -> Option<JobId> {
+        self.backend.as_ref()?.job_id()
     }
 
     /// What has been declared, and the partitions and edges as of the last call.

@@ -1,12 +1,27 @@
 //! `stencil bench`.
 
+mod job;
+mod random;
+mod workload;
+
 use crate::{Context, Result};
 
 #[derive(clap::Subcommand)]
-pub(crate) enum Bench {}
+pub(crate) enum Bench {
+    /// Equal tasks on a torus, with 1 KiB halos
+    Ring(workload::Args),
+    /// A job shaped like an ocean model: coasts, uneven tasks, 8 KiB halos, reductions
+    Ocean(workload::OceanArgs),
+    /// Check a cluster against the reference run, with random programs
+    Random(random::Args),
+}
 
 impl Bench {
-    pub fn run(self, _context: &Context) -> Result<()> {
-        match self {}
+    pub fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Ring(args) => workload::ring(args, context),
+            Self::Ocean(args) => workload::ocean(args, context),
+            Self::Random(args) => random::run(args, context),
+        }
     }
 }

@@ -1,0 +1,90 @@
+//! The options of every benchmark that runs a job.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use stencil_client::{Cluster, Interrupt, job_spec};
+use stencil_protocol::client::JobSpec;
+
+use crate::{Context, Exit, Result, Target, Venue};
+
+/// How long after Ctrl-C the program may spend on ending its job.
+const LAST_WORDS: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The job")]
+pub(crate) struct JobArgs {
+    /// The job's name. A named job outlives this command: run it again to carry on
+    #[arg(long)]
+    name: Option<String>,
+    /// The time between checkpoints [default: chosen from their cost and the failure rate]
+    #[arg(long, value_name = "SECONDS", value_parser = amount)]
+    checkpoint_every: Option<f64>,
+    /// Send every block to the workers whole, instead of replaying templates
+    #[arg(long)]
+    no_templates: bool,
+    /// Never move partitions to even out the load
+    #[arg(long)]
+    no_balance: bool,
+    /// Wait for this many workers and use no more [default: all that are idle]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    use_workers: Option<u32>,
+    /// Hold this many more workers idle, to replace lost ones
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    spares: u32,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// A cluster that is ready for jobs.
+pub(crate) struct Site {
+    pub cluster: Cluster,
+    _venue: Venue,
+}
+
+impl JobArgs {
+    /// Finds or starts the cluster. `None` means the reference run.
+    pub fn site(&self, context: &Context) -> Result<Option<Site>> {
+        let Some(venue) = self.target.open(context)? else { return Ok(None) };
+        let mut cluster = Cluster::connect(venue.folder())?;
+        if self.name.is_none() && matches!(venue, Venue::Existing(_)) {
+            // Nobody will come back for a job with no name, so it must not keep its workers.
+            cluster = cluster.with_interrupt(catch_ctrl_c());
+        }
+        Ok(Some(Site { cluster, _venue: venue }))
+    }
+
+    /// What to ask for. A job with no name gets one that starts with `kind` and that no other has.
+    pub fn spec(&self, kind: &str) -> JobSpec {
+        let unique = || format!("{kind}-{:08x}", rand::random::<u32>());
+        JobSpec {
+            workers: self.use_workers,
+            spares: self.spares,
+            checkpoint_every_ms: self.checkpoint_every.map(|seconds| (seconds * 1e3).ceil() as u64),
+            templates: !self.no_templates,
+            balance: !self.no_balance,
+            ..job_spec(self.name.clone().unwrap_or_else(unique))
+        }
+    }
+}
+
+/// Parses a number that is neither negative nor absurd.
+pub(crate) fn amount(text: &str) -> std::result::Result<f64, &'static str> {
+    let amount = text.parse().ok().filter(|amount| (0.0..=1e9).contains(amount));
+    amount.ok_or("it must be a number from 0 to 1e9")
+}
+
+/// Makes Ctrl-C interrupt the client's waits, and end the program a little later at worst.
+fn catch_ctrl_c() -> Interrupt {
+    let pressed = Arc::new(AtomicBool::new(false));
+    let flag = pressed.clone();
+    std::thread::spawn(move || -> std::io::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+        runtime.block_on(tokio::signal::ctrl_c())?;
+        flag.store(true, Ordering::Relaxed);
+        std::thread::sleep(LAST_WORDS);
+        std::process::exit(Exit::Interrupted as i32)
+    });
+    Arc::new(move || pressed.load(Ordering::Relaxed))
+}
