@@ -1,6 +1,6 @@
 //! One controller, free of I/O.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use stencil_protocol::Term;
 use stencil_protocol::client::{FromDriver, Refusal, Reply, Request};
@@ -25,14 +25,17 @@ pub struct Controller {
     leader: Option<Leader>,
     /// The leader's address, while another leads.
     following: Option<String>,
+    /// Nodes that were sent to another controller. They stay connected and are told of each new
+    /// leader, so an election is not slowed by a thousand of them dialling to ask.
+    standby: BTreeSet<ConnId>,
     actions: VecDeque<Action>,
 }
 
 impl Controller {
     /// A controller with an empty state that follows nobody. `process` describes it in statuses.
     pub fn new(process: Process) -> Self {
-        let (state, now, actions) = Default::default();
-        Self { process, state, now, leader: None, following: None, actions }
+        let (state, now, standby, actions) = Default::default();
+        Self { process, state, now, leader: None, following: None, standby, actions }
     }
 
     /// Sets the time for the calls that follow, and runs what is due.
@@ -67,12 +70,16 @@ impl Controller {
     pub fn on_leading(&mut self, term: Term) {
         self.on_following(None);
         self.leader = Some(Leader::new(term, self.process.clone(), self.now, &self.state));
+        self.announce(&self.process.address.clone());
     }
 
     /// Stops leading, if it did, and notes who does.
     pub fn on_following(&mut self, leader: Option<String>) {
         if let Some(deposed) = self.leader.take() {
             self.actions.extend(deposed.resign(&self.state, leader.as_deref()));
+        }
+        if let Some(address) = leader.as_ref().filter(|_| leader != self.following) {
+            self.announce(address);
         }
         self.following = leader;
     }
@@ -118,14 +125,22 @@ impl Controller {
 
     /// Takes a node's message.
     pub fn on_node(&mut self, conn: ConnId, message: FromNode) {
-        match &mut self.leader {
-            Some(leader) => leader.on_node(&self.state, conn, message),
-            None => self.redirect(conn, Outgoing::Node(ToNode::NotLeader(self.following.clone()))),
+        // Updates to a hello that was turned down are still on their way for a while.
+        if self.standby.contains(&conn) && !matches!(message, FromNode::Hello(_)) {
+            return;
         }
+        if let Some(leader) = &mut self.leader {
+            self.standby.remove(&conn);
+            return leader.on_node(&self.state, conn, message);
+        }
+        let answer = Outgoing::Node(ToNode::NotLeader(self.following.clone()));
+        self.actions.push_back(Action::Send(conn, answer));
+        self.standby.insert(conn);
     }
 
     /// Notes that a connection has ended.
     pub fn on_closed(&mut self, conn: ConnId) {
+        self.standby.remove(&conn);
         if let Some(leader) = &mut self.leader {
             leader.on_closed(&self.state, conn);
         }
@@ -134,6 +149,11 @@ impl Controller {
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Action> {
         self.actions.pop_front().or_else(|| self.leader.as_mut()?.poll(&self.state))
+    }
+
+    fn announce(&mut self, leader: &str) {
+        let news = |&conn| Action::Send(conn, Outgoing::Node(ToNode::Elected(leader.to_owned())));
+        self.actions.extend(self.standby.iter().map(news));
     }
 
     fn redirect(&mut self, conn: ConnId, message: Outgoing) {

@@ -45,7 +45,7 @@ pub struct WorkerSetup {
 pub struct Supervised {
     /// Its settings.
     pub setup: WorkerSetup,
-    /// Where the leader is. It is marked as changed for each new term.
+    /// Where the leader is. It is marked as changed whenever the node has joined one.
     pub leader: watch::Receiver<Option<String>>,
     /// Where it records its running tasks.
     pub scoreboard: Scoreboard,

@@ -9,7 +9,7 @@ use stencil_model::{
 };
 
 use crate::node::Driver;
-use crate::status::{ClusterStatus, Event, Traffic};
+use crate::status::{ClusterStatus, Event, Printed, Traffic};
 use crate::*;
 
 /// How many statements a driver may have sent beyond those that are committed.
@@ -84,6 +84,11 @@ pub enum Request {
     },
     /// What the named job waits for. Answered by `Why`.
     Why(String),
+    /// What the named job has printed lately, from this [`Printed::index`] on. Answered by `Logs`.
+    Logs(String, u64),
+    /// Give the seat of the controller at the first address to the one at the second. It needs the
+    /// cluster's own credentials. Answered by `Accepted`.
+    ReplaceController(String, String),
 }
 
 /// Which partitions to move.
@@ -110,6 +115,8 @@ pub enum Reply {
     Events(JobId, Vec<Event>),
     /// A sentence.
     Why(String),
+    /// A job's output, in order.
+    Logs(Vec<Printed>),
 }
 
 /// Why a request was refused.

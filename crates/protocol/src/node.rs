@@ -99,8 +99,11 @@ pub enum DriverEnd {
 /// From the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToNode {
-    /// Try this address, or else another controller.
+    /// Try this address, or else another controller. If the connection stays open, another hello
+    /// may be sent on it later.
     NotLeader(Option<String>),
+    /// After `NotLeader`, unasked: this controller has since learnt of a leader, perhaps itself.
+    Elected(String),
     /// The first message of a session. A node hangs up on a term below one that it has seen.
     Welcome(Term),
     /// The node may not join, and why.

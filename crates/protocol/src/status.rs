@@ -19,6 +19,8 @@ pub struct ClusterStatus {
     pub jobs: Vec<JobStatus>,
     /// Machines that get no work, and why.
     pub excluded: Vec<(MachineName, String)>,
+    /// What keeps this controller from voting, if anything does.
+    pub waiting: Option<String>,
 }
 
 /// What a process is for.
@@ -153,4 +155,17 @@ pub enum EventKind {
     Finished,
     /// The job failed or was cancelled.
     Failed { reason: String },
+}
+
+/// Lines that a job's kernels or submitted driver printed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Printed {
+    /// Rises with each entry, across leaders too.
+    pub index: u64,
+    /// The leader's wall clock, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// A worker's name, or `driver`.
+    pub source: String,
+    /// The lines.
+    pub text: String,
 }

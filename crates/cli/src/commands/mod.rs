@@ -5,6 +5,8 @@ mod completions;
 mod events;
 mod init;
 mod jobs;
+mod logs;
+mod replace;
 mod requests;
 mod status;
 mod submit;
@@ -49,6 +51,8 @@ pub(crate) enum Command {
     Events(events::Args),
     /// Say what a slow or stalled job waits for
     Why(JobArg),
+    /// Show what a job printed, or the logs of the cluster's processes
+    Logs(logs::Args),
     /// End a job
     Cancel(requests::Cancel),
     /// Move partitions of a running job to other workers
@@ -68,6 +72,8 @@ pub(crate) enum Command {
     Controller(roles::controller::Args),
     /// Run a machine's node and its workers, in the foreground
     Node(roles::node::Args),
+    /// Give a controller's seat to one at another address
+    ReplaceController(replace::Args),
     #[command(hide = true)]
     Worker(roles::worker::Args),
     /// Hold a temporary cluster until standard input closes
@@ -101,6 +107,7 @@ impl Command {
             Self::Wait(job) => events::wait(&job.cluster.connect()?, &job.name, context),
             Self::Events(args) => events::run(args, context),
             Self::Why(job) => events::why(job, context),
+            Self::Logs(args) => logs::run(args, context),
             Self::Cancel(args) => requests::cancel(args, context),
             Self::Move(args) => requests::move_partitions(args, context),
             Self::Drain(args) => requests::drain(args, true, context),
@@ -108,6 +115,7 @@ impl Command {
             Self::Init(args) => init::run(args, context),
             Self::Controller(args) => roles::controller::run(args, context),
             Self::Node(args) => roles::node::run(args, context),
+            Self::ReplaceController(args) => replace::run(args, context),
             Self::Worker(args) => roles::worker::run(args, context),
             Self::FreePort => init::free_port(context),
             Self::Keeper(shape) => local::keep(&context.program, &shape),

@@ -67,12 +67,15 @@ fn to_json(status: &Status, rows: &[Row]) -> Value {
     let excluded = status.excluded.iter();
     let excluded =
         excluded.map(|(machine, reason)| json!({ "machine": machine, "reason": reason }));
+    let waiting =
+        status.waiting.iter().map(|(address, why)| json!({ "address": address, "reason": why }));
     json!({
         "leader": status.leader,
         "processes": rows,
         "jobs": status.jobs.iter().map(jobs::to_json).collect::<Vec<_>>(),
         "excluded": excluded.collect::<Vec<_>>(),
         "silent": status.silent,
+        "waiting": waiting.collect::<Vec<_>>(),
     })
 }
 
@@ -84,6 +87,9 @@ fn to_text(status: &Status, rows: &[Row]) -> String {
     }
     if !status.silent.is_empty() {
         sections.push(format!("No answer from the controllers at {}.", status.silent.join(", ")));
+    }
+    for (address, why) in &status.waiting {
+        sections.push(format!("The controller at {address} does not vote yet: {why}."));
     }
     if status.leader.is_none() {
         sections.push("No controller leads, so jobs wait and requests are refused.".to_owned());

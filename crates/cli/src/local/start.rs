@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Signal, set_parent_process_death_signal, setsid};
 use stencil_client::Cluster;
-use stencil_protocol::status::Role;
 
 use super::layout::Part;
 use super::{Census, Layout, Shape};
@@ -89,8 +88,8 @@ impl Launch<'_> {
                 .filter(|part| !census.has(&part.name))
                 .try_for_each(|part| self.start(part))?;
             self.check_children()?;
-            let (absent, has_leader) = absentees(&client, layout, &census);
-            if absent == 0 && has_leader {
+            let absent = absentees(&client, layout, &census);
+            if absent == 0 {
                 return Ok(());
             }
             if absent < fewest {
@@ -156,16 +155,14 @@ impl Launch<'_> {
     }
 }
 
-/// How many processes the controllers have not heard from, and whether one of them leads.
-fn absentees(client: &Cluster, layout: &Layout, census: &Census) -> (usize, bool) {
-    let listed = client.status().map(|status| status.processes).unwrap_or_default();
+/// How many processes do not take full part yet. The lack of a leader counts as one.
+fn absentees(client: &Cluster, layout: &Layout, census: &Census) -> usize {
+    let status = client.status().unwrap_or_default();
     // The leader can list a dead process for a moment.
     let alive: BTreeSet<_> = census.processes.iter().map(|process| process.pid).collect();
-    let present = listed.iter().filter(|process| alive.contains(&process.pid)).count();
+    let present = status.processes.iter().filter(|process| alive.contains(&process.pid)).count();
     let expected = layout.controllers.len() + layout.machines.len() + layout.workers() as usize;
-    let has_leader =
-        listed.iter().any(|process| process.role == Role::Controller && process.leader);
-    (expected.saturating_sub(present), has_leader)
+    expected.saturating_sub(present) + status.waiting.len() + usize::from(status.leader.is_none())
 }
 
 /// Takes the child away from the terminal and its signals.

@@ -4,10 +4,15 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
+use serde_json::json;
 use tempfile::TempDir;
 
 use crate::SHORT_JOB;
 use crate::support::*;
+
+fn free_address() -> String {
+    format!("127.0.0.1:{}", json_lines(&mut stencil("free-port"))[0])
+}
 
 /// A cluster's folder from `stencil init`, and room for data folders.
 struct Site {
@@ -17,8 +22,7 @@ struct Site {
 
 impl Site {
     fn new(controllers: usize) -> Self {
-        let address = |_| format!("127.0.0.1:{}", json_lines(&mut stencil("free-port"))[0]);
-        let addresses: Vec<_> = (0..controllers).map(address).collect();
+        let addresses: Vec<_> = (0..controllers).map(|_| free_address()).collect();
         let site = Self { root: TempDir::new().unwrap(), addresses };
         json_lines(
             &mut site.command(&format!("init --json --controllers {}", site.addresses.join(","))),
@@ -140,4 +144,35 @@ fn ports_in_use_and_a_low_file_limit_are_named() {
     let mut limited = Command::new("sh");
     limited.args(["-c", script, env!("CARGO_BIN_EXE_stencil")]).current_dir(site.root.path());
     fails(limited.stderr(Stdio::piped()), 2, "raise `ulimit -Hn`");
+}
+
+#[test]
+fn a_lost_controller_is_replaced_at_a_new_address() {
+    let site = Site::new(3);
+    let controller =
+        |name: &str, at: &str| site.start(&format!("controller --data {name} --advertise {at}"));
+    let [first, second, _third] =
+        [0, 1, 2].map(|n| controller(&format!("c{n}"), &site.addresses[n]));
+    let _node = site.start("node --data n --cores 1");
+    let folder = site.path("cluster");
+    let lab = Lab(&folder);
+    let all_vote = || lab.ask("status")[0]["waiting"] == json!([]) && lab.pids("worker").len() == 1;
+    site.await_connected(5);
+    eventually("all vote", all_vote);
+    drop(first);
+
+    let (old, new) = (&site.addresses[0], free_address());
+    std::fs::write(folder.join("controllers"), format!("{new} {}", site.addresses[1..].join(" ")))
+        .unwrap();
+    let _successor = controller("new", &new);
+    site.await_connected(5);
+    fails(
+        &mut Lab(&site.client_folder()).command(&format!("replace-controller {old} {new}")),
+        2,
+        "cluster.access",
+    );
+    lab.ask(&format!("replace-controller {old} {new}"));
+    eventually("the successor votes", all_vote);
+    drop(second);
+    assert_eq!(lab.start(SHORT_JOB).digest(), reference(SHORT_JOB));
 }

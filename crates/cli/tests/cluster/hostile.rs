@@ -4,6 +4,7 @@ use std::io::Write;
 use std::net::TcpStream;
 
 use stencil_net::{Access, Role, Service, connect};
+use stencil_protocol::client::{Reply, Request};
 
 use crate::LONG_JOB;
 use crate::support::*;
@@ -34,6 +35,12 @@ async fn hostile_peers_are_dropped_and_logged_while_a_job_goes_on() {
         }
         if process["role"] == "controller" {
             let mut connection = connect(address, &client, Service::Driver).await.unwrap();
+            connection
+                .send(&Request::ReplaceController(address.into(), "evil:1".into()))
+                .await
+                .unwrap();
+            let Reply::Refused(refusal) = connection.recv().await.unwrap() else { panic!() };
+            assert_eq!(refusal.to_string().contains("cluster.access"), process["leader"] == true);
             connection.send_bytes(&[0xff; 1000]).await.unwrap();
             assert!(connection.recv_bytes().await.is_err());
         }

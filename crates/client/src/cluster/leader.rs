@@ -229,6 +229,6 @@ fn retry_key(request: &Request) -> Option<RetryKey> {
         Open(key, ..) | Submit(key, ..) | Cancel(key, ..) | Move(key, ..) | Drain(key, ..) => {
             Some(*key)
         }
-        Status | Events { .. } | Why(_) => None,
+        Status | Events { .. } | Why(_) | Logs(..) | ReplaceController(..) => None,
     }
 }

@@ -15,7 +15,7 @@ use stencil_net::{Access, Role};
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{JobSpec, Moves, Outcome, Reply, Request, RetryKey};
 use stencil_protocol::node::Driver;
-use stencil_protocol::status::{Event, EventKind, JobState};
+use stencil_protocol::status::{Event, EventKind, JobState, Printed};
 
 pub use self::events::Events;
 use self::leader::{Answer, Controllers};
@@ -150,6 +150,14 @@ impl Cluster {
     pub fn why(&self, name: &str) -> Result<String> {
         match self.ask(Request::Why(name.to_owned()), false, Some(self.patience))?.0 {
             Reply::Why(why) => Ok(why),
+            reply => Err(unexpected(&reply)),
+        }
+    }
+
+    /// The latest of what the job `name` has printed, from this [`Printed::index`] on.
+    pub fn logs(&self, name: &str, from: u64) -> Result<Vec<Printed>> {
+        match self.ask(Request::Logs(name.to_owned(), from), false, Some(self.patience))?.0 {
+            Reply::Logs(entries) => Ok(entries),
             reply => Err(unexpected(&reply)),
         }
     }

@@ -28,6 +28,8 @@ pub struct Status {
     pub excluded: Vec<(MachineName, String)>,
     /// The addresses of the controllers that did not answer.
     pub silent: Vec<String>,
+    /// The addresses of the controllers that do not vote yet, and why.
+    pub waiting: Vec<(String, String)>,
 }
 
 pub(super) async fn gather(controllers: Arc<Controllers>, patience: Duration) -> Result<Status> {
@@ -94,11 +96,14 @@ fn merge(mut views: Vec<ClusterStatus>, silent: Vec<String>) -> Option<Status> {
         ..view.controller.clone()
     };
     let processes = views.iter().map(controller).chain(best.processes.iter().cloned()).collect();
+    let waits =
+        |view: &ClusterStatus| Some((view.controller.address.clone(), view.waiting.clone()?));
     Some(Status {
         leader,
         processes,
         jobs: best.jobs.clone(),
         excluded: best.excluded.clone(),
         silent,
+        waiting: views.iter().filter_map(waits).collect(),
     })
 }

@@ -12,6 +12,7 @@ use super::grants::Seats;
 use super::health::Health;
 use super::hosting::Hosting;
 use super::pace::Pacer;
+use super::printing::Transcript;
 use super::recovery::Alarm;
 use super::roster::Roster;
 use super::staffing::Staffing;
@@ -42,6 +43,7 @@ pub(super) struct Conductor {
     inherited: bool,
     pub driver: Option<Session>,
     pub notices: Notices,
+    pub transcript: Transcript,
     pub hosting: Hosting,
     pub checkpoints: Checkpoints,
     pub messages: u64,

@@ -14,6 +14,7 @@ mod health;
 mod hosting;
 mod output;
 mod pace;
+mod printing;
 mod recovery;
 mod requests;
 mod roster;

@@ -118,6 +118,15 @@ impl Leader {
                 Some(job) => self.inquire(state, conn, job),
                 None => self.answer(conn, unknown(name)),
             },
+            Request::ReplaceController(..) => {
+                let why = "replacing a controller takes the file cluster.access".into();
+                self.answer(conn, Reply::Refused(Refusal::Invalid(why)));
+            }
+            Request::Logs(name, from) => {
+                let Some(job) = state.named(&name) else { return self.answer(conn, unknown(name)) };
+                let entries = self.jobs.get(&job.id).map(|job| job.transcript.since(from));
+                self.answer(conn, Reply::Logs(entries.unwrap_or_default()));
+            }
             Request::Events { name, from, follow } => {
                 let Some(job) = state.named(&name) else { return self.answer(conn, unknown(name)) };
                 self.answer(conn, Reply::Events(job.id, job.events.since(from)));
@@ -175,6 +184,7 @@ impl Leader {
                 Request::Move(_, name, moves) => self.plan_move(state, &name, moves),
                 Request::Drain(_, machine, drained) => self.judge_drain(state, machine, drained),
                 Request::Status | Request::Events { .. } | Request::Why(_) => return,
+                Request::Logs(..) | Request::ReplaceController(..) => return,
             };
             let hasty =
                 matches!(ask, Err(Refusal::Invalid(_))) || matches!(ask, Ok(Ask::Drain(_, true)));

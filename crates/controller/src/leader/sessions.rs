@@ -81,9 +81,8 @@ impl Leader {
                 node.drivers.remove(&id);
                 self.conduct(state, id, |job, scene| job.on_driver_ended(scene, &machine, end));
             }
-            FromNode::Hello(_) | FromNode::Heartbeat | FromNode::Stored(..) | FromNode::Lost(_) => {
-            }
-            FromNode::Printed(..) => {}
+            FromNode::Printed(by, text) => self.on_printed(state, machine, by, text),
+FromNode::Hello(_) | FromNode::Heartbeat | FromNode::Stored(..) | FromNode::Lost(_) => {}
         }
     }
 

@@ -21,7 +21,7 @@ pub(crate) fn bare_status(
         }
     });
     let controller = Process { leader: false, ..process.clone() };
-    ClusterStatus { controller, leader, processes: Vec::new(), jobs, excluded: excluded.collect() }
+    ClusterStatus { controller, leader, processes: Vec::new(), jobs, excluded: excluded.collect(), waiting: None }
 }
 
 impl Leader {

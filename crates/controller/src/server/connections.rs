@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use stencil_net::{Connection, Error, Frame, Outbox, Receiver, Service};
+use stencil_net::{Connection, Error, Frame, Outbox, Receiver, Role, Service};
+use stencil_protocol::client::Request;
 use tokio::sync::{mpsc, watch};
 
 use super::turn::Input;
@@ -49,6 +50,7 @@ impl Connections {
     pub fn add(&mut self, connection: Connection) {
         let (conn, service, peer) = (self.next, connection.service(), connection.peer_addr());
         self.next = conn.next();
+        let role = connection.role();
         let (sender, mut receiver) = connection.split();
         let (mode, mut modes) = watch::channel(Mode::default());
         self.open.insert(conn, Open { outbox: Outbox::spawn(sender, BACKLOG_BYTES_MAX), mode });
@@ -57,7 +59,7 @@ impl Connections {
             let mut dropped = modes.clone();
             let hung_up = tokio::select! {
                 biased;
-                outcome = read(conn, service, &mut receiver, &mut modes, &inputs) => {
+                outcome = read(conn, service, role, &mut receiver, &mut modes, &inputs) => {
                     match outcome {
                         Ok(()) | Err(Error::Closed | Error::Io(_)) => {}
                         Err(error) => tracing::warn!(%peer, %error, "dropping a connection"),
@@ -97,6 +99,7 @@ impl Connections {
 async fn read(
     conn: ConnId,
     service: Service,
+    role: Role,
     receiver: &mut Receiver,
     modes: &mut watch::Receiver<Mode>,
     inputs: &mpsc::Sender<Input>,
@@ -110,7 +113,12 @@ async fn read(
                 let frame = receiver.recv_bytes().await?;
                 match modes.borrow().is_driver {
                     true => Input::Driver(conn, Frame::decode(&frame)?),
-                    false => Input::Request(conn, Frame::decode(&frame)?),
+                    false => match Frame::decode(&frame)? {
+                        Request::ReplaceController(old, new) if role == Role::Cluster => {
+                            Input::Replace(conn, old, new)
+                        }
+                        request => Input::Request(conn, Box::new(request)),
+                    },
                 }
             }
             _ => return Ok(()),

@@ -4,6 +4,7 @@
 //! controller runs beside them a batch of inputs at a time, so that none can hold up a heartbeat.
 
 mod connections;
+mod replace;
 mod turn;
 
 use std::path::PathBuf;
@@ -137,6 +138,13 @@ async fn run(
                     tokio::spawn(async move {
                         let held = log.confirm(term.0).await;
                         sender.send(Input::Confirmed(term, ticket, held)).await.ok();
+                    });
+                }
+                Task::Replace(conn, old, new) => {
+                    let (log, sender) = (log.clone(), sender.clone());
+                    tokio::spawn(async move {
+                        let answer = replace::replace(&log, &old, &new).await;
+                        sender.send(Input::Replaced(conn, answer)).await.ok();
                     });
                 }
                 Task::Connection(conn, order) => connections.carry_out(conn, order),

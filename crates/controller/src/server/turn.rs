@@ -19,12 +19,15 @@ pub(super) enum Input {
     Worker(ConnId, FromWorker),
     Node(ConnId, FromNode),
     Closed(ConnId),
+    Replace(ConnId, String, String),
+    Replaced(ConnId, Order),
 }
 
 /// What is left for the runtime to do.
 pub(super) enum Task {
     Confirm(Term, Ticket),
     Connection(ConnId, Order),
+    Replace(ConnId, String, String),
 }
 
 pub(super) fn take(
@@ -34,6 +37,7 @@ pub(super) fn take(
     log: &Log,
 ) -> Result<Vec<Task>, ServeError> {
     controller.on_tick(now);
+    let mut tasks = Vec::new();
     for input in inputs {
         match input {
             Input::Log(update) => apply(controller, update)?,
@@ -43,9 +47,10 @@ pub(super) fn take(
             Input::Worker(conn, message) => controller.on_worker(conn, message),
             Input::Node(conn, message) => controller.on_node(conn, message),
             Input::Closed(conn) => controller.on_closed(conn),
+            Input::Replace(conn, old, new) => tasks.push(Task::Replace(conn, old, new)),
+            Input::Replaced(conn, answer) => tasks.push(Task::Connection(conn, answer)),
         }
     }
-    let mut tasks = Vec::new();
     while let Some(action) = controller.poll() {
         match action {
             Action::Propose(term, command) => {
@@ -55,7 +60,10 @@ pub(super) fn take(
                 }
             }
             Action::Confirm(term, ticket) => tasks.push(Task::Confirm(term, ticket)),
-            Action::Send(conn, message) => {
+            Action::Send(conn, mut message) => {
+                if let Outgoing::Reply(Reply::Status(status)) = &mut message {
+                    status.waiting = log.status().waiting.map(|waiting| waiting.to_string());
+                }
                 if matches!(message, Outgoing::Reply(Reply::Opened(_))) {
                     tasks.push(Task::Connection(conn, Order::ExpectDriver));
                 }

@@ -52,7 +52,7 @@ pub struct Settings {
 /// What a node tells a worker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
-    /// A controller has begun to lead, at this address.
+    /// Connect to the leader, at this address.
     Leader(String),
     /// Show that you are alive.
     Ping,
@@ -170,11 +170,12 @@ impl Node {
         let from_leader = self.search.hear(call, now);
         match message {
             ToNode::NotLeader(hint) => self.search.on_not_leader(call, hint, now, actions),
+            ToNode::Elected(address) => self.search.take_hint(address, now, actions),
             ToNode::Rejected(why) => self.search.on_rejected(call, &why, now, actions),
             ToNode::Welcome(term) => {
                 if let Some(address) = self.search.on_welcome(call, term, now, actions) {
                     actions.extend(self.unsent.drain(..).map(|report| Action::Send(call, report)));
-                    self.workers.follow(address, term, actions);
+                    self.workers.follow(address, actions);
                 }
             }
             // Only the leader of the highest term seen gives orders.

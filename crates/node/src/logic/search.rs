@@ -125,9 +125,8 @@ impl Search {
         line.enter(Stage::Standby, now);
         (line.retry_ms, line.timeouts) = (retry_ms, 0);
         if let Some(address) = hint {
-            self.take_hint(address);
+            self.take_hint(address, now, actions);
         }
-        self.tick(now, actions);
     }
 
     pub fn on_rejected(&mut self, id: CallId, why: &str, now: u64, actions: &mut Actions) {
@@ -171,12 +170,13 @@ impl Search {
         self.tick(now, actions);
     }
 
-    fn take_hint(&mut self, address: String) {
+    pub fn take_hint(&mut self, address: String, now: u64, actions: &mut Actions) {
         if let Some(line) = self.lines.iter_mut().find(|line| line.address == address) {
-            line.hinted = line.is_free();
+            line.hinted = line.call.is_none_or(|call| call.stage != Stage::Leader);
         } else if self.lines.len() < LINES_MAX {
             self.lines.push(Line { hinted: true, ..Line::new(address) });
         }
+        self.tick(now, actions);
     }
 
     /// Soon during an election, and less often in a long outage.

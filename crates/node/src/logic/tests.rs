@@ -115,7 +115,7 @@ fn a_deposed_leader_is_not_obeyed() {
 fn a_hint_is_followed_at_once_even_to_a_new_address() {
     let mut rig = Rig::led();
     rig.pass_with(100, healthy);
-    assert_eq!(rig.hear(1, ToNode::NotLeader(Some("b:1".into()))), [Action::Greet(CallId(1))]);
+    assert_eq!(rig.hear(1, ToNode::Elected("b:1".into())), [Action::Greet(CallId(1))]);
     let actions = rig.hear(2, ToNode::NotLeader(Some("d:1".into())));
     assert_eq!(actions, [Action::Dial(CallId(3), "d:1".into())]);
 }

@@ -1,7 +1,7 @@
 //! Keeping a machine's workers running.
 
+use stencil_protocol::Incarnation;
 use stencil_protocol::node::{WorkerEnd, WorkerProcess};
-use stencil_protocol::{Incarnation, Term};
 
 use super::{Action, Actions, Order};
 
@@ -44,7 +44,7 @@ pub(super) struct Workers {
     slots: Vec<Slot>,
     last_incarnation: Incarnation,
     ping_due_ms: u64,
-    leader: Option<(String, Term)>,
+    leader: Option<String>,
 }
 
 impl Workers {
@@ -71,17 +71,15 @@ impl Workers {
         self.slots.iter_mut().filter_map(|slot| slot.check(now, actions)).collect()
     }
 
-    /// Points the workers at a leader. A new session with the same one is no news to them.
-    pub fn follow(&mut self, address: String, term: Term, actions: &mut Actions) {
-        let leader = Some((address, term));
-        if self.leader != leader {
-            self.leader = leader;
-            self.list().iter().for_each(|worker| self.tell_leader(worker.index, actions));
-        }
+    /// Has the workers connect afresh, even to the same leader: whatever ended the node's last
+    /// session may have left theirs stuck.
+    pub fn follow(&mut self, address: String, actions: &mut Actions) {
+        self.leader = Some(address);
+        self.list().iter().for_each(|worker| self.tell_leader(worker.index, actions));
     }
 
     pub fn tell_leader(&self, index: u32, actions: &mut Actions) {
-        if let Some((address, _)) = &self.leader {
+        if let Some(address) = &self.leader {
             actions.push_back(Action::TellWorker(index, Order::Leader(address.clone())));
         }
     }
