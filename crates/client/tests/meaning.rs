@@ -1,0 +1,178 @@
+//! What a driver's calls mean, worked out by hand and run on the reference.
+
+use std::sync::Arc;
+
+use stencil_client::model::{Arithmetic::*, *};
+use stencil_client::{Error, FieldRef, Job, Launch, Misuse, TopologyRef, Value};
+
+fn job() -> Job {
+    let mut kernels = Registry::default();
+    kernels.add("sum", |task: &mut Task<'_>| {
+        let neighbours = task.halos.iter().flatten().map(|halo| halo.data.as_slice::<f64>()[0]);
+        let own = &mut task.writes[0].as_mut_slice::<f64>()[0];
+        *own += neighbours.chain(task.params.iter().map(|param| param.f64())).sum::<f64>();
+        task.reductions.iter_mut().for_each(|reduction| reduction.add(*own));
+        Ok(())
+    });
+    kernels.add("fail", |task: &mut Task<'_>| match task.partition.0 {
+        0 => Ok(()),
+        _ => panic!("out of range"),
+    });
+    Job::reference(Arc::new(kernels))
+}
+
+/// A row of partitions that hold one number each, and a launch that adds to it.
+fn row(job: &mut Job, numbers: &[f64]) -> (FieldRef, TopologyRef, Launch) {
+    let row = job.grid(Grid::new(&[numbers.len() as u32])).unwrap();
+    let field = job.array("number", Dtype::F64, &[1]).unwrap();
+    let pieces = (0..).zip(numbers).map(|(id, n)| (PartitionId(id), n.to_le_bytes().to_vec()));
+    job.upload(field, pieces).unwrap();
+    (field, row, Launch::new(job.builtin("sum").unwrap()).writes(field))
+}
+
+fn numbers(job: &mut Job, field: FieldRef) -> Vec<f64> {
+    let number = |piece: &[u8]| f64::from_le_bytes(piece.try_into().unwrap());
+    job.fetch(field).unwrap().iter().map(|(_, piece)| number(piece)).collect()
+}
+
+fn read(job: &mut Job, value: Value) -> f64 {
+    job.read(value).unwrap().f64()
+}
+
+#[track_caller]
+fn assert_misuse<T>(outcome: Result<T, Error>, words: &str) {
+    let error = outcome.err().expect("the call is rejected");
+    assert!(error.to_string().contains(words) && error.exit_code() == 2, "{error}");
+}
+
+#[test]
+fn every_task_reads_the_state_from_before_its_launch() {
+    // Enough partitions for the reference to use several threads.
+    let mut job = job();
+    let before: Vec<_> = (0..200).map(|n| f64::from(n * n)).collect();
+    let (field, row, add) = row(&mut job, &before);
+    job.launch(&add.halos(field, row)).unwrap();
+    let near = |at: usize| before[at.saturating_sub(1)..200.min(at + 2)].iter().sum();
+    assert_eq!(numbers(&mut job, field), (0..200).map(near).collect::<Vec<f64>>());
+}
+
+#[test]
+fn a_subset_reads_from_outside_and_reduces_only_inside() {
+    let mut job = job();
+    let (field, row, add) = row(&mut job, &[1.0, 10.0, 100.0, 1000.0]);
+    let set = job.set([1, 2, 9].map(PartitionId)).unwrap();
+    let add = add.over(set).halos(field, row).reduce(Reduce::Sum).reduce(Reduce::Min);
+    let values = job.launch(&add).unwrap();
+    assert_eq!([read(&mut job, values[0]), read(&mut job, values[1])], [1221.0, 111.0]);
+    assert_eq!(numbers(&mut job, field), [1.0, 111.0, 1110.0, 1000.0]);
+}
+
+#[test]
+fn a_partition_that_is_added_again_starts_afresh() {
+    let mut job = job();
+    let (field, row, add) = row(&mut job, &[1.0, 10.0, 100.0]);
+    let add = add.halos(field, row);
+    job.edit(Edit { remove: vec![PartitionId(1)], ..Edit::default() }).unwrap();
+    job.launch(&add).unwrap();
+    assert_eq!(numbers(&mut job, field), [1.0, 100.0]);
+    job.add_partitions([PartitionId(1)]).unwrap();
+    job.launch(&add).unwrap();
+    assert_eq!(numbers(&mut job, field), [1.0, 101.0, 100.0]);
+}
+
+#[test]
+fn values_pass_unread_within_and_between_blocks() {
+    let mut job = job();
+    let (field, _, add) = row(&mut job, &[1.0, 2.0]);
+    let total = job.launch(&add.clone().reduce(Reduce::Sum)).unwrap()[0];
+    let square = job.compute(Multiply, total, total).unwrap();
+    job.end_iteration().unwrap();
+    let less = job.compute(Subtract, square, 0.5).unwrap();
+    job.launch(&add.param(total).param(less)).unwrap();
+    assert_eq!(numbers(&mut job, field), [12.5, 13.5]);
+}
+
+#[test]
+fn nested_loops_carry_variables() {
+    let mut job = job();
+    let (field, _, add) = row(&mut job, &[0.0]);
+    let count_up = |job: &mut Job, variable| {
+        let before = job.get(variable)?;
+        let after = job.compute(Add, before, 1.0)?;
+        job.assign(variable, after).map(|()| (before, after))
+    };
+    let (outer, rounds) = (job.variable(0.0).unwrap(), job.variable(0.0).unwrap());
+    let at_first = job.get(rounds).unwrap();
+    job.end_iteration().unwrap();
+    job.repeat(4, |job| {
+        let (_, i) = count_up(job, outer)?;
+        let inner = job.variable(0.0)?;
+        job.repeat(4, |job| {
+            count_up(job, rounds)?;
+            let (before, j) = count_up(job, inner)?;
+            job.launch(&add.clone().param(before))?;
+            job.compute(Equal, i, j)
+        })?;
+        job.compute(Equal, i, 4.0)
+    })
+    .unwrap();
+    job.end_iteration().unwrap();
+    let at_last = job.get(rounds).unwrap();
+    assert_eq!([read(&mut job, at_first), read(&mut job, at_last)], [0.0, 1.0 + 2.0 + 3.0 + 4.0]);
+    assert_eq!(numbers(&mut job, field), [1.0 + 3.0 + 6.0]);
+}
+
+#[test]
+fn a_loop_that_never_ends_fails_the_job() {
+    let mut job = job();
+    job.end_iteration().unwrap();
+    job.repeat(7, |job| job.compute(Less, 2.0, 1.0)).unwrap();
+    let expected = Failure::NotConverged { iteration: Iteration(1), rounds: 7 };
+    assert!(matches!(job.wait(), Err(Error::Failed(failure)) if failure == expected));
+    assert_eq!(job.finish().unwrap_err().exit_code(), 1, "it stays failed");
+}
+
+#[test]
+fn a_failure_names_the_lowest_partition_that_failed() {
+    let mut job = job();
+    job.grid(Grid::new(&[100])).unwrap();
+    let fail = job.builtin("fail").unwrap();
+    job.launch(&Launch::new(fail)).unwrap();
+    let message = job.end_iteration().unwrap_err().to_string();
+    assert_eq!(
+        message,
+        "kernel `fail` in partition 1 at iteration 0 failed: it panicked: out of range"
+    );
+}
+
+#[test]
+fn a_rejected_call_says_how_to_mend_it_and_changes_nothing() {
+    let (mut job, mut other) = (job(), job());
+    let (field, _, add) = row(&mut job, &[1.0]);
+    let (foreign, _, foreign_add) = row(&mut other, &[1.0]);
+    let foreign_value = other.compute(Copy, 1.0, 1.0).unwrap();
+    assert_misuse(job.builtin("smu"), "use one of [fail, sum]");
+    assert_misuse(job.launch(&foreign_add), "this kernel belongs to another job");
+    assert_misuse(job.launch(&add.clone().reads(foreign)), "this field belongs to another job");
+    assert_misuse(job.launch(&add.clone().param(5.0).param(foreign_value)), "this value belongs");
+    assert_misuse(job.launch(&add.clone().writes(field)), "writes `number` twice");
+    assert_misuse(job.masked_grid(Grid::new(&[2, 2]), &[true]), "the grid has 4 tiles");
+    assert_misuse(job.grid(Grid::new(&[60_000; 2])), "a grid of 3600000000 tiles");
+    assert_misuse(job.upload(field, vec![(PartitionId(0), vec![0; 8]); 2]), "listed twice");
+    assert_misuse(job.fetch_from(field, &[PartitionId(4)]), "partition 4 is not in the job");
+    assert_misuse(job.end_repeat(1.0, 1), "no repeat loop to end");
+
+    job.begin_repeat().unwrap();
+    let total = job.launch(&add.param(1.0).reduce(Reduce::Sum)).unwrap()[0];
+    assert_misuse(job.read(total), "inside a repeat loop");
+    assert_misuse(job.fetch(field), "cannot fetch inside");
+    assert_misuse(job.graph(), "cannot declare something inside");
+    assert_misuse(job.end_iteration(), "cannot end an iteration inside");
+    assert_misuse(job.finish(), "cannot finish inside");
+    job.end_repeat(total, 1).unwrap();
+
+    assert_eq!(numbers(&mut job, field), [2.0]);
+    job.finish().unwrap();
+    assert_eq!(read(&mut job, total), 2.0, "values outlive the job");
+    assert!(matches!(job.end_iteration(), Err(Error::Misuse(Misuse::Closed))));
+}

@@ -1,0 +1,144 @@
+//! Each way for a statement to be invalid, beside the words that explain it.
+
+use bytes::Bytes;
+use stencil_model::*;
+
+const TILED: FieldId = FieldId(0);
+const LIST: FieldId = FieldId(1);
+const GRID: TopologyId = TopologyId(0);
+const GRAPH: TopologyId = TopologyId(1);
+
+fn field(name: &str, layout: Layout) -> Change {
+    Change::Declare(Declaration::Field(Field { name: name.into(), layout }))
+}
+
+fn tiled(grid: TopologyId, shape: &[u64]) -> Layout {
+    Layout::Tiled { dtype: Dtype::F64, grid, shape: shape.to_vec() }
+}
+
+fn grid(grid: Grid) -> Change {
+    Change::Declare(Declaration::Topology(Topology::Grid(grid)))
+}
+
+fn kernel(source: KernelSource) -> Change {
+    Change::Declare(Declaration::Kernel(KernelSpec {
+        name: "step".into(),
+        source,
+        config: Bytes::new(),
+    }))
+}
+
+fn edit(remove: &[u32], add: &[u32], edges: &[(TopologyId, u32, u32)]) -> Change {
+    let ids = |ids: &[u32]| ids.iter().copied().map(PartitionId).collect();
+    let edge =
+        |&(topology, from, to)| Edge { topology, from: PartitionId(from), to: PartitionId(to) };
+    let add_edges = edges.iter().map(edge).collect();
+    Change::Edit(Edit { remove: ids(remove), add: ids(add), add_edges, ..Edit::default() })
+}
+
+fn block(ops: Vec<Op>, registers: u32, args: Vec<Arg>) -> Statement {
+    Statement::Block(Block { body: Body { ops, registers }, args, ends_iteration: true })
+}
+
+fn launch(reads: &[FieldId], writes: &[FieldId], halos: &[(FieldId, TopologyId)]) -> Launch {
+    let halos = halos.iter().map(|&(field, topology)| Channel { field, topology }).collect();
+    Launch { reads: reads.to_vec(), writes: writes.to_vec(), halos, ..Launch::default() }
+}
+
+/// Checks `statement` in a job of two partitions and one value, expecting these words or none.
+#[track_caller]
+fn expect(statement: Statement, words: Option<&str>) {
+    let mut structure = Structure::default();
+    let graph = Change::Declare(Declaration::Topology(Topology::Graph));
+    let fields = [field("heat", tiled(GRID, &[4, 3])), field("floats", Layout::List(Dtype::F32))];
+    let rest = [kernel(KernelSource::Builtin), edit(&[], &[0, 1], &[])];
+    [[grid(Grid::new(&[2, 1])), graph], fields, rest]
+        .iter()
+        .flatten()
+        .for_each(|c| structure.apply(c));
+    match (structure.check(&statement, ValueId(1)), words) {
+        (Ok(()), None) => {}
+        (Err(error), Some(words)) if error.to_string().contains(words) => {}
+        (outcome, _) => panic!("expected {words:?}, not {outcome:?}, for {statement:?}"),
+    }
+}
+
+#[test]
+fn changes() {
+    let cases = [
+        (field("salt", tiled(GRID, &[2, 1, 5])), None),
+        (field("heat", Layout::Messages), Some("already has a field called `heat`")),
+        (field("salt", tiled(GRAPH, &[4, 4])), Some("only a grid")),
+        (field("salt", tiled(TopologyId(2), &[4, 4])), Some("topology 2 is not declared")),
+        (field("salt", tiled(GRID, &[4])), Some("fewer axes")),
+        (field("salt", tiled(GRID, &[1, 4])), Some("thinner than its halo")),
+        (field("salt", tiled(GRID, &[u64::MAX, u64::MAX])), Some("over 1 TiB")),
+        (grid(Grid::new(&[])), Some("one to six axes")),
+        (grid(Grid::new(&[1; 7])), Some("one to six axes")),
+        (grid(Grid::new(&[3, 0])), Some("1 to 2^32 - 1 tiles")),
+        (grid(Grid::new(&[1 << 16; 2])), Some("1 to 2^32 - 1 tiles")),
+        (grid(Grid { periodic: vec![], ..Grid::new(&[2]) }), Some("whether it is periodic")),
+        (kernel(KernelSource::Native(CodeHash::of(b"?"))), Some("ship the code first")),
+        (edit(&[0], &[2], &[(GRAPH, 1, 2), (GRAPH, 2, 2)]), None),
+        (edit(&[2], &[], &[]), Some("partition 2 is not in the job")),
+        (edit(&[1, 1], &[], &[]), Some("partition 1 is not in the job")),
+        (edit(&[], &[1], &[]), Some("in the job already")),
+        (edit(&[], &[2, 2], &[]), Some("listed twice")),
+        (edit(&[1], &[1], &[]), Some("in the job already")),
+        (edit(&[0], &[], &[(GRAPH, 0, 1)]), Some("partition 0 is not in the job")),
+        (edit(&[], &[], &[(GRID, 0, 1)]), Some("a grid's edges follow from its tiles")),
+    ];
+    cases.into_iter().for_each(|(change, words)| expect(Statement::Change(change), words));
+}
+
+#[test]
+fn launches() {
+    let cases = [
+        (launch(&[], &[TILED], &[(TILED, GRID), (LIST, GRID), (LIST, GRAPH)]), None),
+        (Launch { kernel: KernelId(1), ..Launch::default() }, Some("kernel 1 is not declared")),
+        (Launch { over: Some(SetId(0)), ..Launch::default() }, Some("set 0 is not declared")),
+        (launch(&[FieldId(2)], &[], &[]), Some("field 2 is not declared")),
+        (launch(&[], &[LIST, LIST], &[]), Some("`step` writes `floats` twice")),
+        (launch(&[LIST], &[LIST], &[]), Some("list it only as written")),
+        (launch(&[], &[], &[(LIST, GRID); 2]), Some("halos of `floats` twice")),
+        (launch(&[], &[], &[(LIST, TopologyId(2))]), Some("topology 2 is not declared")),
+        (launch(&[TILED], &[], &[(TILED, GRAPH)]), Some("use the grid that it is tiled on")),
+        (launch(&[], &[], &[(TILED, GRID)]), Some("list it as read or written too")),
+    ];
+    for (launch, words) in cases {
+        expect(block(vec![Op::Launch(launch)], 0, vec![]), words);
+    }
+}
+
+#[test]
+fn scalars_and_loops() {
+    let (arg, register) = (Operand::Arg(0), Operand::Register(Register(0)));
+    let copy = |from| {
+        Op::Compute(Compute { arithmetic: Arithmetic::Copy, operands: [from; 2], out: Register(0) })
+    };
+    let until = || Op::Until(Until { done: arg, rounds_max: 1 });
+    let value = |id| vec![Arg::Value(ValueId(id))];
+    expect(block(vec![Op::Repeat, copy(arg), copy(register), until()], 1, value(0)), None);
+    expect(block(vec![], 0, value(1)), Some("value 1 is not declared"));
+    expect(block(vec![copy(arg)], 1, vec![]), Some("used before it is set"));
+    expect(block(vec![copy(register)], 1, vec![]), Some("used before it is set"));
+    expect(block(vec![copy(arg)], 2, value(0)), Some("never set"));
+    expect(block(vec![copy(arg)], 0, value(0)), Some("malformed"));
+    expect(block(vec![Op::Repeat], 0, vec![]), Some("never ends"));
+    expect(block(vec![until(), Op::Repeat], 0, value(0)), Some("never began"));
+}
+
+#[test]
+fn uploads() {
+    let upload = |field, pieces: &[(u32, usize)]| {
+        let piece = |&(id, len)| (PartitionId(id), Bytes::from(vec![0; len]));
+        Statement::Upload(field, pieces.iter().map(piece).collect())
+    };
+    expect(upload(TILED, &[(0, 48), (1, 48)]), None);
+    expect(upload(LIST, &[(0, 0), (1, 12)]), None);
+    expect(upload(TILED, &[(1, 40)]), Some("`heat` needs 48 bytes in partition 1"));
+    expect(upload(LIST, &[(0, 6)]), Some("whole F32s"));
+    expect(upload(LIST, &[(1, 4), (0, 4)]), Some("ascending"));
+    expect(upload(LIST, &[(2, 4)]), Some("partition 2 is not in the job"));
+    expect(Statement::Fetched(FieldId(2), None), Some("field 2 is not declared"));
+}
