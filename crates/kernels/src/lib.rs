@@ -5,7 +5,6 @@
 //! with the worker. Either kind takes the positional arguments that its [`Signature`] lists.
 
 mod native;
-pub mod printing;
 pub mod python;
 mod signature;
 mod view;

@@ -206,7 +206,7 @@ contains
     procedure(send_call), pointer :: f
     task%first = 1
     call c_f_procpointer(task%calls%send, f)
-    bytes = transfer(items, [c_null_char])
+    allocate (bytes, source=transfer(items, [c_null_char]))
     if (size(bytes) > 0) call f(task, arg, nth, c_loc(bytes), size(bytes, kind=c_int64_t))
   end subroutine
 

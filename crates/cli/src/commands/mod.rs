@@ -8,6 +8,7 @@ mod jobs;
 mod logs;
 mod replace;
 mod requests;
+mod run;
 mod status;
 mod submit;
 mod up;
@@ -41,6 +42,8 @@ pub(crate) enum Command {
     Down(ClusterArg),
     /// Show a cluster's processes and jobs
     Status(ClusterArg),
+    /// Run a Python driver
+    Run(run::Args),
     /// Have the cluster run a driver, and run it again if it dies
     Submit(submit::Args),
     /// List the jobs
@@ -102,6 +105,7 @@ impl Command {
             Self::Up(args) => up::up(args, context),
             Self::Down(cluster) => up::down(cluster, context),
             Self::Status(cluster) => status::run(cluster, context),
+            Self::Run(args) => run::run(args, context),
             Self::Submit(args) => submit::run(args, context),
             Self::Jobs(cluster) => jobs::run(cluster, context),
             Self::Wait(job) => events::wait(&job.cluster.connect()?, &job.name, context),

@@ -53,7 +53,8 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     if let Some(script) = &args.script {
         let file = base_name(script)?;
         attach(&mut driver, script, file.clone())?;
-        let runner = ["stencil", "run", &file, "--name", &name, "--"];
+        let here = std::env::current_dir().map_err(Error::bad_input)?.display().to_string();
+        let runner = ["stencil", "run", &file, "--name", &name, "--submitted-from", &here, "--"];
         driver.command.splice(..0, runner.map(String::from));
     }
     for path in &args.files {

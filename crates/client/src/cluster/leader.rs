@@ -74,6 +74,10 @@ impl Controllers {
         Self { access, addresses: Mutex::new(addresses.into_iter().collect()) }
     }
 
+    pub fn cluster_id(&self) -> &str {
+        self.access.cluster_id()
+    }
+
     pub fn addresses(&self) -> BTreeSet<String> {
         self.addresses.lock().clone()
     }

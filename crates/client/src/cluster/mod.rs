@@ -115,6 +115,11 @@ impl Cluster {
         Self { interrupter: Interrupter::new(interrupt), ..self }
     }
 
+    /// What tells this cluster from every other.
+    pub fn id(&self) -> &str {
+        self.controllers.cluster_id()
+    }
+
     /// Becomes the driver of a new job, or takes over the live one of that name. See [`job_spec`].
     pub fn open(&self, spec: JobSpec) -> Result<Job> {
         let expected = spec.iterations;

@@ -54,8 +54,8 @@ impl Job {
     }
 
     /// Has the workers repeat what `body` issues until the value that it returns is not zero, with
-    /// no help from the driver. `body` is called once, and may not read, fetch, upload, declare or
-    /// end an iteration. The job fails if `rounds_max` rounds are not enough. Loops nest.
+    /// no help from the driver. `body` is called once, and may not read, fetch, upload, end an
+    /// iteration, or declare anything but kernels. The job fails if `rounds_max` rounds are not enough. Loops nest.
     ///
     /// ```
     /// # use stencil_client::{Job, model::{Arithmetic::*, Registry}};
@@ -124,6 +124,11 @@ impl Job {
         let (variable, to) = (variable.id_in(self.owner)?, self.arg(to.into())?);
         self.block.assign(variable, to);
         Ok(())
+    }
+
+    /// Whether a repeat loop has begun and not ended.
+    pub fn is_in_loop(&self) -> bool {
+        self.block.is_in_loop()
     }
 
     /// Whether the next launch, arithmetic or loop would first issue a full block, and so may wait.

@@ -137,7 +137,12 @@ impl Job {
         self.structure.check_change(&change)?;
         let statement = Statement::Change(change.clone());
         check_size(size_of(&statement) as u64, || format!("this call to {action}"))?;
-        self.cut(action)?;
+        // A loop may be a kernel's first use. Its declaration then goes ahead of the whole block.
+        let is_code =
+            matches!(change, Change::Declare(Declaration::Code(_) | Declaration::Kernel(_)));
+        if !(is_code && self.block.is_in_loop()) {
+            self.cut(action)?;
+        }
         self.backend()?.make_room()?;
         self.structure.apply(&change);
         self.backend()?.issue(statement)

@@ -1,63 +1,84 @@
 //! Names the place when a native kernel ends the reference run's process, which nobody supervises.
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::ffi::c_int;
+use std::io::{Cursor, Write};
+use std::sync::OnceLock;
 
-use parking_lot::Mutex;
 use stencil_model::{Place, Task};
 
 use crate::python::{FAULTS, signal_name};
 
-/// The start of the message for the task that is running; empty between tasks.
-static WORDS: Mutex<String> = Mutex::new(String::new());
+thread_local! {
+    /// The task that this thread is running, or null.
+    static PLACE: Cell<*const Place> = const { Cell::new(std::ptr::null()) };
+}
 
-/// While this lives, a fault or a call to `exit` is blamed on its task.
-pub struct Running([libc::sigaction; FAULTS.len()]);
+/// What was done about each of the [`FAULTS`] before.
+static EARLIER: OnceLock<[libc::sigaction; FAULTS.len()]> = OnceLock::new();
+
+/// While this lives, a fault or a call to `exit` on this thread is blamed on its task.
+pub struct Running(#[allow(dead_code, reason = "it is read through PLACE")] Box<Place>);
 
 impl Running {
     pub fn begin(kernel: &str, task: &Task<'_>) -> Self {
-        static AT_EXIT: std::sync::Once = std::sync::Once::new();
-        // SAFETY: the handler is a plain function that lives as long as the process.
-        AT_EXIT.call_once(|| _ = unsafe { libc::atexit(on_exit) });
+        EARLIER.get_or_init(install);
         let (partition, iteration) = (Some(task.partition), task.iteration);
-        let place = Place { kernel: kernel.to_owned(), partition, iteration };
-        *WORDS.lock() = format!("error: {place} crashed the reference run (");
-        // SAFETY: zeros are a valid `sigaction`, and the handler neither allocates nor blocks.
-        Self(FAULTS.map(|signal| unsafe {
-            let [mut new, mut old]: [libc::sigaction; 2] = std::mem::zeroed();
-            new.sa_sigaction = on_fault as *const () as usize;
-            new.sa_flags = libc::SA_ONSTACK | libc::SA_RESETHAND;
-            libc::sigaction(signal, &new, &mut old);
-            old
-        }))
+        let place = Box::new(Place { kernel: kernel.to_owned(), partition, iteration });
+        PLACE.set(&raw const *place);
+        Self(place)
     }
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        WORDS.lock().clear();
-        for (signal, old) in FAULTS.into_iter().zip(&self.0) {
-            // SAFETY: this puts back what the kernel gave us.
-            unsafe { libc::sigaction(signal, old, std::ptr::null_mut()) };
-        }
+        PLACE.set(std::ptr::null());
+    }
+}
+
+fn install() -> [libc::sigaction; FAULTS.len()] {
+    // SAFETY: zeros are a valid `sigaction`, and the handlers neither allocate nor block.
+    unsafe {
+        libc::atexit(on_exit);
+        FAULTS.map(|signal| {
+            let [mut new, mut old]: [libc::sigaction; 2] = std::mem::zeroed();
+            (new.sa_sigaction, new.sa_flags) = (on_fault as *const () as usize, libc::SA_ONSTACK);
+            libc::sigaction(signal, &new, &mut old);
+            old
+        })
     }
 }
 
 extern "C" fn on_fault(signal: c_int) {
-    fail(signal_name(signal));
+    blame_task(signal_name(signal));
+    let mut earlier = FAULTS.iter().zip(EARLIER.get().into_iter().flatten());
+    if let Some((_, action)) = earlier.find(|(fault, _)| **fault == signal) {
+        // SAFETY: no task is to blame, so this hands the signal back to whoever had it before.
+        unsafe {
+            libc::sigaction(signal, action, std::ptr::null_mut());
+            libc::raise(signal);
+        }
+    }
 }
 
 extern "C" fn on_exit() {
-    fail("it called exit or stop");
+    blame_task("it called exit or stop");
 }
 
-fn fail(how: &str) {
-    let Some(words) = WORDS.try_lock().filter(|words| !words.is_empty()) else { return };
-    // SAFETY: both calls may be made in a signal handler, and each part is a live string.
+/// Ends the process, if this thread is in a task.
+fn blame_task(how: &str) {
+    // SAFETY: it is set only while its `Running` lives.
+    let Some(place) = (unsafe { PLACE.get().as_ref() }) else { return };
+    let mut words = Cursor::new([0; 512]);
+    _ = writeln!(words, "error: {place} crashed the reference run ({how})");
+    // SAFETY: both calls may be made in a signal handler, and that much of the buffer is written.
     unsafe {
-        for part in [words.as_str(), how, ")\n"] {
-            libc::write(libc::STDERR_FILENO, part.as_ptr().cast(), part.len());
-        }
+        libc::write(
+            libc::STDERR_FILENO,
+            words.get_ref().as_ptr().cast(),
+            words.position() as usize,
+        );
         libc::_exit(1);
     }
 }

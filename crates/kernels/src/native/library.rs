@@ -59,11 +59,21 @@ pub fn find(hash: CodeHash, code: &[u8], name: &str) -> Result<Entry, KernelErro
 }
 
 fn open(code: &[u8]) -> Result<(Library, File), Box<dyn Error>> {
+    print_by_line();
     let mut file = memory_file(c"stencil-kernels")?;
     file.write_all(code)?;
     let path = format!("/proc/self/fd/{}", file.as_raw_fd());
     // SAFETY: running the user's code, initialisers included, is the purpose.
     Ok((unsafe { Library::open(Some(path.as_str()), RTLD_NOW | RTLD_LOCAL) }?, file))
+}
+
+/// C holds back what it prints to a pipe, and a worker's output is one.
+fn print_by_line() {
+    unsafe extern "C" {
+        static stdout: *mut libc::FILE;
+    }
+    // SAFETY: the C library's own stream, which keeps its own buffer.
+    unsafe { libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0) };
 }
 
 /// Where the library that holds `address` is loaded.

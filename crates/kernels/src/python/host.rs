@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::ffi::{OsString, c_int};
-use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use stencil_model::KernelError;
@@ -106,8 +106,7 @@ impl Host {
         command.args(["-P", "-m", "stencil._host", &WIRE_VERSION.to_string()]);
         command.args([mailbox.path(), arena::path()?]);
         command.envs(THREAD_COUNTS.map(|name| (name, "1"))).env("PYTHONHASHSEED", "0");
-        // A group of its own keeps Ctrl-C from it.
-        command.stdin(Stdio::piped()).process_group(0);
+        command.stdin(Stdio::piped());
         Ok(Self { process: command.spawn().map_err(cannot_start)?, mailbox })
     }
 

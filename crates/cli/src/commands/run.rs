@@ -1,0 +1,67 @@
+//! `stencil run`: becomes a Python driver.
+
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use stencil_kernels::python::interpreter;
+
+use crate::{Context, Error, Result, Shape, Target};
+
+const HAS_PACKAGE: &str = "import importlib.util as u; exit(not u.find_spec('stencil._run'))";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The driver, which opens a `stencil.Job`
+    #[arg(value_name = "SCRIPT.py")]
+    script: PathBuf,
+    /// The job's name. If the driver dies, run it again under the same one
+    #[arg(long)]
+    name: Option<String>,
+    /// Where the relative paths of input and output start
+    #[arg(long, hide = true)]
+    submitted_from: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+    /// Given to the script
+    #[arg(last = true, value_name = "ARGS")]
+    args: Vec<OsString>,
+}
+
+/// Replaces this process, so that signals and the exit code need no passing on.
+pub fn run(args: Args, _: &Context) -> Result<()> {
+    if let Err(error) = std::fs::read(&args.script) {
+        return Err(Error::bad_input(format!("cannot read {}: {error}", args.script.display())));
+    }
+    check_package()?;
+    let mut python = Command::new(interpreter());
+    python.args(["-P", "-m", "stencil._run"]).arg(&args.script).args(&args.args);
+    python.envs(args.name.map(|name| ("STENCIL_JOB", name)));
+    python.envs(args.submitted_from.map(|folder| ("STENCIL_SUBMITTED_FROM", folder)));
+    let Target { cluster, reference, shape } = args.target;
+    match cluster {
+        _ if reference => python.env("STENCIL_REFERENCE", "1"),
+        Some(folder) if shape == Shape::default() => python.env("STENCIL_CLUSTER", folder),
+        _ => {
+            let sizes = [shape.controllers, shape.machines, shape.workers, shape.cores];
+            let sizes = sizes.map(|size| size.map_or(String::new(), |size| size.to_string()));
+            python.env_remove("STENCIL_CLUSTER").env("STENCIL_SHAPE", sizes.join(","))
+        }
+    };
+    Err(Error::failed(format!("cannot start Python: {}", python.exec())))
+}
+
+fn check_package() -> Result<()> {
+    let python = interpreter();
+    let why = match Command::new(&python).args(["-P", "-c", HAS_PACKAGE]).output() {
+        Ok(output) if output.status.success() => return Ok(()),
+        Ok(_) => "does not have the stencil package".to_owned(),
+        Err(error) => format!("cannot be run ({error})"),
+    };
+    Err(Error::bad_input(format!(
+        "`{}` {why}; run `pip install .` in Stencil's source with Python 3.11 or later, or set \
+         STENCIL_PYTHON to a Python that has it",
+        python.display()
+    )))
+}

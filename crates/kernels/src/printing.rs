@@ -1,1 +1,0 @@
-//! Catching what kernels print.

@@ -1,0 +1,110 @@
+//! Handles, names and errors, between Python and Rust.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use pyo3::exceptions::PyKeyboardInterrupt;
+use pyo3::prelude::*;
+use stencil_client::{self as client, Interrupt};
+use stencil_model::{Arithmetic, Dtype, PartitionId, Reduce};
+
+pyo3::import_exception!(stencil.errors, JobFailed);
+pyo3::import_exception!(stencil.errors, BadInput);
+pyo3::import_exception!(stencil.errors, Refused);
+pyo3::import_exception!(stencil.errors, OutcomeUnknown);
+
+/// In the order of their discriminants.
+pub const DTYPES: [Dtype; 7] =
+    [Dtype::U8, Dtype::I32, Dtype::U32, Dtype::I64, Dtype::U64, Dtype::F32, Dtype::F64];
+
+macro_rules! handles {
+    ($($name:ident($inner:ty)),*) => {$(
+        #[pyclass(frozen, from_py_object, module = "stencil._native")]
+        #[derive(Clone, Copy)]
+        pub struct $name(pub $inner);
+    )*};
+}
+handles!(
+    Field(client::FieldRef),
+    Topology(client::TopologyRef),
+    Set(client::SetRef),
+    Value(client::Value),
+    Variable(client::Variable)
+);
+
+/// A value, or a float.
+pub fn operand(given: &Bound<'_, PyAny>) -> PyResult<client::Param> {
+    match given.cast::<Value>() {
+        Ok(value) => Ok(value.get().0.into()),
+        Err(_) => Ok(given.extract::<f64>()?.into()),
+    }
+}
+
+pub fn partitions(ids: Vec<u32>) -> Vec<PartitionId> {
+    ids.into_iter().map(PartitionId).collect()
+}
+
+pub fn dtype(name: &str) -> PyResult<Dtype> {
+    let found = DTYPES.into_iter().find(|&dtype| stencil_kernels::dtype_name(dtype) == name);
+    found.ok_or_else(|| BadInput::new_err(format!("fields cannot hold {name}")))
+}
+
+pub fn reduce(name: &str) -> PyResult<Reduce> {
+    match name {
+        "sum" => Ok(Reduce::Sum),
+        "min" => Ok(Reduce::Min),
+        "max" => Ok(Reduce::Max),
+        _ => Err(BadInput::new_err(format!("reduce is 'sum', 'min' or 'max', not '{name}'"))),
+    }
+}
+
+pub fn arithmetic(name: &str) -> PyResult<Arithmetic> {
+    Ok(match name {
+        "add" => Arithmetic::Add,
+        "subtract" => Arithmetic::Subtract,
+        "multiply" => Arithmetic::Multiply,
+        "divide" => Arithmetic::Divide,
+        "min" => Arithmetic::Min,
+        "max" => Arithmetic::Max,
+        "abs" => Arithmetic::Abs,
+        "sqrt" => Arithmetic::Sqrt,
+        "less" => Arithmetic::Less,
+        "less_or_equal" => Arithmetic::LessOrEqual,
+        "equal" => Arithmetic::Equal,
+        _ => return Err(BadInput::new_err(format!("values cannot {name}"))),
+    })
+}
+
+thread_local! {
+    /// What a signal handler raised while this thread waited.
+    static RAISED: Cell<Option<PyErr>> = const { Cell::new(None) };
+}
+
+/// Ends a wait if a signal handler raises, as the one for Ctrl-C does.
+pub fn on_signal() -> Interrupt {
+    Arc::new(|| {
+        let raised = Python::attach(|py| py.check_signals()).err();
+        raised.map(|error| RAISED.set(Some(error))).is_some()
+    })
+}
+
+/// Makes a call that may wait, while other Python threads run.
+pub fn blocking<T: Send>(
+    py: Python<'_>,
+    call: impl FnOnce() -> client::Result<T> + Send,
+) -> PyResult<T> {
+    py.detach(call).map_err(|error| match error {
+        client::Error::Interrupted => RAISED.take().unwrap_or(PyKeyboardInterrupt::new_err(())),
+        // Ctrl-C also reaches the reference run's host, whose death is then not the news.
+        _ => py.check_signals().err().unwrap_or(exception(error.exit_code(), error.to_string())),
+    })
+}
+
+pub fn exception(exit_code: u8, text: String) -> PyErr {
+    match exit_code {
+        2 => BadInput::new_err(text),
+        3 => Refused::new_err(text),
+        4 => OutcomeUnknown::new_err(text),
+        _ => JobFailed::new_err(text),
+    }
+}

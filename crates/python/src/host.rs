@@ -1,0 +1,157 @@
+//! A host process's end of the mailbox: requests become NumPy views, and results become replies.
+
+use std::io::Read;
+
+use pyo3::buffer::PyBuffer;
+use pyo3::exceptions::PyRuntimeError;
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyDict, PyFloat, PyTuple};
+use pyo3::{IntoPyObjectExt, intern};
+use stencil_kernels::python::{Array, Given, Mailbox, Neighbour, Output, Reply, Request};
+use stencil_model::{Accumulator, Reduce};
+
+use crate::convert::DTYPES;
+
+type Object<'py> = Bound<'py, PyAny>;
+
+/// Takes tasks from a worker. Each `next` is followed by one of `done`, `failed` and `needs_code`.
+#[pyclass]
+pub struct Host {
+    mailbox: Mailbox,
+    views: Views,
+    reductions: Vec<Reduce>,
+}
+
+/// What makes a kernel's arguments.
+struct Views {
+    ndarray: Py<PyAny>,
+    dtypes: Vec<Py<PyAny>>,
+    /// The arena, read-only and writable.
+    memory: [Py<PyAny>; 2],
+    /// The module `stencil.task`.
+    classes: Py<PyModule>,
+}
+
+#[pymethods]
+impl Host {
+    #[new]
+    fn new(py: Python<'_>, mailbox: &str, memory: [Py<PyAny>; 2]) -> PyResult<Self> {
+        // A thread that needs no interpreter lock, so that no kernel can outlive its worker.
+        let mut lifeline = std::fs::File::open("/dev/stdin")?;
+        std::thread::spawn(move || {
+            _ = lifeline.read_to_end(&mut Vec::new());
+            std::process::exit(0);
+        });
+        let numpy = py.import("numpy")?;
+        let dtype = |&dtype| numpy.call_method1("dtype", (stencil_kernels::dtype_name(dtype),));
+        let views = Views {
+            ndarray: numpy.getattr("ndarray")?.unbind(),
+            dtypes: DTYPES.iter().map(|d| Ok(dtype(d)?.unbind())).collect::<PyResult<_>>()?,
+            memory,
+            classes: py.import("stencil.task")?.unbind(),
+        };
+        Ok(Self { mailbox: Mailbox::open(mailbox)?, views, reductions: Vec::new() })
+    }
+
+    /// Waits for a task: its kernel's hash and code, its place, its arguments, how many results it
+    /// must return, and the positions of its lists and outboxes.
+    fn next<'py>(&mut self, py: Python<'py>) -> PyResult<Object<'py>> {
+        py.detach(|| while !self.mailbox.wait() {});
+        let mut request: Request<'_> = self.mailbox.read().map_err(broken)?;
+        self.reductions = std::mem::take(&mut request.reductions);
+        let arguments = request.arguments.iter().map(|given| self.views.of(py, given, &request));
+        let arguments = PyTuple::new(py, arguments.collect::<PyResult<Vec<_>>>()?)?;
+        let is_sized =
+            |&i: &usize| matches!(request.arguments[i], Given::List(_) | Given::Outbox(..));
+        let sized: Vec<usize> = (0..request.arguments.len()).filter(is_sized).collect();
+        let place = (request.name, request.partition.0, request.iteration.0);
+        let (hash, code) = (PyBytes::new(py, &request.kernel.0), PyBytes::new(py, request.code));
+        (hash, code, place, arguments, self.reductions.len(), sized).into_bound_py_any(py)
+    }
+
+    /// Replies with a float or a flat array of them for each reduction, and with the outputs.
+    fn done(
+        &mut self,
+        results: Vec<Object<'_>>,
+        outputs: Vec<(usize, usize, Bound<'_, PyBytes>)>,
+    ) -> PyResult<()> {
+        let reductions = self.reductions.iter().zip(&results);
+        let reductions = reductions.map(|(&reduce, terms)| accumulate(reduce, terms));
+        let reductions: Vec<_> = reductions.collect::<PyResult<_>>()?;
+        if let Err(why) = reductions.iter().try_for_each(Accumulator::check) {
+            return self.failed(&why.0);
+        }
+        let outputs = outputs.iter().map(|(argument, reader, bytes)| Output {
+            argument: *argument,
+            reader: *reader,
+            bytes: bytes.as_bytes(),
+        });
+        self.mailbox.post(&Reply::Done(reductions, outputs.collect())).map_err(broken)
+    }
+
+    fn failed(&mut self, why: &str) -> PyResult<()> {
+        self.mailbox.post(&Reply::Failed(why)).map_err(broken)
+    }
+
+    fn needs_code(&mut self) -> PyResult<()> {
+        self.mailbox.post(&Reply::NeedsCode).map_err(broken)
+    }
+}
+
+impl Views {
+    fn of<'py>(&self, py: Python<'py>, given: &Given, task: &Request<'_>) -> PyResult<Object<'py>> {
+        let classes = self.classes.bind(py);
+        match given {
+            Given::Array(array) => self.array(py, array),
+            Given::Real(value) => value.into_bound_py_any(py),
+            Given::Integer(value) => value.into_bound_py_any(py),
+            Given::List(items) => {
+                classes.call_method1(intern!(py, "List"), (self.array(py, items)?,))
+            }
+            Given::Outbox(dtype, readers) => {
+                let readers = readers.iter().map(|reader| key(py, reader));
+                let readers = readers.collect::<PyResult<Vec<_>>>()?;
+                classes
+                    .call_method1(intern!(py, "Outbox"), (&self.dtypes[*dtype as usize], readers))
+            }
+            Given::Halos(halos) => {
+                let by_neighbour = PyDict::new(py);
+                for (neighbour, array) in halos {
+                    by_neighbour.set_item(key(py, neighbour)?, self.array(py, array)?)?;
+                }
+                Ok(by_neighbour.into_any())
+            }
+            Given::Task(spans) => classes
+                .call_method1(intern!(py, "Task"), (task.partition.0, task.iteration.0, spans)),
+        }
+    }
+
+    fn array<'py>(&self, py: Python<'py>, array: &Array) -> PyResult<Object<'py>> {
+        let shape = PyTuple::new(py, array.axes.iter().map(|&(len, _)| len))?;
+        let strides = PyTuple::new(py, array.axes.iter().map(|&(_, stride)| stride))?;
+        let dtype = &self.dtypes[array.dtype as usize];
+        let memory = &self.memory[usize::from(array.writable)];
+        self.ndarray.bind(py).call1((shape, dtype, memory, array.offset, strides))
+    }
+}
+
+fn key<'py>(py: Python<'py>, neighbour: &Neighbour) -> PyResult<Object<'py>> {
+    match neighbour {
+        Neighbour::Partition(id) => id.0.into_bound_py_any(py),
+        Neighbour::Offsets(offsets) => Ok(PyTuple::new(py, offsets)?.into_any()),
+    }
+}
+
+fn accumulate(reduce: Reduce, terms: &Object<'_>) -> PyResult<Accumulator> {
+    let mut total = Accumulator::new(reduce);
+    if let Ok(term) = terms.cast::<PyFloat>() {
+        total.add(term.value());
+        return Ok(total);
+    }
+    PyBuffer::<f64>::get(terms)?.to_vec(terms.py())?.into_iter().for_each(|term| total.add(term));
+    Ok(total)
+}
+
+fn broken(error: impl std::fmt::Display) -> PyErr {
+    PyRuntimeError::new_err(format!("cannot talk to the worker: {error}"))
+}

@@ -1,0 +1,272 @@
+//! The client's job, call for call.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use stencil_client::{self as client, KernelRef, Monitor, bar};
+use stencil_kernels::Loader;
+use stencil_model::{
+    CodeHash, Edit, Grid, Iteration, KernelSource, KernelSpec, Layout, PartitionId, Registry,
+};
+
+use crate::convert::*;
+use crate::launch::Launch;
+
+type Object<'py> = Bound<'py, PyAny>;
+type Edges = Vec<(Topology, u32, u32)>;
+type Pieces<'py> = Vec<(u32, Bound<'py, PyBytes>)>;
+
+#[pyclass(frozen)]
+pub struct Job {
+    driver: Mutex<Driver>,
+    monitor: Monitor,
+}
+
+struct Driver {
+    job: client::Job,
+    /// By code, name and signature.
+    kernels: BTreeMap<(CodeHash, String, Bytes), KernelRef>,
+    bar: Option<bar::Following>,
+}
+
+impl Job {
+    pub fn new(name: &str, mut job: client::Job) -> Self {
+        job.set_interrupt(on_signal());
+        let monitor = job.monitor();
+        let bar = Some(bar::follow(name, monitor.clone()));
+        Self { driver: Mutex::new(Driver { job, kernels: BTreeMap::new(), bar }), monitor }
+    }
+
+    fn driver(&self) -> PyResult<MutexGuard<'_, Driver>> {
+        let busy = |_| BadInput::new_err("the job is in the middle of a call; use one thread");
+        self.driver.try_lock().map_err(busy)
+    }
+
+    fn call<T: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&mut client::Job) -> client::Result<T> + Send,
+    ) -> PyResult<T> {
+        let job = &mut self.driver()?.job;
+        blocking(py, || call(job))
+    }
+
+    fn field(&self, py: Python<'_>, name: &str, layout: Layout) -> PyResult<Field> {
+        self.call(py, |job| job.field(name, layout)).map(Field)
+    }
+}
+
+#[pymethods]
+impl Job {
+    #[staticmethod]
+    fn reference(name: &str) -> Self {
+        let loader = Arc::new(Loader::for_reference(Registry::default()));
+        Self::new(name, client::Job::reference(loader))
+    }
+
+    fn id(&self) -> PyResult<Option<u64>> {
+        Ok(self.driver()?.job.id().map(|id| id.0))
+    }
+
+    fn partitions(&self) -> PyResult<Vec<u32>> {
+        Ok(self.driver()?.job.structure().partitions().iter().map(|id| id.0).collect())
+    }
+
+    fn iteration(&self) -> PyResult<u64> {
+        Ok(self.driver()?.job.iteration().0)
+    }
+
+    fn is_catching_up(&self) -> PyResult<bool> {
+        Ok(self.driver()?.job.is_catching_up())
+    }
+
+    fn is_in_loop(&self) -> PyResult<bool> {
+        Ok(self.driver()?.job.is_in_loop())
+    }
+
+    /// Any thread may ask.
+    fn committed(&self) -> u64 {
+        self.monitor.progress().iterations.0
+    }
+
+    fn expect(&self, iterations: u64) {
+        self.monitor.expect(Some(Iteration(iterations)));
+    }
+
+    fn grid(
+        &self,
+        py: Python<'_>,
+        tiles: Vec<u32>,
+        periodic: Vec<bool>,
+        width: u32,
+        corners: bool,
+        sea: Vec<bool>,
+    ) -> PyResult<Topology> {
+        let grid = Grid { tiles, periodic, width, corners };
+        self.call(py, |job| job.masked_grid(grid, &sea)).map(Topology)
+    }
+
+    fn graph(&self, py: Python<'_>) -> PyResult<Topology> {
+        self.call(py, client::Job::graph).map(Topology)
+    }
+
+    fn edit(
+        &self,
+        py: Python<'_>,
+        remove_edges: Edges,
+        remove: Vec<u32>,
+        add: Vec<u32>,
+        add_edges: Edges,
+    ) -> PyResult<()> {
+        let edge =
+            |(graph, from, to): (Topology, _, _)| graph.0.edge(PartitionId(from), PartitionId(to));
+        let [remove_edges, add_edges] =
+            [remove_edges, add_edges].map(|edges| edges.into_iter().map(edge).collect());
+        let [remove, add] = [remove, add].map(partitions);
+        self.call(py, |job| job.edit(Edit { remove_edges, remove, add, add_edges }))
+    }
+
+    fn set(&self, py: Python<'_>, members: Vec<u32>) -> PyResult<Set> {
+        self.call(py, |job| job.set(partitions(members))).map(Set)
+    }
+
+    fn tiled(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        items: &str,
+        grid: Topology,
+        shape: Vec<u64>,
+    ) -> PyResult<Field> {
+        self.field(py, name, Layout::Tiled { dtype: dtype(items)?, grid: grid.0.id(), shape })
+    }
+
+    fn local(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        items: &str,
+        shape: Option<Vec<u64>>,
+    ) -> PyResult<Field> {
+        let dtype = dtype(items)?;
+        self.field(
+            py,
+            name,
+            shape.map_or(Layout::List(dtype), |shape| Layout::Array { dtype, shape }),
+        )
+    }
+
+    fn messages(&self, py: Python<'_>, name: &str) -> PyResult<Field> {
+        self.field(py, name, Layout::Messages)
+    }
+
+    /// Gives `launch` its kernel, which is shipped and declared unless it has been.
+    fn declare(
+        &self,
+        py: Python<'_>,
+        launch: &mut Launch,
+        name: String,
+        code: &[u8],
+        native: bool,
+    ) -> PyResult<()> {
+        let Driver { job, kernels, .. } = &mut *self.driver()?;
+        let hash = blocking(py, || job.ship(Bytes::copy_from_slice(code)))?;
+        let key = (hash, name.clone(), Bytes::from(launch.signature.encode()));
+        if !kernels.contains_key(&key) {
+            let source =
+                if native { KernelSource::Native(hash) } else { KernelSource::Python(hash) };
+            let spec = KernelSpec { name, source, config: key.2.clone() };
+            kernels.insert(key.clone(), blocking(py, || job.kernel(spec))?);
+        }
+        launch.kernel = Some(kernels[&key]);
+        Ok(())
+    }
+
+    fn launch(
+        &self,
+        py: Python<'_>,
+        launch: &Launch,
+        params: Vec<Object<'_>>,
+    ) -> PyResult<Vec<Value>> {
+        let launch = launch.with(&params)?;
+        Ok(self.call(py, |job| job.launch(&launch))?.into_iter().map(Value).collect())
+    }
+
+    fn compute(&self, py: Python<'_>, name: &str, a: Object<'_>, b: Object<'_>) -> PyResult<Value> {
+        let (arithmetic, a, b) = (arithmetic(name)?, operand(&a)?, operand(&b)?);
+        self.call(py, |job| job.compute(arithmetic, a, b)).map(Value)
+    }
+
+    fn read(&self, py: Python<'_>, value: Value) -> PyResult<f64> {
+        Ok(self.call(py, |job| job.read(value.0))?.f64())
+    }
+
+    fn variable(&self, py: Python<'_>, initial: Object<'_>) -> PyResult<Variable> {
+        let initial = operand(&initial)?;
+        self.call(py, |job| job.variable(initial)).map(Variable)
+    }
+
+    fn get(&self, py: Python<'_>, variable: Variable) -> PyResult<Value> {
+        self.call(py, |job| job.get(variable.0)).map(Value)
+    }
+
+    fn assign(&self, py: Python<'_>, variable: Variable, to: Object<'_>) -> PyResult<()> {
+        let to = operand(&to)?;
+        self.call(py, |job| job.assign(variable.0, to))
+    }
+
+    fn begin_repeat(&self, py: Python<'_>) -> PyResult<()> {
+        self.call(py, client::Job::begin_repeat)
+    }
+
+    fn end_repeat(&self, py: Python<'_>, done: Object<'_>, rounds_max: u32) -> PyResult<()> {
+        let done = operand(&done)?;
+        self.call(py, |job| job.end_repeat(done, rounds_max))
+    }
+
+    fn end_iteration(&self, py: Python<'_>) -> PyResult<()> {
+        self.call(py, client::Job::end_iteration)
+    }
+
+    fn upload(&self, py: Python<'_>, field: Field, pieces: Pieces<'_>) -> PyResult<()> {
+        let copy =
+            |(id, piece): (u32, Bound<'_, PyBytes>)| (PartitionId(id), piece.as_bytes().to_vec());
+        let pieces: Vec<_> = pieces.into_iter().map(copy).collect();
+        self.call(py, |job| job.upload(field.0, pieces))
+    }
+
+    fn fetch<'py>(
+        &self,
+        py: Python<'py>,
+        field: Field,
+        some: Option<Vec<u32>>,
+    ) -> PyResult<Pieces<'py>> {
+        let pieces = self.call(py, |job| match some {
+            Some(some) => job.fetch_from(field.0, &partitions(some)),
+            None => job.fetch(field.0),
+        })?;
+        Ok(pieces.into_iter().map(|(id, piece)| (id.0, PyBytes::new(py, &piece))).collect())
+    }
+
+    fn wait(&self, py: Python<'_>) -> PyResult<()> {
+        self.call(py, client::Job::wait)
+    }
+
+    fn finish(&self, py: Python<'_>) -> PyResult<()> {
+        self.call(py, client::Job::finish)
+    }
+
+    /// Stops driving. With a reason, the job fails unless it has ended.
+    fn leave(&self, py: Python<'_>, reason: Option<String>) -> PyResult<()> {
+        let Driver { job, bar, .. } = &mut *self.driver()?;
+        py.detach(|| {
+            reason.into_iter().for_each(|reason| job.fail(reason));
+            job.detach();
+            *bar = None;
+        });
+        Ok(())
+    }
+}

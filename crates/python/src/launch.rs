@@ -1,0 +1,101 @@
+//! A launch, built once from its arguments and issued many times.
+
+use pyo3::prelude::*;
+use stencil_client::{self as client, FieldRef, KernelRef, Param, SetRef, TopologyRef};
+use stencil_kernels::{Argument, Signature};
+use stencil_model::Reduce;
+
+use crate::convert::{self, BadInput, Field, Set, Topology};
+
+/// Takes a kernel's arguments in order, and is then declared on its job.
+#[pyclass]
+#[derive(Default)]
+pub struct Launch {
+    pub signature: Signature,
+    pub kernel: Option<KernelRef>,
+    over: Option<SetRef>,
+    reads: Vec<FieldRef>,
+    writes: Vec<FieldRef>,
+    halos: Vec<(FieldRef, TopologyRef)>,
+    /// For each parameter, whether it is an integer.
+    integers: Vec<bool>,
+    reductions: Vec<Reduce>,
+}
+
+#[pymethods]
+impl Launch {
+    #[new]
+    fn new(reductions: Vec<String>) -> PyResult<Self> {
+        let reductions = reductions.iter().map(|name| convert::reduce(name));
+        Ok(Self { reductions: reductions.collect::<PyResult<_>>()?, ..Self::default() })
+    }
+
+    fn over(&mut self, set: Set) {
+        self.over = Some(set.0);
+    }
+
+    fn field(&mut self, field: Field, writes: bool, padded_through: Option<Topology>) {
+        let padded = padded_through.map(|grid| place(&mut self.halos, (field.0, grid.0))).is_some();
+        self.signature.0.push(if writes {
+            self.writes.push(field.0);
+            Argument::Write { index: self.writes.len() - 1, padded }
+        } else {
+            Argument::Read { index: place(&mut self.reads, field.0), padded }
+        });
+    }
+
+    fn halos(&mut self, field: Field, through: Topology, dtype: &str) -> PyResult<()> {
+        let index = place(&mut self.halos, (field.0, through.0));
+        self.signature.0.push(Argument::Halos { index, dtype: convert::dtype(dtype)? });
+        Ok(())
+    }
+
+    fn outbox(&mut self, field: Field, through: Topology, dtype: &str) -> PyResult<()> {
+        let (index, topology, dtype) = (self.writes.len(), through.0.id(), convert::dtype(dtype)?);
+        self.writes.push(field.0);
+        self.signature.0.push(Argument::Outbox { index, topology, dtype });
+        Ok(())
+    }
+
+    fn param(&mut self, integer: bool) {
+        let index = self.integers.len();
+        self.integers.push(integer);
+        let argument = if integer { Argument::Integer { index } } else { Argument::Real { index } };
+        self.signature.0.push(argument);
+    }
+
+    fn task(&mut self) {
+        self.signature.0.push(Argument::Task);
+    }
+}
+
+impl Launch {
+    pub fn with(&self, params: &[Bound<'_, PyAny>]) -> PyResult<client::Launch> {
+        let params = params.iter().zip(&self.integers).map(|(param, &is_integer)| {
+            if is_integer { integer(param) } else { convert::operand(param) }
+        });
+        Ok(client::Launch {
+            kernel: self.kernel.expect("a launch is declared before it is issued"),
+            over: self.over,
+            reads: self.reads.clone(),
+            writes: self.writes.clone(),
+            halos: self.halos.clone(),
+            params: params.collect::<PyResult<_>>()?,
+            reductions: self.reductions.clone(),
+        })
+    }
+}
+
+fn integer(param: &Bound<'_, PyAny>) -> PyResult<Param> {
+    let too_large =
+        |_| BadInput::new_err(format!("{param} does not fit in a signed 64-bit integer"));
+    param.extract::<i64>().map(Param::from).map_err(too_large)
+}
+
+/// Where `item` is in `list`, to which it is added if need be.
+fn place<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+    list.iter().position(|listed| *listed == item).unwrap_or_else(|| {
+        list.push(item);
+        list.len() - 1
+    })
+}

@@ -1,0 +1,20 @@
+//! `stencil._native`, the native half of the Python package. Users see only the Python half.
+#![cfg(feature = "extension")]
+
+mod convert;
+mod host;
+mod job;
+mod launch;
+mod venue;
+
+use pyo3::prelude::*;
+
+#[pymodule]
+fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add("WIRE_VERSION", stencil_kernels::python::WIRE_VERSION)?;
+    module.add_class::<host::Host>()?;
+    module.add_class::<job::Job>()?;
+    module.add_class::<launch::Launch>()?;
+    module.add_class::<venue::Cluster>()?;
+    module.add_function(wrap_pyfunction!(venue::main, module)?)
+}

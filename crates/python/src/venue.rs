@@ -1,0 +1,78 @@
+//! Clusters, and the `stencil` command.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+use pyo3::prelude::*;
+use stencil_cli::{Program, Registry, Shape, TemporaryCluster};
+use stencil_client::{self as client, Key, job_spec};
+use stencil_model::Iteration;
+
+use crate::convert::{blocking, exception, on_signal};
+use crate::job::Job;
+
+fn program(python: OsString) -> Program {
+    Program::new([python, "-P".into(), "-m".into(), "stencil".into()])
+}
+
+/// Runs the command line `args`. Copies of the command are started through `python`.
+#[pyfunction]
+pub fn main(py: Python<'_>, python: OsString, args: Vec<OsString>) -> u8 {
+    py.detach(|| stencil_cli::main_as(program(python), args, Registry::default()))
+}
+
+/// What a job asks for, as attributes.
+#[derive(FromPyObject)]
+pub struct Wishes {
+    name: String,
+    workers: Option<u32>,
+    spares: u32,
+    iterations: Option<u64>,
+    checkpoint_every_ms: Option<u64>,
+}
+
+#[pyclass]
+pub struct Cluster {
+    cluster: client::Cluster,
+    temporary: Option<TemporaryCluster>,
+}
+
+#[pymethods]
+impl Cluster {
+    #[new]
+    fn connect(py: Python<'_>, folder: PathBuf) -> PyResult<Self> {
+        let cluster = blocking(py, || client::Cluster::connect(folder))?;
+        Ok(Self { cluster: cluster.with_interrupt(on_signal()), temporary: None })
+    }
+
+    /// Starts a cluster on this host, which lasts until `close`.
+    #[staticmethod]
+    fn temporary(py: Python<'_>, python: OsString, shape: [Option<u32>; 4]) -> PyResult<Self> {
+        let [controllers, machines, workers, cores] = shape;
+        let shape = Shape { controllers, machines, workers, cores };
+        let started = py.detach(|| TemporaryCluster::start(&program(python), &shape));
+        let temporary = started.map_err(|error| exception(error.exit as u8, error.message))?;
+        let folder = temporary.folder().into();
+        Ok(Self { temporary: Some(temporary), ..Self::connect(py, folder)? })
+    }
+
+    fn id(&self) -> &str {
+        self.cluster.id()
+    }
+
+    fn open(&self, py: Python<'_>, wishes: Wishes) -> PyResult<Job> {
+        let mut spec = job_spec(&wishes.name);
+        (spec.workers, spec.spares) = (wishes.workers, wishes.spares);
+        spec.iterations = wishes.iterations.map(Iteration);
+        spec.checkpoint_every_ms = wishes.checkpoint_every_ms;
+        Ok(Job::new(&wishes.name, blocking(py, || self.cluster.open(spec))?))
+    }
+
+    fn cancel(&self, py: Python<'_>, name: &str) -> PyResult<()> {
+        blocking(py, || self.cluster.cancel(name, Key::Fresh))
+    }
+
+    fn close(&mut self, py: Python<'_>) {
+        py.detach(|| self.temporary = None);
+    }
+}

@@ -1,0 +1,86 @@
+"""A tsunami crosses the Pacific: Fortran kernels, a CFL-steered step, and a solver on the workers.
+
+stencil run examples/ocean/ocean.py -- --output ocean.zarr --picture ocean.png
+"""
+
+import argparse
+import hashlib
+from pathlib import Path
+
+import numpy as np
+
+import stencil
+import world
+from model import DEPTH, GRAVITY, Basin, Model
+
+COURANT = 2.0
+TILE_DEGREES = 20
+
+
+def check_wave_speed(kernels):
+    """In a straight channel, a long wave must travel at the square root of g times the depth."""
+    cells, dx, speed = 200, 10e3, np.sqrt(GRAVITY * DEPTH)
+    channel = Basin(np.ones((4, cells), bool), np.full(4, dx), np.full(4, dx), dx, np.zeros(4))
+    angle = 2 * np.pi * np.arange(cells) / cells
+    eta, u = 0.1 * np.cos(angle), 0.1 * np.cos(angle + np.pi / cells) * speed / DEPTH
+    with stencil.Job() as job:
+        model = Model(job, kernels, channel, (1, 4), eta, u)
+        for _ in job.steps(30):
+            model.step(COURANT)
+        turned = -np.angle(np.fft.rfft(model.eta.fetch()[0])[1])
+        measured = turned / (2 * np.pi) * cells * dx / float(model.time)
+    print(f"wave speed {measured:.2f} m/s; in theory {speed:.2f}")
+    assert abs(measured / speed - 1) < 0.002
+
+
+def tsunami(kernels, degrees, hours, store):
+    latitude, longitude = world.coordinates(degrees)
+    tiles = (2 * world.LATITUDE_MAX // TILE_DEGREES, 360 // TILE_DEGREES)
+    with stencil.Job() as job:
+        model = Model(job, kernels, world.basin(degrees), tiles, world.bump(degrees, 36, 146, 3))
+        before = model.volume()
+        output = store and job.output(
+            store,
+            model.eta,
+            dims=("lat", "lon"),
+            coords={"lat": latitude, "lon": longitude},
+            attrs={"eta": {"units": "m"}, "time": {"units": "s"}},
+            overwrite=True,
+        )
+        # The driver looks at the clock once in ten steps. In between, the workers are on their own.
+        while model.time < hours * 3600:
+            for _ in range(10):
+                model.step(COURANT)
+                job.end_iteration()
+            if output:
+                output.write(model.time)
+        drift = float(model.volume() / before) - 1
+        rounds = model.solver_rounds / job.iteration
+        print(
+            f"{job.iteration} steps on {len(job.partitions)} tiles, {rounds:.1f} solver rounds each"
+        )
+        print("digest", hashlib.sha256(model.eta.fetch(land=0)).hexdigest())
+    print(f"the wave's volume changed by {drift:.1e} of itself")
+    assert abs(drift) < 1e-12
+    return output and output.path
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--degrees", type=float, default=1.0, choices=[0.25, 0.5, 1.0, 2.0])
+    parser.add_argument("--hours", type=float, default=24)
+    parser.add_argument("--output", help="a Zarr store to write")
+    parser.add_argument("--picture", help="a picture to draw from the output")
+    args = parser.parse_args()
+    if args.picture and not args.output:
+        parser.error("--picture needs --output")
+
+    kernels = stencil.build(Path(__file__).with_name("kernels.f90"))
+    store = tsunami(kernels, args.degrees, args.hours, args.output)
+    check_wave_speed(kernels)
+    if args.picture:
+        world.draw(store, args.degrees, args.picture)
+
+
+if __name__ == "__main__":
+    main()

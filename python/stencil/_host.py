@@ -1,0 +1,137 @@
+"""A host: the process in which one of a worker's threads runs Python kernels."""
+
+import faulthandler
+import io
+import mmap
+import os
+import signal
+import sys
+import traceback
+from typing import Any
+
+import numpy as np
+
+from stencil import _native, _shipping
+from stencil.errors import BadInput
+
+KERNELS_KEPT = 256
+PRINT_BYTES_MAX = 4096
+"""Shorter writes to a pipe are not mixed with those of other processes."""
+
+
+class Labelled(io.TextIOBase):
+    """Prints whole lines, each labelled with the task that printed it."""
+
+    place = ("", 0, 0)
+    unfinished = ""
+
+    def writable(self) -> bool:
+        return True
+
+    def fileno(self) -> int:
+        return 1
+
+    def write(self, text: str) -> int:
+        *lines, self.unfinished = (self.unfinished + text).split("\n")
+        label = "[{}, partition {}, iteration {}] ".format(*self.place)
+        for line in lines:
+            os.write(1, (label + line).encode(errors="replace")[: PRINT_BYTES_MAX - 1] + b"\n")
+        return len(text)
+
+
+def serve(host: _native.Host, printer: Labelled) -> None:
+    kernels: dict[bytes, _shipping.Shipped] = {}
+    while True:
+        key, code, printer.place, arguments, reductions, sized = host.next()
+        kernel = kernels.get(key)
+        if kernel is None and not code:
+            host.needs_code()
+            continue
+        try:
+            if kernel is None:
+                if len(kernels) >= KERNELS_KEPT:
+                    del kernels[next(iter(kernels))]
+                kernel = kernels[key] = load(code)
+            try:
+                result = kernel.function(*arguments)
+            finally:
+                if printer.unfinished:
+                    printer.write("\n")
+            outputs = [(at, to, data) for at in sized for to, data in arguments[at]._outputs()]
+            host.done(terms(result, reductions), outputs)
+        except BadInput as mistake:
+            host.failed(str(mistake))
+        except BaseException as error:
+            host.failed(describe(error, kernel))
+
+
+def load(code: bytes) -> _shipping.Shipped:
+    try:
+        return _shipping.loads(code)
+    except ModuleNotFoundError as error:
+        raise BadInput(missing(error)) from None
+
+
+def missing(error: ModuleNotFoundError) -> str:
+    return (
+        f"it needs the module `{error.name}`, which {sys.executable} on {os.uname().nodename} "
+        "does not have; install it on every machine"
+    )
+
+
+def terms(result: Any, reductions: int) -> list[Any]:
+    """What the kernel returned, as a float or a flat array of them for each reduction."""
+    if reductions == 0:
+        if result is None:
+            return []
+        raise BadInput(
+            "it returned a result, but nothing takes it; write to an argument in place, "
+            "launch it with reduce=, or use map_overlap"
+        )
+    results = result if isinstance(result, tuple) else (result,)
+    if len(results) != reductions or any(each is None for each in results):
+        raise BadInput(f"it must return {reductions} result(s), a number or array for each reduce")
+    return [each if isinstance(each, float) else flat(each) for each in results]
+
+
+def flat(result: Any) -> Any:
+    return np.asarray(result).astype(np.float64, casting="safe", copy=False).ravel()
+
+
+def describe(error: BaseException, kernel: _shipping.Shipped | None) -> str:
+    if kernel is not None:
+        kernel.show_source()
+    frames = error.__traceback__
+    while frames and frames.tb_frame.f_code.co_filename.startswith(os.path.dirname(__file__)):
+        frames = frames.tb_next
+    text = "".join(traceback.format_exception(type(error), error, frames)).rstrip()
+    if isinstance(error, ModuleNotFoundError):
+        return f"{missing(error)}\n{text}"
+    if "read-only" in str(error) or "readonly array" in str(error):
+        text += "\nInputs are read-only; launch with write(field) to change one."
+    return f"\n{text}" if frames else text
+
+
+def map_arena(path: str) -> list[mmap.mmap]:
+    with open(path, "r+b") as file:
+        ways = (mmap.ACCESS_READ, mmap.ACCESS_WRITE)
+        memory = [mmap.mmap(file.fileno(), 0, access=way) for way in ways]
+    for mapping in memory:
+        mapping.madvise(mmap.MADV_DONTDUMP)
+    return memory
+
+
+def main() -> None:
+    version, mailbox, arena = sys.argv[1:]
+    if int(version) != _native.WIRE_VERSION:
+        sys.exit(f"the stencil package in {sys.executable} is from another release than the worker")
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    faulthandler.enable(2)
+    host = _native.Host(mailbox, map_arena(arena))
+    sys.stdin = io.StringIO()
+    sys.stdout = sys.stderr = printer = Labelled()
+    serve(host, printer)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,113 @@
+"""Reads tiles from NumPy, Zarr and NetCDF files."""
+
+import base64
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import numpy as np
+
+from stencil.errors import BadInput
+from stencil.task import Array, Task
+
+
+def no_data(dtype: np.dtype[Any]) -> float:
+    """What stands for land, and for missing items."""
+    return np.nan if dtype.kind == "f" else 0
+
+
+def check_dtype(field: str, dtype: np.dtype[Any], source: str, given: np.dtype[Any]) -> None:
+    """Fails unless `given` fits in `dtype`."""
+    if not np.can_cast(given, dtype, "safe"):
+        raise BadInput(
+            f"`{field}` holds {dtype}, but {source} is {given}, which would lose digits; "
+            "convert it, or declare another dtype"
+        )
+
+
+class Source:
+    """An array in a file. Called as a kernel, it reads one tile."""
+
+    def __init__(self, path: str, variable: str, field: str, shape: tuple[int, ...], dtype: str):
+        self.__name__ = f"read {field}"
+        self._arguments = (path, variable, field, shape, dtype)
+        self._path, self._variable, self._field, self._shape, self._dtype = self._arguments
+        self._found: tuple[tuple[int, ...], np.dtype[Any]] | None = None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Source, self._arguments
+
+    def check_here(self, at: int | None) -> None:
+        """Fails at once on a mistake, if the driver can see the file. Workers check in any case."""
+        if at is not None and at < 0:
+            raise BadInput(f"records are counted from 0, so there is none at {at}")
+        if self._found is None and os.path.exists(self._path):
+            with self._open() as (array, _):
+                self._found = (array.shape, array.dtype)
+        if self._found is not None:
+            self._check(*self._found, at)
+
+    def __call__(self, tile: Array, task: Task, record: int) -> None:
+        at = None if record < 0 else record
+        with self._open() as (array, attributes):
+            self._check(array.shape, array.dtype, at)
+            stored = np.asarray(array[task.index if at is None else (at, *task.index)])
+        tile[...] = stored
+        if tile.dtype.kind == "f":
+            _unpack(tile, stored, attributes)
+
+    def _check(self, shape: tuple[int, ...], dtype: np.dtype[Any], at: int | None) -> None:
+        source = f"`{self._variable}` in {self._path}"
+        check_dtype(self._field, np.dtype(self._dtype), source, dtype)
+        if (shape if at is None else shape[1:]) != self._shape:
+            advice = "; choose a record with at=" if shape[1:] == self._shape else ""
+            raise BadInput(
+                f"`{self._field}` has shape {self._shape}, but {source} has {shape}{advice}"
+            )
+        if at is not None and at >= shape[0]:
+            raise BadInput(f"{source} has {shape[0]} records, so there is none at {at}")
+
+    @contextmanager
+    def _open(self) -> Iterator[tuple[Any, dict[str, Any]]]:
+        path = self._path
+        try:
+            if path.endswith(".npy"):
+                yield np.load(path, mmap_mode="r"), {}
+            elif os.path.isdir(path):
+                import zarr
+
+                found = zarr.open(path, mode="r")
+                array = found if isinstance(found, zarr.Array) else self._pick(found)
+                yield array, dict(array.attrs)
+            else:
+                os.stat(path)
+                import netCDF4
+
+                with netCDF4.Dataset(path) as dataset:
+                    dataset.set_auto_maskandscale(False)
+                    variable = self._pick(dataset.variables)
+                    yield variable, vars(variable)
+        except OSError as error:
+            raise BadInput(f"cannot read {path} on {os.uname().nodename}: {error}") from None
+
+    def _pick(self, variables: Any) -> Any:
+        if self._variable not in variables:
+            names = ", ".join(sorted(variables))
+            raise BadInput(f"{self._path} has no variable `{self._variable}`, only {names}")
+        return variables[self._variable]
+
+
+def _unpack(tile: Array, stored: Array, attributes: dict[str, Any]) -> None:
+    """Follows the CF conventions for packed and missing items, as xarray does."""
+    if "scale_factor" in attributes:
+        tile *= attributes["scale_factor"]
+    if "add_offset" in attributes:
+        tile += attributes["add_offset"]
+    for name in ("_FillValue", "missing_value"):
+        missing = attributes.get(name)
+        if isinstance(missing, str):
+            # In Zarr v3, xarray writes a float's bytes in base 64.
+            missing = np.frombuffer(base64.b64decode(missing), "<f8")
+        if missing is not None:
+            tile[np.isin(stored, missing)] = np.nan

@@ -1,0 +1,69 @@
+"""Runs a driver script as `python` would, with short errors and Stencil's exit codes."""
+
+import os
+import runpy
+import signal
+import sys
+import threading
+import traceback
+
+from stencil.errors import Error
+
+INTERRUPTED = 130
+DEAF_AFTER_S = 1.0
+
+
+def main() -> int:
+    sys.argv = sys.argv[1:]
+    script = os.path.abspath(sys.argv[0])
+    sys.path.insert(0, os.path.dirname(script))
+    if os.environ.get("STENCIL_REFERENCE"):
+        exit_if_deaf_to_interrupt()
+    try:
+        runpy.run_path(script, run_name="__main__")
+    except KeyboardInterrupt:
+        return INTERRUPTED
+    except Error as error:
+        print(f"error: {error}", file=sys.stderr)
+        if error.exit_code == 2:
+            print_users_frames(error)
+        return error.exit_code
+    except Exception as error:
+        print("Traceback (most recent call last):", file=sys.stderr)
+        print_users_frames(error)
+        print("".join(traceback.format_exception_only(error)), end="", file=sys.stderr)
+        return 1
+    return 0
+
+
+def exit_if_deaf_to_interrupt() -> None:
+    """The reference run hears Ctrl-C only between statements, and a kernel may never return."""
+    heard = threading.Event()
+    signals, wakeup = os.pipe()
+    os.set_blocking(wakeup, False)
+
+    def hear(number: int, frame: object) -> None:
+        heard.set()
+        raise KeyboardInterrupt
+
+    def watch() -> None:
+        while True:
+            if os.read(signals, 1)[0] == signal.SIGINT and not heard.wait(DEAF_AFTER_S):
+                sys.stdout.flush()
+                os._exit(INTERRUPTED)
+
+    if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+        signal.signal(signal.SIGINT, hear)
+        signal.set_wakeup_fd(wakeup)
+        threading.Thread(target=watch, daemon=True).start()
+
+
+def print_users_frames(error: Exception) -> None:
+    ours = (os.path.dirname(__file__) + os.sep, "<frozen ")
+    frames = traceback.extract_tb(error.__traceback__)
+    frames[:] = [frame for frame in frames if not frame.filename.startswith(ours)]
+    print("".join(frames.format()), end="", file=sys.stderr)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

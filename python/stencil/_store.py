@@ -1,0 +1,213 @@
+"""The driver's part of a Zarr store: its metadata, and how many records that shows."""
+
+from __future__ import annotations
+
+import json
+import os
+import secrets
+import shutil
+import threading
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from stencil._records import TIME_CHUNK, chunk_shape
+from stencil._tiling import Tiling
+from stencil.errors import BadInput, Refused
+
+if TYPE_CHECKING:
+    from stencil.fields import TiledField
+
+Json: TypeAlias = dict[str, Any]
+
+_OWNER = "stencil_job"
+_WORKSPACE = "time/.job-"
+
+
+def describe(
+    tiling: Tiling,
+    fields: Sequence[TiledField],
+    dims: Sequence[str] | None,
+    coords: Mapping[str, ArrayLike],
+    attrs: Mapping[str, Mapping[str, Any]],
+) -> dict[str, Json]:
+    """The metadata of every array in an empty store, by name."""
+    axes = len(tiling.shape)
+    dims = list(dims or "uvwzyx"[-axes:])
+    if len(dims) != axes:
+        raise BadInput(f"the grid has {axes} axes, but dims is {dims}")
+    names = ["time", "iteration", *coords, *(field.name for field in fields)]
+    if len(set(names)) < len(names) or any("/" in name or name[:1] in "." for name in names):
+        raise BadInput(f"an output's arrays need distinct names that suit a folder, not {names}")
+    arrays = {
+        "time": _array([0], [TIME_CHUNK], np.dtype("float64"), ["time"]),
+        "iteration": _array([0], [TIME_CHUNK], np.dtype("int64"), ["time"]),
+    }
+    for name, given in coords.items():
+        values = np.asarray(given)
+        length = tiling.shape[dims.index(name)] if name in dims else None
+        if values.shape != (length,) or values.dtype.kind not in "iuf":
+            raise BadInput(
+                f"the coordinate `{name}` must be a number for each cell along one of {dims}"
+            )
+        arrays[name] = _array([values.size], [values.size], values.dtype, [name])
+    for field in fields:
+        extra = field.shape[axes:]
+        named = ["time", *dims, *(f"{field.name}_{axis}" for axis in range(len(extra)))]
+        chunk = [1, *chunk_shape(tiling), *extra]
+        arrays[field.name] = _array([0, *field.shape], chunk, field.dtype, named)
+        arrays[field.name]["attributes"]["coordinates"] = "iteration"
+    for name, attributes in attrs.items():
+        if name not in arrays:
+            raise BadInput(f"there are attrs for `{name}`, but the output holds {names}")
+        arrays[name]["attributes"].update(attributes)
+    return arrays
+
+
+def _array(
+    shape: Sequence[int], chunk: Sequence[int], dtype: np.dtype[Any], dims: list[str]
+) -> Json:
+    return {
+        "zarr_format": 3,
+        "node_type": "array",
+        "shape": list(shape),
+        "data_type": dtype.name,
+        "chunk_grid": {"name": "regular", "configuration": {"chunk_shape": list(chunk)}},
+        "chunk_key_encoding": {"name": "default", "configuration": {"separator": "/"}},
+        "fill_value": "NaN" if dtype.kind == "f" else 0,
+        "codecs": [{"name": "bytes", "configuration": {"endian": "little"}}],
+        "dimension_names": dims,
+        "attributes": {},
+    }
+
+
+class Store:
+    """Creates a store, or takes over the one that an earlier driver of the same job left."""
+
+    def __init__(
+        self,
+        path: str,
+        identity: str,
+        arrays: dict[str, Json],
+        coords: Mapping[str, ArrayLike],
+        overwrite: bool,
+    ) -> None:
+        self._root, self._identity, self._arrays = Path(path), identity, arrays
+        self.workspace = _WORKSPACE + identity
+        """Where the job keeps its notes. Inside an array, where readers do not look."""
+        self._drafts = self._root / self.workspace / f"driver-{secrets.token_hex(8)}"
+        self._lock = threading.Lock()
+        self._records = 0
+        with self._explained():
+            if self._read_root().get("attributes", {}).get(_OWNER) == identity:
+                self._take_over()
+            else:
+                self._clear(overwrite)
+                self._create(coords)
+
+    def publish(self, records: int) -> None:
+        """Shows this many records, unless more are shown already."""
+        with self._lock, self._explained():
+            if records > self._records:
+                self._write_metadata(records)
+
+    def tidy(self) -> None:
+        """Removes the notes, once the job has finished."""
+        shutil.rmtree(self._root / self.workspace, ignore_errors=True)
+
+    def _take_over(self) -> None:
+        # An earlier driver may only be paused. Without its drafts it can never rename one into
+        # place, so it cannot shorten the store.
+        for drafts in (self._root / self.workspace).glob("driver-*"):
+            shutil.rmtree(drafts.rename(drafts.with_name(f"old-{drafts.name}")), ignore_errors=True)
+        self._drafts.mkdir(parents=True)
+        # It may also have died between two of the files. Each of them tells the truth.
+        shown = [json.loads((self._root / name / "zarr.json").read_text()) for name in self._arrays]
+        self._write_metadata(max(each["shape"][0] for each in shown if _grows(each)))
+
+    def _clear(self, overwrite: bool) -> None:
+        self._root.mkdir(parents=True, exist_ok=True)
+        entries = list(self._root.iterdir())
+        owners = [notes.name for notes in self._root.glob(_WORKSPACE + "*")]
+        if entries and not owners and _OWNER not in self._read_root().get("attributes", {}):
+            raise BadInput(
+                f"{self._root} holds files that Stencil did not write; choose another folder"
+            )
+        if entries and not overwrite and owners != [Path(self.workspace).name]:
+            raise BadInput(
+                f"{self._root} holds another job's output; move it, or pass overwrite=True"
+            )
+        if (self._root / "zarr.json").exists():
+            # First stop showing records, but stay recognisable.
+            (self._root / "zarr.json").write_text(json.dumps({"attributes": {_OWNER: None}}))
+        for entry in entries:
+            if entry.is_dir() and not entry.is_symlink():
+                shutil.rmtree(entry)
+
+    def _create(self, coords: Mapping[str, ArrayLike]) -> None:
+        self._drafts.mkdir(parents=True)
+        for name in self._arrays:
+            (self._root / name / "c").mkdir(parents=True)
+        for name, values in coords.items():
+            self._replace(
+                f"{name}/c/0", np.asarray(values, self._arrays[name]["data_type"]).tobytes()
+            )
+            self._replace(f"{name}/zarr.json", json.dumps(self._arrays[name]).encode())
+        self._write_metadata(0)
+        _sync(self._root.parent)
+
+    def _write_metadata(self, records: int) -> None:
+        for name, array in self._arrays.items():
+            if _grows(array):
+                array["shape"][0] = records
+                self._replace(f"{name}/zarr.json", json.dumps(array).encode())
+        # Readers take every array's length from this one file, so they all grow at once.
+        consolidated = {"kind": "inline", "must_understand": False, "metadata": self._arrays}
+        root = {"zarr_format": 3, "node_type": "group", "attributes": {_OWNER: self._identity}}
+        self._replace(
+            "zarr.json", json.dumps({**root, "consolidated_metadata": consolidated}).encode()
+        )
+        self._records = records
+
+    def _read_root(self) -> Json:
+        try:
+            return dict(json.loads((self._root / "zarr.json").read_text()))
+        except (FileNotFoundError, ValueError):
+            return {}
+
+    def _replace(self, name: str, content: bytes) -> None:
+        draft = self._drafts / "draft"
+        try:
+            draft.write_bytes(content)
+            _sync(draft)
+            draft.replace(self._root / name)
+        except FileNotFoundError:
+            raise Refused(
+                f"{self._root} was removed, or another driver has taken it over"
+            ) from None
+        _sync((self._root / name).parent)
+
+    @contextmanager
+    def _explained(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise BadInput(
+                f"cannot write the output folder {self._root}: {error.strerror}"
+            ) from None
+
+
+def _grows(array: Json) -> bool:
+    return bool(array["dimension_names"][0] == "time")
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,49 @@
+"""Where a job runs, and under what name. `stencil run` and `stencil submit` say so in variables."""
+
+import itertools
+import os
+import re
+import secrets
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from stencil import _native
+
+_named = itertools.count(1)
+
+
+@dataclass(frozen=True)
+class Wishes:
+    """What a job asks of its cluster."""
+
+    name: str
+    workers: int | None
+    spares: int
+    iterations: int | None
+    checkpoint_every_ms: int | None
+
+
+def job_name(asked: str | None) -> str:
+    """The command line's name, else the script's, else one that no other job has."""
+    if given := os.environ.get("STENCIL_JOB"):
+        nth = next(_named)
+        return given if nth == 1 else f"{given}-{nth}"
+    script = re.sub(r"\W+", "-", Path(sys.argv[0]).stem, flags=re.ASCII).strip("-_")[:40]
+    return asked or f"{script or 'python'}-{secrets.token_hex(3)}"
+
+
+def cluster(folder: str | os.PathLike[str] | None, reference: bool) -> _native.Cluster | None:
+    """Finds or starts the job's cluster. None means the reference run."""
+    os.environ.setdefault("STENCIL_PYTHON", sys.executable)
+    if reference or os.environ.get("STENCIL_REFERENCE"):
+        return None
+    if folder := folder or os.environ.get("STENCIL_CLUSTER"):
+        return _native.Cluster(os.fspath(folder))
+    shape = os.environ.get("STENCIL_SHAPE", ",,,").split(",")
+    return _native.Cluster.temporary(sys.executable, [int(n) if n else None for n in shape])
+
+
+def resolve(path: str | os.PathLike[str]) -> str:
+    """`path` for every machine. A submitted script's paths start where it was submitted."""
+    return os.path.abspath(os.path.join(os.environ.get("STENCIL_SUBMITTED_FROM", ""), path))

@@ -1,0 +1,224 @@
+"""Fields: the job's state, one piece in each partition."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike
+
+from stencil import _input, _native, _venue
+from stencil.errors import BadInput
+from stencil.task import TASK, Array
+
+if TYPE_CHECKING:
+    from stencil.job import Job
+    from stencil.launches import Argument
+    from stencil.topologies import Grid, Topology
+    from stencil.values import Value
+
+_DTYPES = ("uint8", "int32", "uint32", "int64", "uint64", "float32", "float64")
+
+
+class Use(NamedTuple):
+    """How a launch uses a field. `write` and `halo` make these."""
+
+    field: Field
+    writes: bool
+    through: Topology | None
+
+
+@dataclass(frozen=True)
+class Adapted:
+    """The user's `function`, called through one of ours: `adapter(function, *arguments)`."""
+
+    adapter: Callable[..., Any]
+    function: Callable[..., Any]
+
+    def __call__(self, *arguments: Any) -> Any:
+        return self.adapter(self.function, *arguments)
+
+
+class Field:
+    """One mutable object in every partition. As an argument of a launch it is read-only."""
+
+    _handle: _native.Field
+    _topology: Topology | None = None
+
+    def __init__(self, job: Job, name: str, dtype: DTypeLike) -> None:
+        self._job = job
+        self.name = name
+        """What messages and output call it."""
+        self.dtype: np.dtype[Any] = np.dtype(np.dtype(dtype).name)
+        """The type of its items."""
+        if self.dtype.name not in _DTYPES:
+            raise BadInput(f"`{name}` cannot hold {self.dtype}; use one of {', '.join(_DTYPES)}")
+
+    def __repr__(self) -> str:
+        return f"<{type(self).__name__} {self.name}: {self.dtype}>"
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(f"it uses the field `{self.name}` from outside; pass it as an argument")
+
+    def _bind(self, launch: _native.Launch, use: Use) -> None:
+        if use.through is None:
+            launch.field(self._handle, use.writes, None)
+        else:
+            launch.halos(self._handle, use.through._handle, self.dtype.name)
+
+    def _converted(self, values: ArrayLike, shape: tuple[int, ...] | None) -> Array:
+        # A plain number has no dtype of its own.
+        is_number = type(values) is int or (type(values) is float and self.dtype.kind == "f")
+        array = np.asarray(values, self.dtype if is_number else None)
+        if array.size:
+            _input.check_dtype(self.name, self.dtype, "what it was given", array.dtype)
+        if shape is not None and array.ndim == 0:
+            array = np.broadcast_to(array, shape)
+        if array.shape != (shape if shape is not None else (array.size,)):
+            wanted = "one axis" if shape is None else f"shape {shape}"
+            raise BadInput(f"`{self.name}` has {wanted}, but was given shape {array.shape}")
+        return array.astype(self.dtype, copy=False)
+
+
+class TiledField(Field):
+    """One global array, split into a grid's tiles. `Grid.field` makes one."""
+
+    def __init__(self, grid: Grid, name: str, dtype: DTypeLike, extra: tuple[int, ...]) -> None:
+        super().__init__(grid._job, name, dtype)
+        self.grid = self._topology = grid
+        """The grid that splits its leading axes."""
+        self.shape = grid.shape + extra
+        """Its global shape."""
+        self._handle = self._job._native.tiled(name, self.dtype.name, grid._handle, self.shape)
+        self._sources: dict[tuple[str, str], _input.Source] = {}
+
+    def _bind(self, launch: _native.Launch, use: Use) -> None:
+        launch.field(self._handle, use.writes, use.through._handle if use.through else None)
+
+    def upload(self, values: ArrayLike) -> None:
+        """Overwrites it with a global array, or with one number.
+
+        This goes through the controllers' log. Use `read` or a kernel for more than a few
+        hundred megabytes.
+        """
+        array, grid = self._converted(values, self.shape), self.grid
+        pieces = [(each, array[grid.index(each)].tobytes()) for each in grid.partitions]
+        self._job._native.upload(self._handle, pieces)
+
+    def fetch(self, land: float | None = None) -> Array:
+        """Waits for it, and returns the global array.
+
+        Tiles that are not in the job hold `land`: by default NaN, or 0 for integers.
+        """
+        whole = np.full(
+            self.shape, _input.no_data(self.dtype) if land is None else land, self.dtype
+        )
+        for partition, data in self._job._native.fetch(self._handle, self.grid.partitions):
+            tile = whole[self.grid.index(partition)]
+            tile[...] = np.frombuffer(data, self.dtype).reshape(tile.shape)
+        return whole
+
+    def read(
+        self, path: str | os.PathLike[str], variable: str | None = None, *, at: int | None = None
+    ) -> None:
+        """Has each worker read its own tiles from a `.npy` file, a Zarr store or a NetCDF file.
+
+        `variable` names the array, and is this field's name by default. With `at`, the array has
+        one more leading axis, such as time, and that record is read. Every machine must see the
+        file under this path, and it must not change while the job runs.
+        """
+        where = (_venue.resolve(path), variable or self.name)
+        if where not in self._sources:
+            self._sources[where] = _input.Source(*where, self.name, self.shape, self.dtype.name)
+        self._sources[where].check_here(at)
+        record = -1 if at is None else at
+        self._job.launch(self._sources[where], Use(self, True, None), TASK, record)
+
+    def map_overlap(self, function: Callable[..., Array], *arguments: Argument) -> None:
+        """Replaces each tile by `function(padded_tile, *arguments)`.
+
+        The result has the tile's shape, or else the padded shape, and is then trimmed.
+        """
+        grid = self.grid
+        kernel, axes = Adapted(_map_overlap, function), len(grid.shape)
+        self._job.launch(kernel, grid.halo, axes, Use(self, True, grid), *arguments)
+
+    def sum(self) -> Value:
+        """The exact sum of its items, rounded once, as a `Value`."""
+        return self._job.launch(items, self, reduce="sum")
+
+    def min(self) -> Value:
+        """Its least item, as a `Value`."""
+        return self._job.launch(items, self, reduce="min")
+
+    def max(self) -> Value:
+        """Its greatest item, as a `Value`."""
+        return self._job.launch(items, self, reduce="max")
+
+
+class LocalField(Field):
+    """An array or a list in each partition. `Job.array` and `Job.list` make one."""
+
+    def __init__(self, job: Job, name: str, dtype: DTypeLike, shape: tuple[int, ...] | None):
+        super().__init__(job, name, dtype)
+        self.shape = shape
+        """Its shape in each partition; None for a list."""
+        self._handle = job._native.local(name, self.dtype.name, shape)
+
+    def upload(self, pieces: Mapping[int, ArrayLike] | Sequence[ArrayLike] | Array) -> None:
+        """Overwrites it: from a dict by partition, or from a piece for each one in order."""
+        if not isinstance(pieces, Mapping):
+            partitions = self._job.partitions
+            if len(pieces) != len(partitions):
+                count = f"{len(pieces)} pieces for {len(partitions)} partitions"
+                raise BadInput(f"`{self.name}` was given {count}")
+            pieces = dict(zip(partitions, pieces, strict=True))
+        data = [(at, self._converted(pieces[at], self.shape).tobytes()) for at in sorted(pieces)]
+        self._job._native.upload(self._handle, data)
+
+    def fetch(self, partitions: Iterable[int] | None = None) -> dict[int, Array]:
+        """Waits for it, and returns its pieces by partition, in order."""
+        wanted = None if partitions is None else sorted(set(partitions))
+        shape = (-1,) if self.shape is None else self.shape
+        pieces = self._job._native.fetch(self._handle, wanted)
+        return {at: np.frombuffer(data, self.dtype).reshape(shape).copy() for at, data in pieces}
+
+
+class Messages(Field):
+    """An outbox in each partition. Send with `write`, and receive with `halo`."""
+
+    _topology: Topology
+
+    def __init__(self, topology: Topology, name: str, dtype: DTypeLike) -> None:
+        super().__init__(topology._job, name, dtype)
+        self._topology = topology
+        self._handle = self._job._native.messages(name)
+
+    def _bind(self, launch: _native.Launch, use: Use) -> None:
+        if use.writes:
+            launch.outbox(self._handle, self._topology._handle, self.dtype.name)
+        elif use.through is None:
+            raise BadInput(f"send `{self.name}` with write(), or receive it with halo()")
+        else:
+            super()._bind(launch, use)
+
+
+def items(tile: Array) -> Array:
+    """The kernel that contributes every item of a tile."""
+    return tile
+
+
+def _map_overlap(
+    function: Callable[..., Array], width: int, axes: int, padded: Array, *arguments: Any
+) -> None:
+    interior = (slice(width, -width or None),) * axes
+    tile = padded[interior]
+    padded.flags.writeable = False
+    result = function(padded, *arguments)
+    shape = getattr(result, "shape", None)
+    if shape != tile.shape and shape != padded.shape:
+        raise BadInput(f"it returned shape {shape}, not {tile.shape} or, padded, {padded.shape}")
+    np.copyto(tile, result if shape == tile.shape else result[interior], casting="same_kind")

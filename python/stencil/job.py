@@ -1,0 +1,279 @@
+"""A job, as its driver sees it."""
+
+from __future__ import annotations
+
+import builtins
+import itertools
+import os
+import sys
+import traceback
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from typing import Any, Literal, TypeAlias, overload
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike
+
+from stencil import _native, _venue
+from stencil._tiling import Tiling
+from stencil.errors import BadInput, Error
+from stencil.fields import LocalField, TiledField
+from stencil.launches import Argument, Kernel, Launcher
+from stencil.output import Output
+from stencil.topologies import Edges, Graph, Grid, Subset
+from stencil.values import Loop, Value, Variable
+
+Reduce: TypeAlias = Literal["sum", "min", "max"]
+
+
+class Job:
+    """One run of a model. Use it in a `with` block, whose end waits for it and finishes it.
+
+    It runs where `stencil run` or `stencil submit` says. Under plain `python` it runs on the
+    cluster in `STENCIL_CLUSTER`, or else on one that it starts on this machine. An exception in
+    the block fails the job, and Ctrl-C cancels it.
+
+    If the driver dies, run the same script again under the same name. It is given the answers that
+    it had before until it has caught up, so it must not depend on the time or on unseeded chance.
+
+    Args:
+        name: What the cluster calls it. `--name` outranks this.
+        cluster: The folder of the cluster to run on.
+        reference: Run in one process with no scheduler, which defines the right answer.
+        workers: How many workers to wait for; by default all that are idle.
+        spares: How many more to hold idle, to replace lost ones.
+        iterations: How many iterations to expect, for `stencil status`.
+        checkpoint_every: Seconds between checkpoints; by default chosen from their measured cost.
+    """
+
+    def __init__(
+        self,
+        name: str | None = None,
+        *,
+        cluster: str | os.PathLike[str] | None = None,
+        reference: bool = False,
+        workers: int | None = None,
+        spares: int = 0,
+        iterations: int | None = None,
+        checkpoint_every: float | None = None,
+    ) -> None:
+        self.name = _venue.job_name(name)
+        """What the cluster calls it."""
+        every_ms = None if checkpoint_every is None else round(checkpoint_every * 1000)
+        self._cluster = _venue.cluster(cluster, reference)
+        if self._cluster is None:
+            self._native = _native.Job.reference(self.name)
+        else:
+            wishes = _venue.Wishes(self.name, workers, spares, iterations, every_ms)
+            self._native = self._cluster.open(wishes)
+        self._launcher = Launcher(self._native)
+        self._outputs: builtins.list[Output] = []
+        self._is_open = True
+
+    def __enter__(self) -> Job:
+        return self
+
+    def __exit__(self, kind: object, error: BaseException | None, frames: object) -> None:
+        if error is None or (isinstance(error, SystemExit) and not error.code):
+            self.finish()
+        else:
+            self._leave(error)
+
+    def grid(
+        self,
+        shape: Sequence[int],
+        tiles: Sequence[int],
+        *,
+        halo: int = 1,
+        periodic: bool | Sequence[bool] = False,
+        corners: bool = False,
+        mask: ArrayLike | None = None,
+    ) -> Grid:
+        """Declares a grid of `shape` cells, split as evenly as can be into `tiles` on each axis.
+
+        Args:
+            halo: How many cells deep a tile sees into its neighbours.
+            periodic: Whether the axes wrap around: all of them, or each.
+            corners: Whether diagonal neighbours count.
+            mask: True for sea, by cell or by tile. Tiles with no sea are left out of the job.
+        """
+        tiling = Tiling(tuple(map(int, shape)), tuple(map(int, tiles)))
+        return Grid(self, tiling, halo, periodic, corners, mask)
+
+    def graph(self, partitions: int | Iterable[int] = (), edges: Edges = ()) -> Graph:
+        """Declares a directed graph on some partitions, or on so many, adding those that are new.
+
+        Along the edge `(source, reader)`, `reader` sees the halos and messages of `source`.
+        """
+        return Graph(self, range(partitions) if isinstance(partitions, int) else partitions, edges)
+
+    def edit(self, *, remove: Iterable[int] = (), add: Iterable[int] = ()) -> None:
+        """Drops partitions with their data, and adds empty ones, such as flooded tiles."""
+        self._edit([], [*remove], [*add], [])
+
+    def subset(self, partitions: Iterable[int]) -> Subset:
+        """Declares some partitions to launch `over`."""
+        return Subset(self, partitions)
+
+    def array(
+        self, name: str, shape: int | Sequence[int], dtype: DTypeLike = np.float64
+    ) -> LocalField:
+        """Declares an array of one shape in each partition, zero at first."""
+        return LocalField(self, name, dtype, (shape,) if isinstance(shape, int) else tuple(shape))
+
+    def list(self, name: str, dtype: DTypeLike = np.float64) -> LocalField:
+        """Declares a list of any length in each partition, empty at first."""
+        return LocalField(self, name, dtype, None)
+
+    @overload
+    def launch(self, kernel: Kernel, *arguments: Argument, over: Subset | None = None) -> None: ...
+    @overload
+    def launch(
+        self, kernel: Kernel, *arguments: Argument, reduce: Reduce, over: Subset | None = None
+    ) -> Value: ...
+    @overload
+    def launch(
+        self,
+        kernel: Kernel,
+        *arguments: Argument,
+        reduce: tuple[Reduce, ...],
+        over: Subset | None = None,
+    ) -> tuple[Value, ...]: ...
+    def launch(
+        self, kernel: Kernel, *arguments: Argument, reduce: Any = None, over: Subset | None = None
+    ) -> Any:
+        """Calls `kernel(*arguments)` in every partition, or in those of `over`, and does not wait.
+
+        A field arrives as a read-only NumPy view; see `write` and `halo` for more. Numbers and
+        values arrive as numbers. The views are valid until the kernel returns.
+
+        With `reduce`, the kernel returns a number or an array of terms, and the launch returns
+        their exact sum, minimum or maximum as a `Value`. With a tuple, both return tuples.
+        """
+        if reduce is None or isinstance(reduce, str):
+            values = self._launcher.launch(kernel, arguments, reduce, over)
+            return Value(self._native, values[0]) if values else None
+        values = self._launcher.launch(kernel, arguments, tuple(reduce), over)
+        return tuple(Value(self._native, value) for value in values)
+
+    def repeat(self, max_rounds: int = 10_000) -> Loop:
+        """A loop that the workers run by themselves, with no word from the driver::
+
+            with job.repeat(500) as loop:
+                change = job.launch(relax, write(halo(u)), reduce="max")
+                loop.until(change < 1e-9)
+
+        The block runs once here, to record it, so it cannot wait for a value. Use a `variable` to
+        carry one from round to round. Loops nest. The job fails if `max_rounds` are not enough.
+        """
+        return Loop(self._native, max_rounds)
+
+    def variable(self, initial: Value | float) -> Variable:
+        """A value that a `repeat` loop can carry from one round to the next."""
+        return Variable(self._native, initial)
+
+    def steps(self, count: int | None = None) -> Iterator[int]:
+        """Counts from 0, up to `count` if given, and ends an iteration after each step."""
+        if count is not None:
+            self._native.expect(self.iteration + count)
+        for step in itertools.count() if count is None else range(count):
+            yield step
+            self._native.end_iteration()
+
+    def end_iteration(self) -> None:
+        """Ends an iteration, in a loop that does not use `steps`. Progress counts these."""
+        self._native.end_iteration()
+
+    def output(
+        self,
+        path: str | os.PathLike[str],
+        *fields: TiledField,
+        dims: Sequence[str] | None = None,
+        coords: Mapping[str, ArrayLike] | None = None,
+        attrs: Mapping[str, Mapping[str, Any]] | None = None,
+        overwrite: bool = False,
+    ) -> Output:
+        """Starts a Zarr v3 store for `fields` of one grid, in a folder that every machine sees.
+
+        Args:
+            dims: The names of the grid's axes.
+            coords: The coordinates along some of them, by name.
+            attrs: Attributes, such as units, for fields, coordinates and `time`, by name.
+            overwrite: Whether to replace another job's output. Other files are never replaced.
+        """
+        output = Output(
+            self, _venue.resolve(path), fields, dims, coords or {}, attrs or {}, overwrite
+        )
+        self._outputs.append(output)
+        return output
+
+    @property
+    def partitions(self) -> builtins.list[int]:
+        """The ids of the partitions, in order."""
+        return self._native.partitions()
+
+    @property
+    def iteration(self) -> int:
+        """How many iterations the driver has ended. The workers may be far behind."""
+        return self._native.iteration()
+
+    @property
+    def committed(self) -> int:
+        """How many iterations every worker has finished. It never falls."""
+        return self._native.committed()
+
+    @property
+    def is_catching_up(self) -> bool:
+        """Whether an earlier driver of this job got further than this one has yet."""
+        return self._native.is_catching_up()
+
+    def wait(self) -> None:
+        """Waits until the workers have done everything so far."""
+        self._native.wait()
+
+    def finish(self) -> None:
+        """Waits for everything, output included, and ends the job. Fetch its fields first."""
+        if not self._is_open:
+            return
+        try:
+            for output in self._outputs:
+                output.flush()
+            self._native.finish()
+        except BaseException as error:
+            self._leave(error)
+            raise
+        self._leave(None)
+
+    def _edit(self, gone: Any, remove: Any, add: Any, new: Any) -> None:
+        if min((*remove, *add, *(min(edge[1:]) for edge in gone + new)), default=0) < 0:
+            raise BadInput("the ids of partitions start at 0")
+        if remove or add:
+            for output in self._outputs:
+                output._before_edit()
+        self._native.edit(gone, remove, add, new)
+
+    def _leave(self, error: BaseException | None) -> None:
+        if not self._is_open:
+            return
+        self._is_open = False
+        interrupted = isinstance(error, KeyboardInterrupt)
+        try:
+            blamed = error is not None and not interrupted
+            self._native.leave(
+                traceback.format_exception_only(error)[0].strip() if blamed else None
+            )
+            if interrupted and self._cluster is not None:
+                self._cancel(self._cluster)
+        finally:
+            for output in self._outputs:
+                with suppress(Error):
+                    output._close(finished=error is None)
+            if self._cluster is not None:
+                self._cluster.close()
+
+    def _cancel(self, cluster: _native.Cluster) -> None:
+        try:
+            cluster.cancel(self.name)
+            print(f"cancelled the job `{self.name}`", file=sys.stderr)
+        except Error as error:
+            print(f"could not cancel the job `{self.name}`: {error}", file=sys.stderr)

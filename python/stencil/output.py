@@ -1,0 +1,145 @@
+"""Periodic output as Zarr v3.
+
+A record goes through three steps. One launch copies each tile into a staging field, which
+checkpoints keep like any other, and starts writing it in the background. The next launch makes
+sure that it is on disk, writing it from the staging field if need be. Once that is committed, the
+driver lengthens the time axis. Until then readers cannot see the record, whole or not.
+"""
+
+from __future__ import annotations
+
+import secrets
+import threading
+from collections import deque
+from collections.abc import Mapping, Sequence
+from functools import partial
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from stencil import _records, _store
+from stencil.errors import BadInput, Error
+from stencil.fields import TiledField
+from stencil.launches import write
+from stencil.task import TASK
+from stencil.values import Value
+
+if TYPE_CHECKING:
+    from stencil.job import Job
+
+_PUBLISH_EVERY_S = 0.1
+
+
+class Output:
+    """A Zarr store that grows along `time`. `Job.output` makes one.
+
+    Readers see only complete, committed records, once each, whatever crashes. A record appears
+    when the workers have got past the next `write`, after `flush`, or when the job finishes.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        path: str,
+        fields: Sequence[TiledField],
+        dims: Sequence[str] | None,
+        coords: Mapping[str, ArrayLike],
+        attrs: Mapping[str, Mapping[str, Any]],
+        overwrite: bool,
+    ) -> None:
+        grids = {getattr(field, "grid", None) for field in fields}
+        if len(grids) != 1 or None in grids:
+            raise BadInput("an output takes one or more fields, all tiled on the same grid")
+        if any(other.path == path for other in job._outputs):
+            raise BadInput(f"this job already writes to {path}")
+        self.path: str = path
+        """The store's folder."""
+        self._job, self._fields, self._grid = job, fields, fields[0].grid
+        cluster = job._cluster
+        identity = f"{cluster.id()}-{job._native.id()}" if cluster else secrets.token_hex(8)
+        arrays = _store.describe(self._grid._tiling, fields, dims, coords, attrs)
+        self._store = _store.Store(path, identity, arrays, coords, overwrite)
+        prefix = f"output {len(job._outputs)}"
+        self._stamp = job.array(f"{prefix} record", _records.STAMP_ITEMS)
+        self._staged = [
+            TiledField(self._grid, f"{prefix}: {f.name}", f.dtype, f.shape[len(self._grid.shape) :])
+            for f in fields
+        ]
+        self._kernels: tuple[Any, Any] | None = None
+        self._written = self._settled = 0
+        # Once more iterations than the first number are committed, the second is safe to publish.
+        self._due: deque[tuple[int, int]] = deque()
+        self._trouble: Error | None = None
+        self._closing = threading.Event()
+        self._publisher = threading.Thread(target=self._publish_until_closed, daemon=True)
+        self._publisher.start()
+
+    def write(self, time: Value | float | None = None) -> None:
+        """Adds a record of the fields as they are now, at `time` or else at the iteration.
+
+        Neither the driver nor the workers wait for the disk, unless it has not yet taken the
+        record before.
+        """
+        if self._trouble:
+            raise self._trouble
+        if self._job._native.is_in_loop():
+            raise BadInput("cannot write output inside a repeat loop; do it after the loop")
+        time = self._job.iteration if time is None else time
+        time = time if isinstance(time, Value) else float(time)
+        staged = [write(field) for field in (self._stamp, *self._staged)]
+        self._job.launch(self._launches()[0], TASK, self._written, time, *staged, *self._fields)
+        self._note_settled()
+        self._written += 1
+
+    def flush(self) -> None:
+        """Waits until every record is on disk and can be read."""
+        self._settle()
+        self._job.wait()
+        self._store.publish(self._settled)
+
+    def _launches(self) -> tuple[Any, Any]:
+        if self._kernels is None:
+            wet = np.zeros(self._grid.tiles, bool)
+            wet.flat[self._grid.partitions] = True
+            names = tuple(field.name for field in self._fields)
+            plan = _records.Plan(self.path, self._store.workspace, names, self._grid._tiling, wet)
+            self._kernels = (
+                partial(_records.write_output, plan),
+                partial(_records.flush_output, plan),
+            )
+        return self._kernels
+
+    def _settle(self) -> None:
+        if self._settled < self._written:
+            self._job.launch(self._launches()[1], TASK, self._stamp, *self._staged)
+            self._note_settled()
+
+    def _note_settled(self) -> None:
+        self._settled = self._written
+        self._due.append((self._job.iteration, self._settled))
+
+    def _before_edit(self) -> None:
+        """A record is written by the tiles that it was taken from."""
+        self._settle()
+        self._kernels = None
+
+    def _publish_until_closed(self) -> None:
+        try:
+            while not self._closing.wait(_PUBLISH_EVERY_S):
+                self._publish_committed()
+        except Error as error:
+            self._trouble = error
+
+    def _publish_committed(self) -> None:
+        committed, records = self._job.committed, 0
+        while self._due and self._due[0][0] < committed:
+            records = self._due.popleft()[1]
+        self._store.publish(records)
+
+    def _close(self, finished: bool) -> None:
+        self._closing.set()
+        self._publisher.join()
+        self._publish_committed()
+        if finished:
+            self._store.tidy()

@@ -1,0 +1,82 @@
+"""What a Python kernel is given, besides arrays and numbers."""
+
+from collections.abc import Sequence
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+Array: TypeAlias = NDArray[Any]
+
+Neighbour: TypeAlias = int | tuple[int, ...]
+"""On a graph, a partition's id. On a grid, its offset on each axis, such as `(-1, 0)`."""
+
+
+class Task:
+    """Where and when a kernel runs. Launch with `stencil.TASK` to get one."""
+
+    __slots__ = ("_spans", "iteration", "partition")
+
+    def __init__(self, partition: int, iteration: int, spans: Sequence[tuple[int, int]]) -> None:
+        self.partition = partition
+        """The partition's id."""
+        self.iteration = iteration
+        """How many iterations have ended."""
+        self._spans = spans
+
+    @property
+    def index(self) -> tuple[slice, ...]:
+        """This tile's place in a global array: `whole[task.index]` has the tile's shape."""
+        return tuple(slice(start, stop) for start, stop in self._spans)
+
+
+class TaskMark:
+    def __repr__(self) -> str:
+        return "stencil.TASK"
+
+
+TASK = TaskMark()
+"""As an argument of a launch, gives a Python kernel its `Task`."""
+
+
+class List:
+    """A list that a kernel may change: in place through `items`, or by assigning to `items`."""
+
+    __slots__ = ("_stored", "items")
+
+    def __init__(self, items: Array) -> None:
+        self.items = self._stored = items
+        """The items, as an array with one axis."""
+
+    def _outputs(self) -> list[tuple[int, bytes]]:
+        if self.items is self._stored:
+            return []
+        return [(0, _encode(self.items, self._stored.dtype, "a list"))]
+
+
+class Outbox:
+    """Takes messages for the partitions that read from this one. It starts empty."""
+
+    __slots__ = ("_dtype", "_sent", "readers")
+
+    def __init__(self, dtype: np.dtype[Any], readers: list[Neighbour]) -> None:
+        self._dtype = dtype
+        self._sent: list[tuple[int, bytes]] = []
+        self.readers = {reader: number for number, reader in enumerate(readers)}
+        """Who can be sent to; iterate over it."""
+
+    def send(self, to: Neighbour, items: ArrayLike) -> None:
+        """Sends `items`, flattened. Several messages to one reader arrive joined."""
+        if to not in self.readers:
+            raise KeyError(f"{to} does not read from this partition; {list(self.readers)} do")
+        self._sent.append((self.readers[to], _encode(items, self._dtype, "an outbox")))
+
+    def _outputs(self) -> list[tuple[int, bytes]]:
+        return self._sent
+
+
+def _encode(items: ArrayLike, dtype: np.dtype[Any], what: str) -> bytes:
+    array = np.asarray(items)
+    if array.size and not np.can_cast(array.dtype, dtype, "same_kind"):
+        raise TypeError(f"{what} of {dtype} cannot take {array.dtype}; convert with astype")
+    return array.astype(dtype, copy=False).tobytes()

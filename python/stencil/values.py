@@ -1,0 +1,177 @@
+"""Reduced values, arithmetic on them, and loops that run on the workers."""
+
+from __future__ import annotations
+
+from numbers import Real
+from types import TracebackType
+from typing import Any, NoReturn
+
+from stencil import _native
+from stencil.errors import BadInput
+
+
+class Value:
+    """A float that the workers will have.
+
+    Passing it to a launch, comparing it or computing with it costs the driver no wait. `float()`,
+    `if`, `while` and formatting wait for it.
+    """
+
+    __slots__ = ("_handle", "_job")
+    __array_ufunc__ = None
+    __hash__ = None  # type: ignore[assignment]
+
+    def __init__(self, job: _native.Job, handle: _native.Value) -> None:
+        self._job, self._handle = job, handle
+
+    def _operand(self) -> _native.Value:
+        return self._handle
+
+    def _compute(self, arithmetic: str, first: Value | float, second: Value | float) -> Value:
+        return Value(self._job, self._job.compute(arithmetic, operand(first), operand(second)))
+
+    def __float__(self) -> float:
+        return self._job.read(self._operand())
+
+    def __int__(self) -> int:
+        return int(float(self))
+
+    def __bool__(self) -> bool:
+        return float(self) != 0
+
+    def __format__(self, spec: str) -> str:
+        return format(float(self), spec)
+
+    def __str__(self) -> str:
+        return str(float(self))
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("it uses a value from outside; pass the value as an argument")
+
+    def __add__(self, other: Value | float) -> Value:
+        return self._compute("add", self, other)
+
+    def __sub__(self, other: Value | float) -> Value:
+        return self._compute("subtract", self, other)
+
+    def __rsub__(self, other: float) -> Value:
+        return self._compute("subtract", other, self)
+
+    def __mul__(self, other: Value | float) -> Value:
+        return self._compute("multiply", self, other)
+
+    def __truediv__(self, other: Value | float) -> Value:
+        return self._compute("divide", self, other)
+
+    def __rtruediv__(self, other: float) -> Value:
+        return self._compute("divide", other, self)
+
+    __radd__ = __add__
+    __rmul__ = __mul__
+
+    def __neg__(self) -> Value:
+        return self * -1.0
+
+    def __abs__(self) -> Value:
+        return self._compute("abs", self, self)
+
+    def sqrt(self) -> Value:
+        """The square root."""
+        return self._compute("sqrt", self, self)
+
+    def min(self, other: Value | float) -> Value:
+        """The smaller of the two. Unlike Python's `min`, it does not wait."""
+        return self._compute("min", self, other)
+
+    def max(self, other: Value | float) -> Value:
+        """The larger of the two. Unlike Python's `max`, it does not wait."""
+        return self._compute("max", self, other)
+
+    def __lt__(self, other: Value | float) -> Value:
+        return self._compute("less", self, other)
+
+    def __le__(self, other: Value | float) -> Value:
+        return self._compute("less_or_equal", self, other)
+
+    def __gt__(self, other: Value | float) -> Value:
+        return self._compute("less", other, self)
+
+    def __ge__(self, other: Value | float) -> Value:
+        return self._compute("less_or_equal", other, self)
+
+    def __eq__(self, other: Value | float) -> Value:  # type: ignore[override]
+        return self._compute("equal", self, other)
+
+    def __ne__(self, other: Value | float) -> Value:  # type: ignore[override]
+        return ~(self == other)
+
+    def __invert__(self) -> Value:
+        return self == 0.0
+
+    def __and__(self, other: Value) -> Value:
+        return ~(~self).max(~other)
+
+    def __or__(self, other: Value) -> Value:
+        return ~(~self).min(~other)
+
+
+class Variable(Value):
+    """A value that can be set again, to carry it from one round of a loop to the next."""
+
+    __slots__ = ("_variable",)
+
+    def __init__(self, job: _native.Job, initial: Value | float) -> None:
+        self._job, self._variable = job, job.variable(operand(initial))
+
+    def _operand(self) -> _native.Value:
+        return self._job.get(self._variable)
+
+    def get(self) -> Value:
+        """What it holds now. A later `set` does not change that."""
+        return Value(self._job, self._operand())
+
+    def set(self, value: Value | float) -> None:
+        """Makes it hold `value` from here on."""
+        self._job.assign(self._variable, operand(value))
+
+
+class Loop:
+    """A loop that runs on the workers; see `Job.repeat`."""
+
+    def __init__(self, job: _native.Job, max_rounds: int) -> None:
+        if not 0 < max_rounds < 2**32:
+            raise BadInput(f"max_rounds must be from 1 to 2**32 - 1, not {max_rounds}")
+        self._job, self._max_rounds = job, max_rounds
+        self._done: _native.Value | float | None = None
+
+    def until(self, done: Value) -> None:
+        """Makes this round the last if `done` is true. The round still runs to its end."""
+        if not isinstance(done, Value):
+            raise BadInput(
+                "until needs a value, such as `residual < 1e-9`, and was given a constant"
+            )
+        if self._done is not None:
+            raise BadInput("a loop has one until; join conditions with | or &")
+        self._done = operand(done)
+
+    def __enter__(self) -> Loop:
+        self._job.begin_repeat()
+        return self
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: object, frames: TracebackType | None
+    ) -> None:
+        if kind is not None:
+            return
+        if self._done is None:
+            raise BadInput("the loop never calls until, so it could never end")
+        self._job.end_repeat(self._done, self._max_rounds)
+
+
+def operand(value: Any) -> _native.Value | float:
+    """`value` as the native half takes it."""
+    if isinstance(value, Value):
+        return value._operand()
+    if isinstance(value, Real):
+        return float(value)
+    raise BadInput(f"expected a number or a value, not {type(value).__name__}")
