@@ -1,6 +1,7 @@
 //! `stencil bench`.
 
 mod job;
+mod patch;
 mod random;
 mod workload;
 
@@ -14,6 +15,8 @@ pub(crate) enum Bench {
     Ocean(workload::OceanArgs),
     /// Check a cluster against the reference run, with random programs
     Random(random::Args),
+    /// Measure the CPU and bytes that moving partitions costs, beside a rebuild
+    Patch(patch::Args),
 }
 
 impl Bench {
@@ -22,6 +25,7 @@ impl Bench {
             Self::Ring(args) => workload::ring(args, context),
             Self::Ocean(args) => workload::ocean(args, context),
             Self::Random(args) => random::run(args, context),
+            Self::Patch(args) => patch::run(args, context),
         }
     }
 }

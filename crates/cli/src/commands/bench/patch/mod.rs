@@ -1,0 +1,97 @@
+//! `stencil bench patch`: the CPU that a patch costs, beside that of building everything afresh.
+
+mod cast;
+mod rig;
+mod script;
+
+use rig::{Cost, Rig, Tasks};
+use serde::Serialize;
+
+use crate::{Context, Error, Result};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// How many partitions the job has.
+    #[arg(long, default_value_t = 24_000, value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
+    partitions: u32,
+    /// How many workers it runs on.
+    #[arg(long, default_value_t = 1_200, value_parser = clap::value_parser!(u32).range(2..=1_000_000))]
+    total_workers: u32,
+    /// How many partitions each patch moves.
+    #[arg(long = "move", default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..))]
+    moved: u32,
+    /// How many controllers apply the log.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=5))]
+    controllers: u32,
+    /// How many patches to make. The median is reported.
+    #[arg(long, default_value_t = 9, value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    patches: u32,
+}
+
+#[derive(Serialize)]
+struct Report {
+    bench: &'static str,
+    partitions: u32,
+    total_workers: u32,
+    controllers: u32,
+    moved: u32,
+    /// From the request to the commit, on every controller and worker.
+    patch_us: u64,
+    patch_worst_us: u64,
+    /// Between the leader and the workers, and to each follower.
+    patch_bytes: u64,
+    /// A rollback, which builds and installs every share and template again.
+    rebuild_us: u64,
+    rebuild_bytes: u64,
+    /// The job's start, which also makes the first placement.
+    install_us: u64,
+    patch: Cost,
+    rebuild: Cost,
+    install: Cost,
+}
+
+pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
+    let Args { partitions, total_workers, moved, controllers, patches } = args;
+    if moved > partitions {
+        return Err(Error::bad_input("--move cannot be more than --partitions"));
+    }
+    let mut rig = Rig::new(controllers, total_workers)?;
+    // A block becomes a template when it recurs.
+    let start =
+        script::declarations(partitions).into_iter().chain([script::step(), script::step()]);
+    rig.issue(start.collect());
+    let install = rig.settle(Tasks::Held)?;
+    rig.finish_iterations(2)?;
+
+    let mut costs = (0..patches).map(|_| rig.patch(moved)).collect::<Result<Vec<_>>>()?;
+    costs.sort_by_key(Cost::total_us);
+    let (patch, worst) = (costs[costs.len() / 2], costs[costs.len() - 1]);
+    // Workers check every halo's origin, so this fails unless the patched routes are right.
+    rig.issue(vec![script::step()]);
+    rig.finish_iterations(3)?;
+    let rebuild = rig.roll_back()?;
+
+    let report = Report {
+        bench: "patch",
+        partitions,
+        total_workers,
+        controllers,
+        moved,
+        patch_us: patch.total_us(),
+        patch_worst_us: worst.total_us(),
+        patch_bytes: patch.bytes,
+        rebuild_us: rebuild.total_us(),
+        rebuild_bytes: rebuild.bytes,
+        install_us: install.total_us(),
+        patch,
+        rebuild,
+        install,
+    };
+    context.emit(&report, || {
+        format!(
+            "{partitions} partitions on {total_workers} workers, with {controllers} controllers\n\
+             move {moved}: {patch}\nrebuild: {rebuild}\nfirst install: {install}"
+        )
+    });
+    Ok(())
+}
