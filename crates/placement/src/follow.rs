@@ -6,7 +6,7 @@ use stencil_model::{Change, Declaration, Edit, PartitionId, Structure};
 
 use crate::graph::neighbours;
 use crate::plan::Draft;
-use crate::{Move, Patches, Placement, layout};
+use crate::{Patches, Placement, layout};
 
 impl Placement {
     /// Applies a checked `change` to `structure`, and places any new partitions. The job must have
@@ -59,9 +59,7 @@ impl Placement {
             draft.adopt(orphans).expect("a partition of no known size fits anywhere");
             draft.finish().moves
         };
-        for Move { partition, to } in moves {
-            self.assign(partition, to);
-        }
+        self.assign_all(&moves);
     }
 }
 

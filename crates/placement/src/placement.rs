@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stencil_model::{PartitionId, Structure};
 
 use crate::tree::Tree;
-use crate::{Arrival, Epoch, MemberId, Routes, SharePatch};
+use crate::{Arrival, Epoch, MemberId, Move, Routes, SharePatch};
 
 /// What a worker offers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +59,18 @@ pub(crate) struct Member {
     pub partitions: BTreeSet<PartitionId>,
     /// Its work, in average partitions. That is their count, until the balancer learns better.
     pub fill: u64,
+}
+
+impl Member {
+    fn gain(&mut self, partition: PartitionId) {
+        self.partitions.insert(partition);
+        self.fill += 1;
+    }
+
+    fn lose(&mut self, partition: PartitionId) {
+        self.partitions.remove(&partition);
+        self.fill = if self.partitions.is_empty() { 0 } else { self.fill.saturating_sub(1) };
+    }
 }
 
 impl Placement {
@@ -134,36 +146,40 @@ impl Placement {
         patches
     }
 
-    /// Gives `partition` to `to`, and returns who had it.
-    pub(crate) fn assign(&mut self, partition: PartitionId, to: MemberId) -> Option<MemberId> {
-        let from = self.owners.insert(partition, to);
-        from.inspect(|&from| self.take(from, partition));
-        self.update(to, |member| {
-            member.partitions.insert(partition);
-            member.fill += 1;
-        });
-        from
+    /// Makes `moves`, and returns who had each partition.
+    pub(crate) fn assign_all(&mut self, moves: &[Move]) -> Vec<Option<MemberId>> {
+        let sources: Vec<_> = moves.iter().map(|m| self.owners.insert(m.partition, m.to)).collect();
+        let losses =
+            moves.iter().zip(&sources).filter_map(|(m, from)| Some(((*from)?, false, m.partition)));
+        let mut changes: Vec<_> =
+            moves.iter().map(|m| (m.to, true, m.partition)).chain(losses).collect();
+        changes.sort_unstable();
+        for changes in changes.chunk_by(|a, b| a.0 == b.0) {
+            self.update(changes[0].0, |member| {
+                for &(_, gains, partition) in changes {
+                    if gains { member.gain(partition) } else { member.lose(partition) }
+                }
+            });
+        }
+        sources
     }
 
     /// Forgets `partition`, and returns who had it.
     pub(crate) fn unassign(&mut self, partition: PartitionId) -> Option<MemberId> {
-        self.owners.remove(&partition).inspect(|&from| self.take(from, partition))
-    }
-
-    fn take(&mut self, from: MemberId, partition: PartitionId) {
-        self.update(from, |member| {
-            member.partitions.remove(&partition);
-            let emptied = member.partitions.is_empty();
-            member.fill = if emptied { 0 } else { member.fill.saturating_sub(1) };
-        });
+        self.owners
+            .remove(&partition)
+            .inspect(|&from| self.update(from, |member| member.lose(partition)))
     }
 
     /// Changes a member, and keeps the index in step.
     pub(crate) fn update(&mut self, id: MemberId, change: impl FnOnce(&mut Member)) {
         let member = self.members.get_mut(&id).expect("only members hold partitions");
-        self.by_level.remove(&(member.capacity.level(member.fill + 1), id));
+        let fill = member.fill;
         change(member);
-        self.by_level.insert((member.capacity.level(member.fill + 1), id));
+        if member.fill != fill {
+            self.by_level.remove(&(member.capacity.level(fill + 1), id));
+            self.by_level.insert((member.capacity.level(member.fill + 1), id));
+        }
     }
 
     /// Adds a member with no partitions, and notes whose branches changed.

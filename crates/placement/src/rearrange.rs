@@ -40,7 +40,7 @@ impl Placement {
         let moved = self.check(plan)?;
         let (mut patches, mut branches) = (Patches::new(), BTreeSet::new());
         plan.join.iter().for_each(|(&id, &capacity)| self.admit(id, capacity, &mut branches));
-        let sources: Vec<_> = moved.iter().map(|m| self.assign(m.partition, m.to)).collect();
+        let sources = self.assign_all(&moved);
         let stays = |partition| moved.binary_search_by_key(&partition, |m| m.partition).is_err();
         for (&Move { partition, to }, from) in moved.iter().zip(sources) {
             let arrival = self.arrival(structure, partition, from);

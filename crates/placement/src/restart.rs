@@ -33,9 +33,9 @@ impl Placement {
             self.dismiss(member, &mut branches);
             let Some((heir, capacity)) = newcomers.pop_first() else { continue };
             self.admit(heir, capacity, &mut branches);
-            for partition in partitions {
-                self.assign(partition, heir);
-            }
+            self.assign_all(&Vec::from_iter(
+                partitions.into_iter().map(|partition| Move { partition, to: heir }),
+            ));
             self.update(heir, |heir| heir.fill = fill);
         }
         let growth = match self.owners.len() == structure.partitions().len() {
@@ -43,9 +43,7 @@ impl Placement {
             false => Vec::new(),
         };
         newcomers.into_iter().for_each(|(id, capacity)| self.admit(id, capacity, &mut branches));
-        for Move { partition, to } in growth {
-            self.assign(partition, to);
-        }
+        self.assign_all(&growth);
         let orphans = structure.partitions().iter().filter(|p| !self.owners.contains_key(p));
         self.place(structure, &orphans.copied().collect());
         Ok(self.seal(self.shares(structure)))

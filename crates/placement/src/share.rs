@@ -1,7 +1,5 @@
 //! A worker's share of a job, as the changes that build it.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use stencil_model::{Link, PartitionId, SetId, id_type};
 
@@ -33,11 +31,11 @@ pub struct SharePatch {
 }
 
 impl SharePatch {
-    /// The members that it names, whose addresses its receiver needs.
-    pub fn members(&self) -> BTreeSet<MemberId> {
+    /// The members that it names, in ascending order, whose addresses its receiver needs.
+    pub fn members(&self) -> Vec<MemberId> {
         let arriving = self.arrivals.iter().map(|arrival| &arrival.routes);
         let routes = arriving.chain(self.relinks.iter().map(|(_, routes)| routes));
-        let mut named = BTreeSet::new();
+        let mut named = Vec::with_capacity(32);
         named.extend(routes.flat_map(|routes| routes.owners.iter().flatten()));
         named.extend(self.arrivals.iter().filter_map(|arrival| arrival.from));
         named.extend(self.departures.iter().filter_map(|&(_, to)| to));
@@ -45,6 +43,8 @@ impl SharePatch {
         if let Some(Branch::Inside { parent, children }) = &self.branch {
             named.extend(parent.iter().chain(children));
         }
+        named.sort_unstable();
+        named.dedup();
         named
     }
 }

@@ -63,8 +63,12 @@ impl Leader {
     }
 
     pub(super) fn on_settled(&mut self, state: &State, key: RetryKey) {
-        self.staffing.hurry();
-        for (conn, request) in self.requests.proposed.remove(&key).unwrap_or_default() {
+        let waiting = self.requests.proposed.remove(&key).unwrap_or_default();
+        // A review costs O(workers), and a move frees or claims none.
+        if !matches!(waiting.first(), Some((_, Request::Move(..)))) {
+            self.staffing.hurry();
+        }
+        for (conn, request) in waiting {
             if let Request::Drain(_, machine, _) = &request {
                 self.inventory.set_drained(machine, state.is_drained(machine));
             }
