@@ -65,6 +65,18 @@ impl Manifest {
         }
     }
 
+    /// Makes another job's saved checkpoint this new job's. No machine holds its packs yet.
+    pub fn adopt(&mut self, other: &Self) {
+        *self = Self { job: self.job, next: self.next.max(other.next), ..other.clone() };
+        self.roll_back();
+        self.cuts.values_mut().flat_map(|cut| &mut cut.holders).for_each(Vec::clear);
+    }
+
+    /// The job.
+    pub fn job(&self) -> JobId {
+        self.job
+    }
+
     /// The newest acknowledged checkpoint.
     pub fn saved(&self) -> Option<CheckpointId> {
         self.saved
@@ -182,8 +194,15 @@ impl Manifest {
         checkpoint < self.next && !self.uses(field, checkpoint)
     }
 
-    pub(crate) fn job(&self) -> JobId {
-        self.job
+    /// Whether a manifest from outside has a saved checkpoint, and keeps the invariants.
+    pub(crate) fn is_restorable(&self) -> bool {
+        let is_sound = |cut: &Cut| {
+            cut.shards.is_sorted() && cut.shards.iter().all(|(_, s)| s.index() < cut.holders.len())
+        };
+        let is_known =
+            |id: &CheckpointId| Some(*id) <= self.saved && self.cuts.get(id).is_some_and(is_sound);
+        self.saved.is_some_and(|saved| saved < self.next && self.next.0 < u64::MAX / 2)
+            && self.sources.values().all(is_known)
     }
 
     pub(crate) fn sources(&self) -> &Sources {

@@ -3,6 +3,7 @@
 //! A client sends one [`Request`] and reads its [`Reply`]. Once a job is open, the connection is
 //! that job's: the client streams [`FromDriver`] and the leader streams [`ToDriver`].
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
     Failure, FieldId, Iteration, PartitionId, Pieces, Scalar, Statement, StatementId, ValueId,
@@ -70,6 +71,11 @@ pub enum Request {
     Move(RetryKey, String, Moves),
     /// Take all work off a machine and keep it off (`true`), or let it back. Answered by `Accepted`.
     Drain(RetryKey, MachineName, bool),
+    /// Export the named job to this folder. Answered by `Accepted`; an event says how it went.
+    Export(RetryKey, String, String, Exporting),
+    /// Make a job from the export in this folder, which has this marker. Answered by `Accepted`.
+    /// The job then waits for a driver, which is held to the record as if it were run again.
+    Resume(RetryKey, JobSpec, String, Bytes),
     /// Answered by `Status`, from any controller; only the leader's lists nodes and workers.
     Status,
     /// The named job's events from this index. Answered by `Events`; with `follow`, again and again
@@ -89,6 +95,17 @@ pub enum Request {
     /// Give the seat of the controller at the first address to the one at the second. It needs the
     /// cluster's own credentials. Answered by `Accepted`.
     ReplaceController(String, String),
+}
+
+/// When to export a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Exporting {
+    /// Now, from a fresh checkpoint; or from the saved one, if no fresh one can be saved.
+    Once,
+    /// Now, and then the newest checkpoint every so many milliseconds.
+    Every(u64),
+    /// No longer from time to time.
+    Stop,
 }
 
 /// Which partitions to move.

@@ -32,6 +32,8 @@ pub enum FromNode {
     DriverEnded(JobId, DriverEnd),
     /// Lines that a process printed. A flood is cut short, and only the node's files have it all.
     Printed(Printer, String),
+    /// An errand succeeded, or why it failed.
+    ErrandDone(ErrandId, Result<(), String>),
 }
 
 /// A process whose output the node captures.
@@ -118,6 +120,30 @@ pub enum ToNode {
     StartDriver(JobId, String, Driver),
     /// Kill this job's driver.
     StopDriver(JobId),
+    /// Write or read restart files.
+    Errand(ErrandId, Errand),
+}
+
+/// Names an errand by what it achieves, so that an answer is true whichever leader asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrandId {
+    /// The job that it is for.
+    pub job: JobId,
+    /// The export's own folder, on shared storage.
+    pub folder: String,
+    /// The pack, as the store names it. `None` for the seal.
+    pub pack: Option<PackId>,
+}
+
+/// A node's part in an export or an import. Each can safely be repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Errand {
+    /// Write this pack from the store to the folder.
+    Export(PackId),
+    /// Check that the folder has every pack that this marker names, and then write the marker.
+    Seal(Bytes),
+    /// Store this pack from the folder, as this job's.
+    Import(PackId, JobId),
 }
 
 /// A driver that the cluster runs.

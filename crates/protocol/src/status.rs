@@ -151,6 +151,12 @@ pub enum EventKind {
     Waiting { machines: Vec<MachineName> },
     /// Another controller took over.
     LeaderChanged { term: Term },
+    /// The state after this many iterations is in this folder, on request or else periodically.
+    Exported { folder: String, requested: bool },
+    /// An export was given up. The one before it stays.
+    ExportFailed { reason: String, requested: bool },
+    /// The job's state after this many iterations has been read from this folder.
+    Imported { folder: String },
     /// The job ran to its end.
     Finished,
     /// The job failed or was cancelled.

@@ -84,9 +84,13 @@ impl Copies {
     pub fn forget_away(&mut self, holder: &MachineName) {
         for pack in self.away.remove(holder).unwrap_or_default() {
             if self.get(pack).is_some_and(|entry| !entry.holders.contains(holder)) {
-                self.short.entry(pack).and_modify(|at_ms| *at_ms = 0);
+                self.hasten(pack);
             }
         }
+    }
+
+    pub fn hasten(&mut self, pack: PackId) {
+        self.short.entry(pack).and_modify(|at_ms| *at_ms = 0);
     }
 
     /// Forgets a group, and returns its packs.

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use stencil_protocol::node::{FromNode, Hello};
 use stencil_protocol::{MachineName, PackId};
 
-use self::copies::Copies;
+use self::copies::{Copies, GroupId};
 pub use self::tend::Owner;
 use self::tend::Repair;
 use crate::{COPIES, Copysets, Manifest};
@@ -37,12 +37,16 @@ pub struct Inventory {
     failed_at_ms: BTreeMap<MachineName, u64>,
     drained: BTreeSet<MachineName>,
     copies: Copies,
+    /// What exports are reading.
+    kept: BTreeSet<GroupId>,
+    sessions: u64,
     repairs: BTreeMap<PackId, Repair>,
     repaired: BTreeSet<(PackId, MachineName)>,
 }
 
 #[derive(Clone, Debug)]
 struct Machine {
+    session: u64,
     store: SocketAddr,
     packs: BTreeSet<PackId>,
 }
@@ -65,6 +69,8 @@ impl Inventory {
             failed_at_ms: BTreeMap::new(),
             drained: BTreeSet::new(),
             copies: Copies::default(),
+            kept: BTreeSet::new(),
+            sessions: 0,
             repairs: BTreeMap::new(),
             repaired: BTreeSet::new(),
         }
@@ -79,7 +85,9 @@ impl Inventory {
         }
         self.copies.forget_away(name);
         let packs = hello.packs.iter().map(|&(pack, _)| pack).collect();
-        self.machines.insert(name.clone(), Machine { store: hello.store, packs });
+        self.sessions += 1;
+        self.machines
+            .insert(name.clone(), Machine { session: self.sessions, store: hello.store, packs });
     }
 
     /// Ends a node's session. Its copies stop counting at once, and are rebuilt after a grace.
@@ -153,6 +161,26 @@ impl Inventory {
     /// The copies that repairs have made since the last call, for [`Manifest::add_holders`].
     pub fn take_repaired(&mut self) -> Vec<(PackId, MachineName)> {
         std::mem::take(&mut self.repaired).into_iter().collect()
+    }
+
+    /// Every copy of the saved checkpoint's packs, for [`Manifest::add_holders`].
+    pub fn copies_of(&self, manifest: &Manifest) -> Vec<(PackId, MachineName)> {
+        let copies = |pack| self.holders(pack).map(move |holder| (pack, holder.clone()));
+        manifest.saved_packs().flat_map(copies).collect()
+    }
+
+    /// The connected machines that hold this pack.
+    pub(crate) fn holders(&self, pack: PackId) -> impl Iterator<Item = &MachineName> {
+        self.copies.get(pack).into_iter().flat_map(|entry| &entry.holders)
+    }
+
+    pub(crate) fn connected(&self) -> impl Iterator<Item = &MachineName> {
+        self.machines.keys()
+    }
+
+    /// A number that is new each time that the machine connects.
+    pub(crate) fn session(&self, name: &MachineName) -> Option<u64> {
+        self.machines.get(name).map(|machine| machine.session)
     }
 
     /// `None` for a machine that should get copies. Of the others, the least is the best.

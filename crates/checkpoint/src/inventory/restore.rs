@@ -30,9 +30,8 @@ impl Inventory {
                 }
             }
         }
-        let needed = self.needed_for(manifest, wanted.keys().copied());
-        if !needed.is_empty() {
-            return Err(needed);
+        if wanted.keys().any(|&pack| self.copies.get(pack).is_none()) {
+            return Err(self.needed_for(manifest, wanted.into_keys()));
         }
         Ok(wanted.iter().flat_map(|(&pack, wanted)| self.reads(pack, wanted, reader)).collect())
     }
@@ -61,8 +60,7 @@ impl Inventory {
 
     /// One read from the reader's own machine, or else a part from each holder at once.
     fn reads(&self, pack: PackId, wanted: &[PartitionId], reader: &MachineName) -> Vec<PackRead> {
-        let entry = self.copies.get(pack).into_iter();
-        let mut names: Vec<_> = entry.flat_map(|entry| &entry.holders).collect();
+        let mut names: Vec<_> = self.holders(pack).collect();
         let (first, parts) = match names.iter().position(|&name| name == reader) {
             Some(own) => (own, 1),
             None => {

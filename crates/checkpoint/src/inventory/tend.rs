@@ -10,6 +10,7 @@ use stencil_protocol::{JobId, MachineName, PackId};
 
 use super::Inventory;
 use super::copies::GroupId;
+use crate::export::Export;
 use crate::{Copysets, Manifest};
 
 const REPAIRS_MAX: usize = 256;
@@ -48,14 +49,30 @@ impl Inventory {
         owner: impl Fn(JobId) -> Owner<'a>,
     ) -> Vec<(MachineName, ToNode)> {
         self.now_ms = now_ms;
-        let mut orders = self.collect_garbage(|(job, checkpoint, field)| match owner(job) {
-            Owner::Live(manifest) => manifest.has_let_go(field, checkpoint),
-            Owner::Ended => true,
-            Owner::Unknown => false,
-        });
+        let kept = self.kept.clone();
+        let mut orders =
+            self.collect_garbage(|group @ (job, checkpoint, field)| match owner(job) {
+                _ if kept.contains(&group) => false,
+                Owner::Live(manifest) => manifest.has_let_go(field, checkpoint),
+                Owner::Ended => true,
+                Owner::Unknown => false,
+            });
         self.expire_repairs();
         orders.extend(self.start_repairs(owner));
         orders
+    }
+
+    /// Keeps the packs of these exports from being deleted, in place of those of the last call.
+    pub fn keep_for<'a>(&mut self, exports: impl IntoIterator<Item = &'a Export>) {
+        let groups = |Export { manifest, .. }: &'a Export| {
+            manifest.sources().iter().map(|(&field, &id)| (manifest.job(), id, field))
+        };
+        self.kept = exports.into_iter().flat_map(groups).collect();
+    }
+
+    /// Ends the grace of a pack that has too few copies.
+    pub(crate) fn hasten_repair(&mut self, pack: PackId) {
+        self.copies.hasten(pack);
     }
 
     fn collect_garbage(
@@ -93,7 +110,9 @@ impl Inventory {
         owner: impl Fn(JobId) -> Owner<'a>,
     ) -> Vec<(MachineName, ToNode)> {
         let in_use = |pack: PackId| match owner(pack.job) {
-            Owner::Live(manifest) if !manifest.holders(pack).is_empty() => Some((pack, manifest)),
+            Owner::Live(manifest) if manifest.uses(pack.field, pack.checkpoint) => {
+                Some((pack, manifest))
+            }
             _ => None,
         };
         let due = self.copies.due(self.now_ms).filter(|pack| !self.repairs.contains_key(pack));
@@ -130,8 +149,9 @@ impl Inventory {
             }
         }
         // Going round from the shard's first holder keeps repaired packs within few sets.
+        let first_holder = planned.first().or(entry.holders.first())?;
         let lacking = || {
-            let names = ring.around(&planned[0]).map(|(name, _)| name);
+            let names = ring.around(first_holder).map(|(name, _)| name);
             names.filter(|name| !entry.holders.contains(name))
         };
         let reluctance = |name: &&MachineName| self.reluctance(name, self.now_ms);

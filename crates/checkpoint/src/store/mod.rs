@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use stencil_model::PartitionId;
 use stencil_protocol::PackId;
-use stencil_protocol::node::FromNode;
+use stencil_protocol::node::{Errand, ErrandId, FromNode};
 
 pub use self::error::StoreError;
 pub use self::reader::PackReader;
@@ -141,6 +141,12 @@ impl<D: Disk> Store<D> {
     pub fn report_not_stored(&self, pack: PackId, why: &StoreError) {
         tracing::error!(pack = file_name(pack), %why, "cannot store a pack");
         self.state.lock().report(FromNode::NotStored(pack, why.to_string()));
+    }
+
+    /// Writes or reads restart files, and reports `ErrandDone`.
+    pub fn run_errand(&self, id: ErrandId, errand: &Errand) {
+        let outcome = crate::export::run_errand(self, &id, errand).map_err(|why| why.to_string());
+        self.state.lock().report(FromNode::ErrandDone(id, outcome));
     }
 
     fn listing(&self, pack: PackId) -> Option<Listing> {

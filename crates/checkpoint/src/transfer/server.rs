@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use stencil_net::{Access, Listener, Service};
 use stencil_protocol::PackId;
-use stencil_protocol::node::FromNode;
+use stencil_protocol::node::{Errand, ErrandId, FromNode};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -31,6 +31,7 @@ pub struct StoreServer {
 enum Order {
     Copy(PackId, Vec<SocketAddr>),
     Delete(Vec<PackId>),
+    Errand(ErrandId, Errand),
 }
 
 impl StoreServer {
@@ -82,6 +83,11 @@ impl StoreServer {
         self.order(Order::Delete(packs));
     }
 
+    /// Starts to write or read restart files. It ends in `ErrandDone`.
+    pub fn run_errand(&self, id: ErrandId, errand: Errand) {
+        self.order(Order::Errand(id, errand));
+    }
+
     fn order(&self, order: Order) {
         // The leader repeats a copy after a while, and a deletion in the node's next session.
         if self.orders.try_send(order).is_err() {
@@ -120,6 +126,9 @@ async fn run(
                     sessions.spawn(async move |store| session::copy(store, &access, pack, &from).await);
                 }
                 Some(Order::Delete(packs)) => sessions.spawn(async move |store| store.delete(&packs)),
+                Some(Order::Errand(id, errand)) => {
+                    sessions.spawn(async move |store| store.run_errand(id, &errand));
+                }
                 None => break,
             },
         }

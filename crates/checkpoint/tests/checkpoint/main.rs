@@ -1,5 +1,6 @@
 //! The crate's tests, in one binary.
 
+mod export;
 mod inventory;
 mod manifest;
 mod packs;

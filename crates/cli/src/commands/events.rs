@@ -57,6 +57,7 @@ pub(crate) fn wait(cluster: &Cluster, name: &str, context: &Context) -> Result<(
                 bar.set(event.iteration.0);
             }
             EventKind::CheckpointFailed { .. }
+            | EventKind::ExportFailed { .. }
             | EventKind::Resumed { .. }
             | EventKind::Waiting { .. } => bar.note(&to_text(event)),
             _ => {}
@@ -104,6 +105,9 @@ fn to_text(event: &Event) -> String {
         }
         EventKind::Waiting { machines } => format!("waiting: {}", needs(machines)),
         EventKind::LeaderChanged { term } => format!("a new leader took over, in term {term}"),
+        EventKind::Exported { folder, .. } => format!("exported to {folder}"),
+        EventKind::ExportFailed { reason, .. } => format!("no export: {reason}"),
+        EventKind::Imported { folder } => format!("read from {folder}"),
         EventKind::Finished => "finished".to_owned(),
         EventKind::Failed { reason } => format!("failed: {reason}"),
     };

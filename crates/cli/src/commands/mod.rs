@@ -8,6 +8,7 @@ mod jobs;
 mod logs;
 mod replace;
 mod requests;
+mod restarts;
 mod run;
 mod status;
 mod submit;
@@ -60,6 +61,10 @@ pub(crate) enum Command {
     Cancel(requests::Cancel),
     /// Move partitions of a running job to other workers
     Move(requests::Move),
+    /// Checkpoint a job and write it to shared storage, where it outlives the cluster
+    Export(restarts::Export),
+    /// Make a job from an export, for its driver to carry on
+    Resume(restarts::Resume),
     /// Take all work off a machine, and keep it off
     Drain(requests::Drain),
     /// Let a drained machine take work again
@@ -114,6 +119,8 @@ impl Command {
             Self::Logs(args) => logs::run(args, context),
             Self::Cancel(args) => requests::cancel(args, context),
             Self::Move(args) => requests::move_partitions(args, context),
+            Self::Export(args) => restarts::export(args, context),
+            Self::Resume(args) => restarts::resume(args, context),
             Self::Drain(args) => requests::drain(args, true, context),
             Self::Undrain(args) => requests::drain(args, false, context),
             Self::Init(args) => init::run(args, context),

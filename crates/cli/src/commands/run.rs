@@ -5,8 +5,10 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
+use stencil_client::Cluster;
 use stencil_kernels::python::interpreter;
 
+use super::restarts::{ResumeArg, resume_from};
 use crate::{Context, Error, Result, Shape, Target};
 
 const HAS_PACKAGE: &str = "import importlib.util as u; exit(not u.find_spec('stencil._run'))";
@@ -24,17 +26,27 @@ pub struct Args {
     submitted_from: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    resume: ResumeArg,
     /// Given to the script
     #[arg(last = true, value_name = "ARGS")]
     args: Vec<OsString>,
 }
 
 /// Replaces this process, so that signals and the exit code need no passing on.
-pub fn run(args: Args, _: &Context) -> Result<()> {
+pub fn run(mut args: Args, _: &Context) -> Result<()> {
     if let Err(error) = std::fs::read(&args.script) {
         return Err(Error::bad_input(format!("cannot read {}: {error}", args.script.display())));
     }
     check_package()?;
+    if let Some(from) = &args.resume.resume_from {
+        let cluster =
+            args.target.cluster.as_ref().filter(|_| args.target.shape == Shape::default());
+        let needs_one =
+            || Error::bad_input("--resume-from needs --cluster; `stencil up` starts one");
+        let cluster = Cluster::connect(cluster.ok_or_else(needs_one)?)?;
+        args.name = Some(resume_from(&cluster, from, args.name.as_deref())?.0);
+    }
     let mut python = Command::new(interpreter());
     python.args(["-P", "-m", "stencil._run"]).arg(&args.script).args(&args.args);
     python.envs(args.name.map(|name| ("STENCIL_JOB", name)));

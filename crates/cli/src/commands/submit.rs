@@ -7,6 +7,7 @@ use stencil_protocol::node::Driver;
 
 use super::events;
 use super::requests::KeyArg;
+use super::restarts::ResumeArg;
 use crate::{ClusterArg, Context, Error, Result};
 
 /// The files travel in the controllers' log, which is no place for data sets.
@@ -41,6 +42,8 @@ pub(crate) struct Args {
     #[arg(long)]
     wait: bool,
     #[command(flatten)]
+    resume: ResumeArg,
+    #[command(flatten)]
     key: KeyArg,
     /// The script's arguments, or a command. `stencil` there means the cluster's own program
     #[arg(last = true, value_name = "ARGS")]
@@ -63,6 +66,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let mut spec = job_spec(&name);
     (spec.workers, spec.spares) = (args.workers, args.spares);
     let cluster = args.cluster.connect()?;
+    args.resume.prepare(&cluster, &name, context)?;
     let accepted = format!("Submitted {name}. Follow it with `stencil wait` or `stencil logs`.");
     args.key.send(context, &accepted, |key| cluster.submit(spec, driver, key))?;
     if args.wait { events::wait(&cluster, &name, context) } else { Ok(()) }

@@ -4,6 +4,7 @@ mod by_hand;
 mod hostile;
 mod local;
 mod options;
+mod restarts;
 mod submit;
 mod supervision;
 #[path = "../support/mod.rs"]

@@ -10,10 +10,11 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use bytes::Bytes;
 use stencil_model::Failure;
 use stencil_net::{Access, Role};
 use stencil_protocol::MachineName;
-use stencil_protocol::client::{JobSpec, Moves, Outcome, Reply, Request, RetryKey};
+use stencil_protocol::client::{Exporting, JobSpec, Moves, Outcome, Reply, Request, RetryKey};
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::{Event, EventKind, JobState, Printed};
 
@@ -149,6 +150,18 @@ impl Cluster {
     /// Takes all work off `machine` and keeps it off, or lets it back if `drained` is false.
     pub fn drain(&self, machine: MachineName, drained: bool, key: Key) -> Result<()> {
         self.apply(key, |key| Request::Drain(key, machine, drained))
+    }
+
+    /// Has the job `name` written to `folder`, which every machine must reach under that absolute
+    /// path. Returns once the wish is logged; an [`EventKind::Exported`] follows.
+    pub fn export(&self, name: &str, folder: &str, when: Exporting, key: Key) -> Result<()> {
+        self.apply(key, |key| Request::Export(key, name.to_owned(), folder.to_owned(), when))
+    }
+
+    /// Makes a job from the export in this very `folder`, whose marker file holds `marker`. The job
+    /// goes on when a driver opens it by name and has repeated what it did before the export.
+    pub fn resume(&self, spec: JobSpec, folder: &str, marker: Bytes, key: Key) -> Result<()> {
+        self.apply(key, |key| Request::Resume(key, spec, folder.to_owned(), marker))
     }
 
     /// What the job `name` waits for, in a sentence.

@@ -83,7 +83,9 @@ impl Conductor {
         let (job, now, checkpoints) = (scene.job, scene.now_ms, &mut self.checkpoints);
         let Some(schedule) = &mut checkpoints.schedule else { return };
         let bulky = job.history.bytes() > HISTORY_BYTES_EARLY;
-        let due = schedule.is_due(now) || (bulky && now >= checkpoints.began_ms + EARLY_GAP_MS);
+        let due = schedule.is_due(now)
+            || job.export_needs_checkpoint()
+            || (bulky && now >= checkpoints.began_ms + EARLY_GAP_MS);
         let has_news = job.run.placed && job.run.sequenced != job.history.base;
         let is_well = self.view.seats.absent.is_empty() && self.view.seats.held_back.is_empty();
         if !(due && has_news && is_well) || self.view.alarm.is_raised() {

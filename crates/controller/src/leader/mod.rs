@@ -17,6 +17,7 @@ mod pace;
 mod printing;
 mod recovery;
 mod requests;
+mod restarts;
 mod roster;
 mod sessions;
 mod staffing;
@@ -57,6 +58,7 @@ pub(crate) struct Leader {
     health: health::Health,
     staffing: staffing::Staffing,
     requests: requests::Requests,
+    restarts: restarts::Restarts,
     jobs: BTreeMap<JobId, Conductor>,
     drivers: BTreeMap<ConnId, JobId>,
     /// The jobs that have had news since the last poll.
@@ -80,6 +82,7 @@ impl Leader {
             health: Default::default(),
             staffing: Default::default(),
             requests: Default::default(),
+            restarts: Default::default(),
             jobs: state.live.keys().map(|&id| (id, Conductor::inherited())).collect(),
             drivers: BTreeMap::new(),
             stirred: BTreeSet::new(),
@@ -164,6 +167,7 @@ impl Leader {
         if now >= self.next_heartbeat_ms {
             self.next_heartbeat_ms = now + HEARTBEAT_MS - TICK_MS;
             self.roster.node_conns().for_each(|conn| self.out.tell_node(conn, ToNode::Heartbeat));
+            self.tend_restarts(state);
             self.tend_stores(state);
             self.jobs.retain(|&id, job| job.driver.is_some() || state.job(id).is_some());
         }

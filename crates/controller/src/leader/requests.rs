@@ -144,6 +144,8 @@ impl Leader {
             | Request::Submit(key, ..)
             | Request::Cancel(key, _)
             | Request::Move(key, ..)
+            | Request::Export(key, ..)
+            | Request::Resume(key, ..)
             | Request::Drain(key, ..) => match state.answer(key) {
                 Some(answer) => self.repeat_answer(state, conn, key, request, answer),
                 None => self.propose_request(state, conn, key, request),
@@ -185,6 +187,8 @@ impl Leader {
                 Request::Open(_, spec) => self.judge_open(state, spec),
                 Request::Submit(_, spec, driver) => Ok(Ask::Submit(spec, driver)),
                 Request::Cancel(_, name) => Ok(Ask::Cancel(name)),
+                Request::Export(_, name, folder, when) => Ok(Ask::Export(name, folder, when)),
+                Request::Resume(_, spec, folder, marker) => Ok(Ask::Resume(spec, folder, marker)),
                 Request::Move(_, name, moves) => self.plan_move(state, &name, moves),
                 Request::Drain(_, machine, drained) => self.judge_drain(state, machine, drained),
                 Request::Status | Request::Events { .. } | Request::Why(_) => return,

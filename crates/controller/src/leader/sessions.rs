@@ -77,12 +77,14 @@ impl Leader {
                     job.give_up_checkpoint(scene, pack.checkpoint, reason);
                 });
             }
+            FromNode::ErrandDone(id, outcome) => self.restarts.on_done(&machine, &id, &outcome),
             FromNode::DriverEnded(id, end) => {
                 node.drivers.remove(&id);
                 self.conduct(state, id, |job, scene| job.on_driver_ended(scene, &machine, end));
             }
             FromNode::Printed(by, text) => self.on_printed(state, machine, by, text),
-FromNode::Hello(_) | FromNode::Heartbeat | FromNode::Stored(..) | FromNode::Lost(_) => {}
+            FromNode::Hello(_) | FromNode::Heartbeat | FromNode::Stored(..) | FromNode::Lost(_) => {
+            }
         }
     }
 

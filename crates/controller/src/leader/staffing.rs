@@ -69,7 +69,8 @@ impl Leader {
     fn admit(&mut self, state: &State, idle: &[WorkerInfo]) -> Queue {
         let mut queue = Queue::Empty;
         let mut total = None;
-        for job in state.live.values().filter(|job| !job.started && job.driver.is_some()) {
+        let is_ready = |job: &&Job| job.driver.is_some() && !job.restarts.is_importing;
+        for job in state.live.values().filter(|job| !job.started).filter(is_ready) {
             let spares = job.spec.spares as usize;
             let wanted =
                 job.spec.workers.map_or(idle.len().saturating_sub(spares).max(1), |n| n as usize);

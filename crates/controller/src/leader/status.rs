@@ -21,7 +21,14 @@ pub(crate) fn bare_status(
         }
     });
     let controller = Process { leader: false, ..process.clone() };
-    ClusterStatus { controller, leader, processes: Vec::new(), jobs, excluded: excluded.collect(), waiting: None }
+    ClusterStatus {
+        controller,
+        leader,
+        processes: Vec::new(),
+        jobs,
+        excluded: excluded.collect(),
+        waiting: None,
+    }
 }
 
 impl Leader {

@@ -9,10 +9,12 @@ use stencil_model::{
     Failure, FieldId, PartitionId, Place, Scalar, Statement, StatementId, ValueId,
 };
 use stencil_placement::Rearrangement;
-use stencil_protocol::client::{JobSpec, Refusal, RetryKey};
+use stencil_protocol::client::{Exporting, JobSpec, Refusal, RetryKey};
 use stencil_protocol::node::Driver;
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
+
+use super::Exported;
 
 /// One entry in the log. Whatever state it meets, applying it is safe: a stale one does nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +57,10 @@ pub enum Ask {
     Move(JobId, Attempt, Reshape),
     /// Drain a machine, or let it back.
     Drain(MachineName, bool),
+    /// Export the named job to this folder.
+    Export(String, String, Exporting),
+    /// Make a job from the export in this folder, which has this marker.
+    Resume(JobSpec, String, Bytes),
     /// Refuse it for good, so that an earlier sending that is still on its way is refused too.
     Refuse(Refusal),
 }
@@ -82,6 +88,10 @@ pub enum JobOp {
     Repaired(Vec<(PackId, MachineName)>),
     /// Drop the committed history of a job that cannot checkpoint, and with it the means to recover.
     Forget,
+    /// An export has ended.
+    Exported(Exported),
+    /// The export that the job begins from is in the stores, as these copies.
+    Imported(Vec<(PackId, MachineName)>),
 }
 
 /// A change to one attempt.

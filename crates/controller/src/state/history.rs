@@ -63,7 +63,56 @@ pub(crate) struct History {
     fetched_bytes: usize,
 }
 
+/// A history that ends at its base, as restart files keep it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    mark: Mark,
+    structure: Arc<Structure>,
+    unchanged_from: StatementId,
+    values: Vec<Scalar>,
+    hashes: Vec<u64>,
+    fetched: Vec<(StatementId, Arc<(FieldId, Pieces)>)>,
+}
+
 impl History {
+    /// What a driver did and was told up to the base. It is free to do otherwise from there.
+    pub fn summary(&self) -> Summary {
+        let Mark { statement, value, .. } = self.base;
+        Summary {
+            mark: self.base,
+            structure: self.base_structure.clone(),
+            unchanged_from: self.unchanged_from.min(statement),
+            values: self.values.iter_from(0).take(value.index()).copied().collect(),
+            hashes: self.hashes.iter_from(0).take(statement.index()).copied().collect(),
+            fetched: self
+                .fetched
+                .range(..statement)
+                .map(|(&id, data)| (id, data.clone()))
+                .collect(),
+        }
+    }
+
+    /// `None` if the summary does not add up.
+    pub fn from_summary(summary: Summary) -> Option<Self> {
+        let Summary { mark, structure, unchanged_from, values, hashes, fetched } = summary;
+        if (values.len(), hashes.len()) != (mark.value.index(), mark.statement.index()) {
+            return None;
+        }
+        let mut history = Self { base: mark, head: mark, unchanged_from, ..Self::default() };
+        (history.base_structure, history.head_structure) = (structure.clone(), structure);
+        values.into_iter().for_each(|value| history.values.push(value));
+        for hash in hashes {
+            history.hashes.push(hash);
+            history.records.push(Record::default());
+        }
+        history.records.forget_before(mark.statement.0);
+        for (id, data) in fetched {
+            let (field, pieces) = Arc::unwrap_or_clone(data);
+            history.record_fetch(id, field, pieces);
+        }
+        Some(history)
+    }
+
     pub fn append(&mut self, statement: Statement) -> Result<(), ModelError> {
         if self.finished {
             return Err(ModelError::Malformed("the job was finished already"));

@@ -17,6 +17,7 @@ use super::driver::DriverRecord;
 use super::events::Events;
 use super::history::{History, Mark};
 use super::orders::Run;
+use super::restarts::Restarts;
 use super::{Applying, AttemptOp, Effect, JobOp};
 
 /// A job. Its methods are spread over this module's siblings, by topic.
@@ -45,6 +46,7 @@ pub(crate) struct Job {
     pub not_saved: Option<String>,
     /// When the next checkpoint is due and why, as of the last one saved.
     pub policy: String,
+    pub restarts: Restarts,
     /// It needs one of these to resume.
     pub waiting: Vec<MachineName>,
     /// How it ran its blocks. The leader fills in the rest.
@@ -84,6 +86,7 @@ impl Job {
             saved: None,
             not_saved: None,
             policy: String::new(),
+            restarts: Restarts::default(),
             waiting: Vec::new(),
             traffic: Traffic::default(),
             outcome: None,
@@ -151,6 +154,11 @@ impl Job {
             JobOp::NotSaved(checkpoint, reason) => self.give_up_checkpoint(checkpoint, reason, cx),
             JobOp::Repaired(holders) => self.manifest.add_holders(&holders),
             JobOp::Forget => self.forget(),
+            JobOp::Exported(exported) => self.end_export(exported, cx),
+            JobOp::Imported(holders) => {
+                self.manifest.add_holders(&holders);
+                self.end_import(cx);
+            }
         }
     }
 

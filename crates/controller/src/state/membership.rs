@@ -35,6 +35,9 @@ impl Job {
         self.note(EventKind::Started { workers: workers.len() as u32 }, cx);
         workers.into_iter().for_each(|worker| self.crew.add(worker, self.run.next));
         self.crew.reserve(spares);
+        if self.saved.is_some() {
+            self.place(cx);
+        }
     }
 
     /// Gives every member its whole share, as the attempt's first order.

@@ -12,6 +12,7 @@ mod keys;
 mod membership;
 mod orders;
 mod requests;
+mod restarts;
 mod rope;
 mod sequencer;
 
@@ -26,6 +27,7 @@ pub(crate) use command::{Applying, Effect};
 pub(crate) use job::Job;
 pub(crate) use keys::Answer;
 pub(crate) use orders::Batch;
+pub use restarts::Exported;
 use serde::{Deserialize, Serialize};
 use stencil_protocol::status::EventKind;
 use stencil_protocol::{JobId, MachineName, WorkerName};

@@ -54,12 +54,13 @@ impl State {
             }
             Ask::Submit(spec, driver) => {
                 check_spec(&spec)?;
-                if self.live_job(&spec.name).is_ok() {
-                    return Err(Refusal::NameTaken(spec.name));
-                }
-                let id = self.create(spec, cx)?;
-                let submitted = Submitted { driver, host: None };
-                self.change_job(id, cx, |job, _| job.submitted = Some(submitted));
+                let id = match self.live_job(&spec.name) {
+                    Ok(job) if job.awaits_first_driver() => job.id,
+                    Ok(_) => return Err(Refusal::NameTaken(spec.name)),
+                    Err(_) => self.create(spec.clone(), cx)?,
+                };
+                let submitted = Some(Submitted { driver, host: None });
+                self.change_job(id, cx, |job, _| (job.spec, job.submitted) = (spec, submitted));
             }
             Ask::Cancel(name) => {
                 let id = self.live_job(&name)?.id;
@@ -74,12 +75,21 @@ impl State {
             }
             Ask::Drain(machine, true) => drop(self.excluded.insert(machine, Exclusion::Drained)),
             Ask::Drain(machine, false) => drop(self.excluded.remove(&machine)),
+            Ask::Export(name, folder, when) => {
+                let (id, mut outcome) = (self.live_job(&name)?.id, Ok(()));
+                self.change_job(id, cx, |job, _| outcome = job.want_export(folder, when));
+                outcome?;
+            }
+            Ask::Resume(spec, folder, marker) => {
+                check_spec(&spec)?;
+                self.resume(spec, folder, &marker, cx)?;
+            }
             Ask::Refuse(refusal) => return Err(refusal),
         }
         Ok(Some(Answer::Accepted))
     }
 
-    fn create(&mut self, spec: JobSpec, cx: &Applying) -> Result<JobId, Refusal> {
+    pub(super) fn create(&mut self, spec: JobSpec, cx: &Applying) -> Result<JobId, Refusal> {
         if self.live.len() >= LIVE_JOBS_MAX {
             let why =
                 format!("{LIVE_JOBS_MAX} jobs are live already; wait for some, or cancel them");

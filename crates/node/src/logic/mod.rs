@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use stencil_model::{Place, id_type};
 use stencil_protocol::node::{
-    Driver, DriverEnd, FromNode, HEARTBEAT_MS, Hello, Printer, ToNode, WorkerEnd,
+    Driver, DriverEnd, Errand, ErrandId, FromNode, HEARTBEAT_MS, Hello, Printer, ToNode, WorkerEnd,
 };
 use stencil_protocol::{Incarnation, JobId, MachineName, PackId};
 
@@ -82,6 +82,8 @@ pub enum Action {
     Copy(PackId, Vec<SocketAddr>),
     /// Have the store delete packs.
     Delete(Vec<PackId>),
+    /// Have the store write or read restart files.
+    Errand(ErrandId, Errand),
     /// Run the driver of the job with this id and name, and call [`Node::on_driver_ended`] in the end.
     StartDriver(JobId, String, Driver),
     /// Kill this job's driver, and do not report its end.
@@ -182,6 +184,7 @@ impl Node {
             _ if !from_leader => {}
             ToNode::Heartbeat => {}
             ToNode::Copy(pack, sources) => actions.push_back(Action::Copy(pack, sources)),
+            ToNode::Errand(id, errand) => actions.push_back(Action::Errand(id, errand)),
             ToNode::Delete(packs) => actions.push_back(Action::Delete(packs)),
             ToNode::StartDriver(job, name, driver) => {
                 if self.drivers.start(job) {

@@ -198,6 +198,7 @@ impl Server {
             Action::KillWorker(index) => self.workers[&index].kill(),
             Action::Copy(pack, sources) => self.store.copy(pack, sources),
             Action::Delete(packs) => self.store.delete(packs),
+            Action::Errand(id, errand) => self.store.run_errand(id, errand),
             Action::StartDriver(job, name, driver) => {
                 self.drivers.insert(job, Task::spawn(driver::run(shared(), job, name, driver)));
             }

@@ -3,6 +3,7 @@
 use stencil_workloads::{Bench, Burn, Ocean, Pace, Ring, Size, Steering, Workload};
 
 use super::job::{JobArgs, amount};
+use crate::commands::restarts::ResumeArg;
 use crate::{Context, Error, Result};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -35,6 +36,8 @@ pub(crate) struct Args {
     check: bool,
     #[command(flatten)]
     job: JobArgs,
+    #[command(flatten)]
+    resume: ResumeArg,
 }
 
 #[derive(clap::Args)]
@@ -81,7 +84,11 @@ fn run(workload: impl Workload, args: &Args, context: &Context) -> Result<()> {
     };
     bench.pace = Pace { burn, task_us: args.task_us };
     let mut report = match args.job.site(context)? {
-        Some(site) => bench.run(&site.cluster, args.job.spec(bench.workload.name()))?,
+        Some(site) => {
+            let spec = args.job.spec(bench.workload.name());
+            args.resume.prepare(&site.cluster, &spec.name, context)?;
+            bench.run(&site.cluster, spec)?
+        }
         None => bench.reference()?,
     };
     if args.check {

@@ -1,0 +1,127 @@
+//! Has nodes write and read restart files.
+
+use std::collections::BTreeMap;
+
+use stencil_checkpoint::COPIES;
+use stencil_checkpoint::export::{Export, Import, Step};
+use stencil_model::{Failure, Iteration};
+use stencil_protocol::node::ErrandId;
+use stencil_protocol::{CheckpointId, JobId, MachineName};
+
+use super::driver::Topic;
+use super::roster::SILENCE_MS;
+use super::{Leader, Proposal};
+use crate::State;
+use crate::state::{Exported, Job, JobOp};
+
+/// At most one thing is under way for each job.
+#[derive(Default)]
+pub(super) struct Restarts(BTreeMap<JobId, Work>);
+
+enum Work {
+    Importing(Import),
+    /// For this request, of this checkpoint.
+    Exporting(Box<Export>, Option<u64>, CheckpointId, Iteration),
+    /// The outcome is on its way into the log.
+    Ending(Proposal),
+}
+
+impl Restarts {
+    pub fn on_done(&mut self, machine: &MachineName, id: &ErrandId, outcome: &Result<(), String>) {
+        match self.0.get_mut(&id.job) {
+            Some(Work::Importing(import)) => import.on_done(machine, id, outcome),
+            Some(Work::Exporting(export, ..)) => export.on_done(machine, id, outcome),
+            _ => {}
+        }
+    }
+}
+
+impl Leader {
+    /// Must come before the stores are tended, so that an export's packs are kept.
+    pub(super) fn tend_restarts(&mut self, state: &State) {
+        let mut before = std::mem::take(&mut self.restarts.0);
+        // Until the nodes have found a new leader, it would take every pack for missing.
+        if self.inherited && self.now_ms() < SILENCE_MS {
+            return;
+        }
+        for job in state.live.values() {
+            let work = match before.remove(&job.id) {
+                Some(Work::Ending(proposal)) if self.out.is_applied(proposal) => None,
+                work => work,
+            };
+            if let Some(work) = work.or_else(|| self.begin_restart_work(job)) {
+                let work = self.advance(state, job, work);
+                self.restarts.0.insert(job.id, work);
+            }
+        }
+        self.inventory.keep_for(self.restarts.0.values().filter_map(|work| match work {
+            Work::Exporting(export, ..) => Some(&**export),
+            _ => None,
+        }));
+    }
+
+    fn begin_restart_work(&mut self, job: &Job) -> Option<Work> {
+        let restarts = &job.restarts;
+        if let Some((folder, exporter)) = restarts.origin.as_ref().filter(|_| restarts.is_importing)
+        {
+            return Some(Work::Importing(Import::new(job.id, folder, *exporter)));
+        }
+        let can_save = self.roster.node_conns().len() >= COPIES;
+        let (folder, request) = match (&restarts.request, &restarts.periodic) {
+            (Some(_), _) if can_save && job.export_needs_checkpoint() => return None,
+            (Some(request), _) => (&request.folder, Some(request.number)),
+            (None, Some((folder, every_ms)))
+                if self.out.wall_ms.saturating_sub(restarts.last_ms) >= *every_ms
+                    && job.manifest.saved() > restarts.exported =>
+            {
+                (folder, None)
+            }
+            _ => return None,
+        };
+        let Some((marker, checkpoint)) = job.marker().zip(job.manifest.saved()) else {
+            let why = job.not_saved.as_deref().unwrap_or("that takes three machines");
+            let outcome = Err(format!("the job has no saved checkpoint: {why}"));
+            return Some(self.end_with(job, JobOp::Exported(Exported { request, outcome })));
+        };
+        let export = Box::new(Export::new(folder, job.started_ms, &marker));
+        Some(Work::Exporting(export, request, checkpoint, marker.iteration))
+    }
+
+    fn advance(&mut self, state: &State, job: &Job, mut work: Work) -> Work {
+        let now = self.now_ms();
+        let step = match &mut work {
+            Work::Importing(import) => {
+                let text = "the job waits for its restart files to be read onto three machines";
+                self.conduct(state, job.id, |job, _| job.notices.set(Topic::Workers, Some(text)));
+                import.poll(&mut self.inventory, &job.manifest, now)
+            }
+            Work::Exporting(export, ..) => export.poll(&self.inventory, now),
+            Work::Ending(_) => return work,
+        };
+        match (step, work) {
+            (Step::Continue(orders), work) => {
+                for (machine, order) in orders {
+                    if let Some(conn) = self.roster.node_conn(&machine) {
+                        self.out.tell_node(conn, order);
+                    }
+                }
+                work
+            }
+            (Step::Done(outcome), Work::Exporting(export, request, checkpoint, iteration)) => {
+                let outcome = outcome.map(|()| (checkpoint, iteration, export.folder().into()));
+                self.end_with(job, JobOp::Exported(Exported { request, outcome }))
+            }
+            (Step::Done(Ok(())), _) => {
+                self.staffing.stir();
+                self.end_with(job, JobOp::Imported(self.inventory.copies_of(&job.manifest)))
+            }
+            (Step::Done(Err(why)), _) => {
+                self.end_with(job, JobOp::Fail(Failure::Unrecoverable(why)))
+            }
+        }
+    }
+
+    fn end_with(&mut self, job: &Job, op: JobOp) -> Work {
+        Work::Ending(self.out.propose_for_job(job, op))
+    }
+}
