@@ -72,7 +72,8 @@ impl World {
         let (checkpoint, writes) = self.manifest.begin(&copysets, members, 0);
         for write in writes.into_iter().flatten() {
             for &field in &write.fields {
-                let pack = PackId { job: JOB, checkpoint, shard: write.shard, field };
+                let pack =
+                    PackId { job: self.manifest.job(), checkpoint, shard: write.shard, field };
                 self.unsent.extend(write.holders.iter().map(|holder| (holder.port(), pack)));
             }
         }
