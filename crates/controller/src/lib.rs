@@ -7,6 +7,7 @@
 //! - [`serve`] connects a controller to sockets and to the replicated log.
 
 mod action;
+pub mod bench;
 mod controller;
 mod leader;
 mod server;

@@ -91,7 +91,7 @@ impl Leader {
         if !state.live.is_empty() {
             leader.out.propose(Op::Lead(term));
         }
-        state.live.keys().for_each(|&id| drop(leader.conduct(state, id, Conductor::follow_state)));
+        state.live.keys().for_each(|&id| _ = leader.conduct(state, id, Conductor::follow_state));
         leader
     }
 

@@ -166,8 +166,9 @@ struct LogThreads {
 
 impl LogThreads {
     fn start() -> std::io::Result<Self> {
+        let name = format!("{}-log", std::thread::current().name().unwrap_or("stencil"));
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.worker_threads(2).thread_name("stencil-log").enable_all().build()?;
+        let runtime = builder.worker_threads(2).thread_name(name).enable_all().build()?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
 }
