@@ -12,6 +12,8 @@ mod controller;
 mod leader;
 mod server;
 pub mod state;
+#[cfg(test)]
+mod tests;
 
 pub use action::{Action, ConnId, Now, Outgoing, Ticket};
 pub use controller::{Controller, TICK_MS};

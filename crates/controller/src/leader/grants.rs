@@ -170,7 +170,7 @@ impl Conductor {
             let machine = &member.info.name.machine;
             match scene.inventory.plan_restore(&job.manifest, machine, &arrivals(batch, id)) {
                 Ok(reads) => restore = reads,
-                Err(_) => return _ = self.view.seats.held_back.insert(id),
+                Err(_) => return self.view.seats.held_back.extend([id]),
             }
         }
         let (schema, templates) = (joining.schema.clone(), joining.templates.clone());

@@ -1,0 +1,107 @@
+//! Requests, the queue, and drivers that the cluster runs.
+
+use stencil_model::Failure;
+use stencil_protocol::JobId;
+use stencil_protocol::client::{Outcome, Refusal, Reply, Request, RetryKey};
+use stencil_protocol::node::{self, DriverEnd, FromNode};
+use stencil_protocol::status::JobState;
+
+use super::*;
+
+fn sized(name: &str, workers: u32) -> JobSpec {
+    JobSpec { workers: Some(workers), ..spec(name) }
+}
+
+#[test]
+fn jobs_take_turns_but_one_that_can_never_start_blocks_nobody() {
+    let mut world = World::new(3);
+    let sizes = [("first", 2), ("huge", 9), ("second", 2), ("third", 1)];
+    let [mut first, mut huge, ..] = sizes.map(|(name, n)| Driver::open(&mut world, sized(name, n), 2));
+    let queued = |world: &mut World| sizes.map(|(name, _)| world.job(name).state == JobState::Queued);
+    assert_eq!(queued(&mut world), [false, true, true, true]);
+    first.finish(&mut world);
+    assert_eq!(queued(&mut world), [false, true, false, false]);
+    huge.listen(&mut world);
+    assert!(huge.has_heard("needs 9 workers and the cluster has 3"));
+}
+
+#[test]
+fn a_deposed_leader_refuses_what_it_has_not_proposed_and_is_silent_on_the_rest() {
+    let (mut world, _) = running(3, |_| ());
+    world.log_stalled = true;
+    let proposed = world.send(Request::Cancel(RetryKey(9001), "job".into()));
+    world.has_quorum = false;
+    let in_flight = world.unapplied.len();
+    let late = world.send(Request::Open(RetryKey(9002), spec("other")));
+    assert_eq!(world.reply(late), Some(Reply::Refused(Refusal::NotLeader(None))));
+    assert_eq!(world.unapplied.len(), in_flight);
+    world.controller.on_following(None);
+    world.settle();
+    assert_eq!((world.reply(proposed), world.clients[&proposed].1), (None, true));
+}
+
+#[test]
+fn a_repeated_key_gets_the_first_answer() {
+    let mut world = World::new(1);
+    let cancel = |key| Request::Cancel(RetryKey(key), "job".into());
+    let unknown = Reply::Refused(Refusal::UnknownJob("job".into()));
+    assert_eq!(world.ask(cancel(9001)), unknown);
+    let mut driver = Driver::open(&mut world, spec("job"), 1);
+    assert_eq!((world.ask(cancel(9001)), world.ask(cancel(9002))), (unknown, Reply::Accepted));
+    Driver::open(&mut world, spec("job"), 1);
+    assert_eq!(world.ask(cancel(9002)), Reply::Accepted);
+    driver.connect(&mut world);
+    assert_eq!((driver.outcome, world.job("job").state), (Some(Outcome::Cancelled), JobState::Running));
+}
+
+#[test]
+fn a_submitted_driver_runs_again_until_it_exits_by_itself() {
+    let mut world = World::new(3);
+    let program = node::Driver { files: Vec::new(), command: vec!["driver".into()] };
+    world.order(|key| Request::Submit(key, spec("job"), program)).unwrap();
+    let hosts = |world: &mut World| {
+        world.run(4000);
+        (0..3).filter(|&m| !world.machines[m].drivers.is_empty()).collect::<Vec<_>>()
+    };
+    let end = |world: &mut World, machine: usize, end| {
+        world.machines[machine].drivers.clear();
+        world.node_says(machine, FromNode::DriverEnded(JobId(0), end));
+    };
+    assert_eq!(hosts(&mut world), [0]);
+    end(&mut world, 0, DriverEnd::Killed);
+    world.fail_over();
+    assert_eq!(hosts(&mut world), [0]);
+    world.machines[0].is_up = false;
+    assert_eq!(hosts(&mut world), [0, 1]);
+    world.machines[0].is_up = true;
+    assert_eq!(hosts(&mut world), [1]);
+    end(&mut world, 1, DriverEnd::Exited(1, "oops".into()));
+    assert!(hosts(&mut world).is_empty());
+    let state = world.job("job").state;
+    assert!(matches!(state, JobState::Ended(Outcome::Failed(Failure::Driver(why))) if why.ends_with("oops")));
+}
+
+#[test]
+fn why_names_what_is_waited_for() {
+    let (mut world, mut driver) = running(3, |_| ());
+    let why = |world: &mut World| match world.ask(Request::Why("job".into())) {
+        Reply::Why(sentence) => sentence,
+        other => panic!("unexpected: {other:?}"),
+    };
+    assert_eq!(why(&mut world), "The job waits for its driver, in iteration 75.");
+    (world.machines[1].worker.is_instant, world.machines[1].worker.is_stuck) = (false, true);
+    driver.iterate(&mut world, 1);
+    assert_eq!(why(&mut world), "The job waits for m1/0, which did not answer.");
+}
+
+#[test]
+fn a_follower_hears_each_event_once() {
+    let (mut world, mut driver) = running(3, |_| ());
+    let conn = world.send(Request::Events { name: "job".into(), from: 0, follow: true });
+    driver.finish(&mut world);
+    let mut heard = Vec::new();
+    while let Some(Reply::Events(_, events)) = world.reply(conn) {
+        heard.extend(events);
+    }
+    assert!(heard == world.events("job") && world.clients[&conn].1);
+}

@@ -1,0 +1,113 @@
+//! A scripted machine: a node with a store, and one worker.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use stencil_model::Place;
+use stencil_protocol::node::{FromNode, ToNode, WorkerEnd};
+use stencil_protocol::worker::ToWorker;
+use stencil_protocol::{JobId, PackId};
+
+use super::world::World;
+use crate::ConnId;
+use crate::bench::fixtures;
+use crate::bench::worker::InstantWorker;
+
+pub struct Machine {
+    /// If not, it is paused or cut off: its connections stay open, and nothing moves on them.
+    pub is_up: bool,
+    pub is_full: bool,
+    pub conn: Option<ConnId>,
+    pub worker: Worker,
+    pub packs: BTreeSet<PackId>,
+    pub drivers: BTreeSet<JobId>,
+}
+
+pub struct Worker {
+    pub logic: InstantWorker,
+    pub conn: Option<ConnId>,
+    /// If not, it takes one message a tick, or none while it is stuck.
+    pub is_instant: bool,
+    pub is_stuck: bool,
+    pub unread: VecDeque<ToWorker>,
+}
+
+impl Worker {
+    pub fn new(machine: usize, incarnation: u64) -> Self {
+        let logic = InstantWorker::new(fixtures::worker(machine as u32, 0, incarnation));
+        Self { logic, conn: None, is_instant: true, is_stuck: false, unread: VecDeque::new() }
+    }
+}
+
+impl Machine {
+    pub fn new(worker: Worker) -> Self {
+        let (packs, drivers) = Default::default();
+        Self { is_up: true, is_full: false, conn: None, worker, packs, drivers }
+    }
+
+    pub fn obey(&mut self, message: ToNode) {
+        match message {
+            ToNode::Delete(packs) => self.packs.retain(|pack| !packs.contains(pack)),
+            ToNode::StartDriver(job, ..) => _ = self.drivers.insert(job),
+            ToNode::StopDriver(job) => _ = self.drivers.remove(&job),
+            _ => {}
+        }
+    }
+}
+
+impl World {
+    /// Reconnects, sends a heartbeat, and lets a slow worker work.
+    pub fn step_machine(&mut self, index: usize) {
+        let (node_conn, worker_conn) = (ConnId(self.fresh()), ConnId(self.fresh()));
+        let machine = &mut self.machines[index];
+        if !machine.is_up {
+            return;
+        }
+        if machine.conn.is_none() {
+            let mut hello = fixtures::node(index as u32, vec![fixtures::process(&machine.worker.logic.info)]);
+            hello.packs = machine.packs.iter().map(|&pack| (pack, 1)).collect();
+            hello.drivers = machine.drivers.iter().copied().collect();
+            self.controller.on_node(*machine.conn.insert(node_conn), FromNode::Hello(Box::new(hello)));
+        }
+        let worker = &mut machine.worker;
+        if worker.conn.is_none() {
+            worker.unread.clear();
+            self.controller.on_worker(*worker.conn.insert(worker_conn), worker.logic.hello());
+        }
+        let count = if worker.is_instant { usize::MAX } else { (!worker.is_stuck).into() };
+        for message in worker.unread.drain(..count.min(worker.unread.len())).collect::<Vec<_>>() {
+            self.deliver(index, message);
+        }
+        self.node_says(index, FromNode::Heartbeat);
+    }
+
+    pub fn store_pack(&mut self, index: usize, pack: PackId) {
+        let machine = &mut self.machines[index];
+        if machine.is_full {
+            self.node_says(index, FromNode::NotStored(pack, "the disk is full".into()));
+        } else if machine.is_up {
+            machine.packs.insert(pack);
+            self.node_says(index, FromNode::Stored(pack, 1));
+        }
+    }
+
+    /// The worker ends, and its node starts another.
+    pub fn kill_worker(&mut self, index: usize, suspects: Vec<(JobId, Place)>) {
+        let successor = Worker::new(index, self.fresh());
+        let listed = vec![fixtures::process(&successor.logic.info)];
+        let killed = std::mem::replace(&mut self.machines[index].worker, successor);
+        killed.conn.into_iter().for_each(|conn| self.controller.on_closed(conn));
+        let end = WorkerEnd { process: fixtures::process(&killed.logic.info), how: "a signal".into(), suspects };
+        self.node_says(index, FromNode::WorkerEnded(end));
+        self.node_says(index, FromNode::Workers(listed));
+    }
+
+    /// Makes every worker take one message a tick.
+    pub fn slow_down(&mut self) {
+        self.machines.iter_mut().for_each(|machine| machine.worker.is_instant = false);
+    }
+
+    pub fn shares(&self) -> Vec<usize> {
+        let share = |w: &InstantWorker| w.seat.map_or(0, |_| w.partitions.len());
+        self.machines.iter().map(|machine| share(&machine.worker.logic)).collect()
+    }
+}

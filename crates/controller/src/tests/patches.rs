@@ -1,0 +1,114 @@
+//! Moves, drains, growth and changes of graph.
+
+use stencil_model::{Change, Edit, PartitionId, Statement};
+use stencil_protocol::client::{Moves, Reply, Request, RetryKey};
+use stencil_protocol::status::EventKind;
+use stencil_protocol::worker::ToWorker;
+
+use super::*;
+
+fn patches(world: &mut World) -> usize {
+    world.events("job").iter().filter(|event| matches!(event.kind, EventKind::Patched { .. })).count()
+}
+
+fn to(machine: u32, partition: u32) -> Moves {
+    Moves::Named(vec![PartitionId(partition)], Some(fixtures::worker(machine, 0, 0).name))
+}
+
+#[test]
+fn a_move_is_sent_only_to_those_that_it_concerns() {
+    let mut world = World::new(40);
+    let mut driver = Driver::open(&mut world, spec("job"), 40);
+    driver.iterate(&mut world, 5);
+    world.sent.clear();
+    world.order(|key| Request::Move(key, "job".into(), to(20, 0))).unwrap();
+    assert!((2..=6).contains(&world.sent.len()), "{} grants", world.sent.len());
+    assert!(world.machines[20].worker.logic.partitions.contains(&PartitionId(0)));
+    driver.finish(&mut world);
+    assert_eq!(world.rollbacks("job"), []);
+}
+
+#[test]
+fn a_move_is_applied_once_however_often_it_is_sent() {
+    let (mut world, mut driver) = running(3, |_| ());
+    let request = |key| Request::Move(RetryKey(key), "job".into(), Moves::Count(2));
+    world.log_stalled = true;
+    // The third is planned in the same epoch as the first, and must be planned again.
+    let conns = [request(9001), request(9001), request(9002)].map(|request| world.send(request));
+    world.log_stalled = false;
+    world.settle();
+    assert!(conns.iter().all(|&conn| world.reply(conn) == Some(Reply::Accepted)));
+    world.fail_over();
+    assert_eq!(world.ask(request(9001)), Reply::Accepted);
+    assert_eq!(patches(&mut world), 2);
+    driver.finish(&mut world);
+}
+
+#[test]
+fn impossible_moves_and_drains_are_refused_and_change_nothing() {
+    let (mut world, _) = running(3, |_| ());
+    let mut refusal = |moves| world.order(|key| Request::Move(key, "job".into(), moves)).unwrap_err();
+    assert!(refusal(to(1, 999)).contains("no partition 999"));
+    assert!(refusal(to(7, 0)).contains("m7/0 is not one of the job's workers"));
+    let mut refusal = |m| world.order(|key| Request::Drain(key, fixtures::machine_name(m), true)).unwrap_err();
+    assert!(refusal(7).contains("no machine called `m7`"));
+    assert!(refusal(1).contains("checkpoints need three"));
+    assert_eq!((patches(&mut world), world.shares()), (0, vec![8; 3]));
+}
+
+#[test]
+fn a_drained_worker_leaves_only_once_its_patch_is_committed() {
+    let (mut world, mut driver) = running(4, |_| ());
+    (world.machines[0].worker.is_instant, world.machines[0].worker.is_stuck) = (false, true);
+    driver.iterate(&mut world, 1);
+    world.order(|key| Request::Drain(key, fixtures::machine_name(3), true)).unwrap();
+    world.run(500);
+    assert_eq!(patches(&mut world), 1);
+    world.fail_over();
+    world.run(500);
+    assert!(!world.sent.iter().any(|(_, message)| matches!(message, ToWorker::Leave(_))));
+    world.machines[0].worker.is_instant = true;
+    driver.run(&mut world, 500);
+    assert_eq!((world.shares(), world.machines[3].worker.logic.seat), (vec![8, 8, 8, 0], None));
+
+    world.order(|key| Request::Drain(key, fixtures::machine_name(3), false)).unwrap();
+    driver.run(&mut world, 500);
+    assert_eq!(world.shares(), [6; 4]);
+    driver.finish(&mut world);
+    assert_eq!(world.rollbacks("job"), []);
+}
+
+#[test]
+fn new_machines_join_a_job_that_asked_for_all_and_no_other() {
+    for (workers, shares) in [(None, [6, 6, 6, 6]), (Some(2), [12, 12, 0, 0])] {
+        let (mut world, mut driver) = running(2, |spec| spec.workers = workers);
+        world.slow_down();
+        driver.iterate(&mut world, 1000);
+        (0..2).for_each(|_| world.add_machine());
+        world.run(1000);
+        assert_eq!(world.shares(), shares);
+        driver.finish(&mut world);
+    }
+}
+
+#[test]
+fn a_rollback_crosses_a_change_of_graph() {
+    let (mut world, mut driver) = running(3, |_| ());
+    let edit = |remove: &[u32]| {
+        let remove = remove.iter().copied().map(PartitionId).collect();
+        vec![Statement::Change(Change::Edit(Edit { remove, ..Edit::default() }))]
+    };
+    driver.issue(&mut world, edit(&[0, 1]));
+    driver.run(&mut world, 1000);
+    driver.issue(&mut world, edit(&[2]));
+    world.sent.clear();
+    world.kill_worker(0, Vec::new());
+    driver.run(&mut world, 400);
+    let restored = world.sent.iter().map(|(_, message)| match message {
+        ToWorker::Join(join) => join.restore.iter().map(|read| read.partitions.len()).sum(),
+        _ => 0,
+    });
+    assert_eq!((restored.sum::<usize>(), world.shares().iter().sum::<usize>()), (22, 21));
+    assert_eq!(patches(&mut world), 2);
+    driver.finish(&mut world);
+}

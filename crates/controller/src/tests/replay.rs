@@ -1,0 +1,163 @@
+//! Statements, grants and fetches, with no faults but a driver's.
+
+use bytes::Bytes;
+use stencil_model::{Arg, Failure, FieldId, PartitionId, Statement};
+use stencil_protocol::client::{FromDriver, Outcome, Refusal};
+use stencil_protocol::worker::{Order, ToWorker};
+
+use super::*;
+
+/// The messages and bytes of 2,000 iterations.
+fn traffic(rows: u32) -> (u64, u64) {
+    let mut world = World::new(4);
+    world.slow_down();
+    let mut driver = Driver::open(&mut world, spec("job"), rows);
+    driver.iterate(&mut world, 100);
+    world.run(1000);
+    let before = world.job("job").traffic;
+    driver.iterate(&mut world, 2000);
+    driver.finish(&mut world);
+    let after = world.job("job").traffic;
+    assert_eq!(after.blocks_sent, 1);
+    (after.messages - before.messages, after.bytes - before.bytes)
+}
+
+#[test]
+fn traffic_does_not_grow_with_partitions() {
+    let (messages, bytes) = traffic(10);
+    assert_eq!(traffic(100), (messages, bytes));
+    assert!(messages <= 4 * 2 * (2000 / 8 + 3), "grants are not full: {messages} messages");
+}
+
+#[test]
+fn a_driver_that_waits_for_each_block_waits_for_no_timer() {
+    let mut world = World::new(2);
+    let mut driver = Driver::open(&mut world, spec("job"), 2);
+    for iteration in 1..=50 {
+        driver.iterate(&mut world, 1);
+        assert_eq!(driver.values, iteration);
+    }
+}
+
+#[test]
+fn nothing_is_granted_or_announced_before_it_is_logged() {
+    let (mut world, mut driver) = running(3, |_| ());
+    let (sent, committed) = (world.sent.len(), driver.progress.committed);
+    world.log_stalled = true;
+    driver.run(&mut world, 500);
+    assert_eq!((world.sent.len(), driver.progress.committed), (sent, committed));
+    world.log_stalled = false;
+    driver.finish(&mut world);
+}
+
+#[test]
+fn the_slowest_member_holds_back_the_commit_and_the_grants() {
+    let (mut world, mut driver) = running(3, |_| ());
+    let (committed, sent) = (driver.progress.iterations, world.sent.len());
+    (world.machines[2].worker.is_instant, world.machines[2].worker.is_stuck) = (false, true);
+    driver.iterate(&mut world, 5000);
+    driver.run(&mut world, 500);
+    assert_eq!(driver.progress.iterations, committed);
+    assert!(world.sent.len() - sent < 30 && !world.throttled);
+    driver.iterate(&mut world, 20_000);
+    assert!(world.throttled);
+    world.machines[2].worker.is_instant = true;
+    driver.finish(&mut world);
+    assert!(!world.throttled);
+}
+
+#[test]
+fn no_grant_names_a_value_that_a_worker_was_told_to_forget() {
+    let mut world = World::new(2);
+    world.slow_down();
+    let mut driver = Driver::open(&mut world, spec("job"), 2);
+    driver.iterate(&mut world, 300);
+    driver.finish(&mut world);
+    let (mut forgotten, mut named) = (0, 0);
+    for (_, message) in world.sent.iter().filter(|(machine, _)| *machine == 0) {
+        let ToWorker::Grant(grant) = message else { continue };
+        forgotten = forgotten.max(grant.values_logged.0);
+        for entry in &grant.entries {
+            if let Order::Instantiate(instance) = &entry.order
+                && let Arg::Value(value) = instance.args[1]
+            {
+                assert!(value.0 >= forgotten);
+                named += 1;
+            }
+        }
+    }
+    assert!(named > 100 && forgotten > 100);
+}
+
+#[test]
+fn without_templates_every_block_is_sent_whole() {
+    let (mut world, _) = running(2, |spec| spec.templates = false);
+    let traffic = world.job("job").traffic;
+    assert!(traffic.blocks_sent > 50 && traffic.blocks_replayed == 0);
+}
+
+#[test]
+fn an_upload_too_large_for_one_entry_reaches_its_owner_alone() {
+    let (mut world, mut driver) = running(3, |_| ());
+    world.sent.clear();
+    let piece = (PartitionId(5), Bytes::from(vec![7; 20 << 20]));
+    driver.issue(&mut world, vec![Statement::Upload(FieldId(0), vec![piece.clone()])]);
+    let [(machine, ToWorker::Grant(grant))] = &world.sent[..] else { panic!("not one grant") };
+    assert!(world.machines[*machine].worker.logic.partitions.contains(&piece.0));
+    assert!(grant.entries[0].order == Order::Upload(FieldId(0), vec![piece]));
+    driver.finish(&mut world);
+}
+
+#[test]
+fn a_fetch_is_ordered_again_after_a_rollback() {
+    let (mut world, mut driver) = running(3, |_| ());
+    (world.machines[1].worker.is_instant, world.machines[1].worker.is_stuck) = (false, true);
+    driver.say(&mut world, FromDriver::Fetch(driver.next(), FieldId(0), None));
+    assert_eq!((driver.fetched.len(), driver.fetches_done), (16, 0));
+    world.kill_worker(1, Vec::new());
+    world.run(1000);
+    driver.listen(&mut world);
+    assert_eq!((driver.fetched.len(), driver.fetches_done), (16 + 24, 1));
+}
+
+#[test]
+fn an_invalid_statement_fails_the_job() {
+    let (mut world, mut driver) = running(1, |_| ());
+    driver.issue(&mut world, vec![Statement::Upload(FieldId(9), Vec::new())]);
+    assert!(matches!(driver.outcome, Some(Outcome::Failed(Failure::Invalid(_)))));
+    assert_eq!(world.shares(), [0]);
+}
+
+#[test]
+fn a_driver_that_is_run_again_is_fed_the_record() {
+    let (mut world, mut first) = running(3, |_| ());
+    let recorded = vec![(PartitionId(3), Bytes::from_static(&[1; 8]))];
+    first.issue(&mut world, vec![Statement::Fetched(FieldId(0), Some(recorded.clone()))]);
+    first.run(&mut world, 2000);
+
+    let mut second = Driver::open(&mut world, spec("job"), 6);
+    first.listen(&mut world);
+    assert_eq!(first.refusal, Some(Refusal::Replaced("job".into())));
+    world.sent.clear();
+    second.iterate(&mut world, 75);
+    second.say(&mut world, FromDriver::Fetch(second.next(), FieldId(0), None));
+    assert_eq!((&second.fetched[..], second.fetches_done), (&[PartitionId(3)][..], 1));
+    second.issue(&mut world, vec![Statement::Fetched(FieldId(0), Some(recorded))]);
+    second.iterate(&mut world, 100);
+    assert!(world.sent.is_empty());
+
+    first.connect(&mut world);
+    second.finish(&mut world);
+}
+
+#[test]
+fn a_driver_that_diverges_is_refused_and_changes_nothing() {
+    let (mut world, _) = running(3, |_| ());
+    let mut stray = Driver::open(&mut world, spec("job"), 6);
+    stray.iterate(&mut world, 10);
+    stray.issue(&mut world, vec![fixtures::iteration(3)]);
+    assert!(stray.refusal.unwrap().to_string().contains("statement 14, in iteration 10"));
+    let mut faithful = Driver::open(&mut world, spec("job"), 6);
+    faithful.iterate(&mut world, 80);
+    faithful.finish(&mut world);
+}
