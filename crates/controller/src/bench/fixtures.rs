@@ -61,9 +61,11 @@ pub(crate) fn spec(name: &str) -> JobSpec {
 
 /// Declares a grid of this many tiles, with a field and a kernel.
 pub(crate) fn preamble(rows: u32, columns: u32) -> Vec<Statement> {
-    let grid = Grid { tiles: vec![rows, columns], periodic: vec![true; 2], width: 1, corners: false };
+    let grid =
+        Grid { tiles: vec![rows, columns], periodic: vec![true; 2], width: 1, corners: false };
     let field = Field { name: "u".into(), layout: Layout::List(Dtype::F64) };
-    let kernel = KernelSpec { name: "step".into(), source: KernelSource::Builtin, config: Bytes::new() };
+    let kernel =
+        KernelSpec { name: "step".into(), source: KernelSource::Builtin, config: Bytes::new() };
     let add = (0..rows * columns).map(PartitionId).collect();
     let changes = [
         Change::Declare(Declaration::Topology(Topology::Grid(grid))),

@@ -91,7 +91,8 @@ pub fn control(bench: &ControlBench) -> Result<ControlReport> {
         start.send(config).ok();
     }
     let limit = PATIENCE + bench.duration;
-    let report = runtime.block_on(async { tokio::time::timeout(limit, run(bench, &addresses, &access)).await });
+    let report = runtime
+        .block_on(async { tokio::time::timeout(limit, run(bench, &addresses, &access)).await });
     drop(stop);
     threads.into_iter().for_each(|thread| drop(thread.join()));
     report.map_err(|_| "the job made no progress; is the host overloaded?")?
@@ -101,7 +102,8 @@ async fn run(bench: &ControlBench, addresses: &[String], access: &Access) -> Res
     let leader = find_leader(addresses, access).await;
     peers::start(bench, &addresses[leader], access).await?;
     let opened = Instant::now();
-    let mut driver = Driver::open(bench, connect(&addresses[leader], access, Service::Driver).await?).await?;
+    let mut driver =
+        Driver::open(bench, connect(&addresses[leader], access, Service::Driver).await?).await?;
     while driver.committed == 0 {
         driver.step().await?;
     }
@@ -114,8 +116,11 @@ async fn run(bench: &ControlBench, addresses: &[String], access: &Access) -> Res
     Ok(ControlReport {
         iterations_per_s: iterations / seconds,
         controller_cores: after.cpu.saturating_sub(before.cpu).as_secs_f64() / seconds,
-        controller_messages_per_iteration: (after.traffic.messages - before.traffic.messages) as f64 / blocks,
-        controller_bytes_per_iteration: (after.traffic.bytes - before.traffic.bytes) as f64 / blocks,
+        controller_messages_per_iteration: (after.traffic.messages - before.traffic.messages)
+            as f64
+            / blocks,
+        controller_bytes_per_iteration: (after.traffic.bytes - before.traffic.bytes) as f64
+            / blocks,
         first_iteration_s,
     })
 }
@@ -166,7 +171,15 @@ impl Driver {
         let (preamble, rate) = (statements.len() as u64, bench.rate);
         connection.send(&FromDriver::Watch(ValueId(0))).await?;
         connection.send(&FromDriver::Issue(StatementId(0), statements)).await?;
-        Ok(Self { connection, rate, started: None, preamble, issued: 0, committed: 0, traffic: None })
+        Ok(Self {
+            connection,
+            rate,
+            started: None,
+            preamble,
+            issued: 0,
+            committed: 0,
+            traffic: None,
+        })
     }
 
     /// Issues what it may, and takes one message. Returns whether more was committed.

@@ -19,7 +19,8 @@ pub(super) async fn start(bench: &ControlBench, leader: &str, access: &Access) -
     let (mut dials, turns) = (JoinSet::new(), Arc::new(Semaphore::new(DIALS_AT_ONCE)));
     for machine in 0..bench.machines {
         let numbers = (machine..bench.workers).step_by(bench.machines as usize).zip(0..);
-        let workers: Vec<_> = numbers.map(|(n, index)| fixtures::worker(machine, index, n.into())).collect();
+        let workers: Vec<_> =
+            numbers.map(|(n, index)| fixtures::worker(machine, index, n.into())).collect();
         let hello = fixtures::node(machine, workers.iter().map(fixtures::process).collect());
         let (leader, access, turns) = (leader.to_owned(), access.clone(), turns.clone());
         dials.spawn(async move {

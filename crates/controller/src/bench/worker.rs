@@ -29,7 +29,11 @@ impl InstantWorker {
 
     pub fn hello(&self) -> FromWorker {
         let seated = self.seat.map(|seat| (seat, self.done));
-        FromWorker::Hello(Box::new(Hello { worker: self.info.clone(), builtins: Vec::new(), seated }))
+        FromWorker::Hello(Box::new(Hello {
+            worker: self.info.clone(),
+            builtins: Vec::new(),
+            seated,
+        }))
     }
 
     /// Its answers to a message.
@@ -45,7 +49,11 @@ impl InstantWorker {
                 self.registers = join.templates.iter().map(|t| t.registers).enumerate().collect();
             }
             ToWorker::Grant(grant) => {
-                assert_eq!((Some(grant.seat), grant.from), (self.seat, self.done), "a gap in grants");
+                assert_eq!(
+                    (Some(grant.seat), grant.from),
+                    (self.seat, self.done),
+                    "a gap in grants"
+                );
                 self.unlogged = self.unlogged.split_off(&grant.values_logged);
                 let mut values = Vec::new();
                 for entry in grant.entries {
@@ -62,9 +70,16 @@ impl InstantWorker {
         answers
     }
 
-    fn obey(&mut self, seat: Seat, entry: Entry, values: &mut Vec<(ValueId, Scalar)>) -> Option<FromWorker> {
+    fn obey(
+        &mut self,
+        seat: Seat,
+        entry: Entry,
+        values: &mut Vec<(ValueId, Scalar)>,
+    ) -> Option<FromWorker> {
         match entry.order {
-            Order::Install(id, template) => _ = self.registers.insert(id.index(), template.registers),
+            Order::Install(id, template) => {
+                _ = self.registers.insert(id.index(), template.registers)
+            }
             Order::Instantiate(instance) if self.is_root => {
                 let registers = match &instance.plan {
                     Plan::Installed(id) => self.registers[&id.index()],
@@ -74,8 +89,13 @@ impl InstantWorker {
                 values.extend(ids.map(|id| (ValueId(id), Scalar::from(id + self.bias))));
             }
             Order::Patch(patch) => {
-                self.partitions.extend(patch.share.arrivals.iter().map(|arrival| arrival.partition));
-                patch.share.departures.iter().for_each(|(gone, _)| _ = self.partitions.remove(gone));
+                self.partitions
+                    .extend(patch.share.arrivals.iter().map(|arrival| arrival.partition));
+                patch
+                    .share
+                    .departures
+                    .iter()
+                    .for_each(|(gone, _)| _ = self.partitions.remove(gone));
                 if let Some(branch) = patch.share.branch {
                     self.is_root = matches!(branch, Branch::Inside { parent: None, .. });
                 }
@@ -85,13 +105,22 @@ impl InstantWorker {
                 let pieces = partitions.into_iter().map(|p| (p, Bytes::new())).collect();
                 return Some(FromWorker::Fetched(seat, entry.position, pieces, true));
             }
-            Order::Declare(_) | Order::Instantiate(_) | Order::Upload(..) | Order::Checkpoint(_) => {}
+            Order::Declare(_)
+            | Order::Instantiate(_)
+            | Order::Upload(..)
+            | Order::Checkpoint(_) => {}
         }
         None
     }
 
     fn report(&self, values: Vec<(ValueId, Scalar)>) -> Option<FromWorker> {
         let (done, state_bytes) = (self.done, 1024 * self.partitions.len() as u64);
-        Some(FromWorker::Report(Report { seat: self.seat?, done, values, busy_us: done.0, state_bytes }))
+        Some(FromWorker::Report(Report {
+            seat: self.seat?,
+            done,
+            values,
+            busy_us: done.0,
+            state_bytes,
+        }))
     }
 }

@@ -96,7 +96,8 @@ impl Driver {
         assert_eq!(self.outcome, Some(Outcome::Finished));
         assert_eq!((self.progress.iterations.0, self.values), (self.blocks, self.blocks));
         let events = world.events(&self.spec.name);
-        let committed = events.iter().filter(|e| e.kind == stencil_protocol::status::EventKind::Committed);
+        let committed =
+            events.iter().filter(|e| e.kind == stencil_protocol::status::EventKind::Committed);
         assert!(committed.is_sorted_by(|a, b| a.iteration < b.iteration));
     }
 

@@ -124,7 +124,10 @@ fn with_two_machines_nothing_is_saved_and_a_rollback_replays_from_the_start() {
     assert_eq!(world.rollbacks("job")[0].0, 0);
     let events = world.events("job");
     assert!(!events.iter().any(|e| matches!(e.kind, EventKind::CheckpointSaved { .. })));
-    assert_eq!(events.iter().filter(|e| matches!(e.kind, EventKind::CheckpointFailed { .. })).count(), 1);
+    assert_eq!(
+        events.iter().filter(|e| matches!(e.kind, EventKind::CheckpointFailed { .. })).count(),
+        1
+    );
 }
 
 #[test]
@@ -142,7 +145,8 @@ fn a_replay_that_differs_names_the_kernel() {
 #[test]
 fn three_crashes_at_one_place_fail_the_job_and_spare_the_machine() {
     let (mut world, mut driver) = running(3, |_| ());
-    let place = Place { kernel: "step".into(), partition: Some(PartitionId(1)), iteration: Iteration(75) };
+    let place =
+        Place { kernel: "step".into(), partition: Some(PartitionId(1)), iteration: Iteration(75) };
     for _ in 0..3 {
         assert_eq!(driver.outcome, None);
         world.kill_worker(0, vec![(JobId(0), place.clone())]);
@@ -190,7 +194,8 @@ fn what_a_worker_says_of_an_old_attempt_is_ignored() {
     let old = world.machines[0].worker.logic.seat.unwrap();
     world.kill_worker(1, Vec::new());
     driver.run(&mut world, 500);
-    world.worker_says(0, FromWorker::Trouble(old, Trouble::Failed(Failure::Driver("stale".into()))));
+    world
+        .worker_says(0, FromWorker::Trouble(old, Trouble::Failed(Failure::Driver("stale".into()))));
     driver.finish(&mut world);
     assert_eq!(world.rollbacks("job").len(), 1);
 }

@@ -16,8 +16,10 @@ fn sized(name: &str, workers: u32) -> JobSpec {
 fn jobs_take_turns_but_one_that_can_never_start_blocks_nobody() {
     let mut world = World::new(3);
     let sizes = [("first", 2), ("huge", 9), ("second", 2), ("third", 1)];
-    let [mut first, mut huge, ..] = sizes.map(|(name, n)| Driver::open(&mut world, sized(name, n), 2));
-    let queued = |world: &mut World| sizes.map(|(name, _)| world.job(name).state == JobState::Queued);
+    let [mut first, mut huge, ..] =
+        sizes.map(|(name, n)| Driver::open(&mut world, sized(name, n), 2));
+    let queued =
+        |world: &mut World| sizes.map(|(name, _)| world.job(name).state == JobState::Queued);
     assert_eq!(queued(&mut world), [false, true, true, true]);
     first.finish(&mut world);
     assert_eq!(queued(&mut world), [false, true, false, false]);
@@ -51,7 +53,10 @@ fn a_repeated_key_gets_the_first_answer() {
     Driver::open(&mut world, spec("job"), 1);
     assert_eq!(world.ask(cancel(9002)), Reply::Accepted);
     driver.connect(&mut world);
-    assert_eq!((driver.outcome, world.job("job").state), (Some(Outcome::Cancelled), JobState::Running));
+    assert_eq!(
+        (driver.outcome, world.job("job").state),
+        (Some(Outcome::Cancelled), JobState::Running)
+    );
 }
 
 #[test]
@@ -78,7 +83,9 @@ fn a_submitted_driver_runs_again_until_it_exits_by_itself() {
     end(&mut world, 1, DriverEnd::Exited(1, "oops".into()));
     assert!(hosts(&mut world).is_empty());
     let state = world.job("job").state;
-    assert!(matches!(state, JobState::Ended(Outcome::Failed(Failure::Driver(why))) if why.ends_with("oops")));
+    assert!(
+        matches!(state, JobState::Ended(Outcome::Failed(Failure::Driver(why))) if why.ends_with("oops"))
+    );
 }
 
 #[test]

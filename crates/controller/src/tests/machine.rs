@@ -63,10 +63,12 @@ impl World {
             return;
         }
         if machine.conn.is_none() {
-            let mut hello = fixtures::node(index as u32, vec![fixtures::process(&machine.worker.logic.info)]);
+            let mut hello =
+                fixtures::node(index as u32, vec![fixtures::process(&machine.worker.logic.info)]);
             hello.packs = machine.packs.iter().map(|&pack| (pack, 1)).collect();
             hello.drivers = machine.drivers.iter().copied().collect();
-            self.controller.on_node(*machine.conn.insert(node_conn), FromNode::Hello(Box::new(hello)));
+            self.controller
+                .on_node(*machine.conn.insert(node_conn), FromNode::Hello(Box::new(hello)));
         }
         let worker = &mut machine.worker;
         if worker.conn.is_none() {
@@ -96,7 +98,11 @@ impl World {
         let listed = vec![fixtures::process(&successor.logic.info)];
         let killed = std::mem::replace(&mut self.machines[index].worker, successor);
         killed.conn.into_iter().for_each(|conn| self.controller.on_closed(conn));
-        let end = WorkerEnd { process: fixtures::process(&killed.logic.info), how: "a signal".into(), suspects };
+        let end = WorkerEnd {
+            process: fixtures::process(&killed.logic.info),
+            how: "a signal".into(),
+            suspects,
+        };
         self.node_says(index, FromNode::WorkerEnded(end));
         self.node_says(index, FromNode::Workers(listed));
     }

@@ -8,7 +8,11 @@ use stencil_protocol::worker::ToWorker;
 use super::*;
 
 fn patches(world: &mut World) -> usize {
-    world.events("job").iter().filter(|event| matches!(event.kind, EventKind::Patched { .. })).count()
+    world
+        .events("job")
+        .iter()
+        .filter(|event| matches!(event.kind, EventKind::Patched { .. }))
+        .count()
 }
 
 fn to(machine: u32, partition: u32) -> Moves {
@@ -47,10 +51,12 @@ fn a_move_is_applied_once_however_often_it_is_sent() {
 #[test]
 fn impossible_moves_and_drains_are_refused_and_change_nothing() {
     let (mut world, _) = running(3, |_| ());
-    let mut refusal = |moves| world.order(|key| Request::Move(key, "job".into(), moves)).unwrap_err();
+    let mut refusal =
+        |moves| world.order(|key| Request::Move(key, "job".into(), moves)).unwrap_err();
     assert!(refusal(to(1, 999)).contains("no partition 999"));
     assert!(refusal(to(7, 0)).contains("m7/0 is not one of the job's workers"));
-    let mut refusal = |m| world.order(|key| Request::Drain(key, fixtures::machine_name(m), true)).unwrap_err();
+    let mut refusal =
+        |m| world.order(|key| Request::Drain(key, fixtures::machine_name(m), true)).unwrap_err();
     assert!(refusal(7).contains("no machine called `m7`"));
     assert!(refusal(1).contains("checkpoints need three"));
     assert_eq!((patches(&mut world), world.shares()), (0, vec![8; 3]));

@@ -215,7 +215,9 @@ impl World {
     fn carry_out(&mut self, action: Action) {
         match action {
             Action::Propose(_, command) => self.unapplied.push_back(command),
-            Action::Confirm(term, ticket) => self.controller.on_confirmed(term, ticket, self.has_quorum),
+            Action::Confirm(term, ticket) => {
+                self.controller.on_confirmed(term, ticket, self.has_quorum)
+            }
             Action::Throttle(_, on) => self.throttled = on,
             Action::Close(conn) => {
                 self.clients.entry(conn).and_modify(|(_, closed)| *closed = true);
@@ -230,7 +232,8 @@ impl World {
                 let Some(index) = found else { return };
                 self.sent.push((index, message.clone()));
                 let machine = &mut self.machines[index];
-                match machine.is_up && machine.worker.is_instant {
+                match machine.is_up && machine.worker.is_instant && machine.worker.unread.is_empty()
+                {
                     true => self.deliver(index, message),
                     false => machine.worker.unread.push_back(message),
                 }
@@ -243,7 +246,9 @@ impl World {
                     message => self.machines[index].obey(message),
                 }
             }
-            Action::Send(conn, message) => self.clients.get_mut(&conn).unwrap().0.push_back(message),
+            Action::Send(conn, message) => {
+                self.clients.get_mut(&conn).unwrap().0.push_back(message)
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 //! `stencil bench`.
 
+mod control;
 mod job;
 mod patch;
 mod random;
@@ -17,6 +18,8 @@ pub(crate) enum Bench {
     Random(random::Args),
     /// Measure the CPU and bytes that moving partitions costs, beside a rebuild
     Patch(patch::Args),
+    /// Drive workers that finish at once from a real controller, to find its limit
+    Control(control::Args),
 }
 
 impl Bench {
@@ -24,6 +27,7 @@ impl Bench {
         match self {
             Self::Ring(args) => workload::ring(args, context),
             Self::Ocean(args) => workload::ocean(args, context),
+            Self::Control(args) => control::run(args, context),
             Self::Random(args) => random::run(args, context),
             Self::Patch(args) => patch::run(args, context),
         }

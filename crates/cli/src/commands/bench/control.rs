@@ -1,0 +1,67 @@
+//! `stencil bench control`.
+
+use std::time::Duration;
+
+use stencil_controller::bench::{self, ControlBench, ControlReport};
+
+use crate::{Context, Error, Result, host};
+
+/// As many machines as the largest run that Stencil is built for.
+const MACHINES_DEFAULT_MAX: u32 = 1200;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// How many workers connect, each with 20 partitions
+    #[arg(long, value_name = "W", value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    total_workers: u32,
+    /// How long to measure
+    #[arg(long, value_name = "S", default_value = "5", value_parser = positive)]
+    seconds: f64,
+    /// How many nodes send heartbeats [default: one for each worker, up to 1200]
+    #[arg(long, value_name = "M", value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    machines: Option<u32>,
+    /// How many controllers keep the log: 1, 3 or 5
+    #[arg(long, value_name = "N", default_value = "3")]
+    controllers: u32,
+    /// Issue no more iterations a second than this, to see what that rate costs
+    #[arg(long, value_name = "R", value_parser = positive)]
+    rate: Option<f64>,
+}
+
+#[derive(serde::Serialize)]
+struct Output {
+    total_workers: u32,
+    machines: u32,
+    controllers: u32,
+    #[serde(flatten)]
+    report: ControlReport,
+}
+
+pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
+    let Args { total_workers, seconds, machines, controllers, rate } = args;
+    if ![1, 3, 5].contains(&controllers) {
+        return Err(Error::bad_input("--controllers must be 1, 3 or 5"));
+    }
+    let machines = machines.unwrap_or(total_workers.min(MACHINES_DEFAULT_MAX));
+    // Both ends of every connection are in this process.
+    host::require_files(2 * u64::from(total_workers + machines) + 256)?;
+    let folder = tempfile::tempdir().map_err(Error::failed)?;
+    let (dir, duration) = (folder.path().into(), Duration::from_secs_f64(seconds));
+    let bench = ControlBench { dir, controllers, machines, workers: total_workers, duration, rate };
+    let report = bench::control(&bench).map_err(Error::failed)?;
+    context.emit(&Output { total_workers, machines, controllers, report: report.clone() }, || {
+        format!(
+            "{total_workers} emulated workers: {:.0} iterations/s, on {:.2} cores of the leader; \
+             {:.0} messages and {:.0} bytes an iteration",
+            report.iterations_per_s,
+            report.controller_cores,
+            report.controller_messages_per_iteration,
+            report.controller_bytes_per_iteration,
+        )
+    });
+    Ok(())
+}
+
+fn positive(text: &str) -> std::result::Result<f64, &'static str> {
+    text.parse().ok().filter(|n| *n > 0.0 && *n < 1e9).ok_or("give a number above zero")
+}
