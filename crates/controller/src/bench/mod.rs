@@ -16,6 +16,7 @@ use stencil_protocol::status::Traffic;
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
+pub use self::peers::peers;
 use crate::Config;
 
 const PARTITIONS_PER_WORKER: u32 = 20;
@@ -31,8 +32,6 @@ pub struct ControlBench {
     pub dir: PathBuf,
     /// 1, 3 or 5.
     pub controllers: u32,
-    /// How many nodes send heartbeats.
-    pub machines: u32,
     /// How many workers there are, over all machines.
     pub workers: u32,
     /// How long to measure.
@@ -52,20 +51,22 @@ pub struct ControlReport {
     pub controller_messages_per_iteration: f64,
     /// Their size.
     pub controller_bytes_per_iteration: f64,
-    /// From the job's opening to its first committed iteration.
-    pub first_iteration_s: f64,
 }
 
-/// Runs controllers, nodes, workers and a driver in this process, over TLS on the loopback.
-pub fn control(bench: &ControlBench) -> Result<ControlReport> {
-    let (access, _) = Access::generate()?;
-    let runtime = Builder::new_multi_thread().enable_all().build()?;
+/// Runs the controllers and a driver in this process, over TLS on the loopback. `start_peers` is
+/// given the leader's address, and has [`peers`] run, in this process or in another.
+pub fn control(
+    bench: &ControlBench,
+    access: &Access,
+    start_peers: impl FnOnce(&str) -> std::io::Result<()>,
+) -> Result<ControlReport> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
     let (mut addresses, mut starts, mut threads) = (Vec::new(), Vec::new(), Vec::new());
     let (stop, stopped) = tokio::sync::watch::channel(());
     for index in 0..bench.controllers {
         let name = cpu::controller_thread(index as usize);
         let own = Builder::new_current_thread().thread_name(&name).enable_all().build()?;
-        let listener = own.block_on(Listener::bind("127.0.0.1:0", &access))?;
+        let listener = own.block_on(Listener::bind("127.0.0.1:0", access))?;
         addresses.push(listener.local_addr().to_string());
         let ((start, started), mut stopped) = (oneshot::channel(), stopped.clone());
         starts.push(start);
@@ -91,23 +92,22 @@ pub fn control(bench: &ControlBench) -> Result<ControlReport> {
         start.send(config).ok();
     }
     let limit = PATIENCE + bench.duration;
-    let report = runtime
-        .block_on(async { tokio::time::timeout(limit, run(bench, &addresses, &access)).await });
+    let measure = async {
+        let leader = find_leader(&addresses, access).await;
+        start_peers(&addresses[leader])?;
+        run(bench, connect(&addresses[leader], access, Service::Driver).await?, leader).await
+    };
+    let report = runtime.block_on(async { tokio::time::timeout(limit, measure).await });
     drop(stop);
     threads.into_iter().for_each(|thread| drop(thread.join()));
     report.map_err(|_| "the job made no progress; is the host overloaded?")?
 }
 
-async fn run(bench: &ControlBench, addresses: &[String], access: &Access) -> Result<ControlReport> {
-    let leader = find_leader(addresses, access).await;
-    peers::start(bench, &addresses[leader], access).await?;
-    let opened = Instant::now();
-    let mut driver =
-        Driver::open(bench, connect(&addresses[leader], access, Service::Driver).await?).await?;
+async fn run(bench: &ControlBench, connection: Connection, leader: usize) -> Result<ControlReport> {
+    let mut driver = Driver::open(bench, connection).await?;
     while driver.committed == 0 {
         driver.step().await?;
     }
-    let first_iteration_s = opened.elapsed().as_secs_f64();
     let before = driver.run_for(WARM_UP, leader).await?;
     let after = driver.run_for(bench.duration, leader).await?;
     let seconds = (after.at - before.at).as_secs_f64();
@@ -121,7 +121,6 @@ async fn run(bench: &ControlBench, addresses: &[String], access: &Access) -> Res
             / blocks,
         controller_bytes_per_iteration: (after.traffic.bytes - before.traffic.bytes) as f64
             / blocks,
-        first_iteration_s,
     })
 }
 

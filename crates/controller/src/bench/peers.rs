@@ -10,15 +10,28 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::worker::InstantWorker;
-use super::{ControlBench, Result, fixtures};
+use super::{Result, fixtures};
 
 const DIALS_AT_ONCE: usize = 64;
 
-/// Returns once all are connected. They run until the runtime is dropped.
-pub(super) async fn start(bench: &ControlBench, leader: &str, access: &Access) -> Result<()> {
+/// Runs this many nodes, and this many workers over all of them, until `wait` returns.
+pub fn peers(
+    machines: u32,
+    workers: u32,
+    leader: &str,
+    access: &Access,
+    wait: impl FnOnce(),
+) -> Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    runtime.block_on(start(machines, workers, leader, access))?;
+    wait();
+    Ok(())
+}
+
+async fn start(machines: u32, workers: u32, leader: &str, access: &Access) -> Result<()> {
     let (mut dials, turns) = (JoinSet::new(), Arc::new(Semaphore::new(DIALS_AT_ONCE)));
-    for machine in 0..bench.machines {
-        let numbers = (machine..bench.workers).step_by(bench.machines as usize).zip(0..);
+    for machine in 0..machines {
+        let numbers = (machine..workers).step_by(machines as usize).zip(0..);
         let workers: Vec<_> =
             numbers.map(|(n, index)| fixtures::worker(machine, index, n.into())).collect();
         let hello = fixtures::node(machine, workers.iter().map(fixtures::process).collect());

@@ -1,8 +1,10 @@
 //! `stencil bench control`.
 
+use std::process::Stdio;
 use std::time::Duration;
 
 use stencil_controller::bench::{self, ControlBench, ControlReport};
+use stencil_net::{Access, Role};
 
 use crate::{Context, Error, Result, host};
 
@@ -26,6 +28,9 @@ pub(crate) struct Args {
     /// Issue no more iterations a second than this, to see what that rate costs
     #[arg(long, value_name = "R", value_parser = positive)]
     rate: Option<f64>,
+    /// Be the nodes and workers of another run, until standard input closes
+    #[arg(long, hide = true, num_args = 2, value_names = ["LEADER", "DIR"])]
+    peers_of: Vec<String>,
 }
 
 #[derive(serde::Serialize)]
@@ -38,17 +43,32 @@ struct Output {
 }
 
 pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
-    let Args { total_workers, seconds, machines, controllers, rate } = args;
+    let Args { total_workers, seconds, machines, controllers, rate, peers_of } = args;
     if ![1, 3, 5].contains(&controllers) {
         return Err(Error::bad_input("--controllers must be 1, 3 or 5"));
     }
     let machines = machines.unwrap_or(total_workers.min(MACHINES_DEFAULT_MAX));
-    // Both ends of every connection are in this process.
-    host::require_files(2 * u64::from(total_workers + machines) + 256)?;
+    host::require_files(u64::from(total_workers + machines) + 256)?;
+    if let [leader, folder] = &peers_of[..] {
+        let access = Access::load_from(folder.as_ref(), Role::Cluster)?;
+        let wait = || _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+        return bench::peers(machines, total_workers, leader, &access, wait).map_err(Error::failed);
+    }
     let folder = tempfile::tempdir().map_err(Error::failed)?;
+    let (access, _) = Access::create(folder.path())?;
     let (dir, duration) = (folder.path().into(), Duration::from_secs_f64(seconds));
-    let bench = ControlBench { dir, controllers, machines, workers: total_workers, duration, rate };
-    let report = bench::control(&bench).map_err(Error::failed)?;
+    let bench = ControlBench { dir, controllers, workers: total_workers, duration, rate };
+    let mut peers = None;
+    let report = bench::control(&bench, &access, |leader| {
+        let mut command = context.program.command();
+        command.args(["bench", "control", "--total-workers", &total_workers.to_string()]);
+        command.args(["--machines", &machines.to_string(), "--peers-of", leader]);
+        peers = Some(command.arg(folder.path()).stdin(Stdio::piped()).spawn()?);
+        Ok(())
+    });
+    // Waiting closes its input, which ends it.
+    peers.iter_mut().for_each(|child| _ = child.wait());
+    let report = report.map_err(Error::failed)?;
     context.emit(&Output { total_workers, machines, controllers, report: report.clone() }, || {
         format!(
             "{total_workers} emulated workers: {:.0} iterations/s, on {:.2} cores of the leader; \
