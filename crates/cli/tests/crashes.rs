@@ -24,7 +24,7 @@ const DEATHS: [(&str, fn(), &str); 4] = [
 
 fn main() -> ExitCode {
     if std::env::args().nth(1).as_deref() == Some(AS_STENCIL) {
-        return stencil_cli::main(std::env::args_os().skip(1), kernels()).into();
+        return stencil_cli::main_as(this_program(), std::env::args_os().skip(1), kernels()).into();
     }
     let trial = |name: String, test: Box<dyn FnOnce() + Send>| {
         Trial::test(name, || {
@@ -81,9 +81,12 @@ fn kernels() -> Registry {
     kernels
 }
 
+fn this_program() -> Program {
+    Program::new([std::env::current_exe().unwrap(), AS_STENCIL.into()])
+}
+
 fn start(machines: u32) -> TemporaryCluster {
-    let program = Program::new([std::env::current_exe().unwrap(), AS_STENCIL.into()]);
-    TemporaryCluster::start(&program, &Shape::new(machines, 1, 4)).unwrap()
+    TemporaryCluster::start(&this_program(), &Shape::new(machines, 1, 4)).unwrap()
 }
 
 fn issue(lab: Lab, kernel: &str, partitions: u32) -> Result<Job, Error> {

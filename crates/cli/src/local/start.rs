@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -13,7 +14,7 @@ use stencil_client::Cluster;
 use super::layout::Part;
 use super::{Census, Layout, Shape};
 use crate::table::count;
-use crate::{Error, Program, Result, folder, host};
+use crate::{Error, Exit, Program, Result, folder, host};
 
 /// How long `up` waits with no process becoming ready.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -21,6 +22,7 @@ const POLL: Duration = Duration::from_millis(10);
 const SPARE_FILES: u64 = 256;
 /// Where a process's last words go, such as why it could not start.
 const STDERR_FILE: &str = "logs/stderr.out";
+const BANNER: &str = "--- started ---";
 
 /// How long the processes that `up` starts may live.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,6 +112,7 @@ impl Launch<'_> {
         folder::create(&data.join("logs"))?;
         let stderr = File::options().create(true).append(true).open(data.join(STDERR_FILE));
         let stderr = stderr.map_err(|error| folder::unwritable(&data, &error))?;
+        let _ = writeln!(&stderr, "{BANNER}");
         let mut command = self.program.command();
         command.arg(part.role).args(Census::marks(&self.cluster, &part.name));
         command.args(&part.options).arg("--quiet");
@@ -126,12 +129,15 @@ impl Launch<'_> {
     fn check_children(&mut self) -> Result<()> {
         for (name, child) in &mut self.children {
             let Ok(Some(status)) = child.try_wait() else { continue };
-            let path = self.cluster.join(&name).join(STDERR_FILE);
-            let output = std::fs::read_to_string(&path).unwrap_or_default();
-            let last_error = output.lines().last().and_then(|line| line.strip_prefix("error: "));
-            return Err(match last_error.filter(|_| status.code().is_some()) {
-                Some(why) => Error::bad_input(format!("{name} could not start: {why}")),
-                None => Error::failed(format!("{name} ended ({status}); see {}", path.display())),
+            let output = std::fs::read_to_string(self.cluster.join(&name).join(STDERR_FILE));
+            let output = output.unwrap_or_default();
+            let why = output.rsplit_once(BANNER).map_or("", |(_, this_run)| this_run).trim();
+            let why = why.strip_prefix("error: ").unwrap_or(why);
+            return Err(match status.code() {
+                Some(code) if code == Exit::BadInput as i32 => {
+                    Error::bad_input(format!("{name} could not start: {why}"))
+                }
+                _ => Error::failed(format!("{name} ended ({status}) {why}")),
             });
         }
         Ok(())
