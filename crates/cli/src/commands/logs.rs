@@ -22,7 +22,7 @@ pub(crate) struct Args {
     #[arg(value_name = "JOB")]
     job: Option<String>,
     /// The cluster's folder [env: STENCIL_CLUSTER]
-    #[arg(long, value_name = "DIR", required_unless_present = "data")]
+    #[arg(long, value_name = "DIR")]
     cluster: Option<PathBuf>,
     /// Show the logs in one controller's or node's folder
     #[arg(long, value_name = "DIR", conflicts_with = "job")]
@@ -33,7 +33,8 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
-    let folder = args.data.or(args.cluster).expect("the parser requires one");
+    let folder = args.data.or(args.cluster);
+    let folder = folder.ok_or_else(|| Error::bad_input("give --cluster DIR, or --data DIR"))?;
     match &args.job {
         Some(name) => job_output(&ClusterArg { folder }, name, args.follow, context),
         None => process_logs(&folder, args.follow, context),

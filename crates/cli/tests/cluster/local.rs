@@ -2,6 +2,7 @@
 
 use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::json;
@@ -114,7 +115,8 @@ fn a_temporary_cluster_goes_with_its_parent() {
     for death in [Signal::INT, Signal::KILL] {
         let temporary = TempDir::new().unwrap();
         let mut command = stencil(&format!("{ENDLESS_JOB} --name j --machines 3 --cores 1"));
-        let parent = Background::start(command.env("TMPDIR", temporary.path()).process_group(0));
+        let parent =
+            Background::start(as_on_a_terminal(&mut command).env("TMPDIR", temporary.path()));
         let folder = || first_entry(temporary.path());
         eventually("the cluster has a folder", || folder().is_some());
         let folder = folder().unwrap();
@@ -123,6 +125,18 @@ fn a_temporary_cluster_goes_with_its_parent() {
         assert_eq!(pids.len(), 9);
         kill_process_group(Pid::from_raw(parent.pid() as i32).unwrap(), death).unwrap();
         eventually("it is all gone", || !folder.exists() && !pids.iter().copied().any(is_alive));
+    }
+}
+
+/// In a group of its own, and not ignoring Ctrl-C as it would if a shell ran the tests with `&`.
+#[allow(unsafe_code)]
+fn as_on_a_terminal(command: &mut Command) -> &mut Command {
+    // SAFETY: `signal` may be called between fork and exec.
+    unsafe {
+        command.process_group(0).pre_exec(|| {
+            libc::signal(libc::SIGINT, libc::SIG_DFL);
+            Ok(())
+        })
     }
 }
 

@@ -1,0 +1,143 @@
+#!/usr/bin/env bash
+# Tests stencil.sbatch against a real Slurm of its own on this host. Run as root: test.sh STENCIL
+# It has four slurmd daemons, so that a job can span nodes and lose one.
+
+set -euo pipefail
+STENCIL=$(realpath "$1")
+script=$(realpath "$(dirname "$0")/stencil.sbatch")
+if ! command -v slurmctld slurmd munged sbatch | awk 'END { exit NR != 4 }'; then
+    apt-get update -qq
+    DEBIAN_FRONTEND=noninteractive apt-get install -y -qq slurmctld slurmd slurm-client munge
+fi
+
+root=$(mktemp -d)
+export STENCIL STENCIL_CONFIG='' STENCIL_SCRATCH=$root/scratch SLURM_CONF=$root/slurm.conf
+export STENCIL_NODE_OPTIONS="--cores 2"
+unset STENCIL_CLUSTER STENCIL_JOB
+# Its tasks only wait, so it takes about 20 s on four nodes of any host.
+readonly JOB=(bench ring --grid 4x4 --steps 500 --task-us 5000 --kernel wait --json)
+daemons=()
+
+eventually() {
+    local deadline=$((SECONDS + 180))
+    until "$@" >/dev/null 2>&1; do
+        ((SECONDS < deadline)) || { echo "gave up waiting for: $*"; return 1; }
+        sleep 0.2
+    done
+}
+
+queue_is_empty() { [[ -z $(squeue --noheader) ]]; }
+nodes_are_idle() { [[ $(sinfo --noheader --states=idle --format=%D) == 4 ]]; }
+has_event() { "$STENCIL" events "$1" --cluster "stencil-$id" --json | grep -q "\"event\":\"$2\""; }
+
+finish() {
+    local code=$?
+    ((code == 0)) || tail -n 30 "$root"/*.log "$root"/work/*.out
+    if scancel --user=root 2>/dev/null; then eventually queue_is_empty || true; fi
+    kill "${daemons[@]}" 2>/dev/null || true
+    wait
+    rm -rf "$root"
+    exit $code
+}
+
+start_slurm() {
+    mkdir -p "$root"/{state,scratch,work,n1,n2,n3,n4}
+    chmod 755 "$root"
+    (umask 077; head -c 128 /dev/urandom >"$root/munge.key")
+    cat >"$SLURM_CONF" <<EOF
+ClusterName=stencil-test
+SlurmctldHost=$(hostname -s)(127.0.0.1)
+SlurmctldPort=$("$STENCIL" free-port)
+SlurmUser=root
+AuthInfo=socket=$root/munge.socket
+StateSaveLocation=$root/state
+SlurmdSpoolDir=$root/%n
+SlurmctldPidFile=$root/slurmctld.pid
+SlurmdPidFile=$root/%n.pid
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+MpiDefault=none
+MailProg=/bin/true
+SlurmdParameters=config_overrides
+ReturnToService=2
+PartitionName=all Nodes=ALL Default=YES State=UP
+EOF
+    for node in n1 n2 n3 n4; do
+        echo "NodeName=$node NodeHostname=$(hostname -s) NodeAddr=127.0.0.1 Port=$("$STENCIL" free-port) CPUs=2"
+    done >>"$SLURM_CONF"
+    munged --foreground --force --key-file="$root/munge.key" --socket="$root/munge.socket" \
+        --pid-file="$root/munge.pid" --seed-file="$root/munge.seed" >"$root/munge.log" 2>&1 &
+    daemons+=($!)
+    eventually test -S "$root/munge.socket"
+    slurmctld -D >"$root/slurmctld.log" 2>&1 &
+    daemons+=($!)
+    for node in n1 n2 n3 n4; do
+        slurmd -D -N $node >"$root/$node.log" 2>&1 &
+        daemons+=($!)
+    done
+    eventually nodes_are_idle
+    cd "$root/work"
+}
+
+submit() {
+    local name=$1 nodes=$2
+    shift 2
+    id=$(sbatch --parsable --nodes="$nodes" --time=30 --job-name="$name" "$script" "$STENCIL" "$@")
+}
+
+# The job ends with this exit code, and leaves no process or folder behind.
+expect_end() {
+    eventually queue_is_empty
+    scontrol show job "$id" | grep -q "ExitCode=$1:0" || { echo "job $id did not exit with $1"; return 1; }
+    [[ ! -e stencil-$id && -z $(ls -A "$STENCIL_SCRATCH") ]] || { echo "job $id left a folder"; return 1; }
+    ! pgrep --list-full --full -- "--data $STENCIL_SCRATCH"
+}
+
+expect_digest() {
+    local reference
+    reference=$("$STENCIL" "$@" --reference | grep -o '"digest":"[^"]*"')
+    grep -qF "$reference" "slurm-$id.out" || { echo "job $id did not print $reference"; return 1; }
+}
+
+test_one_node() {
+    submit small 1 bench ocean --steps 10 --task-us 100 --json
+    expect_end 0
+    expect_digest bench ocean --steps 10 --task-us 100 --json
+}
+
+test_a_failed_driver_fails_the_batch_job() {
+    submit bad 1 bench ring --grid nonsense
+    expect_end 2
+}
+
+test_the_time_limit_exports_and_a_smaller_allocation_resumes() {
+    submit long 4 "${JOB[@]}"
+    eventually has_event long committed
+    scancel --batch --signal=USR1 "$id"
+    expect_end 75
+    submit long 3 "${JOB[@]}"
+    expect_end 0
+    grep -q "long waits at iteration [1-9]" "slurm-$id.out"
+    expect_digest "${JOB[@]}"
+}
+
+# The node has a controller, a worker and copies of the checkpoint.
+test_a_lost_node_is_survived() {
+    submit hardy 4 "${JOB[@]}" --checkpoint-every 1
+    eventually has_event hardy checkpoint_saved
+    scontrol update NodeName=n4 State=DOWN Reason=test
+    eventually has_event hardy resumed
+    rm -rf "$STENCIL_SCRATCH"/*-n4-*
+    expect_end 0
+    expect_digest "${JOB[@]}"
+}
+
+trap finish EXIT
+start_slurm
+tests=(test_one_node test_a_failed_driver_fails_the_batch_job
+    test_the_time_limit_exports_and_a_smaller_allocation_resumes test_a_lost_node_is_survived)
+for test in "${tests[@]}"; do
+    echo "slurm: $test"
+    "$test"
+done
+echo "slurm: ${#tests[@]} passed, 0 failed"
