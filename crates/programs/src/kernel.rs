@@ -1,4 +1,4 @@
-//! The programs' one kernel. It checks and hashes all that it is given, and writes from the hash.
+//! The programs' kernel. It checks and hashes all that it is given, and writes from the hash.
 //!
 //! Its parameters are the version that it writes; then the versions to expect of each of its reads,
 //! writes and halos, outside and inside the field's set; then any others.
@@ -15,11 +15,21 @@ use crate::{Audit, Program, WRONG_INPUT};
 
 pub const NAME: &str = "random";
 
+/// The name of a simpler kernel, for programs written by hand. It takes one parameter, and hashes
+/// its halos and what it writes into its outputs and reductions, without checking versions.
+pub const BLEND: &str = "blend";
+
 pub fn config(program: &Program) -> Vec<u8> {
     bytemuck::bytes_of(&[program.seed, program.sleep_us_max]).to_vec()
 }
 
 pub fn register(registry: &mut Registry, audit: Arc<Audit>) {
+    registry.add(BLEND, |task: &mut Task<'_>| {
+        let inputs = task.writes.iter().chain(task.halos.iter().flatten().map(|halo| &halo.data));
+        let first = hash(&[task.partition.0.into(), task.params[0].u64()]);
+        write_outputs(task, inputs.fold(first, |hash, input| xxh3_64_with_seed(input, hash)));
+        Ok(())
+    });
     registry.add_configured(NAME, move |config| {
         let [seed, sleep_us_max]: [u64; 2] =
             bytemuck::try_pod_read_unaligned(config).map_err(|_| "bad settings")?;

@@ -28,6 +28,7 @@ use std::sync::Arc;
 
 pub use audit::{Audit, WRONG_INPUT};
 pub use faulty::Fault;
+pub use kernel::BLEND;
 pub use script::{Call, record};
 use stencil_client::model::{FieldId, Iteration, Registry, Scalar, ValueId};
 use stencil_client::{Job, Result};
