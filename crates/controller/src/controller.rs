@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use stencil_protocol::Term;
 use stencil_protocol::client::{FromDriver, Refusal, Reply, Request};
 use stencil_protocol::node::{FromNode, ToNode};
-use stencil_protocol::status::Process;
+use stencil_protocol::status::{Event, Process};
 use stencil_protocol::worker::{FromWorker, ToWorker};
+use stencil_protocol::{JobId, Term};
 
 use crate::leader::{self, Leader};
 use crate::{Action, Command, ConnId, Now, Outgoing, State, Ticket};
@@ -57,6 +57,11 @@ impl Controller {
     /// The state as of the commands so far. It is quick, so that encoding can be done elsewhere.
     pub fn snapshot(&self) -> State {
         self.state.clone()
+    }
+
+    /// A job's events from this index on, as far as this controller has applied the log.
+    pub fn events(&self, job: JobId, from: u64) -> Vec<Event> {
+        self.state.job(job).map_or_else(Vec::new, |job| job.events.since(from))
     }
 
     /// Replaces the state by a snapshot.

@@ -1,0 +1,100 @@
+//! Looks at the disks, to see where a checkpoint's copies really are.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stencil_checker::Copies;
+use stencil_checkpoint::{Disk, MemoryDisk, pack};
+use stencil_model::FieldId;
+use stencil_protocol::{CheckpointId, JobId, MachineName, PackId};
+
+use super::Audit;
+use crate::{Host, World};
+
+#[derive(Default)]
+pub(super) struct Packs {
+    /// Every pack that a worker has made.
+    written: BTreeSet<PackId>,
+    /// For each field, the newest acknowledged checkpoint that wrote it.
+    saved: BTreeMap<(JobId, FieldId), CheckpointId>,
+    /// The machines on which a fault destroyed a sound copy.
+    destroyed: BTreeMap<PackId, BTreeSet<MachineName>>,
+}
+
+impl Packs {
+    pub fn acknowledge(&mut self, job: JobId, checkpoint: CheckpointId) {
+        let own =
+            self.written.iter().filter(|pack| (pack.job, pack.checkpoint) == (job, checkpoint));
+        self.saved.extend(own.map(|pack| ((job, pack.field), checkpoint)));
+    }
+
+    fn is_saved(&self, pack: &PackId) -> bool {
+        self.saved.get(&(pack.job, pack.field)) == Some(&pack.checkpoint)
+    }
+}
+
+impl Audit {
+    pub fn note_shard(&mut self, packs: impl Iterator<Item = PackId>) {
+        self.packs.written.extend(packs);
+    }
+}
+
+/// The packs that would be sound after the worst loss of power.
+fn durable_packs(disk: &MemoryDisk) -> BTreeSet<PackId> {
+    let disk = disk.durable_copy();
+    let sound = |name: String| {
+        let id = pack::parse_file_name(&name)?;
+        pack::decode(id, &disk.contents(&name)?).is_ok().then_some(id)
+    };
+    disk.list().unwrap_or_default().into_iter().filter_map(sound).collect()
+}
+
+impl World {
+    /// For each pack of a job's saved checkpoint, the machines that hold a sound and synced copy.
+    pub fn holders(&self, job: JobId) -> BTreeMap<PackId, Vec<Host>> {
+        let disks: Vec<_> =
+            self.machines.iter().map(|(&host, m)| (host, durable_packs(&m.disk))).collect();
+        let holders =
+            |pack| disks.iter().filter(|(_, all)| all.contains(pack)).map(|d| d.0).collect();
+        let packs = &self.audit.packs;
+        let saved = packs.written.iter().filter(|pack| pack.job == job && packs.is_saved(pack));
+        saved.map(|pack| (*pack, holders(pack))).collect()
+    }
+
+    /// The same for the checker, with or without the copies that faults destroyed.
+    pub(crate) fn copies(&self, job: JobId, with_destroyed: bool) -> Copies {
+        let machines = |(pack, hosts): (PackId, Vec<Host>)| {
+            let destroyed = self.audit.packs.destroyed.get(&pack).filter(|_| with_destroyed);
+            let present = hosts.into_iter().map(Host::machine_name);
+            (
+                pack::file_name(pack),
+                present.chain(destroyed.into_iter().flatten().cloned()).collect(),
+            )
+        };
+        self.holders(job).into_iter().map(machines).collect()
+    }
+
+    /// The machines that held the packs of which faults have destroyed every copy.
+    pub(crate) fn last_holders(&self, job: JobId) -> BTreeSet<MachineName> {
+        let gone = self.holders(job).into_iter().filter(|(_, hosts)| hosts.is_empty());
+        let destroyed = gone.filter_map(|(pack, _)| self.audit.packs.destroyed.get(&pack));
+        destroyed.filter(|machines| machines.len() >= 3).flatten().cloned().collect()
+    }
+
+    /// Lets a fault change a disk, and notes which copies that destroys.
+    pub(crate) fn damage_disk(&mut self, host: Host, damage: impl FnOnce(&mut MemoryDisk)) {
+        let disk = &mut self.machine(host).disk;
+        let before = durable_packs(disk);
+        damage(disk);
+        for &pack in before.difference(&durable_packs(disk)) {
+            self.audit.packs.destroyed.entry(pack).or_default().insert(host.machine_name());
+        }
+    }
+
+    pub(crate) fn audit_deletion(&mut self, packs: &[PackId]) {
+        let is_needed =
+            |pack: &&PackId| self.audit.packs.is_saved(pack) && self.audit.is_live(pack.job);
+        if let Some(pack) = packs.iter().find(is_needed) {
+            self.complain(format!("a node was told to delete {pack:?}, which is saved"));
+        }
+    }
+}

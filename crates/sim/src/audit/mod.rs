@@ -1,0 +1,208 @@
+//! What the simulator sees for itself: the log as it is committed, the disks, and tasks' inputs.
+
+mod disks;
+mod witness;
+
+use std::collections::BTreeMap;
+
+use stencil_checker::{Fact, JobFact};
+use stencil_controller::state::Op;
+use stencil_controller::{Action, Command, ConnId, Controller, Outgoing};
+use stencil_model::Iteration;
+use stencil_protocol::client::{Reply, Request, RetryKey};
+use stencil_protocol::status::{ClusterStatus, Event, EventKind, JobState, JobStatus};
+use stencil_protocol::{Attempt, JobId, Seat};
+
+use self::witness::Witness;
+use crate::cluster::new_controller;
+use crate::{Host, Moment, Pid, World};
+
+pub(crate) struct Audit {
+    pub witness: Witness,
+    /// Applies each entry at the instant that it is committed.
+    observer: Controller,
+    /// By [`JobId`].
+    jobs: Vec<Watched>,
+    packs: disks::Packs,
+    requests: BTreeMap<RetryKey, Asked>,
+}
+
+#[derive(Default)]
+struct Watched {
+    name: String,
+    next_event: u64,
+    has_ended: bool,
+    earliest_tasks: BTreeMap<Attempt, Iteration>,
+    tasks: u64,
+    wrong_tasks: Vec<String>,
+}
+
+struct Asked {
+    request: Request,
+    is_logged: bool,
+    /// How many entries under its key changed a job's epoch.
+    patches: u32,
+}
+
+/// What the history calls a job. A name can be used again.
+pub(crate) fn job_label(name: &str, job: JobId) -> String {
+    format!("{name}#{job}")
+}
+
+/// What the history calls a request.
+pub(crate) fn key_label(key: RetryKey) -> String {
+    key.0.to_string()
+}
+
+impl Audit {
+    pub fn new() -> Self {
+        let mut kernels = stencil_programs::kernels();
+        crate::ring::register(&mut kernels);
+        Self {
+            witness: Witness::new(kernels),
+            observer: new_controller(Host(0), Pid(0)),
+            jobs: Vec::new(),
+            packs: disks::Packs::default(),
+            requests: BTreeMap::new(),
+        }
+    }
+
+    /// Whether a job of this name has ended, and no other is live.
+    pub fn is_over(&self, name: &str) -> bool {
+        self.jobs.iter().rfind(|job| job.name == name).is_some_and(|job| job.has_ended)
+    }
+
+    pub fn note_task(&mut self, seat: Seat, iteration: Iteration) {
+        let job = &mut self.jobs[seat.job.index()];
+        let earliest = job.earliest_tasks.entry(seat.attempt).or_insert(iteration);
+        *earliest = iteration.min(*earliest);
+        job.tasks += 1;
+        job.wrong_tasks.extend(self.witness.take_wrong());
+    }
+
+    pub fn note_request(&mut self, key: RetryKey, request: &Request) {
+        self.requests.insert(key, Asked { request: request.clone(), is_logged: false, patches: 0 });
+    }
+
+    fn is_live(&self, job: JobId) -> bool {
+        !self.jobs[job.index()].has_ended
+    }
+}
+
+impl World {
+    /// The cluster as the committed log has it.
+    pub fn status(&mut self) -> ClusterStatus {
+        self.audit.observer.on_request(ConnId(0), Request::Status);
+        match self.audit.observer.poll() {
+            Some(Action::Send(_, Outgoing::Reply(Reply::Status(status)))) => *status,
+            other => unreachable!("a follower answered a request for its status with {other:?}"),
+        }
+    }
+
+    /// A job's events so far, as the committed log has them.
+    pub fn events(&self, job: JobId) -> Vec<Event> {
+        self.audit.observer.events(job, 0)
+    }
+
+    pub(crate) fn audit_entry(&mut self, command: Command) {
+        if let Op::Ask(key, _) = command.op {
+            let before = self.status().jobs;
+            self.audit.observer.on_apply(command);
+            let after = self.status().jobs;
+            if let Some(asked) = self.audit.requests.get_mut(&key) {
+                asked.is_logged = true;
+                asked.patches +=
+                    u32::from(before.iter().zip(&after).any(|(a, b)| a.epoch < b.epoch));
+            }
+            after.iter().skip(before.len()).for_each(|job| self.watch(job));
+        } else {
+            self.audit.observer.on_apply(command);
+        }
+        for id in (0..self.audit.jobs.len() as u64).map(JobId) {
+            let events = self.audit.observer.events(id, self.audit.jobs[id.index()].next_event);
+            events.into_iter().for_each(|event| self.audit_event(id, event));
+        }
+    }
+
+    /// Adds to the history all that is known only at the end.
+    pub(crate) fn close_audit(&mut self) {
+        let statuses = self.status().jobs;
+        for (job, status) in std::mem::take(&mut self.audit.jobs).into_iter().zip(&statuses) {
+            let ran = job.earliest_tasks.into_iter().map(|(attempt, at)| JobFact::Ran(attempt, at));
+            let mut facts: Vec<_> = ran.collect();
+            facts.push(JobFact::Inputs { checked: job.tasks, wrong: job.wrong_tasks });
+            *self.counts.entry("a task's inputs are checked").or_default() += job.tasks;
+            let cancels = |asked: &Asked| matches!(&asked.request, Request::Cancel(_, name) if *name == job.name);
+            facts.extend(self.audit.requests.values().any(cancels).then_some(JobFact::Cancelled));
+            if let JobState::Ended(outcome) = &status.state {
+                facts.push(JobFact::Ended(outcome.clone()));
+            }
+            facts.into_iter().for_each(|fact| self.note(status, fact));
+        }
+        for (key, Asked { request, is_logged, patches }) in std::mem::take(&mut self.audit.requests)
+        {
+            let times = match request {
+                Request::Submit(_, spec, _) => {
+                    statuses.iter().filter(|job| job.name == spec.name).count() as u32
+                }
+                Request::Move(..) if patches > 0 => patches,
+                // It may have been logged as refused, or have had nothing to change.
+                _ if is_logged => continue,
+                _ => 0,
+            };
+            self.record(Fact::Applied(key_label(key), times));
+        }
+    }
+
+    pub(crate) fn note(&mut self, job: &JobStatus, fact: JobFact) {
+        self.history.about(self.now, &job_label(&job.name, job.id), fact);
+    }
+
+    fn watch(&mut self, job: &JobStatus) {
+        self.audit.jobs.push(Watched { name: job.name.clone(), ..Watched::default() });
+        self.note(job, JobFact::Reference(self.jobs[&job.name].script.answers.clone()));
+    }
+
+    fn audit_event(&mut self, id: JobId, event: Event) {
+        let job = &mut self.audit.jobs[id.index()];
+        job.next_event = event.index + 1;
+        job.has_ended |= matches!(event.kind, EventKind::Finished | EventKind::Failed { .. });
+        let label = job_label(&job.name, id);
+        self.trace(
+            Pid(0),
+            format_args!("EVENT of {label} at iteration {}: {:?}", event.iteration, event.kind),
+        );
+        self.count(describe(&event));
+        if let EventKind::CheckpointSaved { checkpoint, .. } = event.kind {
+            self.audit.packs.acknowledge(id, checkpoint);
+            let copies = self.copies(id, true);
+            self.history.about(self.now, &label, JobFact::Acknowledged(checkpoint, copies));
+        }
+        self.moments.push(Moment::Event(event.clone()));
+        self.history.about(self.now, &label, JobFact::Event { client: 0, event });
+    }
+}
+
+fn describe(event: &Event) -> &'static str {
+    match &event.kind {
+        EventKind::Resumed { reason, .. } if reason.contains("quarantined") => {
+            "a rollback with a quarantine"
+        }
+        EventKind::Resumed { .. } if event.iteration.0 == 0 => "a rollback to the start",
+        EventKind::Resumed { .. } => "a rollback to a checkpoint",
+        EventKind::Patched { reason, .. } if reason.contains("user") => "a patch for a move",
+        EventKind::Patched { reason, .. } if reason.contains("graph") => "a patch for an edit",
+        EventKind::Patched { reason, .. } if reason.contains("joined") => "a patch for new workers",
+        EventKind::Patched { reason, .. } if reason.contains("without work") => {
+            "a patch for a drain"
+        }
+        EventKind::Patched { .. } => "a patch by the balancer",
+        EventKind::CheckpointSaved { .. } => "a checkpoint is saved",
+        EventKind::CheckpointFailed { .. } => "a checkpoint is given up",
+        EventKind::Waiting { .. } => "a job waits for machines",
+        EventKind::LeaderChanged { .. } => "a job gets a new leader",
+        EventKind::Finished => "a job finishes",
+        EventKind::Failed { .. } => "a job is cancelled",
+        _ => "a job makes progress",
+    }
+}

@@ -1,0 +1,220 @@
+//! A driver process: a script, played through the production session.
+
+use std::rc::Rc;
+
+use stencil_checker::{JobFact, digest};
+use stencil_client::{End, Session};
+use stencil_model::{Statement, StatementId, ValueId};
+use stencil_programs::Call;
+use stencil_protocol::client::{FromDriver, JobSpec, Outcome, Refusal, Reply, Request, ToDriver};
+use stencil_protocol::node::{self, DriverEnd};
+
+use super::USERS;
+use super::asker::Asker;
+use super::script::{self, Script};
+use crate::audit::job_label;
+use crate::network::{ConnectionId, Incoming, decode};
+use crate::{MS, Micros, Pid, Role, World};
+
+const TICK: Micros = 50 * MS;
+const SILENCE_MAX: Micros = 700 * MS;
+
+/// A job as its user sees it.
+pub(crate) struct Job {
+    pub spec: JobSpec,
+    pub script: Rc<Script>,
+    /// Whether its driver stops short of finishing, so that the disks can be inspected.
+    pub is_held: bool,
+    pub has_reached_hold: bool,
+}
+
+pub(crate) struct Driver {
+    /// The node that runs it, if it was submitted.
+    pub node: Option<Pid>,
+    name: String,
+    asker: Asker,
+    session: Session,
+    /// What the history calls its job, once that is open.
+    label: Option<String>,
+    /// Whether the asker's connection carries the session.
+    is_attached: bool,
+    next_call: usize,
+    is_fetching: bool,
+    thinks_until: Micros,
+}
+
+impl World {
+    /// Has a user start a job, and follow its events. Unless it is submitted, the user runs its
+    /// driver, and runs it again whenever it dies.
+    pub fn add_job(&mut self, spec: JobSpec, calls: Vec<Call>, is_submitted: bool) {
+        let script = Rc::new(Script::new(calls, self.audit.witness.learning_loader()));
+        let name = spec.name.clone();
+        let job = Job { spec: spec.clone(), script, is_held: false, has_reached_hold: false };
+        self.jobs.insert(name.clone(), job);
+        if is_submitted {
+            let driver = node::Driver { files: Vec::new(), command: vec![name.clone()] };
+            self.request(|key| Request::Submit(key, spec, driver));
+        } else {
+            self.keep_driver(name.clone());
+        }
+        self.request(|_| Request::Events { name, from: 0, follow: true });
+    }
+
+    fn keep_driver(&mut self, name: String) {
+        if self.drivers.values().all(|driver| driver.name != name) && !self.audit.is_over(&name) {
+            self.start_driver(&name, None);
+        }
+        let delay = self.dice.within(200 * MS..=1500 * MS);
+        self.after(delay, |world| world.keep_driver(name));
+    }
+
+    pub(crate) fn start_driver(&mut self, name: &str, node: Option<Pid>) -> Pid {
+        let pid = self.spawn(node.map_or(USERS, |node| self.host_of(node)), Role::Driver);
+        let driver = Driver {
+            name: name.to_owned(),
+            node,
+            asker: Asker::new(Request::Open(self.fresh_key(), self.jobs[name].spec.clone())),
+            session: Session::default(),
+            label: None,
+            is_attached: false,
+            next_call: 0,
+            is_fetching: false,
+            thinks_until: 0,
+        };
+        self.drivers.insert(pid, driver);
+        self.every(pid, TICK, |world, pid| {
+            world.with_driver(pid, |driver, world| {
+                if driver.asker.tick(world, pid) {
+                    driver.is_attached = false;
+                    driver.session.on_closed();
+                }
+            });
+        });
+        pid
+    }
+
+    pub(crate) fn driver_receives(&mut self, pid: Pid, id: ConnectionId, incoming: Incoming) {
+        self.with_driver(pid, |driver, world| match incoming {
+            _ if driver.asker.connection != Some(id) => {}
+            Incoming::Data(_, bytes) if driver.is_attached => {
+                driver.hear(world, pid, decode(&bytes))
+            }
+            incoming => {
+                if let Some(reply) = driver.asker.hear(world, pid, incoming) {
+                    driver.open(world, reply);
+                }
+            }
+        });
+    }
+
+    /// Gives a driver an event, and lets it go on as far as it can.
+    fn with_driver(&mut self, pid: Pid, event: impl FnOnce(&mut Driver, &mut Self)) {
+        let mut driver = self.drivers.remove(&pid).expect("it runs");
+        event(&mut driver, self);
+        while driver.label.is_some() && self.now >= driver.thinks_until && driver.call(self) {
+            driver.next_call += 1;
+            if self.setup.think_time > 0 && self.dice.one_in(8) {
+                let time = self.dice.within(1..=self.setup.think_time);
+                driver.thinks_until = self.now + time;
+                self.later(pid, time, move |world| world.with_driver(pid, |_, _| {}));
+            }
+        }
+        while let Some(id) = driver.asker.connection
+            && let Some(message) = driver.session.poll()
+        {
+            if let FromDriver::Issue(first, batch) = &message {
+                driver.note(self, JobFact::Issued(StatementId(first.0 + batch.len() as u64)));
+            }
+            self.send(pid, id, &message);
+        }
+        let code = driver.session.end().cloned().map(|end| driver.exit_code(self, end));
+        if let (Some(code), Some(node)) = (code, driver.node) {
+            self.report_driver_end(node, pid, DriverEnd::Exited(code, String::new()));
+        }
+        self.drivers.insert(pid, driver);
+        code.into_iter().for_each(|_| self.end(pid));
+    }
+}
+
+impl Driver {
+    fn open(&mut self, world: &mut World, reply: Reply) {
+        let opened = match reply {
+            Reply::Opened(opened) => opened,
+            Reply::Refused(refusal) => return self.session.close(End::Refused(refusal)),
+            other => return self.session.close(End::Broken(format!("it was told {other:?}"))),
+        };
+        let label = job_label(&self.name, opened.job);
+        match self.label.replace(label.clone()) {
+            None if opened.logged.0 > 0 => world.count("a driver is run again, and catches up"),
+            None => {}
+            Some(before) if before == label => world.count("a driver reconnects"),
+            Some(before) => self.session.close(End::Broken(format!("{before} became {label}"))),
+        }
+        (self.is_attached, self.asker.deadline) = (true, world.now + SILENCE_MAX);
+        self.session.on_opened(opened.logged);
+    }
+
+    fn hear(&mut self, world: &mut World, pid: Pid, message: ToDriver) {
+        self.asker.deadline = world.now + SILENCE_MAX;
+        match &message {
+            ToDriver::Refused(Refusal::NotLeader(_)) => return self.asker.deadline = 0,
+            ToDriver::Progress(progress) => {
+                self.note(world, JobFact::Logged(progress.accepted));
+                self.note(
+                    world,
+                    JobFact::Progress { client: pid.0, iterations: progress.iterations },
+                );
+                for (id, &value) in (progress.first_value.0..).zip(&progress.values) {
+                    self.note(world, JobFact::Value(ValueId(id), value));
+                }
+            }
+            ToDriver::Ended(outcome) => self.note(world, JobFact::Ended(outcome.clone())),
+            _ => {}
+        }
+        self.session.on_message(message);
+    }
+
+    /// Makes the next call, and says whether it has returned.
+    fn call(&mut self, world: &mut World) -> bool {
+        let job = world.jobs.get_mut(&self.name).expect("a driver has a job");
+        let (script, session) = (job.script.clone(), &mut self.session);
+        match script.calls.get(self.next_call) {
+            None => return false,
+            Some(Call::Wait) => return session.is_settled(),
+            Some(Call::Read(id, _)) => return session.value(*id).is_some(),
+            Some(Call::Issue(Statement::Finish)) if job.is_held => {
+                job.has_reached_hold = true;
+                return false;
+            }
+            Some(Call::Fetch(..)) if self.is_fetching => {
+                let Some(pieces) = session.fetched() else { return false };
+                self.is_fetching = false;
+                self.note(world, JobFact::Data(script::label(self.next_call), digest(&pieces)));
+            }
+            Some(_) if !session.has_room() => return false,
+            Some(Call::Issue(statement)) => session.issue(statement.clone()),
+            Some(Call::Fetch(field, partitions, _)) => {
+                session.fetch(*field, partitions.clone());
+                self.is_fetching = true;
+                return false;
+            }
+        }
+        true
+    }
+
+    fn exit_code(&self, world: &mut World, end: End) -> i32 {
+        match end {
+            End::Job(Outcome::Finished) => 0,
+            End::Job(_) => 1,
+            End::Refused(Refusal::Replaced(_) | Refusal::Ended(_)) => 3,
+            End::Refused(_) | End::Broken(_) => {
+                world.complain(format!("the driver of `{}` was stopped: {end:?}", self.name));
+                3
+            }
+        }
+    }
+
+    fn note(&self, world: &mut World, fact: JobFact) {
+        world.history.about(world.now, self.label.as_ref().expect("the job is open"), fact);
+    }
+}

@@ -1,0 +1,205 @@
+//! Moving packs between workers and stores, with the patience of the real transfers.
+
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use stencil_checkpoint::{MemoryDisk, Store, StoreError, pack};
+use stencil_model::{Buffer, FieldId, PartitionId};
+use stencil_protocol::worker::{PackRead, ShardWrite};
+use stencil_protocol::{PackId, Seat};
+use stencil_worker::ShardData;
+
+use crate::{Host, MS, Micros, Pid, SECOND, World};
+
+const WRITE_PATIENCE: Micros = 8 * SECOND;
+const READ_PATIENCE: [Micros; 2] = [2 * SECOND, 15 * SECOND];
+
+/// A transfer goes on while a clone of this is held by its worker.
+pub(super) type Wanted = Rc<()>;
+type Answer<T> = Rc<Cell<Option<Box<dyn FnOnce(&mut World, Option<T>)>>>>;
+type Restored = Vec<(PartitionId, FieldId, Buffer)>;
+
+impl World {
+    pub(super) fn save_shard(
+        &mut self,
+        pid: Pid,
+        seat: Seat,
+        write: &ShardWrite,
+        data: ShardData,
+    ) -> Wanted {
+        let (job, checkpoint, shard) = (seat.job, write.checkpoint, write.shard);
+        let id = |field| PackId { job, checkpoint, shard, field };
+        self.audit.note_shard(data.iter().map(|&(field, _)| id(field)));
+        // The buffers are shared with the engine, and are read only when their time comes.
+        let data: Rc<Vec<_>> = Rc::new(data.into_iter().map(|(f, parts)| (id(f), parts)).collect());
+        let (wanted, failures_left) = (Wanted::default(), Rc::new(Cell::new(write.holders.len())));
+        for &holder in &write.holders {
+            let (data, failures_left) = (data.clone(), failures_left.clone());
+            let (asked, answered) = (Rc::downgrade(&wanted), Rc::downgrade(&wanted));
+            let put = move |world: &mut Self, node| {
+                asked.upgrade()?;
+                let mut packs =
+                    data.iter().map(|(id, parts)| (*id, pack::encode(*id, parts.clone())));
+                packs.all(|(id, bytes)| world.store_pack(node, id, &bytes)).then_some(())
+            };
+            let done = move |world: &mut Self, stored: Option<()>| {
+                failures_left.set(failures_left.get() - usize::from(stored.is_none()));
+                if failures_left.get() == 0 && answered.upgrade().is_some() {
+                    let why = "no store took it".to_owned();
+                    world.tell_worker(pid, |engine| engine.on_not_saved(seat, checkpoint, why));
+                }
+            };
+            let pace = self.dice.within(0..=u64::from(write.pace_ms) * MS);
+            self.later(pid, pace, move |world| {
+                world.call_store(pid, holder, WRITE_PATIENCE, put, done)
+            });
+        }
+        wanted
+    }
+
+    pub(super) fn restore_packs(&mut self, pid: Pid, seat: Seat, reads: Vec<PackRead>) -> Wanted {
+        let wanted = Wanted::default();
+        let so_far = Rc::new(RefCell::new(Some((reads.len(), Restored::new()))));
+        for PackRead { pack, partitions, holders } in reads {
+            let (so_far, wanted) = (so_far.clone(), Rc::downgrade(&wanted));
+            let done = move |world: &mut Self, bytes: Option<Vec<u8>>| {
+                let Some((left, mut all)) = wanted.upgrade().and(so_far.take()) else { return };
+                let Some(bytes) = bytes else {
+                    return world.tell_worker(pid, |engine| engine.on_restored(seat, Err(pack)));
+                };
+                let parts = pack::decode(pack, &bytes).expect("a store gives only sound copies");
+                all.extend(
+                    parts.into_iter().map(|(partition, data)| (partition, pack.field, data)),
+                );
+                if left == 1 {
+                    world.tell_worker(pid, |engine| engine.on_restored(seat, Ok(all)));
+                } else {
+                    so_far.replace(Some((left - 1, all)));
+                }
+            };
+            self.download(pid, pack, Some(partitions), attempts(&holders), Box::new(done));
+        }
+        wanted
+    }
+
+    pub(super) fn copy_pack(&mut self, node: Pid, pack: PackId, sources: &[SocketAddr]) {
+        if self.node(node).store.announce(pack) {
+            return;
+        }
+        let done = move |world: &mut Self, bytes: Option<Vec<u8>>| match bytes {
+            Some(bytes) if world.store_pack(node, pack, &bytes) => world.count("a copy is rebuilt"),
+            Some(_) => {}
+            None => {
+                world.use_store(node, |store| store.report_not_stored(pack, &StoreError::Missing))
+            }
+        };
+        self.download(node, pack, None, attempts(sources), Box::new(done));
+    }
+
+    pub(super) fn delete_packs(&mut self, node: Pid, packs: Vec<PackId>) {
+        self.audit_deletion(&packs);
+        let delay = self.disk_delay();
+        self.later(node, delay, move |world| world.use_store(node, |store| store.delete(&packs)));
+    }
+
+    pub(super) fn scrub(&mut self, node: Pid) {
+        self.use_store(node, |store| {
+            store.call_roll();
+            let mut scrubber = store.scrub();
+            while scrubber.step() {}
+        });
+    }
+
+    /// Tries each of `attempts`, from the last.
+    fn download(
+        &mut self,
+        pid: Pid,
+        pack: PackId,
+        wanted: Option<Vec<PartitionId>>,
+        mut attempts: Vec<(SocketAddr, Micros)>,
+        done: Box<dyn FnOnce(&mut Self, Option<Vec<u8>>)>,
+    ) {
+        let Some((holder, patience)) = attempts.pop() else { return done(self, None) };
+        let asked = wanted.clone();
+        let get = move |world: &mut Self, node| {
+            world.use_store(node, |store| store.get(pack, asked.as_deref()).ok())
+        };
+        self.call_store(pid, holder, patience, get, move |world, bytes| match bytes {
+            Some(bytes) => done(world, Some(bytes)),
+            None => {
+                world.count("a holder fails a read");
+                world.download(pid, pack, wanted, attempts, done);
+            }
+        });
+    }
+
+    fn store_pack(&mut self, node: Pid, pack: PackId, bytes: &[u8]) -> bool {
+        let Some(host) = self.processes.get(&node).map(|process| process.host) else {
+            return false;
+        };
+        if !std::mem::take(&mut self.machine(host).is_rigged) {
+            return self.use_store(node, |store| store.put(pack, bytes).is_ok());
+        }
+        let changes = self.dice.within(0..=5);
+        self.machine(host).disk.fail_after(Some(changes));
+        let _ = self.node(node).store.put(pack, bytes);
+        self.count("fault: power is lost in the middle of a write");
+        self.power_cycle(host, SECOND);
+        false
+    }
+
+    fn use_store<T>(&mut self, node: Pid, work: impl FnOnce(&Store<MemoryDisk>) -> T) -> T {
+        let result = work(&self.node(node).store);
+        self.tell_node(node, |_| {});
+        result
+    }
+
+    /// Has the node at `address` do something, and gives the caller its answer, unless that takes
+    /// longer than `patience`. The node may still do it after the caller has given up.
+    fn call_store<T: 'static>(
+        &mut self,
+        pid: Pid,
+        address: SocketAddr,
+        patience: Micros,
+        serve: impl FnOnce(&mut Self, Pid) -> Option<T> + 'static,
+        done: impl FnOnce(&mut Self, Option<T>) + 'static,
+    ) {
+        let answer: Answer<T> = Rc::new(Cell::new(Some(Box::new(done))));
+        let (near, far) = (self.host_of(pid), Host::of(address));
+        let give = move |world: &mut Self, answer: Answer<T>, delay, result| {
+            world.later(pid, delay, move |world| {
+                answer
+                    .take()
+                    .into_iter()
+                    .zip([result])
+                    .for_each(|(done, result)| done(world, result))
+            });
+        };
+        give(self, answer.clone(), patience, None);
+        let delay = 3 * self.latency(near, far) + self.disk_delay();
+        self.after(delay, move |world| {
+            if !world.network.joins(near, far, false) {
+                return;
+            }
+            let back = world.latency(far, near);
+            match world.network.listeners.get(&address).filter(|pid| world.nodes.contains_key(pid))
+            {
+                None => give(world, answer, back, None),
+                Some(&node) => world.run_on(node, move |world| {
+                    let result = serve(world, node);
+                    give(world, answer, back, result);
+                }),
+            }
+        });
+    }
+
+    fn disk_delay(&mut self) -> Micros {
+        self.dice.scale(200..=10 * self.setup.sync_time)
+    }
+}
+
+fn attempts(stores: &[SocketAddr]) -> Vec<(SocketAddr, Micros)> {
+    let round = |patience| stores.iter().map(move |&store| (store, patience));
+    READ_PATIENCE.into_iter().flat_map(round).rev().collect()
+}

@@ -1,0 +1,257 @@
+//! A worker process. Its cores take simulated time, so a task can be in flight across anything.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use stencil_protocol::peer::{Content, Header};
+use stencil_protocol::worker::{FromWorker, Trouble, WorkerInfo};
+use stencil_protocol::{Incarnation, Seat, WorkerName};
+use stencil_worker::{Action, Core, Engine};
+
+use super::store::Wanted;
+use crate::network::{ConnectionId, Incoming, Service, decode};
+use crate::{MS, Micros, Moment, Pid, Role, SECOND, World};
+
+const REDIAL: Micros = 50 * MS;
+/// How many received frames are kept, to be delivered again much later.
+const ECHOES_MAX: usize = 64;
+
+pub(crate) struct WorkerProcess {
+    pub node: Pid,
+    pub engine: Engine,
+    pub echoes: VecDeque<Vec<u8>>,
+    idle: Vec<Core>,
+    leader: Option<SocketAddr>,
+    /// The connection to it, and whether a session has begun on that.
+    session: Option<(ConnectionId, bool)>,
+    /// A link that breaks stays broken until the seat is given up.
+    links: BTreeMap<SocketAddr, ConnectionId>,
+    save: Option<Wanted>,
+    restore: Option<Wanted>,
+}
+
+fn header_of(frame: &[u8]) -> Header {
+    postcard::take_from_bytes(frame).expect("a frame starts with a header").0
+}
+
+impl World {
+    /// A worker's seat, if it is alive and has one.
+    pub fn seat_of(&self, pid: Pid) -> Option<Seat> {
+        self.workers.get(&pid)?.engine.seat()
+    }
+
+    /// The latest frames that a worker has received.
+    pub fn frames_heard(&self, pid: Pid) -> Vec<Vec<u8>> {
+        self.workers[&pid].echoes.iter().cloned().collect()
+    }
+
+    /// Gives a worker a frame, now or when it wakes.
+    pub fn deliver_frame(&mut self, pid: Pid, frame: Vec<u8>) {
+        self.run_on(pid, move |world| {
+            let Header { to, .. } = header_of(&frame);
+            let is_stale = |seat: Seat| seat.job == to.job && seat.attempt > to.attempt;
+            if world.seat_of(pid).is_some_and(is_stale) {
+                world.count("a frame arrives from before a rollback");
+            }
+            world.tell_worker(pid, |engine| engine.on_peer(&frame));
+        });
+    }
+
+    /// In a storm, these frames may reach whoever listens at `address` at some much later time.
+    pub(crate) fn deliver_late(&mut self, address: SocketAddr, frames: Vec<Vec<u8>>) {
+        if !self.is_stormy || frames.is_empty() || self.dice.one_in(3) {
+            return;
+        }
+        let delay = self.dice.scale(MS..=8 * SECOND);
+        self.after(delay, move |world| {
+            let Some(&pid) = world.network.listeners.get(&address) else { return };
+            world.count("fault: frames arrive late");
+            frames.into_iter().for_each(|frame| world.deliver_frame(pid, frame));
+        });
+    }
+
+    pub(super) fn start_worker(&mut self, node: Pid, index: u32, incarnation: Incarnation) -> Pid {
+        let host = self.host_of(node);
+        let pid = self.spawn(host, Role::Worker);
+        let (address, cores) = (host.address(self.port(pid, 1 + index)), self.machine(host).cores);
+        let name = WorkerName { machine: host.machine_name(), index };
+        let info = WorkerInfo { name, incarnation, address, cores, memory_bytes: 1 << 30 };
+        let process = WorkerProcess {
+            node,
+            engine: Engine::new(info, self.audit.witness.checking_loader()),
+            echoes: VecDeque::new(),
+            idle: (0..cores).map(|_| Core::default()).collect(),
+            leader: None,
+            session: None,
+            links: BTreeMap::new(),
+            save: None,
+            restore: None,
+        };
+        self.workers.insert(pid, process);
+        self.network.listeners.insert(address, pid);
+        pid
+    }
+
+    pub(super) fn follow_leader(&mut self, pid: Pid, address: &str) {
+        self.worker(pid).leader = address.parse().ok();
+        self.hang_up(pid, 0);
+    }
+
+    pub(crate) fn worker_receives(&mut self, pid: Pid, id: ConnectionId, incoming: Incoming) {
+        let worker = self.worker(pid);
+        let is_session = worker.session.is_some_and(|(session, _)| session == id);
+        match incoming {
+            Incoming::Data(Service::Mesh, frame) => self.hear_frame(pid, frame),
+            Incoming::Connected if is_session => {
+                worker.session = Some((id, true));
+                let hello = worker.engine.hello();
+                self.send(pid, id, &hello);
+            }
+            Incoming::Data(_, bytes) if is_session => {
+                self.tell_worker(pid, |engine| engine.on_leader(decode(&bytes)));
+            }
+            Incoming::Closed if is_session => self.hang_up(pid, REDIAL),
+            Incoming::Closed => {
+                if let Some((&address, _)) = worker.links.iter().find(|(_, link)| **link == id) {
+                    self.tell_worker(pid, |engine| engine.on_link_broken(address));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Gives a running worker an event, does what it asks, and sets its idle cores to work.
+    pub(super) fn tell_worker(&mut self, pid: Pid, event: impl FnOnce(&mut Engine)) {
+        event(&mut self.worker(pid).engine);
+        while let Some(mut core) = self.worker(pid).idle.pop() {
+            if !self.worker(pid).engine.start(&mut core) {
+                self.worker(pid).idle.push(core);
+                break;
+            }
+            let time = self.task_time(pid, &core);
+            self.later(pid, time, move |world| world.finish_task(pid, core, time));
+        }
+        while let Some(action) = self.worker(pid).engine.poll() {
+            self.perform_for_worker(pid, action);
+        }
+    }
+
+    fn worker(&mut self, pid: Pid) -> &mut WorkerProcess {
+        self.workers.get_mut(&pid).expect("it runs")
+    }
+
+    fn hear_frame(&mut self, pid: Pid, frame: Vec<u8>) {
+        let echoes = &mut self.worker(pid).echoes;
+        echoes.truncate(ECHOES_MAX - 1);
+        echoes.push_front(frame.clone());
+        if self.is_stormy && self.dice.one_in(100) {
+            self.count("fault: a frame is repeated");
+            let (delay, frame) = (self.dice.scale(10..=5 * SECOND), frame.clone());
+            self.after(delay, move |world| world.deliver_frame(pid, frame));
+        }
+        self.deliver_frame(pid, frame);
+    }
+
+    fn task_time(&mut self, pid: Pid, core: &Core) -> Micros {
+        let Some((_, partition, _)) = core.place() else { return self.dice.scale(2..=200) };
+        if self.is_stormy && self.dice.one_in(2000) {
+            return self.dice.scale(100 * MS..=8 * SECOND);
+        }
+        let is_hot = self.setup.has_hot_spots && partition.0 % 8 < 2;
+        let slowness = self.machines[&self.host_of(pid)].slowness;
+        let usual = self.setup.task_time * slowness * if is_hot { 4 } else { 1 };
+        self.dice.within(usual / 2..=usual * 3 / 2)
+    }
+
+    fn finish_task(&mut self, pid: Pid, mut core: Core, time: Micros) {
+        let seat = core.seat().expect("a core with a task has a seat");
+        let mut frames = Vec::new();
+        core.execute(|address, header, payload| frames.push((address, [header, payload].concat())));
+        if let Some((_, _, iteration)) = core.place() {
+            self.audit.note_task(seat, iteration);
+        }
+        let is_current = self.seat_of(pid) == Some(seat);
+        if !is_current {
+            self.count("a task ends after its seat is gone");
+        }
+        for (address, frame) in frames {
+            match is_current {
+                true => self.send_frame(pid, address, frame),
+                false => self.deliver_late(address, vec![frame]),
+            }
+        }
+        let worker = self.worker(pid);
+        worker.engine.finish(&mut core, Duration::from_micros(time));
+        worker.idle.push(core);
+        self.tell_worker(pid, |_| {});
+    }
+
+    fn send_frame(&mut self, pid: Pid, address: SocketAddr, frame: Vec<u8>) {
+        let known = self.worker(pid).links.get(&address).copied();
+        let link = known.unwrap_or_else(|| self.dial(pid, address, Service::Mesh));
+        self.worker(pid).links.insert(address, link);
+        let header = header_of(&frame);
+        if self.setup.trace_frames {
+            self.trace(pid, format_args!("c{link} to {address}: {header:?}"));
+        }
+        if let Content::Handover(_) = header.content
+            && let Some(&receiver) = self.network.listeners.get(&address)
+        {
+            self.count("a partition moves");
+            self.moments.push(Moment::Handover(pid, receiver));
+        }
+        self.send_bytes(pid, link, frame);
+    }
+
+    fn perform_for_worker(&mut self, pid: Pid, action: Action) {
+        match action {
+            Action::Tell(message) => {
+                if let FromWorker::Trouble(_, trouble) = &message {
+                    self.note_trouble(trouble);
+                }
+                if let Some((id, true)) = self.worker(pid).session {
+                    self.send(pid, id, &message);
+                }
+            }
+            Action::HangUp => self.hang_up(pid, REDIAL),
+            Action::Send(address, frame) => self.send_frame(pid, address, frame),
+            Action::Save(seat, write, data) => {
+                self.worker(pid).save = Some(self.save_shard(pid, seat, &write, data));
+            }
+            Action::Restore(seat, reads) => {
+                self.count("a worker reads a checkpoint");
+                self.moments.push(Moment::Restoring(pid));
+                self.worker(pid).restore = Some(self.restore_packs(pid, seat, reads));
+            }
+            Action::Vacate { keep_saving } => {
+                let worker = self.worker(pid);
+                worker.restore = None;
+                worker.save.take_if(|_| !keep_saving);
+                std::mem::take(&mut worker.links).into_values().for_each(|id| self.abort(pid, id));
+            }
+        }
+    }
+
+    fn note_trouble(&mut self, trouble: &Trouble) {
+        match trouble {
+            Trouble::LinkBroken(_) => self.count("a worker reports a broken link"),
+            Trouble::Unreadable(_) => self.count("a worker cannot read a pack"),
+            Trouble::NotSaved(..) => self.count("a worker cannot save a shard"),
+            // A rollback would hide it, but no fault should ever cause it.
+            Trouble::Inconsistent(why) => self.complain(format!("a worker stopped: {why}")),
+            Trouble::Failed(_) => {}
+        }
+    }
+
+    /// Ends the session, if there is one, and starts another after `delay`.
+    fn hang_up(&mut self, pid: Pid, delay: Micros) {
+        self.worker(pid).session.take().into_iter().for_each(|(id, _)| self.abort(pid, id));
+        self.later(pid, delay, move |world| {
+            let worker = world.worker(pid);
+            if let Some(leader) = worker.leader.filter(|_| worker.session.is_none()) {
+                world.worker(pid).session = Some((world.dial(pid, leader, Service::Worker), false));
+            }
+        });
+    }
+}

@@ -1,0 +1,103 @@
+//! The end of a run: heal everything, let the jobs finish, and check the history.
+
+use std::collections::BTreeMap;
+
+use stencil_checker::{History, JobFact, check};
+use stencil_protocol::client::Request;
+use stencil_protocol::status::{JobState, JobStatus};
+
+use crate::clients::Operator;
+use crate::{MS, Micros, SECOND, World};
+
+/// How long a healthy cluster has to finish its jobs. It covers quarantines and TCP's timeouts.
+const FINISH_MAX: Micros = 1200 * SECOND;
+/// How long it has to find and rebuild lost copies.
+const REBUILD_MAX: Micros = 90 * SECOND;
+/// By this time every machine that is coming back has done so.
+const RETURN_MAX: Micros = 10 * SECOND;
+
+/// How often each path was reached.
+pub type Counts = BTreeMap<&'static str, u64>;
+
+/// How a run went.
+#[derive(Debug, Default)]
+pub struct Report {
+    /// Empty if every promise was kept.
+    pub problems: Vec<String>,
+    /// What it reached.
+    pub counts: Counts,
+    /// A hash of every message and its time.
+    pub fingerprint: u64,
+    /// How long it took, in simulated time.
+    pub duration: Micros,
+    /// What was checked.
+    pub history: History,
+}
+
+impl World {
+    /// Ends every fault, waits for the jobs, and holds what happened against the promises.
+    pub fn conclude(mut self) -> Report {
+        self.heal();
+        let healed_at = self.now;
+        while self.complaints.is_empty() && !self.is_at_rest() {
+            if self.now > healed_at + FINISH_MAX {
+                let jobs = self.status().jobs;
+                self.complain(format!("the cluster never came to rest: {jobs:?}"));
+            }
+            self.run_for(200 * MS);
+            self.help_along(self.now - healed_at);
+        }
+        self.close_audit();
+        let violations = check(&self.history).violations.into_iter().map(|v| v.to_string());
+        let Self { complaints, counts, fingerprint, now, history, .. } = self;
+        let problems = complaints.into_iter().chain(violations).collect();
+        Report { problems, counts, fingerprint, duration: now, history }
+    }
+
+    fn is_at_rest(&self) -> bool {
+        self.jobs.keys().all(|name| self.audit.is_over(name))
+            && self.drivers.is_empty()
+            && self.operators.is_empty()
+    }
+
+    /// Does what only a person can.
+    fn help_along(&mut self, calm: Micros) {
+        let status = self.status();
+        let is_idle = self.operators.values().all(Operator::only_watches);
+        for (machine, _) in
+            status.excluded.into_iter().filter(|(_, why)| is_idle && why == "drained")
+        {
+            self.request(|key| Request::Drain(key, machine, false));
+        }
+        for job in status.jobs {
+            match &job.state {
+                JobState::WaitingForMachines(named) if is_idle && calm > RETURN_MAX => {
+                    let destroyed = self.last_holders(job.id);
+                    if !destroyed.is_empty() {
+                        self.count("a job waits for good, since every copy was destroyed");
+                        self.note(&job, JobFact::Destroyed(destroyed));
+                        self.note(&job, JobFact::Waiting(named.clone()));
+                        self.request(|key| Request::Cancel(key, job.name));
+                    }
+                }
+                JobState::Running => self.inspect_disks(&job, calm),
+                _ => {}
+            }
+        }
+    }
+
+    /// Lets a job that is held finish, once its lost copies have been rebuilt or time is up.
+    fn inspect_disks(&mut self, job: &JobStatus, calm: Micros) {
+        let user = &self.jobs[&job.name];
+        if !(user.is_held && user.has_reached_hold) {
+            return;
+        }
+        let copies = self.copies(job.id, false);
+        let is_whole = copies.values().all(|machines| machines.len() >= 3);
+        if is_whole || calm > REBUILD_MAX {
+            self.count("the disks are inspected after the faults");
+            self.note(job, JobFact::Rebuilt(copies));
+            self.jobs.entry(job.name.clone()).and_modify(|job| job.is_held = false);
+        }
+    }
+}

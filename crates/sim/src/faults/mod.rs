@@ -1,0 +1,172 @@
+//! What can be done to a cluster, and the storm that does it at random.
+
+mod random;
+mod storm;
+
+use stencil_checker::Fact;
+use stencil_checkpoint::MemoryDisk;
+use stencil_protocol::node::DriverEnd;
+
+pub(crate) use self::storm::Storm;
+use crate::{Host, Micros, Pid, Role, World};
+
+impl World {
+    /// Kills a process. A node takes its children with it.
+    pub fn kill(&mut self, pid: Pid) {
+        self.note_fault(format!("kill {}", self.name_of(pid)));
+        self.end(pid);
+    }
+
+    /// Stops a process until [`Self::resume`].
+    pub fn pause(&mut self, pid: Pid) {
+        self.note_fault(format!("pause {}", self.name_of(pid)));
+        self.processes.entry(pid).and_modify(|process| _ = process.held.get_or_insert_default());
+        self.note_quorum();
+    }
+
+    /// Wakes a process, if it is paused.
+    pub fn resume(&mut self, pid: Pid) {
+        let Some(held) = self.processes.get_mut(&pid).and_then(|p| p.held.take()) else { return };
+        self.note_fault(format!("resume {}", self.name_of(pid)));
+        self.note_quorum();
+        held.into_iter().for_each(|work| self.run_on(pid, work));
+    }
+
+    /// Every process on a host.
+    pub fn pids_on(&self, host: Host) -> Vec<Pid> {
+        self.processes.iter().filter(|(_, p)| p.host == host).map(|(&pid, _)| pid).collect()
+    }
+
+    /// Cuts a host's power. Of what its disk has not synced, any part may survive.
+    pub fn power_off(&mut self, host: Host) {
+        self.note_fault(format!("power off h{host}"));
+        self.network.down.insert(host);
+        self.pids_on(host).into_iter().for_each(|pid| self.end(pid));
+        if let Some(machine) = self.machines.get(&host) {
+            machine.disk.lose_power(|| self.dice.one_in(2));
+        }
+    }
+
+    /// Gives a host power, and starts its node or its controller unless that runs.
+    pub fn boot(&mut self, host: Host) {
+        match self.machines.get(&host) {
+            Some(machine) if machine.is_scrapped => {}
+            machine => {
+                self.network.down.remove(&host);
+                match machine {
+                    _ if !self.pids_on(host).is_empty() => {}
+                    Some(_) => self.boot_node(host),
+                    None => self.boot_controller(host),
+                }
+            }
+        }
+        self.note_quorum();
+    }
+
+    /// Cuts a host's power for a while.
+    pub fn power_cycle(&mut self, host: Host, outage: Micros) {
+        self.power_off(host);
+        self.after(outage, move |world| world.boot(host));
+    }
+
+    /// Cuts a host's power, and gives it this disk, or an empty one.
+    pub fn swap_disk(&mut self, host: Host, disk: Option<MemoryDisk>) {
+        self.power_off(host);
+        self.note_fault(format!(
+            "give h{host} {} disk",
+            if disk.is_some() { "an old" } else { "an empty" }
+        ));
+        if self.machines.contains_key(&host) {
+            self.damage_disk(host, |own| *own = disk.unwrap_or_default());
+        } else {
+            self.log.snapshots.remove(&host);
+        }
+    }
+
+    /// Destroys a machine for good.
+    pub fn scrap(&mut self, host: Host) {
+        self.swap_disk(host, None);
+        self.machine(host).is_scrapped = true;
+    }
+
+    /// Loses every packet from one of `from` to one of `to`, for a while. With `mesh_only`, that is
+    /// only what workers send each other.
+    pub fn cut(&mut self, from: &[Host], to: &[Host], mesh_only: bool, duration: Micros) {
+        self.note_fault(format!(
+            "cut {from:?} -> {to:?} for {duration} us, mesh only: {mesh_only}"
+        ));
+        for path in from.iter().flat_map(|&a| to.iter().map(move |&b| (a, b, mesh_only))) {
+            *self.network.cuts.entry(path).or_default() += 1;
+            self.after(duration, move |world| {
+                world.network.cuts.entry(path).and_modify(|cuts| *cuts -= 1);
+                world.network.cuts.retain(|_, cuts| *cuts > 0);
+                world.note_quorum();
+            });
+        }
+        self.note_quorum();
+    }
+
+    /// Cuts these hosts off from all others, both ways, for a while.
+    pub fn isolate(&mut self, hosts: &[Host], duration: Micros) {
+        let others = self.hosts_but(hosts);
+        self.cut(hosts, &others, false, duration);
+        self.cut(&others, hosts, false, duration);
+    }
+
+    /// Ends every fault that can be ended.
+    pub fn heal(&mut self) {
+        self.note_fault("heal everything".into());
+        self.is_stormy = false;
+        self.network.cuts.clear();
+        self.network.delays.clear();
+        for machine in self.machines.values_mut() {
+            machine.disk.set_capacity(None);
+            machine.is_rigged = false;
+        }
+        self.note_quorum();
+        self.hosts_but(&[crate::USERS]).into_iter().for_each(|host| self.boot(host));
+        self.processes
+            .keys()
+            .copied()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|pid| self.resume(pid));
+    }
+
+    /// Ends a process, for whatever reason.
+    pub(crate) fn end(&mut self, pid: Pid) {
+        self.trace(pid, format_args!("ends"));
+        let Some(process) = self.processes.remove(&pid) else { return };
+        self.abandon_connections(pid, !self.network.down.contains(&process.host));
+        match process.role {
+            Role::Controller => {
+                self.controllers.remove(&pid);
+                self.note_quorum();
+            }
+            Role::Node => {
+                let children = self.nodes.remove(&pid).into_iter().flat_map(|node| node.children());
+                children.for_each(|child| self.end(child));
+            }
+            Role::Worker => {
+                let node = self.workers.remove(&pid).map(|worker| worker.node);
+                node.into_iter().for_each(|node| self.report_worker_end(node, pid));
+            }
+            Role::Driver => {
+                let node = self.drivers.remove(&pid).and_then(|driver| driver.node);
+                node.into_iter()
+                    .for_each(|node| self.report_driver_end(node, pid, DriverEnd::Killed));
+            }
+            Role::Operator => drop(self.operators.remove(&pid)),
+        }
+    }
+
+    fn hosts_but(&self, hosts: &[Host]) -> Vec<Host> {
+        let all = (0..=self.setup.controllers + self.machines.len() as u32).map(Host);
+        all.filter(|host| !hosts.contains(host)).collect()
+    }
+
+    fn note_fault(&mut self, what: String) {
+        self.trace(Pid(0), format_args!("FAULT {what}"));
+        self.record(Fact::Fault(what));
+    }
+}

@@ -1,0 +1,73 @@
+//! When random faults strike. Each seed uses only some kinds, so that rare ones get to meet.
+
+use super::random::{FAULTS, Kind, OPERATIONS};
+use crate::{Dice, Entry, MS, Micros, Moment, Pid, Role, World};
+
+pub(crate) struct Storm {
+    kinds: Vec<&'static Kind>,
+    mean_gap: Micros,
+    next_at: Micros,
+    /// A fault strikes at one awkward moment in this many, if at any.
+    ambush_odds: Option<u64>,
+}
+
+impl Storm {
+    pub fn new(dice: &mut Dice, has_faults: bool) -> Self {
+        let odds = dice.within(1..=6);
+        let faults = FAULTS.iter().filter(|_| has_faults);
+        let kinds = faults.chain(OPERATIONS).filter(|_| !has_faults || dice.one_in(odds)).collect();
+        let ambush_odds = (has_faults && !dice.one_in(3)).then(|| dice.scale(3..=60));
+        Self { kinds, mean_gap: dice.scale(150 * MS..=2500 * MS), next_at: 0, ambush_odds }
+    }
+
+    /// Call it after each step.
+    pub fn rage(&mut self, world: &mut World) {
+        for moment in std::mem::take(&mut world.moments) {
+            if let Some((name, pid)) = victim(world, &moment)
+                && self.ambush_odds.is_some_and(|odds| world.dice.one_in(odds))
+            {
+                world.count(name);
+                world.strike(pid);
+            }
+        }
+        if world.now >= self.next_at {
+            // Faults come in clusters, so that some land in the recovery from the last.
+            let gap = if world.dice.one_in(4) { self.mean_gap / 10 } else { 2 * self.mean_gap };
+            self.next_at = world.now + world.dice.within(0..=gap);
+            if let Some((name, inject)) = world.dice.pick(&self.kinds)
+                && inject(world).is_some()
+            {
+                world.count(name);
+            }
+            if let Some(host) = world.any_machine().filter(|_| world.dice.one_in(2)) {
+                world.machine(host).backup = Some(world.machine(host).disk.durable_copy());
+            }
+        }
+    }
+}
+
+/// Who would be missed most at this moment.
+fn victim(world: &mut World, moment: &Moment) -> Option<(&'static str, Pid)> {
+    let (name, pid) = match *moment {
+        Moment::Proposed(_, Entry::Other) | Moment::Committed(Entry::Other) | Moment::Event(_) => {
+            return None;
+        }
+        Moment::Proposed(leader, Entry::Patch) => ("ambush: the leader, proposing a patch", leader),
+        Moment::Proposed(leader, Entry::Acknowledge) => {
+            ("ambush: the leader, acknowledging", leader)
+        }
+        Moment::Proposed(leader, _) => ("ambush: the leader, proposing", leader),
+        Moment::Committed(Entry::Acknowledge) if world.dice.one_in(2) => {
+            ("ambush: a holder, at an acknowledgement", world.any(Role::Node)?)
+        }
+        Moment::Committed(_) => ("ambush: the leader, after a commit", world.leader()?),
+        Moment::PatchSent(_) if world.dice.one_in(2) => {
+            ("ambush: the leader, sending a patch", world.leader()?)
+        }
+        Moment::PatchSent(worker) => ("ambush: a worker, being patched", worker),
+        Moment::Handover(source, _) if world.dice.one_in(2) => ("ambush: a move's source", source),
+        Moment::Handover(_, destination) => ("ambush: a move's destination", destination),
+        Moment::Restoring(worker) => ("ambush: a worker, restoring", worker),
+    };
+    world.is_running(pid).then_some((name, pid))
+}

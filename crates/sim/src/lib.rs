@@ -1,0 +1,30 @@
+//! A seeded simulator of a whole cluster under faults.
+//!
+//! It runs the production controller, node, worker engine, checkpoint store and client session on
+//! one thread, in simulated time, with every message passed through its real encoding. It stands in
+//! for sockets, threads, disks and Raft. A seed decides everything, and replays exactly.
+//!
+//! [`run`] plays one random seed, and [`sweep`] many. A scenario steers a [`World`] by hand. Either
+//! way the history is held against the promises by `stencil-checker`. See `docs/testing.md`.
+
+mod audit;
+mod clients;
+mod cluster;
+mod conclude;
+mod dice;
+mod faults;
+mod network;
+mod ring;
+mod run;
+mod setup;
+mod sweep;
+mod world;
+
+pub use clients::USERS;
+pub use conclude::{Counts, Report};
+pub use dice::Dice;
+pub use ring::ring;
+pub use run::run;
+pub use setup::Setup;
+pub use sweep::{Sweep, sweep};
+pub use world::{Entry, Host, MS, Micros, Moment, Pid, Role, SECOND, World};

@@ -1,0 +1,327 @@
+//! Connections that behave as TCP's do: in order, stalled by a cut, and broken by a long one.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use stencil_model::id_type;
+
+use crate::{Host, MS, Micros, Pid, SECOND, World};
+
+/// How often stalled connections are tried again.
+const RETRANSMIT: Micros = 100 * MS;
+/// How long a connection outlives a silent peer.
+const TCP_PATIENCE: Micros = 30 * SECOND;
+/// The mesh has heartbeats of its own, which a paused peer does not answer.
+const MESH_PATIENCE: std::ops::RangeInclusive<Micros> = 3 * SECOND..=4500 * MS;
+
+id_type! {
+    /// Never reused.
+    ConnectionId(u64)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Service {
+    Driver,
+    Worker,
+    Node,
+    Mesh,
+}
+
+pub(crate) enum Incoming {
+    /// The dial succeeded.
+    Connected,
+    Data(Service, Vec<u8>),
+    Closed,
+}
+
+enum Packet {
+    Dial,
+    Accept,
+    Data(Vec<u8>),
+    Close,
+}
+
+struct End {
+    host: Host,
+    /// Its process, while that has it open.
+    holder: Option<Pid>,
+    /// Each with its earliest time of arrival.
+    outgoing: VecDeque<(Micros, Packet)>,
+}
+
+struct Connection {
+    service: Service,
+    address: SocketAddr,
+    /// The dialler's first.
+    ends: [End; 2],
+    is_accepted: bool,
+    patience: Micros,
+    healthy_at: Micros,
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    pub listeners: BTreeMap<SocketAddr, Pid>,
+    /// Hosts without power.
+    pub down: BTreeSet<Host>,
+    /// How many cuts stop the first host's packets to the second, and whether each stops only
+    /// those between workers.
+    pub cuts: BTreeMap<(Host, Host, bool), u32>,
+    /// What is added to each packet from or to a host.
+    pub delays: BTreeMap<Host, Micros>,
+    connections: BTreeMap<ConnectionId, Connection>,
+    next: ConnectionId,
+}
+
+impl Host {
+    pub(crate) fn address(self, port: u16) -> SocketAddr {
+        ([10, 0, 0, self.0 as u8], port).into()
+    }
+
+    pub(crate) fn of(address: SocketAddr) -> Self {
+        let SocketAddr::V4(address) = address else { unreachable!("every host has a v4 address") };
+        Self(address.ip().octets()[3].into())
+    }
+}
+
+impl Network {
+    fn carries(&self, from: Host, to: Host, is_mesh: bool) -> bool {
+        let is_cut = |mesh_only| self.cuts.contains_key(&(from, to, mesh_only));
+        !(self.down.contains(&from) || self.down.contains(&to) || is_cut(false))
+            && !(is_mesh && is_cut(true))
+    }
+
+    /// Whether two hosts can hold a conversation.
+    pub fn joins(&self, a: Host, b: Host, is_mesh: bool) -> bool {
+        self.carries(a, b, is_mesh) && self.carries(b, a, is_mesh)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = ConnectionId> {
+        self.connections.keys().copied()
+    }
+
+    /// The process at the other end.
+    pub fn peer(&self, id: ConnectionId, pid: Pid) -> Option<Pid> {
+        self.connections.get(&id)?.ends[1 - self.side(id, pid)?].holder
+    }
+
+    fn side(&self, id: ConnectionId, pid: Pid) -> Option<usize> {
+        self.connections.get(&id)?.ends.iter().position(|end| end.holder == Some(pid))
+    }
+}
+
+pub(crate) fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("every message can be encoded")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).expect("a message decodes as what its reader expects")
+}
+
+impl World {
+    /// Data may be sent at once, and follows the handshake.
+    pub(crate) fn dial(&mut self, pid: Pid, address: SocketAddr, service: Service) -> ConnectionId {
+        let id = self.network.next;
+        self.network.next = id.next();
+        let end = |host, holder| End { host, holder, outgoing: VecDeque::new() };
+        let connection = Connection {
+            service,
+            address,
+            ends: [end(self.host_of(pid), Some(pid)), end(Host::of(address), None)],
+            is_accepted: false,
+            patience: match service {
+                Service::Mesh => self.dice.within(MESH_PATIENCE),
+                _ => TCP_PATIENCE,
+            },
+            healthy_at: self.now,
+        };
+        self.network.connections.insert(id, connection);
+        self.transmit(id, 0, Packet::Dial);
+        id
+    }
+
+    pub(crate) fn send(
+        &mut self,
+        pid: Pid,
+        id: ConnectionId,
+        message: &(impl Serialize + std::fmt::Debug),
+    ) {
+        if self.setup.trace && !format!("{message:?}").starts_with("Heartbeat") {
+            let to = self.name_of(self.network.peer(id, pid).unwrap_or_default());
+            self.trace(pid, format_args!("c{id} to {to}: {message:?}"));
+        }
+        self.send_bytes(pid, id, encode(message));
+    }
+
+    pub(crate) fn send_bytes(&mut self, pid: Pid, id: ConnectionId, bytes: Vec<u8>) {
+        if let Some(side) = self.network.side(id, pid) {
+            self.mix_into_fingerprint(&bytes);
+            self.transmit(id, side, Packet::Data(bytes));
+        }
+    }
+
+    /// Closes one end, after what it has sent.
+    pub(crate) fn close(&mut self, pid: Pid, id: ConnectionId) {
+        if let Some(side) = self.network.side(id, pid) {
+            self.connection(id).ends[side].holder = None;
+            self.transmit(id, side, Packet::Close);
+        }
+    }
+
+    /// Closes one end. What it has sent may be lost, from some point on.
+    pub(crate) fn abort(&mut self, pid: Pid, id: ConnectionId) {
+        if let Some(side) = self.network.side(id, pid) {
+            self.lose_tail(id, side);
+            self.close(pid, id);
+        }
+    }
+
+    /// Ends every connection of a process that has died. Without power, nobody is told.
+    pub(crate) fn abandon_connections(&mut self, pid: Pid, has_power: bool) {
+        self.network.listeners.retain(|_, listener| *listener != pid);
+        for id in self.network.all().collect::<Vec<_>>() {
+            match self.network.side(id, pid) {
+                Some(_) if has_power => self.abort(pid, id),
+                Some(side) => {
+                    let end = &mut self.connection(id).ends[side];
+                    end.holder = None;
+                    end.outgoing.clear();
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Breaks a connection. Each end finds out in its own time.
+    pub(crate) fn sever(&mut self, id: ConnectionId) {
+        if !self.network.connections.contains_key(&id) {
+            return;
+        }
+        self.strand_frames(id, 0);
+        let connection = self.network.connections.remove(&id).expect("it was just there");
+        for pid in connection.ends.iter().filter_map(|end| end.holder) {
+            let delay = self.dice.scale(100..=100 * MS);
+            self.later(pid, delay, move |world| world.receive(pid, id, Incoming::Closed));
+        }
+    }
+
+    /// Holds up all that `pid` has yet to get across.
+    pub(crate) fn stall(&mut self, pid: Pid, id: ConnectionId, delay: Micros) {
+        let (Some(side), now) = (self.network.side(id, pid), self.now) else { return };
+        self.connection(id).ends[side].outgoing.iter_mut().for_each(|(at, _)| *at = now + delay);
+    }
+
+    /// How long a packet takes, this time.
+    pub(crate) fn latency(&mut self, from: Host, to: Host) -> Micros {
+        let base = if from == to { 20 } else { self.setup.latency };
+        let delay = |host| self.network.delays.get(&host).copied().unwrap_or(0);
+        let usual = base + delay(from) + delay(to);
+        let is_unlucky = self.is_stormy && self.dice.one_in(500);
+        let spike = if is_unlucky { self.dice.scale(MS..=400 * MS) } else { 0 };
+        self.dice.within(usual..=2 * usual) + spike
+    }
+
+    /// Retransmits, and times connections out, for ever.
+    pub(crate) fn watch_connections(&mut self) {
+        for id in self.network.all().collect::<Vec<_>>() {
+            (0..2).for_each(|side| self.deliver(id, side));
+            let Some(connection) = self.network.connections.get(&id) else { continue };
+            let Connection { ends: [near, far], service, healthy_at, patience, .. } = connection;
+            let is_mesh = *service == Service::Mesh;
+            let answers = |pid| !is_mesh || self.is_running(pid);
+            let is_healthy = self.network.joins(near.host, far.host, is_mesh)
+                && near.holder.is_some()
+                && far.holder.is_some_and(answers);
+            if is_healthy {
+                self.connection(id).healthy_at = self.now;
+            } else if self.now - healthy_at > *patience {
+                self.sever(id);
+            }
+        }
+        self.after(RETRANSMIT, Self::watch_connections);
+    }
+
+    fn connection(&mut self, id: ConnectionId) -> &mut Connection {
+        self.network.connections.get_mut(&id).expect("the caller has looked it up")
+    }
+
+    fn lose_tail(&mut self, id: ConnectionId, side: usize) {
+        let queued = self.connection(id).ends[side].outgoing.len() as u64;
+        let kept = self.dice.within(0..=queued) as usize;
+        if side == 0 {
+            self.strand_frames(id, kept);
+        }
+        self.connection(id).ends[side].outgoing.truncate(kept);
+    }
+
+    /// Frames on a mesh link that is given up may still turn up, long after.
+    fn strand_frames(&mut self, id: ConnectionId, from: usize) {
+        let connection = self.connection(id);
+        if connection.service == Service::Mesh && from == 0 {
+            let frames =
+                connection.ends[0].outgoing.drain(..).filter_map(|(_, packet)| match packet {
+                    Packet::Data(frame) => Some(frame),
+                    _ => None,
+                });
+            let (frames, address) = (frames.collect(), connection.address);
+            self.deliver_late(address, frames);
+        }
+    }
+
+    fn transmit(&mut self, id: ConnectionId, side: usize, packet: Packet) {
+        let [a, b] = &self.connection(id).ends;
+        let (a, b) = (a.host, b.host);
+        let (latency, now) = (self.latency(a, b), self.now);
+        let outgoing = &mut self.connection(id).ends[side].outgoing;
+        let at = outgoing.back().map_or(0, |&(at, _)| at).max(now + latency);
+        outgoing.push_back((at, packet));
+        self.after(at - now, move |world| world.deliver(id, side));
+    }
+
+    /// Delivers what is due from one end.
+    fn deliver(&mut self, id: ConnectionId, side: usize) {
+        while let Some(connection) = self.network.connections.get(&id) {
+            let (near, far) = (&connection.ends[side], &connection.ends[1 - side]);
+            let (service, reader) = (connection.service, far.holder);
+            let is_mesh = service == Service::Mesh;
+            let is_open = match connection.is_accepted {
+                true => self.network.carries(near.host, far.host, is_mesh),
+                false => self.network.joins(near.host, far.host, is_mesh),
+            };
+            let now = self.now;
+            let outgoing = &mut self.connection(id).ends[side].outgoing;
+            let Some((_, packet)) = outgoing.pop_front_if(|(at, _)| is_open && *at <= now) else {
+                return;
+            };
+            let hand = move |world: &mut Self, pid, incoming| {
+                world.run_on(pid, move |world| world.receive(pid, id, incoming));
+            };
+            match (packet, reader) {
+                (Packet::Dial, _) => self.accept(id),
+                (Packet::Accept, Some(pid)) => hand(self, pid, Incoming::Connected),
+                (Packet::Data(bytes), Some(pid)) => hand(self, pid, Incoming::Data(service, bytes)),
+                (Packet::Close, _) => {
+                    self.network.connections.remove(&id);
+                    reader.into_iter().for_each(|pid| hand(self, pid, Incoming::Closed));
+                }
+                (_, None) => self.transmit(id, 1 - side, Packet::Close),
+            }
+        }
+    }
+
+    fn accept(&mut self, id: ConnectionId) {
+        let address = self.connection(id).address;
+        let Some(&pid) = self.network.listeners.get(&address) else {
+            return self.transmit(id, 1, Packet::Close);
+        };
+        let connection = self.connection(id);
+        (connection.is_accepted, connection.ends[1].holder) = (true, Some(pid));
+        self.run_on(pid, move |world| {
+            if world.network.side(id, pid).is_some() {
+                world.transmit(id, 1, Packet::Accept);
+            }
+        });
+    }
+}

@@ -1,0 +1,39 @@
+//! A plain program for scenarios that name an iteration: a ring with one exchange in each.
+
+use std::sync::Arc;
+
+use stencil_client::Launch;
+use stencil_model::{Dtype, Grid, Reduce, Registry, Task};
+use stencil_programs::Call;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const KERNEL: &str = "hash neighbours";
+
+pub(crate) fn register(registry: &mut Registry) {
+    registry.add(KERNEL, |task: &mut Task<'_>| {
+        let own = task.writes[0].as_slice::<u64>()[0] ^ u64::from(task.partition.0);
+        let next = task.halos[0].iter().fold(own, |hash, halo| xxh3_64_with_seed(&halo.data, hash));
+        task.writes[0].as_mut_slice()[0] = next;
+        task.reductions.iter_mut().for_each(|sum| sum.add((next >> 40) as f64));
+        Ok(())
+    });
+}
+
+/// The calls of a ring of this many partitions, with a sum in every sixteenth iteration.
+pub fn ring(partitions: u32, iterations: u64) -> Vec<Call> {
+    let mut kernels = Registry::default();
+    register(&mut kernels);
+    let calls = stencil_programs::record(Arc::new(kernels), |mut job| {
+        let ring = job.grid(Grid { periodic: vec![true], ..Grid::new(&[partitions]) })?;
+        let state = job.array("state", Dtype::U64, &[1])?;
+        let step = Launch::new(job.builtin(KERNEL)?).writes(state).halos(state, ring);
+        let summed = step.clone().reduce(Reduce::Sum);
+        for iteration in 0..iterations {
+            job.launch(if iteration % 16 == 0 { &summed } else { &step })?;
+            job.end_iteration()?;
+        }
+        job.fetch(state)?;
+        job.finish()
+    });
+    calls.expect("the ring is a valid program")
+}

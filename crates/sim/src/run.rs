@@ -1,0 +1,73 @@
+//! One seed: a random cluster, random jobs, a storm, and then the calm in which all must finish.
+
+use stencil_client::job_spec;
+use stencil_model::Iteration;
+use stencil_programs::Program;
+use stencil_protocol::client::{JobSpec, Request};
+
+use crate::faults::Storm;
+use crate::{MS, Report, SECOND, Setup, World};
+
+/// One seed in this many has no faults, and only operators who shuffle the placement.
+const FAULT_FREE_EVERY: u64 = 8;
+
+/// Runs one seed.
+pub fn run(setup: Setup) -> Report {
+    let has_faults = !setup.seed.is_multiple_of(FAULT_FREE_EVERY);
+    let mut world = World::new(setup);
+    world.trace(crate::Pid(0), format_args!("{:?}", world.setup));
+    let start = world.dice.within(0..=2 * SECOND);
+    world.run_for(start);
+    let names = if world.dice.one_in(4) { &["a", "b"][..] } else { &["a"] };
+    names.iter().for_each(|name| world.add_random_job(name));
+    if names.len() > 1 && world.dice.one_in(3) {
+        let delay = world.dice.within(0..=8 * SECOND);
+        world.after(delay, |world| world.request(|key| Request::Cancel(key, "b".into())));
+    }
+
+    // Tasks take as long as makes the jobs last through several faults.
+    let length = world.dice.scale(SECOND..=12 * SECOND);
+    let cores: u32 = world.machines.values().map(|machine| machine.workers * machine.cores).sum();
+    let tasks = world.audit.witness.learned().max(1);
+    world.setup.task_time = (length * u64::from(cores.min(6)) / tasks).clamp(20, 100 * MS);
+
+    let mut storm = Storm::new(&mut world.dice, has_faults);
+    world.is_stormy = has_faults;
+    let duration = world.dice.within(length..=4 * length + 5 * SECOND);
+    world.run_until(duration, |world| {
+        storm.rage(world);
+        world.jobs.iter().all(|(name, job)| job.has_reached_hold || world.audit.is_over(name))
+    });
+    let mut report = world.conclude();
+    if !has_faults && report.counts.keys().any(|path| path.starts_with("a rollback")) {
+        report.problems.push("a job rolled back though nothing failed".into());
+    }
+    report
+}
+
+impl World {
+    fn add_random_job(&mut self, name: &str) {
+        let dice = &mut self.dice;
+        let program = Program {
+            iterations: dice.scale(4..=80),
+            partitions_max: dice.scale(4..=24) as u32,
+            ..Program::new(dice.any())
+        };
+        let all: u64 = self.machines.values().map(|machine| u64::from(machine.workers)).sum();
+        let workers = dice.one_in(2).then(|| dice.within(1..=all));
+        let spec = JobSpec {
+            workers: workers.map(|count| count as u32),
+            spares: dice.within(0..=(all - workers.unwrap_or(1)).min(2)) as u32,
+            iterations: dice.one_in(2).then_some(Iteration(program.iterations)),
+            checkpoint_every_ms: (!dice.one_in(4)).then(|| dice.scale(100..=3000)),
+            work_lost_max_ms: dice.scale(1000..=60_000),
+            templates: !dice.one_in(8),
+            balance: !dice.one_in(4),
+            ..job_spec(name)
+        };
+        let (is_submitted, is_held) = (dice.one_in(3), dice.one_in(3));
+        self.trace(crate::Pid(0), format_args!("{program:?} {spec:?}"));
+        self.add_job(spec, program.script().expect("a random program is valid"), is_submitted);
+        self.jobs.entry(name.to_owned()).and_modify(|job| job.is_held = is_held);
+    }
+}

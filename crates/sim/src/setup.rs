@@ -1,0 +1,56 @@
+//! The shape and speed of a simulated cluster.
+
+use crate::{Dice, MS, Micros};
+
+/// What stays the same throughout a run.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// Decides everything else.
+    pub seed: u64,
+    /// Three or five.
+    pub controllers: u32,
+    /// How many it starts with.
+    pub machines: u32,
+    /// The most workers on a machine.
+    pub workers_max: u32,
+    /// The most cores in a worker.
+    pub cores_max: u32,
+    /// The least time for a packet between two hosts.
+    pub latency: Micros,
+    /// The longest time for a controller's disk to sync.
+    pub sync_time: Micros,
+    /// The usual time for a task.
+    pub task_time: Micros,
+    /// The longest time that a driver spends between two calls.
+    pub think_time: Micros,
+    /// Whether some partitions take longer than others.
+    pub has_hot_spots: bool,
+    /// Whether a restarted process listens where its predecessor did.
+    pub reuses_ports: bool,
+    /// Whether to print every message, entry and fault.
+    pub trace: bool,
+    /// Whether to print frames between workers too.
+    pub trace_frames: bool,
+}
+
+impl Setup {
+    /// A random cluster.
+    pub fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed);
+        Self {
+            seed,
+            controllers: dice.choose(&[3, 3, 3, 5]),
+            machines: dice.choose(&[1, 2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 5, 6, 6, 7]),
+            workers_max: dice.choose(&[1, 1, 2, 3]),
+            cores_max: dice.choose(&[1, 2, 4]),
+            latency: dice.scale(30..=2 * MS),
+            sync_time: dice.scale(400..=20 * MS),
+            task_time: MS,
+            think_time: if dice.one_in(2) { 0 } else { dice.scale(MS..=200 * MS) },
+            has_hot_spots: dice.one_in(2),
+            reuses_ports: dice.one_in(2),
+            trace: false,
+            trace_frames: false,
+        }
+    }
+}
