@@ -33,7 +33,7 @@ pub fn run(setup: Setup) -> Report {
 
     let mut storm = Storm::new(&mut world.dice, has_faults);
     world.is_stormy = has_faults;
-    let duration = world.dice.within(length..=4 * length + 5 * SECOND);
+    let duration = world.dice.within(length..=4 * length + 60 * SECOND);
     world.run_until(duration, |world| {
         storm.rage(world);
         world.jobs.iter().all(|(name, job)| job.has_reached_hold || world.audit.is_over(name))
@@ -49,7 +49,7 @@ impl World {
     fn add_random_job(&mut self, name: &str) {
         let dice = &mut self.dice;
         let program = Program {
-            iterations: dice.scale(4..=80),
+            iterations: dice.scale(8..=100),
             partitions_max: dice.scale(4..=24) as u32,
             ..Program::new(dice.any())
         };
@@ -59,8 +59,8 @@ impl World {
             workers: workers.map(|count| count as u32),
             spares: dice.within(0..=(all - workers.unwrap_or(1)).min(2)) as u32,
             iterations: dice.one_in(2).then_some(Iteration(program.iterations)),
-            checkpoint_every_ms: (!dice.one_in(4)).then(|| dice.scale(100..=3000)),
-            work_lost_max_ms: dice.scale(1000..=60_000),
+            checkpoint_every_ms: (!dice.one_in(4)).then(|| dice.scale(100..=2000)),
+            work_lost_max_ms: dice.scale(1000..=20_000),
             templates: !dice.one_in(8),
             balance: !dice.one_in(4),
             ..job_spec(name)

@@ -107,6 +107,10 @@ impl World {
         });
     }
 
+    fn wake_driver(&mut self, pid: Pid) {
+        self.with_driver(pid, |_, _| {});
+    }
+
     /// Gives a driver an event, and lets it go on as far as it can.
     fn with_driver(&mut self, pid: Pid, event: impl FnOnce(&mut Driver, &mut Self)) {
         let mut driver = self.drivers.remove(&pid).expect("it runs");
@@ -116,7 +120,7 @@ impl World {
             if self.setup.think_time > 0 && self.dice.one_in(8) {
                 let time = self.dice.within(1..=self.setup.think_time);
                 driver.thinks_until = self.now + time;
-                self.later(pid, time, move |world| world.with_driver(pid, |_, _| {}));
+                self.later(pid, time, move |world| world.wake_driver(pid));
             }
         }
         while let Some(id) = driver.asker.connection

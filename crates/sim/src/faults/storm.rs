@@ -1,7 +1,9 @@
 //! When random faults strike. Each seed uses only some kinds, so that rare ones get to meet.
 
+use stencil_protocol::status::{Event, EventKind};
+
 use super::random::{FAULTS, Kind, OPERATIONS};
-use crate::{Dice, Entry, MS, Micros, Moment, Pid, Role, World};
+use crate::{Dice, Entry, MS, Micros, Moment, Pid, Role, SECOND, World};
 
 pub(crate) struct Storm {
     kinds: Vec<&'static Kind>,
@@ -9,6 +11,9 @@ pub(crate) struct Storm {
     next_at: Micros,
     /// A fault strikes at one awkward moment in this many, if at any.
     ambush_odds: Option<u64>,
+    /// Whether it lets up after each few faults until a job moves on. If not, most faults hit a
+    /// cluster that is down already.
+    is_patient: bool,
 }
 
 impl Storm {
@@ -17,12 +22,23 @@ impl Storm {
         let faults = FAULTS.iter().filter(|_| has_faults);
         let kinds = faults.chain(OPERATIONS).filter(|_| !has_faults || dice.one_in(odds)).collect();
         let ambush_odds = (has_faults && !dice.one_in(3)).then(|| dice.scale(3..=60));
-        Self { kinds, mean_gap: dice.scale(150 * MS..=2500 * MS), next_at: 0, ambush_odds }
+        let is_patient = has_faults && !dice.one_in(4);
+        Self {
+            kinds,
+            mean_gap: dice.scale(100 * MS..=1500 * MS),
+            next_at: 0,
+            ambush_odds,
+            is_patient,
+        }
     }
 
     /// Call it after each step.
     pub fn rage(&mut self, world: &mut World) {
         for moment in std::mem::take(&mut world.moments) {
+            if let Moment::Event(Event { kind: EventKind::Committed, .. }) = moment {
+                self.next_at =
+                    self.next_at.min(world.now + world.dice.within(0..=4 * self.mean_gap));
+            }
             if let Some((name, pid)) = victim(world, &moment)
                 && self.ambush_odds.is_some_and(|odds| world.dice.one_in(odds))
             {
@@ -32,7 +48,11 @@ impl Storm {
         }
         if world.now >= self.next_at {
             // Faults come in clusters, so that some land in the recovery from the last.
-            let gap = if world.dice.one_in(4) { self.mean_gap / 10 } else { 2 * self.mean_gap };
+            let gap = match world.dice.within(0..=3) {
+                0 => self.mean_gap / 10,
+                1 | 2 if self.is_patient => 20 * SECOND,
+                _ => 2 * self.mean_gap,
+            };
             self.next_at = world.now + world.dice.within(0..=gap);
             if let Some((name, inject)) = world.dice.pick(&self.kinds)
                 && inject(world).is_some()
