@@ -147,6 +147,8 @@ impl World {
                 self.count("a node kills a silent worker");
                 self.node(pid).workers.get(&index).copied().into_iter().for_each(|w| self.end(w));
             }
+            // No simulated user exports a job.
+            Action::Errand(..) => {}
             Action::Copy(pack, sources) => self.copy_pack(pid, pack, &sources),
             Action::Delete(packs) => self.delete_packs(pid, packs),
             Action::StartDriver(job, name, _) => {
