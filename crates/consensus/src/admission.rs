@@ -78,7 +78,8 @@ impl Survey {
     }
 
     pub fn leader(&self) -> Option<&Address> {
-        let leaders = self.others.iter().filter(|(_, report)| {
+        let all = self.others.iter().chain([(&self.address, &self.own)]);
+        let leaders = all.filter(|(_, report)| {
             report.leading && self.own.lineage.is_none_or(|ours| report.lineage == Some(ours))
         });
         leaders.max_by_key(|(_, report)| report.raft_term).map(|(address, _)| address)

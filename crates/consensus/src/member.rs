@@ -174,12 +174,11 @@ impl Member {
 
     /// Whether it has nothing to ask of the others.
     pub fn is_settled(&self) -> bool {
-        let changing = |raft| metrics(raft).membership_config.get_joint_config().len() > 1;
-        match self.current_sighting() {
-            Sighting::Me { .. } => true,
-            Sighting::Other(None) => false,
-            Sighting::Other(Some(_)) => self.is_full_voter() && !self.raft().is_some_and(changing),
-        }
+        let Some(metrics) = self.raft().map(metrics) else { return false };
+        let members = &metrics.membership_config;
+        let here = members.nodes().filter(|(_, node)| node.addr == self.config.address).count();
+        let tidy = here == 1 && members.get_joint_config().len() == 1;
+        tidy && self.is_full_voter() && !matches!(self.sighting(&metrics), Sighting::Other(None))
     }
 
     pub fn set_waiting(&self, waiting: Option<Waiting>) {

@@ -6,6 +6,7 @@ use openraft::errors::Fatal;
 use openraft::impls::ProgressResponder;
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use tokio::sync::mpsc;
+use tokio::sync::oneshot::error::TryRecvError;
 
 use crate::tenure::Proposal;
 use crate::types::{Raft, Types};
@@ -42,9 +43,14 @@ async fn settle(raft: &Raft, batch: &[Proposal]) -> Result<bool, Fatal<Types>> {
     raft.write_many(writes).with_leader(CommittedLeaderId::new(raft_term)).await?;
     // Raft takes requests in order, so a refusal has arrived by the time this returns.
     let vote = raft.with_raft_state(|state| *state.vote_ref()).await?;
-    let Ok(Err(_)) = outcome.try_recv() else {
-        tokio::spawn(outcome); // openraft logs a warning if nobody is listening.
-        return Ok(true);
-    };
-    Ok(vote.leader_id.term != raft_term || !raft.is_leader())
+    match outcome.try_recv() {
+        Ok(Ok(_)) => Ok(true),
+        Err(TryRecvError::Empty) => {
+            tokio::spawn(outcome); // openraft logs a warning if nobody is listening.
+            Ok(true)
+        }
+        Ok(Err(_)) => Ok(vote.leader_id.term != raft_term || !raft.is_leader()),
+        // Raft is stopping, and the next call will say why.
+        Err(TryRecvError::Closed) => Ok(true),
+    }
 }

@@ -24,18 +24,19 @@ pub(crate) async fn seat(
         change(raft, ChangeMembers::AddVoterIds(BTreeSet::new())).await?;
     }
     let roster = Roster::of(raft);
+    // Only `id` lives at this address now, so other learners there are its dead predecessors.
+    let (known, stale): (BTreeSet<_>, BTreeSet<_>) = (roster.learners.iter())
+        .filter_map(|(learner, at)| (at == address).then_some(*learner))
+        .partition(|learner| *learner == id);
+    if !stale.is_empty() {
+        change(raft, ChangeMembers::RemoveNodes(stale)).await?;
+    }
     if roster.voters.iter().any(|(voter, _)| *voter == id) {
         return Ok(());
     }
     let leaving = roster.voter_at(seat).ok_or_else(|| ReplaceError::UnknownMember(seat.into()))?;
     if seat != address && roster.voter_at(address).is_some() {
         return Err(ReplaceError::AlreadyMember(address.into()));
-    }
-    let (known, stale): (BTreeSet<_>, BTreeSet<_>) = (roster.learners.iter())
-        .filter_map(|(learner, at)| (at == address).then_some(*learner))
-        .partition(|learner| *learner == id);
-    if !stale.is_empty() {
-        change(raft, ChangeMembers::RemoveNodes(stale)).await?;
     }
     if known.is_empty() {
         change(raft, ChangeMembers::AddNodes([(id, BasicNode::new(address))].into())).await?;

@@ -66,7 +66,8 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
             continue;
         }
         let survey = survey(member).await?;
-        if survey.absent().is_empty() {
+        let absent = survey.absent();
+        if absent.is_empty() || member.disk_trusted.load(Ordering::Relaxed) {
             // The entry that set the floor may have been uncommitted, and be gone by now. Any
             // complete survey is as good as the first.
             let mut floor = member.floor.lock();
@@ -80,6 +81,9 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
             if let Ok(Joined::Stranger) = member.dialer.link(leader).call(&join).await {
                 waiting = Some(Waiting::ToBeAdded);
             }
+        } else if !absent.is_empty() && survey.floor().last_log_id < *member.floor.lock() {
+            // Whoever had the entries that this member waits for is gone.
+            waiting = Some(Waiting::ForWitnesses(absent));
         }
         member.set_waiting(waiting.or((!member.is_full_voter()).then_some(Waiting::ToCatchUp)));
         pace.wait().await;

@@ -71,6 +71,12 @@ async fn three_members_keep_one_history() {
     run(3, seed()).await;
 }
 
+/// These faults bring a voter's old disk back while its successor is still a learner.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_learner_is_left_behind() {
+    tokio::join!(run(3, 14), run(3, 16), run(3, 17));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn five_members_keep_one_history() {
     run(5, seed()).await;

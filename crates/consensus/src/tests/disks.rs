@@ -89,6 +89,7 @@ async fn an_old_disk_elects_nobody_who_lacks_what_its_witness_reported() {
     cluster.log(b).member.dialer.cut.lock().clear();
     wait_until_waiting(&cluster, b, Waiting::ToCatchUp).await;
     cluster.stop(a).await;
+    wait_until_waiting(&cluster, b, Waiting::ForWitnesses(vec![cluster.address(a)])).await;
     cluster.assert_no_leader_among(&[b, c]).await;
     cluster.heal();
     cluster.start(a).await;
