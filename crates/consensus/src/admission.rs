@@ -1,8 +1,9 @@
 //! What a member that has just started may conclude from the others' reports. No I/O.
 //!
 //! Any disk may be an old copy, which has forgotten votes and acknowledged entries. Each such
-//! promise was made to another member, which remembers it. So a member takes up its identity
-//! again only after hearing from *all* the others. `journal/old-disks.md` has the argument.
+//! promise was made to another member, which remembers it. So a restarted member stays out of
+//! Raft until *all* the others have reported, or a leader has committed a new entry without it.
+//! Either gives a [`Floor`]. `journal/old-disks.md` has the argument.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,6 +34,14 @@ pub(crate) struct Floor {
     pub raft_term: u64,
     /// It may have acknowledged entries up to this one.
     pub last_log_id: Option<LogId>,
+}
+
+impl Floor {
+    /// The floor given by an entry that was appended after this member started and committed
+    /// without it. No candidate that the member voted for earlier can win any more.
+    pub fn at_fence(fence: LogId) -> Self {
+        Self { raft_term: fence.leader_id.term, last_log_id: Some(fence) }
+    }
 }
 
 /// This member's report, and those that the others have given since it started.

@@ -10,33 +10,29 @@ use futures_util::stream::FuturesUnordered;
 use openraft::BasicNode;
 use openraft::storage::RaftLogStorage;
 
-use crate::admission::Survey;
+use crate::admission::{Floor, Survey};
 use crate::member::{Fault, Member};
 use crate::rpc::{Joined, Request};
-use crate::store::Identity;
 use crate::types::{Lineage, Raft, Vote};
 use crate::{MemberId, Waiting};
 
-/// Waits until a restarted member may run Raft, and prepares its vote, floor and identity.
+/// Waits until a restarted member may run Raft, and prepares its vote and floor.
 pub(crate) async fn readmit(member: &Member) -> Result<(), Fault> {
     let mut pace = Pace::new();
     loop {
-        // From then on, a leader's lease cannot rest on answers from our last run.
-        let lease_is_new = pace.began.elapsed() > member.config.timing.lapse() * 2;
         let survey = survey(member).await?;
         let absent = survey.absent();
         if absent.is_empty() {
-            return resume(member, &survey).await;
+            return resume(member, survey.floor()).await;
         }
-        if lease_is_new && survey.leader().is_some() {
-            let id = MemberId::random();
-            tracing::warn!(?absent, %id, "cannot verify this disk: joining under a new identity");
-            member.store.update_identity(|_| Identity { id, lineage: survey.own.lineage });
-            return Ok(member.store.flush().await?);
+        if let Some(leader) = survey.leader()
+            && let Ok(fence) = member.dialer.link(leader).call(&Request::Fence).await
+        {
+            return resume(member, Floor::at_fence(fence)).await;
         }
         if member.disk_trusted.load(Ordering::Relaxed) {
             tracing::warn!(?absent, "trusting this disk, as told");
-            return resume(member, &survey).await;
+            return resume(member, survey.floor()).await;
         }
         let to_form = survey.missing_to_form().map(Waiting::ToForm);
         member.set_waiting(to_form.or(Some(Waiting::ForWitnesses(absent))));
@@ -44,11 +40,10 @@ pub(crate) async fn readmit(member: &Member) -> Result<(), Fault> {
     }
 }
 
-async fn resume(member: &Member, survey: &Survey) -> Result<(), Fault> {
-    let floor = survey.floor();
-    if floor.raft_term > survey.own.raft_term {
+async fn resume(member: &Member, floor: Floor) -> Result<(), Fault> {
+    if floor.raft_term > member.store.raft_term() {
         // Spend our vote in that term, and shut out the leaders of earlier ones.
-        member.store.clone().save_vote(&Vote::new(floor.raft_term, survey.own.id)).await?;
+        member.store.clone().save_vote(&Vote::new(floor.raft_term, member.id())).await?;
     }
     *member.floor.lock() = floor.last_log_id;
     Ok(())

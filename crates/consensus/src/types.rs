@@ -15,7 +15,7 @@ pub type Address = String;
 /// but starts a new `Term`.
 pub type Term = u64;
 
-/// Names one voter. A controller whose disk cannot be vouched for draws a new one.
+/// Names one voter. A controller that starts with an empty folder draws a new one.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

@@ -13,6 +13,9 @@ use crate::Address;
 /// How long a member may take over a small request. Generous, because elections, not this,
 /// detect failures; it only clears away connections that will never answer.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+/// A member that has just shaken hands is alive, so its first reply, which may have to wait for a
+/// slow disk, gets longer. Votes and reports are always first replies.
+const FIRST_REPLY_PATIENCE: Duration = Duration::from_secs(15);
 /// Large requests are given time to cross a link or a disk as slow as this.
 const SLOWEST_BYTES_PER_S: f64 = 2e6;
 const CHUNK_BYTES: usize = 1 << 20;
@@ -57,8 +60,9 @@ impl Link {
         request: &Request,
         bytes: usize,
     ) -> io::Result<R> {
+        let patience = if self.idle.is_some() { PATIENCE } else { FIRST_REPLY_PATIENCE };
         let connection = self.send(request, bytes).await?;
-        self.finish(connection, bytes).await
+        self.finish(connection, patience + transfer_time(bytes)).await
     }
 
     /// Sends a request and then `body`, in chunks.
@@ -70,33 +74,33 @@ impl Link {
         let mut connection = self.send(request, 0).await?;
         let chunks = body.chunks(CHUNK_BYTES).map(|chunk| body.slice_ref(chunk));
         for chunk in chunks.chain([Bytes::new()]) {
-            within(CHUNK_BYTES, connection.send(&chunk)).await?;
+            within(PATIENCE + transfer_time(CHUNK_BYTES), connection.send(&chunk)).await?;
         }
-        self.finish(connection, body.len()).await
+        self.finish(connection, FIRST_REPLY_PATIENCE + transfer_time(body.len())).await
     }
 
     async fn send(&mut self, request: &Request, bytes: usize) -> io::Result<Connection> {
         #[cfg(test)]
-        within(0, self.uncut()).await?;
+        within(PATIENCE, self.uncut()).await?;
         let mut connection = match self.idle.take() {
             Some(connection) => connection,
             None => {
                 let access = &self.dialer.access;
-                within(0, stencil_net::connect(&self.address, access, Service::Raft)).await?
+                within(PATIENCE, stencil_net::connect(&self.address, access, Service::Raft)).await?
             }
         };
-        within(bytes, connection.send(request)).await?;
+        within(PATIENCE + transfer_time(bytes), connection.send(request)).await?;
         Ok(connection)
     }
 
     async fn finish<R: DeserializeOwned>(
         &mut self,
         mut connection: Connection,
-        bytes: usize,
+        patience: Duration,
     ) -> io::Result<R> {
-        let reply = within(bytes, connection.recv()).await?;
+        let reply = within(patience, connection.recv()).await?;
         #[cfg(test)]
-        within(0, self.uncut()).await?;
+        within(PATIENCE, self.uncut()).await?;
         self.idle = Some(connection);
         Ok(reply)
     }
@@ -110,10 +114,13 @@ impl Link {
     }
 }
 
-async fn within<T, E>(bytes: usize, step: impl Future<Output = Result<T, E>>) -> io::Result<T>
+fn transfer_time(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S)
+}
+
+async fn within<T, E>(limit: Duration, step: impl Future<Output = Result<T, E>>) -> io::Result<T>
 where
     E: std::error::Error + Send + Sync + 'static,
 {
-    let limit = PATIENCE + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S);
     tokio::time::timeout(limit, step).await?.map_err(io::Error::other)
 }

@@ -19,6 +19,8 @@ use crate::{Address, MemberId, Term};
 pub(crate) enum Request {
     /// Answered with a [`crate::admission::Report`].
     Report,
+    /// Asks the leader to commit an empty entry. Answered with its [`crate::types::LogId`].
+    Fence,
     /// Asks the leader for the seat at `address`. Answered with [`Joined`].
     Join { id: MemberId, address: Address },
     /// For one identity only: its successor at the same address must not answer for it.

@@ -18,6 +18,11 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
     loop {
         match connection.recv().await? {
             Request::Report => connection.send(&member.report().await?).await?,
+            Request::Fence => {
+                let raft = member.raft().ok_or("not admitted yet")?;
+                let written = tokio::time::timeout(PATIENCE * 5, raft.write_blank()).await??;
+                connection.send(&written.log_id).await?;
+            }
             Request::Join { id, address } => {
                 let joined =
                     match roster::seat(member, (id, &address), &address, PATIENCE / 2).await {
@@ -51,7 +56,9 @@ async fn answer(
             connection.send(&reply).await?;
         }
         Message::PreVote(request) => {
-            connection.send(&raft.pre_vote(above_floor(member, request)?).await?).await?;
+            let mut reply = raft.pre_vote(above_floor(member, request)?).await?;
+            reply.vote_granted &= !member.store.election_unsettled();
+            connection.send(&reply).await?;
         }
         Message::Vote(request) => {
             connection.send(&raft.vote(above_floor(member, request)?).await?).await?;

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
@@ -137,15 +137,22 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let began = Instant::now();
-        {
+        let earlier = {
             let mut contents = self.0.contents.lock();
-            contents.vote = Some(*vote);
             self.queue(Job::Write(Change::Vote(*vote)));
+            contents.vote.replace(*vote)
+        };
+        // Only learning who won a term is no promise: if that is lost, the vote cast in the term
+        // still stands. Waiting would silence a new leader for a sync, and invite a rival.
+        let learns_winner = vote.committed
+            && earlier.is_some_and(|earlier| earlier.leader_id.term == vote.leader_id.term);
+        if !learns_winner {
+            self.flush().await?;
         }
-        self.flush().await?;
-        // An election takes four syncs in a row. The cap is for a process paused in mid-sync.
-        let election = (began.elapsed() * 4).min(std::time::Duration::from_secs(5));
-        *self.0.election_settled_at.lock() = Instant::now() + election;
+        // The cap is for a process paused in mid-sync.
+        let others_syncs = (began.elapsed() * 3).min(Duration::from_secs(15));
+        let rest = if vote.committed { Duration::ZERO } else { others_syncs };
+        *self.0.election_settled_at.lock() = Instant::now() + rest;
         Ok(())
     }
 

@@ -71,10 +71,11 @@ async fn three_members_keep_one_history() {
     run(3, seed()).await;
 }
 
-/// These faults bring a voter's old disk back while its successor is still a learner.
+/// Seeds that once found bugs: a voter's old disk comes back while its successor is a learner,
+/// and two of five restart behind cut links just before a third is wiped.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_learner_is_left_behind() {
-    tokio::join!(run(3, 14), run(3, 16), run(3, 17));
+async fn past_failures_stay_mended() {
+    tokio::join!(run(3, 14), run(3, 16), run(3, 17), run(5, 16));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

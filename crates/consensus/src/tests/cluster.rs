@@ -199,9 +199,9 @@ impl Cluster {
     pub async fn commit(&self, count: usize, padding: usize) -> Command {
         loop {
             let leader = self.leader().await;
-            let Some(last) = (0..count).filter_map(|_| self.propose(leader, padding)).last() else {
-                continue;
-            };
+            let proposed: Vec<_> =
+                (0..count).filter_map(|_| self.propose(leader, padding)).collect();
+            let Some(&last) = proposed.last() else { continue };
             let over = || self.term_led_by(leader) != Some(last.0) || self.has(leader, last);
             self.until("the outcome of a proposal", over).await;
             if self.has(leader, last) {

@@ -126,16 +126,39 @@ async fn a_disk_from_before_a_change_of_identity_rejoins() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn with_one_of_five_dead_a_restarted_member_takes_a_new_identity() {
+async fn with_one_of_five_dead_an_old_disk_catches_up_and_counts_again() {
     let mut cluster = Cluster::running(5).await;
-    let old_id = cluster.status(1).id;
-    cluster.stop(0).await;
-    cluster.stop(1).await;
+    let copy = cluster.back_up(1).await;
     cluster.start(1).await;
     cluster.converge().await;
-    assert_ne!(cluster.status(1).id, old_id);
+    cluster.stop(0).await;
+    let x = cluster.commit(5, 0).await;
+    cluster.restore(1, &copy).await;
+    cluster.start(1).await;
+    cluster.converge().await;
+    assert!(cluster.has(1, x));
     cluster.stop(2).await;
     cluster.converge().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_disk_and_two_of_five_that_lag_elect_nobody() {
+    let mut cluster = Cluster::running(5).await;
+    let copy = cluster.back_up(2).await;
+    cluster.start(2).await;
+    cluster.converge().await;
+    [3, 4].into_iter().for_each(|i| cluster.isolate(i));
+    let x = cluster.commit(5, 0).await;
+    cluster.restore(2, &copy).await;
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    cluster.until("a lapse", || [3, 4].map(|i| cluster.term_led_by(i)) == [None; 2]).await;
+    cluster.heal();
+    cluster.start(2).await;
+    cluster.assert_no_leader_among(&[2, 3, 4]).await;
+    cluster.start_all().await;
+    cluster.converge().await;
+    assert!((0..5).all(|i| cluster.has(i, x)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
