@@ -10,3 +10,5 @@ One file for each key design decision: the problem, the options with their numbe
 - [balancer.md](balancer.md): direct trades with the idlest workers beat diffusion and recutting a curve.
 - [replicated-log.md](replicated-log.md): a term of our own, one sync a commit, and elections that stalled on slow disks.
 - [old-disks.md](old-disks.md): why every restarted controller is treated as an old copy, and when that makes a cluster wait.
+- [checkpoint-io](checkpoint-io.md): direct I/O against the page cache; the lowest priority starves checkpoints.
+- [checkpoint-copies](checkpoint-copies.md): copysets on a ring, deletion that is safe from a deposed leader, and restart files.

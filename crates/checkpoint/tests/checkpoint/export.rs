@@ -150,3 +150,19 @@ fn an_import_relabels_packs_and_ends_with_three_copies_of_each() {
     world.save(&[0]);
     assert!(world.manifest.saved() > old.manifest.saved());
 }
+
+/// The checksum is made right again, so that the damage is believed.
+#[test]
+fn no_changed_byte_in_a_marker_causes_a_panic() {
+    let bytes = marker(&saved_world(), "job").encode();
+    for (at, value) in (0..bytes.len() - 8).flat_map(|at| [0, 1, 9, 127, 255].map(|v| (at, v))) {
+        let mut body = bytes[..bytes.len() - 8].to_vec();
+        body[at] = value;
+        body.extend(xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes());
+        let Ok(marker) = Marker::decode(&body) else { continue };
+        let mut world = World::new(3);
+        world.manifest.adopt(&marker.manifest);
+        let _ = world.inventory.needed(&world.manifest);
+        world.save(&[0]);
+    }
+}
