@@ -163,6 +163,7 @@ fn no_changed_byte_in_a_marker_causes_a_panic() {
         let mut world = World::new(3);
         world.manifest.adopt(&marker.manifest);
         let _ = world.inventory.needed(&world.manifest);
+        world.manifest.mark_all_written();
         world.save(&[0]);
     }
 }
