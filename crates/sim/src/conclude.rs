@@ -97,7 +97,7 @@ impl World {
         if is_whole || calm > REBUILD_MAX {
             self.count("the disks are inspected after the faults");
             self.note(job, JobFact::Rebuilt(copies));
-            self.jobs.entry(job.name.clone()).and_modify(|job| job.is_held = false);
+            self.hold(&job.name, false);
         }
     }
 }

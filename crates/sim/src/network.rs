@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stencil_model::id_type;
 
-use crate::{Host, MS, Micros, Pid, SECOND, World};
+use crate::{Host, MS, Micros, Moment, Pid, SECOND, World};
 
 /// How often stalled connections are tried again.
 const RETRANSMIT: Micros = 100 * MS;
@@ -158,6 +158,9 @@ impl World {
     pub(crate) fn send_bytes(&mut self, pid: Pid, id: ConnectionId, bytes: Vec<u8>) {
         if let Some(side) = self.network.side(id, pid) {
             self.mix_into_fingerprint(&bytes);
+            if self.connection(id).service == Service::Worker {
+                self.moments.push(Moment::Control(bytes.len()));
+            }
             self.transmit(id, side, Packet::Data(bytes));
         }
     }

@@ -68,6 +68,6 @@ impl World {
         let (is_submitted, is_held) = (dice.one_in(3), dice.one_in(3));
         self.trace(crate::Pid(0), format_args!("{program:?} {spec:?}"));
         self.add_job(spec, program.script().expect("a random program is valid"), is_submitted);
-        self.jobs.entry(name.to_owned()).and_modify(|job| job.is_held = is_held);
+        self.hold(name, is_held);
     }
 }

@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 
 use crate::{Counts, Micros, Report, SECOND, Setup, run};
 
+const PROBLEMS_MAX: usize = 6;
+
 /// How some seeds went.
 #[derive(Debug, Default)]
 pub struct Sweep {
@@ -18,7 +20,7 @@ pub struct Sweep {
     pub duration: Micros,
     /// What they reached.
     pub counts: Counts,
-    /// The first problem of each seed that had one.
+    /// The first problems of each seed that had one.
     pub failures: BTreeMap<u64, String>,
 }
 
@@ -43,12 +45,22 @@ pub fn sweep(seeds: Range<u64>, threads: usize, failures_max: usize) -> Sweep {
     total.into_inner()
 }
 
+/// Problems that differ only in their numbers are one problem.
+fn words(problem: &str) -> impl Iterator<Item = char> {
+    problem.chars().filter(|c| c.is_alphabetic())
+}
+
 impl Sweep {
     fn add(&mut self, seed: u64, report: Report) {
         self.seeds += 1;
         self.duration += report.duration;
         report.counts.into_iter().for_each(|(path, n)| *self.counts.entry(path).or_default() += n);
-        self.failures.extend(report.problems.into_iter().next().map(|problem| (seed, problem)));
+        let mut problems = report.problems;
+        problems.dedup_by(|a, b| words(a).eq(words(b)));
+        problems.truncate(PROBLEMS_MAX);
+        if !problems.is_empty() {
+            self.failures.insert(seed, problems.join("\n    "));
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt::Arguments;
 
 use stencil_checker::{Fact, History};
-use stencil_model::id_type;
+use stencil_model::{Iteration, id_type};
 use stencil_protocol::status::Event;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -62,6 +62,12 @@ pub enum Moment {
     Committed(Entry),
     /// That entry made this event.
     Event(Event),
+    /// This worker began a task of this iteration.
+    Task(Pid, Iteration),
+    /// This worker was sent this frame by another.
+    Frame(Pid, Vec<u8>),
+    /// A message of this size went between a controller and a worker.
+    Control(usize),
     /// The leader sent this worker a patch.
     PatchSent(Pid),
     /// The first worker sent the second a partition.
@@ -93,7 +99,8 @@ pub struct World {
     /// How often each path was reached.
     pub counts: Counts,
     pub(crate) setup: Setup,
-    pub(crate) history: History,
+    /// What has been seen.
+    pub history: History,
     /// What went wrong that no client could see.
     pub(crate) complaints: Vec<String>,
     /// A hash of every message and its time.

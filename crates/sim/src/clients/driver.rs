@@ -6,6 +6,7 @@ use stencil_checker::{JobFact, digest};
 use stencil_client::{End, Session};
 use stencil_model::{Statement, StatementId, ValueId};
 use stencil_programs::Call;
+use stencil_protocol::JobId;
 use stencil_protocol::client::{FromDriver, JobSpec, Outcome, Refusal, Reply, Request, ToDriver};
 use stencil_protocol::node::{self, DriverEnd};
 
@@ -60,6 +61,16 @@ impl World {
         self.request(|_| Request::Events { name, from: 0, follow: true });
     }
 
+    /// Makes a job's driver stop short of finishing, or lets it go on.
+    pub fn hold(&mut self, name: &str, is_held: bool) {
+        self.jobs.get_mut(name).expect("there is such a job").is_held = is_held;
+    }
+
+    /// Whether a driver that is held has done everything else.
+    pub fn has_reached_hold(&self, name: &str) -> bool {
+        self.jobs[name].has_reached_hold
+    }
+
     fn keep_driver(&mut self, name: String) {
         if self.drivers.values().all(|driver| driver.name != name) && !self.audit.is_over(&name) {
             self.start_driver(&name, None);
@@ -68,12 +79,15 @@ impl World {
         self.after(delay, |world| world.keep_driver(name));
     }
 
-    pub(crate) fn start_driver(&mut self, name: &str, node: Option<Pid>) -> Pid {
+    pub(crate) fn start_driver(&mut self, name: &str, hosted: Option<(Pid, JobId)>) -> Pid {
+        let node = hosted.map(|(node, _)| node);
+        let submission = hosted.map(|(node, job)| (job, self.host_of(node).machine_name()));
+        let spec = JobSpec { submission, ..self.jobs[name].spec.clone() };
         let pid = self.spawn(node.map_or(USERS, |node| self.host_of(node)), Role::Driver);
         let driver = Driver {
             name: name.to_owned(),
             node,
-            asker: Asker::new(Request::Open(self.fresh_key(), self.jobs[name].spec.clone())),
+            asker: Asker::new(Request::Open(self.fresh_key(), spec)),
             session: Session::default(),
             label: None,
             is_attached: false,

@@ -152,7 +152,7 @@ impl World {
             Action::Copy(pack, sources) => self.copy_pack(pid, pack, &sources),
             Action::Delete(packs) => self.delete_packs(pid, packs),
             Action::StartDriver(job, name, _) => {
-                let driver = self.start_driver(&name, Some(pid));
+                let driver = self.start_driver(&name, Some((pid, job)));
                 self.node(pid).drivers.insert(job, driver);
             }
             Action::StopDriver(job) => {

@@ -1,6 +1,6 @@
 //! A worker process. Its cores take simulated time, so a task can be in flight across anything.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -14,13 +14,10 @@ use crate::network::{ConnectionId, Incoming, Service, decode};
 use crate::{MS, Micros, Moment, Pid, Role, SECOND, World};
 
 const REDIAL: Micros = 50 * MS;
-/// How many received frames are kept, to be delivered again much later.
-const ECHOES_MAX: usize = 64;
 
 pub(crate) struct WorkerProcess {
     pub node: Pid,
     pub engine: Engine,
-    pub echoes: VecDeque<Vec<u8>>,
     idle: Vec<Core>,
     leader: Option<SocketAddr>,
     /// The connection to it, and whether a session has begun on that.
@@ -39,11 +36,6 @@ impl World {
     /// A worker's seat, if it is alive and has one.
     pub fn seat_of(&self, pid: Pid) -> Option<Seat> {
         self.workers.get(&pid)?.engine.seat()
-    }
-
-    /// The latest frames that a worker has received.
-    pub fn frames_heard(&self, pid: Pid) -> Vec<Vec<u8>> {
-        self.workers[&pid].echoes.iter().cloned().collect()
     }
 
     /// Gives a worker a frame, now or when it wakes.
@@ -80,7 +72,6 @@ impl World {
         let process = WorkerProcess {
             node,
             engine: Engine::new(info, self.audit.witness.checking_loader()),
-            echoes: VecDeque::new(),
             idle: (0..cores).map(|_| Core::default()).collect(),
             leader: None,
             session: None,
@@ -142,9 +133,7 @@ impl World {
     }
 
     fn hear_frame(&mut self, pid: Pid, frame: Vec<u8>) {
-        let echoes = &mut self.worker(pid).echoes;
-        echoes.truncate(ECHOES_MAX - 1);
-        echoes.push_front(frame.clone());
+        self.moments.push(Moment::Frame(pid, frame.clone()));
         if self.is_stormy && self.dice.one_in(100) {
             self.count("fault: a frame is repeated");
             let (delay, frame) = (self.dice.scale(10..=5 * SECOND), frame.clone());
@@ -154,7 +143,8 @@ impl World {
     }
 
     fn task_time(&mut self, pid: Pid, core: &Core) -> Micros {
-        let Some((_, partition, _)) = core.place() else { return self.dice.scale(2..=200) };
+        let Some((_, partition, iteration)) = core.place() else { return self.dice.scale(2..=200) };
+        self.moments.push(Moment::Task(pid, iteration));
         if self.is_stormy && self.dice.one_in(2000) {
             return self.dice.scale(100 * MS..=8 * SECOND);
         }

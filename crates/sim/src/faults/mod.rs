@@ -83,6 +83,18 @@ impl World {
         }
     }
 
+    /// A copy of a machine's disk, as a loss of power would leave it.
+    pub fn back_up(&self, host: Host) -> MemoryDisk {
+        self.machines[&host].disk.durable_copy()
+    }
+
+    /// Flips a bit of a file, if the machine has it.
+    pub fn corrupt(&mut self, host: Host, name: &str) {
+        self.note_fault(format!("corrupt {name} on h{host}"));
+        let offset = self.dice.any() as usize;
+        self.damage_disk(host, |disk| _ = disk.corrupt(name, offset));
+    }
+
     /// Destroys a machine for good.
     pub fn scrap(&mut self, host: Host) {
         self.swap_disk(host, None);

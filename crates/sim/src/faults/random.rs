@@ -171,9 +171,7 @@ impl World {
         let odds = self.dice.choose(&[1, 2, 2, 100, 100, 100]);
         for host in self.machine_hosts() {
             if host == first || self.dice.one_in(odds) {
-                self.note_fault(format!("corrupt {name} on h{host}"));
-                let offset = self.dice.any() as usize;
-                self.damage_disk(host, |disk| _ = disk.corrupt(&name, offset));
+                self.corrupt(host, &name);
             }
         }
         Some(())

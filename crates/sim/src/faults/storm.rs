@@ -60,7 +60,7 @@ impl Storm {
                 world.count(name);
             }
             if let Some(host) = world.any_machine().filter(|_| world.dice.one_in(2)) {
-                world.machine(host).backup = Some(world.machine(host).disk.durable_copy());
+                world.machine(host).backup = Some(world.back_up(host));
             }
         }
     }
@@ -69,9 +69,7 @@ impl Storm {
 /// Who would be missed most at this moment.
 fn victim(world: &mut World, moment: &Moment) -> Option<(&'static str, Pid)> {
     let (name, pid) = match *moment {
-        Moment::Proposed(_, Entry::Other) | Moment::Committed(Entry::Other) | Moment::Event(_) => {
-            return None;
-        }
+        Moment::Proposed(_, Entry::Other) | Moment::Committed(Entry::Other) => return None,
         Moment::Proposed(leader, Entry::Patch) => ("ambush: the leader, proposing a patch", leader),
         Moment::Proposed(leader, Entry::Acknowledge) => {
             ("ambush: the leader, acknowledging", leader)
@@ -88,6 +86,9 @@ fn victim(world: &mut World, moment: &Moment) -> Option<(&'static str, Pid)> {
         Moment::Handover(source, _) if world.dice.one_in(2) => ("ambush: a move's source", source),
         Moment::Handover(_, destination) => ("ambush: a move's destination", destination),
         Moment::Restoring(worker) => ("ambush: a worker, restoring", worker),
+        Moment::Event(_) | Moment::Task(..) | Moment::Frame(..) | Moment::Control(_) => {
+            return None;
+        }
     };
     world.is_running(pid).then_some((name, pid))
 }

@@ -1,0 +1,74 @@
+//! Bugs that random seeds found (`journal/simulator.md`). A seed plays differently after any change
+//! to the system, so each is kept as a scenario.
+
+use stencil_checkpoint::pack;
+use stencil_protocol::client::{Moves, Request};
+
+use crate::*;
+
+fn wait_for_driver(world: &mut World) -> Pid {
+    assert!(world.run_until(10 * SECOND, |world| !world.pids(Role::Driver).is_empty()));
+    world.pids(Role::Driver)[0]
+}
+
+/// A ring whose driver has done everything but finish.
+fn held_ring() -> World {
+    let mut world = running_ring(0, 1_000);
+    world.hold(NAME, true);
+    assert!(world.run_until(60 * SECOND, |world| world.has_reached_hold(NAME)));
+    world.run_for(2 * SECOND);
+    world
+}
+
+#[test]
+fn a_slow_driver_does_not_revive_its_cancelled_job() {
+    let mut world = cluster(0, 3);
+    world.add_job(spec(NAME), ring(4, 100), true);
+    let driver = wait_for_driver(&mut world);
+    world.pids_on(world.host_of(driver)).into_iter().for_each(|pid| world.pause(pid));
+    world.request(|key| Request::Cancel(key, NAME.into()));
+    world.run_for(5 * SECOND);
+    world.resume(driver);
+    world.run_for(5 * SECOND);
+    assert_eq!(world.status().jobs.len(), 1);
+    conclude(world);
+}
+
+#[test]
+fn a_driver_is_started_again_on_a_machine_where_it_was_stopped() {
+    let mut world = cluster(0, 2);
+    world.add_job(spec(NAME), ring(4, 100), true);
+    world.hold(NAME, true);
+    let first = wait_for_driver(&mut world);
+    world.isolate(&[world.host_of(first)], 5 * SECOND);
+    world.run_for(12 * SECOND);
+    let second = wait_for_driver(&mut world);
+    assert_ne!(first, second);
+    world.scrap(world.host_of(second));
+    assert_eq!(conclude(world)["a job finishes"], 1);
+}
+
+#[test]
+fn a_driver_that_is_run_again_after_its_finish_has_not_diverged() {
+    let mut world = held_ring();
+    // A patch that nobody carries out keeps the finish from being committed.
+    world.pids(Role::Worker).into_iter().for_each(|pid| world.pause(pid));
+    world.request(|key| Request::Move(key, NAME.into(), Moves::Count(2)));
+    wait_for_event(&mut world, |kind| matches!(kind, EventKind::Patched { .. }));
+    world.hold(NAME, false);
+    world.run_for(100 * MS);
+    world.kill(world.pids(Role::Driver)[0]);
+    world.run_for(2 * SECOND);
+    assert_eq!(conclude(world)["a driver is run again, and catches up"], 1);
+}
+
+#[test]
+fn a_checkpoint_that_is_destroyed_under_a_live_job_is_written_again() {
+    let mut world = held_ring();
+    let (pack, holders) = world.holders(JOB).pop_first().expect("it has a pack");
+    holders.into_iter().for_each(|host| world.corrupt(host, &pack::file_name(pack)));
+    wait_for_event(&mut world, is_saved);
+    kill_a_worker(&mut world);
+    wait_for_event(&mut world, is_resumed);
+    assert_eq!(conclude(world)["a job finishes"], 1);
+}

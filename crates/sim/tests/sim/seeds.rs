@@ -1,0 +1,72 @@
+//! Random clusters, programs and faults.
+
+use stencil_sim::{Setup, run, sweep};
+
+const SEEDS: u64 = 2_000;
+
+/// Rare paths, and how often the seeds must reach each: about a third of what they do.
+const PATHS: &[(&str, u64)] = &[
+    ("a checkpoint is given up", 250),
+    ("a controller starts from its snapshot", 2_000),
+    ("a copy is rebuilt", 1_500),
+    ("a deposed leader proposes", 800),
+    ("a driver is run again, and catches up", 700),
+    ("a follower is sent a snapshot", 6_000),
+    ("a frame arrives from before a rollback", 1_200),
+    ("a holder fails a read", 400),
+    ("a job finishes", 1_900),
+    ("a job waits for machines", 100),
+    ("a job waits for good, since every copy was destroyed", 20),
+    ("a leader cannot confirm that it leads", 4_000),
+    ("a node kills a silent worker", 60),
+    ("a partition moves", 6_000),
+    ("a patch by the balancer", 60),
+    ("a patch for a drain", 700),
+    ("a patch for an edit", 5_000),
+    ("a patch for new workers", 1_000),
+    ("a request is accepted after an unknown outcome", 800),
+    ("a rollback to a checkpoint", 1_200),
+    ("a rollback to the start", 900),
+    ("a rollback with a quarantine", 70),
+    ("a store cannot take a pack", 200),
+    ("a store finds a copy corrupt", 200),
+    ("a task ends after its seat is gone", 400),
+    ("a worker cannot read a pack", 10),
+    ("a worker reports a broken link", 4_000),
+    ("ambush: a holder, at an acknowledgement", 40),
+    ("ambush: a move's destination", 15),
+    ("ambush: a move's source", 15),
+    ("ambush: a worker, restoring", 200),
+    ("ambush: the leader, acknowledging", 90),
+    ("ambush: the leader, proposing a patch", 70),
+    ("ambush: the leader, sending a patch", 350),
+    ("fault: a patch is late", 400),
+    ("fault: a patch is lost", 400),
+    ("fault: a patch is repeated", 400),
+    ("fault: every host loses power", 500),
+    ("fault: power is lost in the middle of a write", 150),
+    ("the disks are inspected after the faults", 250),
+    ("uncommitted entries are lost", 500),
+    ("uncommitted entries survive an election", 500),
+];
+
+#[test]
+fn every_seed_keeps_every_promise() {
+    let sweep = sweep(0..SEEDS, std::thread::available_parallelism().unwrap().get(), 5);
+    assert!(sweep.failures.is_empty(), "{sweep}\ntrace one: cargo run -p stencil-sim -- SEED");
+    let is_rare = |(path, least): &&(&str, u64)| sweep.counts.get(path) < Some(least);
+    let rare: Vec<_> = PATHS.iter().filter(is_rare).collect();
+    assert!(rare.is_empty(), "{sweep}\nreached too seldom: {rare:#?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let mut fingerprints = std::collections::BTreeSet::new();
+    for seed in 0..24 {
+        let again = std::thread::spawn(move || run(Setup::new(seed)));
+        let (first, again) = (run(Setup::new(seed)), again.join().unwrap());
+        assert!(first.history == again.history, "seed {seed} made another history");
+        assert_eq!((first.fingerprint, first.counts), (again.fingerprint, again.counts));
+        assert!(fingerprints.insert(first.fingerprint));
+    }
+}
