@@ -92,7 +92,7 @@ impl Manifest {
         self.marked.insert(field);
     }
 
-    /// Notes that partitions were added or removed, so that no pack can be inherited.
+    /// Notes that no pack can be inherited: partitions were added or removed, or packs were lost.
     pub fn mark_all_written(&mut self) {
         self.marked.extend(self.sources.keys());
         self.marked.extend(self.pending.iter().flat_map(|(_, fields)| fields));

@@ -55,6 +55,9 @@ pub struct JobSpec {
     pub templates: bool,
     /// Whether partitions move to even out measured load.
     pub balance: bool,
+    /// For a driver that the cluster runs, the job that it was started for, and where. It can open
+    /// no other job, and that one only while its machine is the job's host.
+    pub submission: Option<(JobId, MachineName)>,
 }
 
 /// What a client asks.

@@ -13,10 +13,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use stencil_model::Failure;
 use stencil_net::{Access, Role};
-use stencil_protocol::MachineName;
 use stencil_protocol::client::{Exporting, JobSpec, Moves, Outcome, Reply, Request, RetryKey};
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::{Event, EventKind, JobState, Printed};
+use stencil_protocol::{JobId, MachineName};
 
 pub use self::events::Events;
 use self::leader::{Answer, Controllers};
@@ -40,7 +40,16 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         work_lost_max_ms: 60_000,
         templates: true,
         balance: true,
+        submission: None,
     }
+}
+
+/// The job that a node started this process for, and that node's machine, if the job has this name.
+fn submission(name: &str) -> Option<(JobId, MachineName)> {
+    std::env::var("STENCIL_JOB").ok().filter(|given| given == name)?;
+    let submission = std::env::var("STENCIL_SUBMISSION").ok()?;
+    let (job, machine) = submission.split_once('@')?;
+    Some((JobId(job.parse().ok()?), MachineName(machine.to_owned())))
 }
 
 /// The key under which a request is applied at most once.
@@ -124,7 +133,8 @@ impl Cluster {
     /// Becomes the driver of a new job, or takes over the live one of that name. See [`job_spec`].
     pub fn open(&self, spec: JobSpec) -> Result<Job> {
         let expected = spec.iterations;
-        let request = Request::Open(Key::Fresh.resolve(), spec);
+        let submission = spec.submission.clone().or_else(|| submission(&spec.name));
+        let request = Request::Open(Key::Fresh.resolve(), JobSpec { submission, ..spec });
         let (reply, connection) = self.ask(request.clone(), false, Some(self.patience))?;
         let Reply::Opened(opened) = reply else { return Err(unexpected(&reply)) };
         let job = Job::over(Box::new(Remote::start(self, request, opened, connection)));

@@ -10,6 +10,8 @@ use crate::state::{Acknowledgement, AttemptOp, JobOp};
 const HISTORY_BYTES_EARLY: u64 = 256 << 20;
 const EARLY_GAP_MS: u64 = 2000;
 const OBSERVE_EVERY_MS: u64 = 100;
+/// Looking for every pack of the saved checkpoint costs O(packs).
+const CENSUS_EVERY_MS: u64 = 1000;
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
@@ -19,6 +21,9 @@ pub(super) struct Checkpoints {
     /// Only one proposal about checkpoints is in flight.
     proposal: Proposal,
     began_ms: u64,
+    /// Whether no connected machine has some part of the saved one. The next then inherits nothing.
+    is_lost: bool,
+    next_census_ms: u64,
     next_observation_ms: u64,
 }
 
@@ -50,7 +55,10 @@ impl Conductor {
             Some(cut) => {
                 self.finish_checkpoint(scene, cut.id, cut.until <= scene.job.run.committed)
             }
-            None => self.begin_checkpoint(scene),
+            None => {
+                self.look_for_losses(scene);
+                self.begin_checkpoint(scene);
+            }
         }
     }
 
@@ -79,6 +87,13 @@ impl Conductor {
         }
     }
 
+    fn look_for_losses(&mut self, scene: &Scene) {
+        if scene.now_ms >= self.checkpoints.next_census_ms && self.has_heard_all(scene) {
+            self.checkpoints.next_census_ms = scene.now_ms + CENSUS_EVERY_MS;
+            self.checkpoints.is_lost = !scene.inventory.needed(&scene.job.manifest).is_empty();
+        }
+    }
+
     fn begin_checkpoint(&mut self, scene: &mut Scene) {
         let (job, now, checkpoints) = (scene.job, scene.now_ms, &mut self.checkpoints);
         let Some(schedule) = &mut checkpoints.schedule else { return };
@@ -86,13 +101,15 @@ impl Conductor {
         let due = schedule.is_due(now)
             || job.export_needs_checkpoint()
             || (bulky && now >= checkpoints.began_ms + EARLY_GAP_MS);
-        let has_news = job.run.placed && job.run.sequenced != job.history.base;
+        let has_news =
+            job.run.placed && (job.run.sequenced != job.history.base || checkpoints.is_lost);
         let is_well = self.view.seats.absent.is_empty() && self.view.seats.held_back.is_empty();
         if !(due && has_news && is_well) || self.view.alarm.is_raised() {
             return;
         }
         if let Some(copysets) = scene.inventory.copysets(now) {
-            let begin = AttemptOp::Checkpoint(Box::new(copysets), schedule.begin(now));
+            let is_whole = std::mem::take(&mut checkpoints.is_lost);
+            let begin = AttemptOp::Checkpoint(Box::new(copysets), schedule.begin(now), is_whole);
             checkpoints.proposal = scene.out.propose_for_attempt(job, begin);
         } else if job.saved.is_none() && job.history.bytes() > 2 * HISTORY_BYTES_EARLY {
             checkpoints.proposal = scene.out.propose_for_job(job, JobOp::Forget);

@@ -54,6 +54,10 @@ impl Conductor {
                 return *stage = Stage::Proposed;
             }
             Stage::Wanted if driver.accepted < fetch.after => return,
+            // The job's last fetch has no record. The driver will hear that the job has ended.
+            Stage::Wanted if history.finished && fetch.after.next() == history.head.statement => {
+                return;
+            }
             Stage::Wanted => match history.fetched(fetch.after) {
                 Some((field, pieces)) if *field == fetch.field && names(fetch, pieces) => {
                     send_parts(scene.out, session.conn, fetch.after, pieces);

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_protocol::client::{JobSpec, Moves, Outcome, Refusal, Reply, Request, RetryKey};
+use stencil_protocol::client::{Moves, Refusal, Reply, Request, RetryKey};
 use stencil_protocol::{JobId, MachineName};
 
 use super::roster::SILENCE_MS;
@@ -184,7 +184,7 @@ impl Leader {
     fn propose_request(&mut self, state: &State, conn: ConnId, key: RetryKey, request: Request) {
         if !self.requests.proposed.contains_key(&key) {
             let ask = match request.clone() {
-                Request::Open(_, spec) => self.judge_open(state, spec),
+                Request::Open(_, spec) => Ok(Ask::Open(spec)),
                 Request::Submit(_, spec, driver) => Ok(Ask::Submit(spec, driver)),
                 Request::Cancel(_, name) => Ok(Ask::Cancel(name)),
                 Request::Export(_, name, folder, when) => Ok(Ask::Export(name, folder, when)),
@@ -202,17 +202,6 @@ impl Leader {
             self.out.propose(Op::Ask(key, Box::new(ask.unwrap_or_else(Ask::Refuse))));
         }
         self.requests.proposed.entry(key).or_default().push((conn, request));
-    }
-
-    /// A submitted driver that is being stopped must not start its job anew.
-    fn judge_open(&self, state: &State, spec: JobSpec) -> Result<Ask, Refusal> {
-        let is_stopping = state.named(&spec.name).is_some_and(|job| {
-            let host = job.submitted.as_ref().and_then(|s| self.roster.nodes.get(s.host.as_ref()?));
-            job.outcome.as_ref().is_some_and(|outcome| *outcome != Outcome::Finished)
-                && host.is_some_and(|node| node.conn.is_some() && node.drivers.contains(&job.id))
-                && self.out.wall_ms < job.events.last_ms() + SILENCE_MS
-        });
-        if is_stopping { Err(Refusal::Ended(spec.name)) } else { Ok(Ask::Open(spec)) }
     }
 
     fn plan_move(&self, state: &State, name: &str, moves: Moves) -> Result<Ask, Refusal> {

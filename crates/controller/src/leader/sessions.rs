@@ -173,7 +173,7 @@ impl Leader {
         }
     }
 
-    fn greet_node(&mut self, state: &State, conn: ConnId, hello: node::Hello) {
+    fn greet_node(&mut self, state: &State, conn: ConnId, mut hello: node::Hello) {
         let (machine, now) = (hello.machine.clone(), self.now_ms());
         if self.roster.machine_on(conn).is_some() {
             return self.hang_up(state, conn);
@@ -195,7 +195,8 @@ impl Leader {
             self.hang_up(state, earlier);
         }
         self.out.tell_node(conn, ToNode::Welcome(self.out.term));
-        for &id in hello.drivers.iter().filter(|&&id| !may_host(state, id, &machine)) {
+        // Those that are stopped must not count as running, in case their jobs come back here.
+        for id in hello.drivers.extract_if(.., |&mut id| !may_host(state, id, &machine)) {
             self.out.tell_node(conn, ToNode::StopDriver(id));
         }
         self.inventory.connect(&hello);

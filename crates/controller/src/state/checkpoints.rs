@@ -21,9 +21,18 @@ pub(crate) struct Cut {
 }
 
 impl Job {
-    pub(super) fn checkpoint(&mut self, copysets: &Copysets, pace_ms: u32, cx: &Applying) {
+    pub(super) fn checkpoint(
+        &mut self,
+        copysets: &Copysets,
+        pace_ms: u32,
+        is_whole: bool,
+        cx: &Applying,
+    ) {
         if !self.run.placed || self.run.pending.is_some() {
             return;
+        }
+        if is_whole {
+            self.manifest.mark_all_written();
         }
         let shards = self.crew.staying().map(|(id, worker)| {
             (&worker.name.machine, self.placement.partitions(id).iter().copied())

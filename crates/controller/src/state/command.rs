@@ -103,8 +103,9 @@ pub enum AttemptOp {
     Fetch(RetryKey, Fetch),
     /// Order a patch.
     Reshape(Box<Reshape>),
-    /// Order a checkpoint, written over about this many milliseconds.
-    Checkpoint(Box<Copysets>, u32),
+    /// Order a checkpoint, written over about this many milliseconds, and whether it must be
+    /// whole: with the fields that have not changed, too.
+    Checkpoint(Box<Copysets>, u32, bool),
     /// The pending checkpoint is saved.
     Acknowledge(Box<Acknowledgement>),
     /// Begin the next attempt.

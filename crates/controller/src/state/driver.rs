@@ -34,6 +34,7 @@ impl Job {
                 templates: asked.templates && spec.templates,
                 balance: asked.balance && spec.balance,
                 name: spec.name,
+                submission: None,
             };
         }
         self.driver = Some(DriverRecord { key, accepted: StatementId(0), iteration: Iteration(0) });

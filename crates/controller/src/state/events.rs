@@ -29,11 +29,6 @@ impl Events {
         self.next
     }
 
-    /// When the latest happened.
-    pub fn last_ms(&self) -> u64 {
-        self.kept.back().map_or(0, |event| event.time_ms)
-    }
-
     pub fn since(&self, index: u64) -> Vec<Event> {
         self.kept.range(self.kept.partition_point(|e| e.index < index)..).cloned().collect()
     }

@@ -167,7 +167,9 @@ impl Job {
             AttemptOp::Commit(until, values, horizon) => self.commit(until, &values, horizon, cx),
             AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),
             AttemptOp::Reshape(reshape) => drop(self.reshape(*reshape, cx)),
-            AttemptOp::Checkpoint(copysets, pace_ms) => self.checkpoint(&copysets, pace_ms, cx),
+            AttemptOp::Checkpoint(copysets, pace_ms, is_whole) => {
+                self.checkpoint(&copysets, pace_ms, is_whole, cx)
+            }
             AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, cx),
             AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
         }

@@ -45,6 +45,7 @@ impl State {
         match ask {
             Ask::Open(spec) => {
                 check_spec(&spec)?;
+                self.check_submission(&spec)?;
                 let id = match self.live_job(&spec.name) {
                     Ok(job) => job.id,
                     Err(_) => self.create(spec.clone(), cx)?,
@@ -87,6 +88,15 @@ impl State {
             Ask::Refuse(refusal) => return Err(refusal),
         }
         Ok(Some(Answer::Accepted))
+    }
+
+    /// A submitted driver may be slow to start, or be started by a deposed leader. It must not
+    /// begin its job anew, or take it from its successor.
+    fn check_submission(&self, spec: &JobSpec) -> Result<(), Refusal> {
+        let Some((id, machine)) = &spec.submission else { return Ok(()) };
+        let job = self.live.get(id).ok_or_else(|| Refusal::Ended(spec.name.clone()))?;
+        let is_host = job.submitted.as_ref().is_some_and(|s| s.host.as_ref() == Some(machine));
+        if is_host { Ok(()) } else { Err(Refusal::Replaced(spec.name.clone())) }
     }
 
     pub(super) fn create(&mut self, spec: JobSpec, cx: &Applying) -> Result<JobId, Refusal> {

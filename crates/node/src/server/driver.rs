@@ -59,6 +59,7 @@ async fn live(
     command.kill_on_drop(true);
     command.current_dir(home.join("work"));
     command.env("STENCIL_CLUSTER", home.join("cluster")).env("STENCIL_JOB", name);
+    command.env("STENCIL_SUBMISSION", format!("{job}@{}", shared.config.machine));
     command.env("STENCIL_CONFIG", "");
     let log = home.join("output.log");
     let tail = output::capture(shared, &mut command, Printer::Driver(job), log)?;
