@@ -52,7 +52,7 @@ fn halos_from_before_a_rollback_arrive_during_replay() {
 #[test]
 fn two_holders_are_destroyed_at_the_moment_of_acknowledgement() {
     for survivor in 0..3 {
-        let mut world = running_ring(3, 2_000);
+        let mut world = running_ring(3, 4_000);
         let saved = wait_for_event(&mut world, is_saved);
         let mut holders = world.holders(JOB).pop_first().expect("it has a pack").1;
         assert_eq!(holders.len(), 3);
@@ -99,7 +99,7 @@ fn the_newest_checkpoint_is_cut_off_while_an_older_one_is_reachable() {
 fn the_leader_is_killed_just_before_acknowledging() {
     let mut was_saved = Vec::new();
     for seed in 0..16 {
-        let mut world = running_ring(seed, 2_000);
+        let mut world = running_ring(seed, 4_000);
         world.hold(NAME, true);
         let older = wait_for_event(&mut world, is_saved);
         let leader = wait(&mut world, |moment| match *moment {
@@ -117,7 +117,7 @@ fn the_leader_is_killed_just_before_acknowledging() {
 
 #[test]
 fn the_leader_is_killed_just_after_acknowledging() {
-    let mut world = running_ring(5, 2_000);
+    let mut world = running_ring(5, 4_000);
     wait_for_event(&mut world, is_saved);
     let saved = wait_for_event(&mut world, is_saved);
     world.kill(world.leader().unwrap());
@@ -171,7 +171,7 @@ fn neither_a_short_pause_nor_a_failover_rolls_anything_back() {
 
 #[test]
 fn the_job_resumes_after_every_host_loses_power() {
-    let mut world = running_ring(7, 2_000);
+    let mut world = running_ring(7, 4_000);
     let saved = wait_for_event(&mut world, is_saved);
     let hosts: Vec<_> = world.controller_hosts().chain(world.machine_hosts()).collect();
     hosts.into_iter().for_each(|host| world.power_cycle(host, 10 * SECOND));
