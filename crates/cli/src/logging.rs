@@ -16,7 +16,7 @@ const QUEUED_LINES_MAX: usize = 4096;
 
 /// Sends warnings to the terminal.
 pub(crate) fn to_terminal() {
-    let log = tracing_subscriber::fmt().with_env_filter(filter("warn"));
+    let log = tracing_subscriber::fmt().with_env_filter(filter("warn,openraft=off"));
     let _ = log.with_writer(io::stderr).try_init();
 }
 

@@ -68,8 +68,11 @@ pub enum Request {
     Open(RetryKey, JobSpec),
     /// Start a job whose driver the cluster runs. Answered by `Accepted`.
     Submit(RetryKey, JobSpec, Driver),
-    /// End the named job. Answered by `Accepted`.
+    /// End the named job, or free its checkpoint if it has failed. Answered by `Accepted`.
     Cancel(RetryKey, String),
+    /// Take up the named job again from its last checkpoint, after it has failed. It then waits for
+    /// a driver, which is held to what was committed. Answered by `Accepted`.
+    Retry(RetryKey, String),
     /// Move partitions of the named job. Answered by `Accepted` once the patch is logged.
     Move(RetryKey, String, Moves),
     /// Take all work off a machine and keep it off (`true`), or let it back. Answered by `Accepted`.

@@ -149,11 +149,11 @@ impl Inventory {
                 return None;
             }
         }
-        let (mut fewest, mut bytes) = (None::<usize>, 0);
+        let (mut fewest, mut bytes) = (None::<usize>, 0_u64);
         for pack in sources.into_iter().flat_map(|(field, id)| manifest.packs(field, id)) {
             let entry = self.copies.get(pack).filter(|entry| entry.holders.len() >= COPIES)?;
             fewest = Some(fewest.unwrap_or(usize::MAX).min(entry.holders.len()));
-            bytes += entry.bytes;
+            bytes = bytes.saturating_add(entry.bytes);
         }
         Some(Safety { machines_min: fewest.unwrap_or(COPIES) as u32, bytes })
     }

@@ -57,8 +57,10 @@ pub(crate) enum Command {
     Why(JobArg),
     /// Show what a job printed, or the logs of the cluster's processes
     Logs(logs::Args),
-    /// End a job
-    Cancel(requests::Cancel),
+    /// End a job, or free a failed one's checkpoint
+    Cancel(requests::ForJob),
+    /// Take up a failed job again, from its last checkpoint
+    Retry(requests::ForJob),
     /// Move partitions of a running job to other workers
     Move(requests::Move),
     /// Checkpoint a job and write it to shared storage, where it outlives the cluster
@@ -117,6 +119,7 @@ impl Command {
             Self::Events(args) => events::run(args, context),
             Self::Why(job) => events::why(job, context),
             Self::Logs(args) => logs::run(args, context),
+            Self::Retry(args) => requests::retry(args, context),
             Self::Cancel(args) => requests::cancel(args, context),
             Self::Move(args) => requests::move_partitions(args, context),
             Self::Export(args) => restarts::export(args, context),

@@ -1,4 +1,4 @@
-//! `stencil cancel`, `move`, `drain` and `undrain`: requests that are applied at most once.
+//! `stencil cancel`, `retry`, `move`, `drain` and `undrain`: requests that are applied at most once.
 
 use serde_json::json;
 use stencil_client::Key;
@@ -51,16 +51,25 @@ impl KeyArg {
 }
 
 #[derive(clap::Args)]
-pub(crate) struct Cancel {
+pub(crate) struct ForJob {
     #[command(flatten)]
     job: JobArg,
     #[command(flatten)]
     key: KeyArg,
 }
 
-pub(crate) fn cancel(Cancel { job, key }: Cancel, context: &Context) -> Result<()> {
+pub(crate) fn cancel(ForJob { job, key }: ForJob, context: &Context) -> Result<()> {
     let cluster = job.cluster.connect()?;
     key.send(context, &format!("Cancelled {}.", job.name), |key| cluster.cancel(&job.name, key))
+}
+
+pub(crate) fn retry(ForJob { job, key }: ForJob, context: &Context) -> Result<()> {
+    let cluster = job.cluster.connect()?;
+    let accepted = format!(
+        "{} will go on from its checkpoint. Unless it was submitted, run its driver again.",
+        job.name
+    );
+    key.send(context, &accepted, |key| cluster.retry(&job.name, key))
 }
 
 #[derive(clap::Args)]

@@ -233,7 +233,7 @@ fn retry_key(request: &Request) -> Option<RetryKey> {
         Open(key, ..) | Submit(key, ..) | Cancel(key, ..) | Move(key, ..) | Drain(key, ..) => {
             Some(*key)
         }
-        Export(key, ..) | Resume(key, ..) => Some(*key),
+        Export(key, ..) | Resume(key, ..) | Retry(key, ..) => Some(*key),
         Status | Events { .. } | Why(_) | Logs(..) | ReplaceController(..) => None,
     }
 }

@@ -152,6 +152,11 @@ impl Cluster {
         self.apply(key, |key| Request::Cancel(key, name.to_owned()))
     }
 
+    /// Takes up the failed job `name` again from its last checkpoint. Its driver must be run again.
+    pub fn retry(&self, name: &str, key: Key) -> Result<()> {
+        self.apply(key, |key| Request::Retry(key, name.to_owned()))
+    }
+
     /// Moves partitions of the job `name` while it runs. Returns once the patch is logged.
     pub fn move_partitions(&self, name: &str, moves: Moves, key: Key) -> Result<()> {
         self.apply(key, |key| Request::Move(key, name.to_owned(), moves))

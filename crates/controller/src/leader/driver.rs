@@ -45,6 +45,7 @@ pub(super) enum Topic {
     Workers,
     Machines,
     Checkpoints,
+    History,
 }
 
 /// The text of each condition that holds, and whether the driver has heard it.
@@ -139,6 +140,10 @@ impl Conductor {
         let job = scene.job;
         let unsaved = job.not_saved.as_deref().or(self.checkpoints.impossible.as_deref());
         self.notices.set(Topic::Checkpoints, unsaved);
+        let overfull = "the driver is held back until a checkpoint is saved, since the controllers \
+                        hold 1 GiB of its statements";
+        self.notices
+            .set(Topic::History, (job.history.bytes() > HISTORY_BYTES_MAX).then_some(overfull));
         let (Some(session), Some(driver)) = (&mut self.driver, job.driver) else { return };
         let Some(next_value) = &mut session.watch else { return };
         for (text, heard) in self.notices.0.values_mut() {
@@ -161,6 +166,14 @@ impl Conductor {
         if let Some(outcome) = &job.outcome
             && !std::mem::replace(&mut session.told_end, true)
         {
+            if let Some(shelved) = scene.state.shelved(job.id) {
+                let (name, iteration) = (&job.spec.name, shelved.history.base.iteration);
+                let text = format!(
+                    "the checkpoint of iteration {iteration} is kept: to go on from it, run \
+                     `stencil retry {name}` and then the driver; `stencil cancel {name}` frees it"
+                );
+                scene.out.tell_driver(session.conn, ToDriver::Notice(text));
+            }
             scene.out.tell_driver(session.conn, ToDriver::Ended(outcome.clone()));
         }
     }

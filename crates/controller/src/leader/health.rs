@@ -32,14 +32,15 @@ pub(super) struct Health {
 }
 
 impl Health {
-    /// The machines to keep out, counting this incident too, and why.
-    pub fn unfit(&self, latest: &Incident) -> BTreeMap<MachineName, String> {
+    /// The machines to keep out, counting this incident too, and why. At most `room` are kept out
+    /// for flapping: if more fail than that, the machines are not the cause.
+    pub fn unfit(&self, latest: &Incident, room: usize) -> BTreeMap<MachineName, String> {
         let recent = self.incidents.iter().filter(|past| past.at_ms + MEMORY_MS > latest.at_ms);
         let recent: Vec<_> = recent.chain([latest]).collect();
         let mut unfit = BTreeMap::new();
         for machine in &latest.culprits {
             let strikes = recent.iter().filter(|each| each.culprits.contains(machine)).count();
-            if strikes >= STRIKES_MAX {
+            if strikes >= STRIKES_MAX && unfit.len() < room {
                 unfit.insert(
                     machine.clone(),
                     format!("it caused {strikes} rollbacks in a short time"),

@@ -7,7 +7,7 @@ use crate::state::{Horizon, Job};
 /// Grants are sized by count, so that traffic per iteration does not depend on how long one takes.
 const GRANT_BLOCKS_MIN: u64 = 8;
 const GRANT_BLOCKS_MAX: u64 = 64;
-const WORKERS_PER_GRANT_BLOCK: u64 = 150;
+const WORKERS_PER_GRANT_BLOCK: u64 = 50;
 /// Patches and checkpoints wait for every outstanding grant, so slow blocks get smaller ones.
 const GRANT_US_MAX: u64 = 2_000_000;
 /// Workers hold this many grants and this much work at least, so that they never wait for the log.

@@ -183,7 +183,9 @@ impl Conductor {
     /// Returns false if there are too few workers.
     fn roll_back(&mut self, scene: &mut Scene, lost: BTreeMap<MemberId, String>) -> bool {
         let incident = self.incident(scene, &lost);
-        let mut unfit = scene.health.unfit(&incident);
+        let quarantined = scene.state.excluded.keys().filter(|name| !scene.state.is_drained(name));
+        let room = (scene.roster.nodes.len() / 3).max(1).saturating_sub(quarantined.count());
+        let mut unfit = scene.health.unfit(&incident, room);
         let mut rollback = self.plan_rollback(scene, &lost, &unfit);
         if rollback.is_none() && !unfit.is_empty() {
             unfit.clear();

@@ -143,6 +143,7 @@ impl Leader {
             Request::Open(key, _)
             | Request::Submit(key, ..)
             | Request::Cancel(key, _)
+            | Request::Retry(key, _)
             | Request::Move(key, ..)
             | Request::Export(key, ..)
             | Request::Resume(key, ..)
@@ -186,6 +187,7 @@ impl Leader {
             let ask = match request.clone() {
                 Request::Open(_, spec) => Ok(Ask::Open(spec)),
                 Request::Submit(_, spec, driver) => Ok(Ask::Submit(spec, driver)),
+                Request::Retry(_, name) => Ok(Ask::Retry(name)),
                 Request::Cancel(_, name) => Ok(Ask::Cancel(name)),
                 Request::Export(_, name, folder, when) => Ok(Ask::Export(name, folder, when)),
                 Request::Resume(_, spec, folder, marker) => Ok(Ask::Resume(spec, folder, marker)),

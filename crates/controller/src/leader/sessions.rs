@@ -11,6 +11,9 @@ use super::Leader;
 use crate::state::{JobOp, Op};
 use crate::{ConnId, State};
 
+/// Sizes and times from workers are cut to this, so that no sum of them overflows.
+const MEASURE_MAX: u64 = 1 << 44;
+
 impl Leader {
     pub fn on_worker(&mut self, state: &State, conn: ConnId, message: FromWorker) {
         self.unsettled = true;
@@ -32,7 +35,10 @@ impl Leader {
         self.conduct(state, seat.job, |job, scene| {
             job.count(&message);
             match message {
-                FromWorker::Report(report) => job.on_report(scene, report),
+                FromWorker::Report(report) => {
+                    let state_bytes = report.state_bytes.min(MEASURE_MAX);
+                    job.on_report(scene, worker::Report { state_bytes, ..report });
+                }
                 FromWorker::Fetched(_, position, pieces, last) => {
                     job.on_fetched(scene, seat.member, position, pieces, last);
                 }
@@ -40,8 +46,8 @@ impl Leader {
                 FromWorker::Loads(_, loads) => {
                     let costs = loads.partitions.iter().map(|load| Cost {
                         partition: load.partition,
-                        iteration_ns: load.iteration_ns,
-                        state_bytes: load.state_bytes,
+                        iteration_ns: load.iteration_ns.min(MEASURE_MAX),
+                        state_bytes: load.state_bytes.min(MEASURE_MAX),
                     });
                     job.view.balancer.on_loads(seat.member, costs.collect());
                 }
@@ -121,8 +127,8 @@ impl Leader {
 
     /// Has packs rebuilt and deleted.
     pub(super) fn tend_stores(&mut self, state: &State) {
-        let owner = |id| match state.live.get(&id) {
-            Some(job) => Owner::Live(&job.manifest),
+        let owner = |id| match state.manifest(id) {
+            Some(manifest) => Owner::Live(manifest),
             None if id < state.next_job => Owner::Ended,
             None => Owner::Unknown,
         };

@@ -137,7 +137,8 @@ impl Conductor {
         }
         let recruits: Vec<_> = candidates.drain(..vacancies.min(candidates.len())).collect();
         if !evicted.is_empty() || !recruits.is_empty() {
-            if !self.is_steady(scene) || scene.now_ms < scene.roster.changed_ms + ARRIVALS_MS {
+            let more_may_come = scene.now_ms < scene.roster.changed_ms + ARRIVALS_MS;
+            if !self.is_steady(scene) || (more_may_come && evicted.is_empty()) {
                 scene.staffing.stir();
                 return None;
             }

@@ -61,6 +61,8 @@ pub enum Ask {
     Export(String, String, Exporting),
     /// Make a job from the export in this folder, which has this marker.
     Resume(JobSpec, String, Bytes),
+    /// Take up the named job again from its checkpoint, after it has failed.
+    Retry(String),
     /// Refuse it for good, so that an earlier sending that is still on its way is refused too.
     Refuse(Refusal),
 }

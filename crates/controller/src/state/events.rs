@@ -29,6 +29,11 @@ impl Events {
         self.next
     }
 
+    /// With none kept, and indexes that go on rising.
+    pub fn emptied(&self) -> Self {
+        Self { kept: VecDeque::new(), next: self.next }
+    }
+
     pub fn since(&self, index: u64) -> Vec<Event> {
         self.kept.range(self.kept.partition_point(|e| e.index < index)..).cloned().collect()
     }

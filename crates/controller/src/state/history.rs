@@ -170,15 +170,33 @@ impl History {
 
     /// Drops the statements before `mark`, which no rollback will need again.
     pub fn advance_base(&mut self, mark: Mark) {
-        let count = (mark.statement.0 - self.base.statement.0) as usize;
-        let dropped = self.records.iter_from(self.base.statement.0).take(count);
-        for record in dropped.filter(|record| record.is_change) {
-            if let Statement::Change(change) = decode(record) {
-                Arc::make_mut(&mut self.base_structure).apply(&change);
-            }
-        }
+        let structure = std::mem::take(&mut self.base_structure);
+        self.base_structure = self.advanced(structure, mark);
         self.records.forget_before(mark.statement.0);
         self.base = mark;
+    }
+
+    /// Drops the statements from `mark` on, as if they had never been issued.
+    pub fn truncate(&mut self, mark: Mark) {
+        self.head_structure = self.advanced(self.base_structure.clone(), mark);
+        self.records.truncate(mark.statement.0);
+        self.hashes.truncate(mark.statement.0);
+        self.values.truncate(mark.value.0);
+        self.fetched.split_off(&mark.statement);
+        self.unchanged_from = self.unchanged_from.min(mark.statement);
+        (self.head, self.finished) = (mark, false);
+    }
+
+    /// The structure at `mark`, given the one at the base.
+    fn advanced(&self, mut structure: Arc<Structure>, mark: Mark) -> Arc<Structure> {
+        let count = (mark.statement.0 - self.base.statement.0) as usize;
+        let records = self.records.iter_from(self.base.statement.0).take(count);
+        for record in records.filter(|record| record.is_change) {
+            if let Statement::Change(change) = decode(record) {
+                Arc::make_mut(&mut structure).apply(&change);
+            }
+        }
+        structure
     }
 
     /// Keeps only what a driver that reconnects to an ended job still needs.

@@ -13,6 +13,7 @@ mod membership;
 mod orders;
 mod requests;
 mod restarts;
+mod retry;
 mod rope;
 mod sequencer;
 
@@ -44,6 +45,8 @@ pub struct State {
     pub(crate) next_job: JobId,
     pub(crate) excluded: BTreeMap<MachineName, Exclusion>,
     keys: keys::Keys,
+    /// Failed jobs that can be retried, the oldest first.
+    shelf: VecDeque<Job>,
     /// The parts so far of a large op.
     parts: Vec<Bytes>,
 }
@@ -161,6 +164,7 @@ impl State {
             if self.ended.len() == ENDED_MAX {
                 self.ended.pop_front();
             }
+            self.shelve(&job);
             self.ended.push_back(Arc::new(job.retire(cx)));
         }
     }

@@ -63,10 +63,11 @@ impl State {
                 let submitted = Some(Submitted { driver, host: None });
                 self.change_job(id, cx, |job, _| (job.spec, job.submitted) = (spec, submitted));
             }
-            Ask::Cancel(name) => {
-                let id = self.live_job(&name)?.id;
-                self.change_job(id, cx, |job, cx| job.end(Outcome::Cancelled, cx));
-            }
+            Ask::Cancel(name) => match self.live_job(&name).map(|job| job.id) {
+                Ok(id) => self.change_job(id, cx, |job, cx| job.end(Outcome::Cancelled, cx)),
+                Err(refusal) => drop(self.unshelve(&name).ok_or(refusal)?),
+            },
+            Ask::Retry(name) => self.retry(name, cx)?,
             Ask::Move(id, attempt, reshape) => {
                 let mut moved = false;
                 self.change_job(id, cx, |job, cx| {

@@ -40,6 +40,15 @@ impl<T: Clone + Default> Rope<T> {
         (index..self.end).map_while(|index| self.get(index))
     }
 
+    /// Drops the items from `index` on.
+    pub fn truncate(&mut self, index: u64) {
+        self.end = index.clamp(self.first, self.end);
+        self.chunks.truncate((self.end.div_ceil(CHUNK) - self.first / CHUNK) as usize);
+        if let Some(last) = self.chunks.back_mut().filter(|_| !self.end.is_multiple_of(CHUNK)) {
+            Arc::make_mut(last).truncate((self.end % CHUNK) as usize);
+        }
+    }
+
     pub fn forget_before(&mut self, index: u64) {
         let first = index.clamp(self.first, self.end);
         self.chunks.drain(..(first / CHUNK - self.first / CHUNK) as usize);
@@ -61,7 +70,9 @@ mod tests {
             (0..3 * CHUNK).for_each(|n| rope.push(n));
             let clone = rope.clone();
             rope.forget_before(cut);
-            (3 * CHUNK..4 * CHUNK + 1).for_each(|n| rope.push(n));
+            let end = cut.max(2 * CHUNK + cut % 2);
+            rope.truncate(end);
+            (end..4 * CHUNK + 1).for_each(|n| rope.push(n));
             assert!(rope.iter_from(cut).copied().eq(cut..4 * CHUNK + 1));
             assert!((0..cut).all(|n| rope.get(n).is_none()));
             assert!(clone.iter_from(0).copied().eq(0..3 * CHUNK));

@@ -20,6 +20,8 @@ pub struct Driver {
     pub notices: Vec<String>,
     pub refusal: Option<Refusal>,
     pub outcome: Option<Outcome>,
+    /// Whether it ignores what it is sent.
+    pub is_deaf: bool,
 }
 
 impl Driver {
@@ -38,6 +40,7 @@ impl Driver {
             notices: Vec::new(),
             refusal: None,
             outcome: None,
+            is_deaf: false,
         };
         driver.connect(world);
         driver
@@ -103,7 +106,9 @@ impl Driver {
 
     pub fn listen(&mut self, world: &mut World) {
         world.settle();
-        for message in world.clients.get_mut(&self.conn).unwrap().0.drain(..) {
+        for message in
+            world.clients.get_mut(&self.conn).unwrap().0.drain(..).filter(|_| !self.is_deaf)
+        {
             let Outgoing::Driver(message) = message else { panic!("unexpected: {message:?}") };
             match message {
                 ToDriver::Progress(progress) => {

@@ -2,7 +2,7 @@
 
 use stencil_model::Failure;
 use stencil_protocol::JobId;
-use stencil_protocol::client::{Outcome, Refusal, Reply, Request, RetryKey};
+use stencil_protocol::client::{FromDriver, Outcome, Refusal, Reply, Request, RetryKey};
 use stencil_protocol::node::{self, DriverEnd, FromNode};
 use stencil_protocol::status::JobState;
 
@@ -111,4 +111,36 @@ fn a_follower_hears_each_event_once() {
         heard.extend(events);
     }
     assert!(heard == world.events("job") && world.clients[&conn].1);
+}
+
+#[test]
+fn a_failed_job_can_be_retried_from_its_checkpoint_with_a_mended_driver() {
+    let (mut world, mut driver) = running(3, |_| ());
+    let saved = world.job("job").checkpoint.unwrap().0;
+    (world.machines[1].worker.is_instant, world.machines[1].worker.is_stuck) = (false, true);
+    driver.issue(&mut world, vec![fixtures::iteration(0)]);
+    driver.say(&mut world, FromDriver::Fail("a mistake".into()));
+    assert!(driver.has_heard("stencil retry job"));
+    world.machines[1].worker.is_instant = true;
+    world.fail_over();
+    world.run(60_000);
+
+    world.order(|key| Request::Retry(key, "job".into())).unwrap();
+    let mut mended = Driver::open(&mut world, spec("job"), 6);
+    mended.iterate(&mut world, 100);
+    mended.finish(&mut world);
+    assert_eq!(world.rollbacks("job"), [(saved, "it was retried".into())]);
+    assert!(world.order(|key| Request::Retry(key, "job".into())).is_err());
+}
+
+#[test]
+fn cancelling_a_failed_job_frees_its_checkpoint() {
+    let (mut world, mut driver) = running(3, |_| ());
+    driver.say(&mut world, FromDriver::Fail("a mistake".into()));
+    world.run(5000);
+    assert!(!world.machines[0].packs.is_empty());
+    world.order(|key| Request::Cancel(key, "job".into())).unwrap();
+    world.run(5000);
+    assert!(world.machines[0].packs.is_empty());
+    assert!(world.order(|key| Request::Retry(key, "job".into())).is_err());
 }

@@ -2,6 +2,7 @@
 
 mod driver;
 mod faults;
+mod hostile;
 mod jobs;
 mod machine;
 mod patches;
