@@ -85,6 +85,20 @@ def _array(
     }
 
 
+def owner(path: str) -> str:
+    """The identity under which an earlier driver of this job made the store at `path`."""
+    if found := _read_owner(Path(path)):
+        return found
+    raise BadInput(f"an earlier driver of this job wrote output to {path}; put that folder back")
+
+
+def _read_owner(root: Path) -> str | None:
+    try:
+        return str(json.loads((root / "zarr.json").read_text())["attributes"][_OWNER])
+    except (OSError, ValueError, LookupError):
+        return None
+
+
 class Store:
     """Creates a store, or takes over the one that an earlier driver of the same job left."""
 
@@ -103,7 +117,7 @@ class Store:
         self._lock = threading.Lock()
         self._records = 0
         with self._explained():
-            if self._read_root().get("attributes", {}).get(_OWNER) == identity:
+            if _read_owner(self._root) == identity:
                 self._take_over()
             else:
                 self._clear(overwrite)
@@ -133,7 +147,7 @@ class Store:
         self._root.mkdir(parents=True, exist_ok=True)
         entries = list(self._root.iterdir())
         owners = [notes.name for notes in self._root.glob(_WORKSPACE + "*")]
-        if entries and not owners and _OWNER not in self._read_root().get("attributes", {}):
+        if entries and not owners and _read_owner(self._root) is None:
             raise BadInput(
                 f"{self._root} holds files that Stencil did not write; choose another folder"
             )
@@ -143,7 +157,7 @@ class Store:
             )
         if (self._root / "zarr.json").exists():
             # First stop showing records, but stay recognisable.
-            (self._root / "zarr.json").write_text(json.dumps({"attributes": {_OWNER: None}}))
+            (self._root / "zarr.json").write_text(json.dumps({"attributes": {_OWNER: ""}}))
         for entry in entries:
             if entry.is_dir() and not entry.is_symlink():
                 shutil.rmtree(entry)
@@ -172,12 +186,6 @@ class Store:
             "zarr.json", json.dumps({**root, "consolidated_metadata": consolidated}).encode()
         )
         self._records = records
-
-    def _read_root(self) -> Json:
-        try:
-            return dict(json.loads((self._root / "zarr.json").read_text()))
-        except (FileNotFoundError, ValueError):
-            return {}
 
     def _replace(self, name: str, content: bytes) -> None:
         draft = self._drafts / "draft"

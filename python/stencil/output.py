@@ -58,6 +58,9 @@ class Output:
         self._job, self._fields, self._grid = job, fields, fields[0].grid
         cluster = job._cluster
         identity = f"{cluster.id()}-{job._native.id()}" if cluster else secrets.token_hex(8)
+        if job.is_catching_up:
+            # It may have been resumed from restart files, under a new id.
+            identity = _store.owner(path)
         arrays = _store.describe(self._grid._tiling, fields, dims, coords, attrs)
         self._store = _store.Store(path, identity, arrays, coords, overwrite)
         prefix = f"output {len(job._outputs)}"

@@ -1,0 +1,48 @@
+import os
+
+import pytest
+from support import HERE, Cluster
+
+import stencil
+
+for name in [name for name in os.environ if name.startswith("STENCIL_")]:
+    del os.environ[name]
+os.environ["STENCIL_CONFIG"] = ""
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """A cluster that no test harms."""
+    with Cluster(tmp_path_factory.mktemp("cluster"), machines=3, cores=2) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def own_cluster(tmp_path):
+    with Cluster(tmp_path / "cluster", machines=4, cores=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["reference", "cluster"])
+def venue(request):
+    """The options of a `Job`, for the reference run and for a cluster in turn."""
+    if request.param == "reference":
+        return {"reference": True}
+    return {"cluster": request.getfixturevalue("cluster").folder}
+
+
+@pytest.fixture
+def where(venue):
+    """The same, as options of `stencil run`."""
+    return ["--cluster", venue["cluster"]] if "cluster" in venue else ["--reference"]
+
+
+@pytest.fixture
+def job(venue):
+    with stencil.Job(**venue) as job:
+        yield job
+
+
+@pytest.fixture(scope="session")
+def library():
+    return stencil.build(HERE / "kernels.c", HERE / "kernels.f90")

@@ -1,0 +1,66 @@
+#include <stdio.h>
+#include <stdlib.h>
+#include <stencil.h>
+
+int c_shift(stencil_task *task) {
+  stencil_array out = stencil_write(task, 0, STENCIL_F64, 2), u = stencil_read(task, 1, STENCIL_F64, 2);
+  for (int64_t i = 0; i < out.shape[0]; i++)
+    for (int64_t j = 0; j < out.shape[1]; j++) {
+      double moved = STENCIL_AT2(double, u, i - 1, j) + stencil_real(task, 2) * STENCIL_AT2(double, u, i, j + 1);
+      STENCIL_AT2(double, out, i, j) = moved + stencil_integer(task, 3) * (u.origin[1] + j);
+      stencil_contribute(task, 0, moved);
+    }
+  return STENCIL_OK;
+}
+
+int c_send(stencil_task *task) {
+  for (int nth = 0; nth < stencil_neighbours(task, 0); nth++) {
+    int32_t message[] = {task->partition, stencil_reader(task, 0, nth, NULL)};
+    stencil_send(task, 0, nth, message, sizeof message);
+  }
+  return STENCIL_OK;
+}
+
+int c_receive(stencil_task *task) {
+  stencil_resize(task, 0, stencil_neighbours(task, 1));
+  stencil_array list = stencil_write(task, 0, STENCIL_I32, 1);
+  for (int nth = 0; nth < list.shape[0]; nth++) {
+    stencil_array got = stencil_halo(task, 1, nth, STENCIL_I32, 1);
+    STENCIL_AT1(int32_t, list, nth) = 100 * got.neighbour + 10 * STENCIL_AT1(int32_t, got, 0) + STENCIL_AT1(int32_t, got, 1);
+  }
+  return STENCIL_OK;
+}
+
+int c_print(stencil_task *task) {
+  printf("hello from C\n");
+  return STENCIL_OK;
+}
+
+int returns_zero(stencil_task *task) { return 0; }
+
+int gives_up(stencil_task *task) {
+  stencil_fail(task, "the ice has melted");
+  return STENCIL_OK;
+}
+
+int scribbles(stencil_task *task) {
+  STENCIL_AT2(double, stencil_read(task, 0, STENCIL_F64, 2), 0, 0) += 1;
+  return STENCIL_OK;
+}
+
+int crashes(stencil_task *task) {
+  if (task->partition == 1) *(volatile int *)0 = 1;
+  return STENCIL_OK;
+}
+
+int exits(stencil_task *task) {
+  if (task->partition == 1) exit(0);
+  return STENCIL_OK;
+}
+
+int hangs(stencil_task *task) {
+  printf("hanging\n");
+  for (volatile int forever = 1; forever;) {
+  }
+  return STENCIL_OK;
+}

@@ -1,0 +1,48 @@
+module test_kernels
+  use stencil
+  implicit none
+contains
+  integer(c_int) function f_shift(task) bind(C)
+    type(stencil_task) :: task
+    real(c_double), pointer :: out(:, :), u(:, :)
+    integer :: nx, ny, i
+    call stencil_write(task, 1, out)
+    call stencil_read(task, 2, u)
+    nx = size(out, 1); ny = size(out, 2)
+    out = u(1:nx, 0:ny - 1) + stencil_real(task, 3) * u(2:nx + 1, 1:ny)
+    call stencil_contribute(task, 1, out)
+    do i = 1, nx
+      out(i, :) = out(i, :) + stencil_integer(task, 4) * (stencil_origin(task, 2, 1) + i - 1)
+    end do
+    f_shift = STENCIL_OK
+  end function
+
+  integer(c_int) function f_send(task) bind(C)
+    type(stencil_task) :: task
+    integer :: nth
+    do nth = 1, stencil_neighbours(task, 1)
+      call stencil_send(task, 1, nth, int([task%partition, stencil_reader(task, 1, nth)], c_int32_t))
+    end do
+    f_send = STENCIL_OK
+  end function
+
+  integer(c_int) function f_receive(task) bind(C)
+    type(stencil_task) :: task
+    integer(c_int32_t), pointer :: list(:), got(:)
+    integer(c_int64_t) :: neighbour
+    integer :: nth
+    call stencil_resize(task, 1, stencil_neighbours(task, 2))
+    call stencil_write(task, 1, list)
+    do nth = 1, size(list)
+      call stencil_halo(task, 2, nth, got, neighbour)
+      list(nth) = int(100 * neighbour) + 10 * got(1) + got(2)
+    end do
+    f_receive = STENCIL_OK
+  end function
+
+  integer(c_int) function f_print(task) bind(C)
+    type(stencil_task) :: task
+    print *, "hello from Fortran"
+    f_print = STENCIL_OK
+  end function
+end module

@@ -1,0 +1,83 @@
+"""The `stencil` command and its clusters, for tests."""
+
+import json
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+HERE = Path(__file__).parent
+PATIENCE_S = 240
+
+
+def start(*words, **options):
+    def hear_interrupts():
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+
+    line = [sys.executable, "-m", "stencil", *map(str, words)]
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    return subprocess.Popen(line, preexec_fn=hear_interrupts, **pipes, **options)
+
+
+def finish(process, code=0):
+    """Waits for a command to exit with `code`, and returns its output and its errors."""
+    try:
+        out, errors = process.communicate(timeout=PATIENCE_S)
+    finally:
+        process.kill()
+    assert process.returncode == code, errors
+    return out, errors
+
+
+def run(*words, code=0, **options):
+    return finish(start(*words, **options), code)
+
+
+def wait_for(condition):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (found := condition()):
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+    return found
+
+
+def children(pid):
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for each in lists for child in each.read_text().split()]
+
+
+def is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except OSError:
+        return False
+
+
+class Cluster:
+    def __init__(self, folder, machines, cores):
+        self.folder, self.size = folder, ["--machines", machines, "--cores", cores]
+
+    def __enter__(self):
+        self.run("up", *self.size)
+        return self
+
+    def __exit__(self, *_):
+        self.run("down")
+
+    def run(self, verb, *words, **options):
+        return run(verb, "--cluster", self.folder, *words, **options)
+
+    def status(self):
+        return json.loads(self.run("status", "--json")[0])
+
+    def pids(self, role, **wanted):
+        processes = [each for each in self.status()["processes"] if each["role"] == role]
+        return [each["pid"] for each in processes if wanted.items() <= each.items()]
+
+    def job(self, name):
+        return next((job for job in reversed(self.status()["jobs"]) if job["name"] == name), {})
+
+    def events(self, name, kind):
+        events = map(json.loads, self.run("events", name, "--json")[0].splitlines())
+        return [event for event in events if event["event"] == kind]

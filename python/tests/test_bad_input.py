@@ -1,0 +1,191 @@
+"""Each mistake gives one clear error that names the place."""
+
+import ctypes
+import os
+import sys
+from contextlib import contextmanager
+from types import ModuleType
+
+import numpy as np
+import pytest
+from support import HERE, run
+
+import stencil
+from stencil import TASK, halo, write
+
+
+@pytest.fixture
+def fails(venue):
+    """Gives a job at iteration 2 and a field, and expects it to fail with all of `phrases`."""
+
+    @contextmanager
+    def expecting(*phrases):
+        with pytest.raises(stencil.JobFailed) as caught, stencil.Job(**venue) as job:
+            u = job.grid((4, 4), (2, 1)).field("u", 1.0)
+            list(job.steps(2))
+            yield job, u
+        for phrase in (*phrases, "iteration 2"):
+            assert phrase in str(caught.value)
+
+    return expecting
+
+
+def test_an_exception_comes_with_its_traceback(fails):
+    def melt(task):
+        return 1 / (task.partition - 1)
+
+    phrases = ["kernel `melt` in partition 1", "ZeroDivisionError", 'test_bad_input.py", line']
+    with fails(*phrases, "return 1 / (task.partition - 1)") as (job, _):
+        job.launch(melt, TASK, reduce="sum")
+
+
+def test_a_write_to_an_input(fails):
+    def scribble(u):
+        u[0] = 0
+
+    with fails("`scribble`", "read-only", "write(field)") as (job, u):
+        job.launch(scribble, halo(u))
+
+
+def test_an_input_cannot_be_made_writable(fails):
+    with fails("WRITEABLE") as (job, u):
+        job.launch(lambda u: u.setflags(write=True), u)
+
+
+def test_a_module_that_workers_lack(fails, monkeypatch):
+    rare = ModuleType("only_on_the_driver")
+    monkeypatch.setitem(sys.modules, rare.__name__, rare)
+    with fails("module `only_on_the_driver`", os.uname().nodename) as (job, _):
+        job.launch(lambda: rare.work())
+
+
+def test_a_segmentation_fault_under_python(fails):
+    def peek(task):
+        if task.partition == 1:
+            ctypes.string_at(0)
+
+    with fails("kernel `peek` in partition 1", "segmentation fault") as (job, _):
+        job.launch(peek, TASK)
+
+
+@pytest.mark.parametrize(
+    ("kernel", "reduce", "phrase"),
+    [
+        (lambda u: u * np.nan, "sum", "NaN to a sum"),
+        (lambda u: np.nan, "max", "NaN to a max"),
+        (lambda u: u * 1e308, "sum", "overflows"),
+        (lambda u: u, None, "nothing takes it"),
+        (lambda u: None, "sum", "must return 1"),
+        (lambda u: u * 1j, "sum", "complex128"),
+        (lambda: None, None, "takes 0 positional arguments"),
+        (lambda u: sys.exit(), None, "SystemExit"),
+        (lambda u: os._exit(0), None, "made its Python process exit"),
+    ],
+)
+def test_bad_results(fails, kernel, reduce, phrase):
+    with fails("`<lambda>`", phrase) as (job, u):
+        job.launch(kernel, u, reduce=reduce)
+
+
+def test_a_result_of_the_wrong_shape(fails):
+    with fails("shape (3, 6), not (2, 4)") as (_, u):
+        u.map_overlap(lambda u: u[1:])
+
+
+def test_a_loop_that_never_converges(fails):
+    with fails("not converged after 7 rounds") as (job, u), job.repeat(7) as loop:
+        loop.until(u.max() < 0)
+
+
+@pytest.mark.parametrize(
+    ("name", "phrase"),
+    [
+        ("absent", "no symbol `absent`"),
+        ("step", "no symbol `step`"),
+        ("returns_zero", "returned 0"),
+        ("gives_up", "the ice has melted"),
+        ("scribbles", "wrote to `u`, which is read-only"),
+        ("c_shift", "argument 0 as an array to write, but was launched with `u`, read-only"),
+        ("f_shift", "argument 1 as an array to write"),
+    ],
+)
+def test_native_mistakes(fails, library, name, phrase):
+    with fails(f"kernel `{name}`", phrase) as (job, u):
+        job.launch(getattr(library, name), u)
+
+
+@pytest.mark.parametrize("name", ["c_shift", "f_shift"])
+@pytest.mark.parametrize(
+    ("options", "phrase"),
+    [({"dtype": np.float32}, "rather than 2-D float32"), ({"extra": [3]}, "rather than 3-D")],
+)
+def test_a_native_kernel_given_another_dtype_or_shape(fails, library, name, options, phrase):
+    with fails("2-D float64", phrase, "`odd`") as (job, u):
+        job.launch(getattr(library, name), write(u.grid.field("odd", **options)))
+
+
+@pytest.mark.parametrize(
+    ("source", "phrase"),
+    [
+        ("int stencil_interface_version(void) { return 99; }", "interface version 99"),
+        ("", "no interface version"),
+        ("int gone(void); int use(void) { return gone(); }", "undefined symbol: gone"),
+    ],
+)
+def test_a_library_that_does_not_fit(fails, tmp_path, source, phrase):
+    (tmp_path / "old.c").write_text(source + "int kernel(void *task) { return 0x600D; }")
+    with fails("`kernel`", phrase) as (job, _):
+        job.launch(stencil.build(tmp_path / "old.c").kernel)
+
+
+@pytest.mark.parametrize("kernel", ["crashes", "exits"])
+@pytest.mark.parametrize("on_cluster", [False, True])
+def test_a_native_kernel_that_ends_its_process(tmp_path, kernel, on_cluster):
+    (tmp_path / "crash.py").write_text(f"""
+import stencil
+with stencil.Job() as job:
+    job.graph(3)
+    job.launch(stencil.build({str(HERE / "kernels.c")!r}).{kernel})
+""")
+    where = ["--machines=3", "--cores=1"] if on_cluster else ["--reference"]
+    _, errors = run("run", tmp_path / "crash.py", *where, code=1)
+    assert f"kernel `{kernel}` in partition 1 at iteration 0 crashed" in errors
+
+
+def test_mistakes_in_the_driver_are_refused_at_once_and_harm_nothing(job, tmp_path):
+    def read_in_a_loop():
+        with job.repeat() as loop:
+            loop.until(u.max() > 0)
+            with pytest.raises(stencil.BadInput, match="inside a repeat loop"):
+                float(u.min())
+        raise stencil.BadInput("as expected")
+
+    grid = job.grid((4, 4), (2, 2))
+    u, few = grid.field("u", 1.0, dtype=np.float32), job.array("few", 3, np.int32)
+    (tmp_path / "bad.c").write_text("nonsense")
+    mistakes = {
+        r"`u` has shape \(4, 4\), but was given shape \(4, 3\)": lambda: u.upload(
+            np.ones((4, 3), "f")
+        ),
+        "`u` holds float32, but what it was given is float64": lambda: u.upload(np.ones((4, 4))),
+        "2 pieces for 4 partitions": lambda: few.upload([1, 2]),
+        "cannot hold complex128": lambda: grid.field("z", dtype=complex),
+        "already has a field called `u`": lambda: grid.field("u"),
+        "cannot be split": lambda: job.grid((2,), (3,)),
+        "the mask has shape": lambda: job.grid((4,), (2,), mask=[1, 1, 1]),
+        "both reads and writes `u`": lambda: job.launch(print, u, write(u)),
+        "not ndarray": lambda: job.launch(print, np.ones(3)),
+        "must be a function": lambda: job.launch(u),
+        "not 'mean'": lambda: job.launch(print, reduce="mean"),
+        "does not fit": lambda: job.launch(print, 2**70),
+        "uses the field `u` from outside": lambda: job.launch(lambda: u),
+        "say whose halos": lambda: halo(few),
+        "partition 9 is not in the job": lambda: few.fetch([9]),
+        "not a shared library": lambda: stencil.Library(__file__),
+        "bad.c:1": lambda: stencil.build(tmp_path / "bad.c"),
+        "as expected": read_in_a_loop,
+    }
+    for phrase, mistake in mistakes.items():
+        with pytest.raises(stencil.BadInput, match=phrase):
+            mistake()
+    assert float(u.sum()) == 16

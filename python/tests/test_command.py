@@ -1,0 +1,99 @@
+"""`stencil run` and `stencil submit`, as a person meets them."""
+
+import os
+import signal
+
+import pytest
+from support import HERE, finish, run, start, wait_for
+
+KERNELS = f"stencil.build({str(HERE / 'kernels.c')!r}, {str(HERE / 'kernels.f90')!r})"
+
+
+@pytest.fixture
+def script(tmp_path):
+    """Writes a driver whose job has two partitions and these lines."""
+
+    def write(*lines):
+        head = ["import sys, time, stencil", "with stencil.Job() as job:"]
+        body = ["u = job.grid((4,), (2,)).field('u')", *lines]
+        (tmp_path / "driver.py").write_text("\n".join(head + [f"    {line}" for line in body]))
+        return tmp_path / "driver.py"
+
+    return write
+
+
+def test_what_kernels_print_reaches_the_user(script, where):
+    driver = script(
+        f"library = {KERNELS}",
+        "job.launch(lambda: print('hello from', 'Python', end=''))",
+        "job.launch(library.c_print)",
+        "job.launch(library.f_print)",
+    )
+    printed = "".join(run("run", driver, *where))
+    assert "[<lambda>, partition 1, iteration 0] hello from Python" in printed
+    assert printed.count("hello from C") == printed.count("hello from Fortran") == 2
+
+
+@pytest.mark.parametrize(
+    ("line", "code", "phrase"),
+    [
+        ("print(sys.argv[1:], file=sys.stderr)", 0, "['--years', '3']"),
+        ("job.launch(lambda: 1 / 0)", 1, "error: kernel `<lambda>`"),
+        ("u.upload([1, 2])", 2, 'driver.py", line 4'),
+        ("raise KeyError('mine')", 1, "KeyError: 'mine'"),
+        ("sys.exit(7)", 7, ""),
+    ],
+)
+def test_exit_codes(script, where, line, code, phrase):
+    _, errors = run("run", script(line), *where, "--", "--years", "3", code=code)
+    assert phrase in errors and "_run.py" not in errors
+
+
+def test_a_python_without_the_package(script):
+    bare = {**os.environ, "STENCIL_PYTHON": "/bin/false"}
+    assert "pip install ." in run("run", script(), "--reference", env=bare, code=2)[1]
+    assert "cannot read" in run("run", "absent.py", "--reference", code=2)[1]
+
+
+def test_workers_without_the_package(script):
+    driver = script("job.launch(print)")
+    driver.write_text(
+        "import os\nos.environ['STENCIL_PYTHON'] = '/bin/false'\n" + driver.read_text()
+    )
+    assert "`/bin/false` cannot run Python kernels" in run("run", driver, "--reference", code=1)[1]
+
+
+@pytest.mark.parametrize("busy", ["job.launch(lambda: time.sleep(0.01))", "time.sleep(1000)"])
+def test_ctrl_c_cancels_the_job(script, cluster, busy):
+    driver = script("print(job.name, flush=True)", f"for _ in job.steps(): {busy}")
+    process = start("run", driver, "--cluster", cluster.folder)
+    name = process.stdout.readline().strip()
+    process.send_signal(signal.SIGINT)
+    assert "Traceback" not in finish(process, 130)[1]
+    assert cluster.job(name)["state"] == "cancelled"
+
+
+def test_a_cancelled_job_frees_cores_that_python_kernels_were_stuck_on(
+    script, own_cluster, tmp_path
+):
+    stuck = script(f"job.launch(lambda: (open('{tmp_path}/stuck', 'w'), time.sleep(1000)))")
+    process = start("run", stuck, "--cluster", own_cluster.folder)
+    wait_for((tmp_path / "stuck").exists)
+    process.send_signal(signal.SIGINT)
+    finish(process, 130)
+    own_cluster.run("run", script("job.graph(40)", "job.launch(lambda: None)"))
+
+
+@pytest.mark.parametrize("kernel", [f"{KERNELS}.hangs", "lambda: (print(), time.sleep(1000))"])
+def test_ctrl_c_ends_a_reference_run_whose_kernel_hangs(script, kernel):
+    process = start("run", script(f"job.launch({kernel})"), "--reference")
+    process.stdout.readline()
+    process.send_signal(signal.SIGINT)
+    finish(process, 130)
+
+
+def test_submit_writes_output_where_it_was_submitted(script, cluster, tmp_path):
+    driver = script("job.output('out.zarr', u).write()", "print('all', sys.argv[1])")
+    cluster.run("submit", driver, "--name", "sent", "--wait", "--", "done", cwd=tmp_path)
+    assert (tmp_path / "out.zarr/u/c/0/1").exists()
+    wait_for(lambda: "all done" in cluster.run("logs", "sent")[0])

@@ -1,0 +1,34 @@
+"""Each example checks itself, and must print the same on a cluster as in the reference run."""
+
+import subprocess
+import sys
+
+import pytest
+import xarray
+from support import HERE, run
+
+EXAMPLES = HERE.parent.parent / "examples"
+
+
+@pytest.mark.parametrize("name", ["heat.py", "pagerank.py"])
+def test_small_examples(cluster, name):
+    expected, _ = run("run", EXAMPLES / name, "--reference")
+    assert "digest" in expected
+    assert cluster.run("run", EXAMPLES / name)[0] == expected
+
+
+def test_plain_python_starts_a_cluster_of_its_own():
+    printed = subprocess.check_output([sys.executable, EXAMPLES / "heat.py"], text=True)
+    assert printed == run("run", EXAMPLES / "heat.py", "--reference")[0]
+
+
+def test_ocean(cluster, tmp_path):
+    def ocean(store, *where):
+        options = ["--degrees=2", "--hours=10", "--output", store, "--picture=ocean.png"]
+        printed, _ = run("run", EXAMPLES / "ocean/ocean.py", *where, "--", *options, cwd=tmp_path)
+        return printed, xarray.open_zarr(tmp_path / store, chunks=None).drop_attrs()
+
+    expected, records = ocean("reference", "--reference")
+    printed, same_records = ocean("cluster", "--cluster", cluster.folder)
+    assert printed == expected and "wave speed" in printed
+    assert len(records.time) > 3 and records.identical(same_records)

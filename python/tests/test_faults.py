@@ -1,0 +1,169 @@
+"""Faults may cost time, but never change an answer or show a reader a bad record."""
+
+import os
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+import xarray
+from support import HERE, Cluster, children, finish, is_running, run, start, wait_for
+
+SCRIPT, NAME = HERE / "long_job.py", "long"
+
+
+def records(folder):
+    return xarray.open_zarr(folder / "out.zarr", chunks=None).load().drop_attrs()
+
+
+@pytest.fixture(scope="module")
+def reference(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("reference")
+    return run("run", SCRIPT, "--reference", "--", folder)[0], records(folder)
+
+
+class Victim:
+    """The long job, with a reader that checks every state of its output that it can catch."""
+
+    def __init__(self, cluster, folder, reference):
+        self.cluster, self.folder, self.driver = cluster, folder, None
+        self.printed, self.records = reference
+        self.shown, self.done = 0, threading.Event()
+        self.reader = ThreadPoolExecutor().submit(self.read_until_done)
+        (folder / "slow").touch()
+
+    def read_until_done(self):
+        while not self.done.wait(0.05):
+            if (self.folder / "out.zarr/zarr.json").exists():
+                seen = records(self.folder)
+                assert len(seen.time) >= self.shown
+                assert seen.identical(self.records.isel(time=slice(len(seen.time))))
+                self.shown = len(seen.time)
+
+    def drive(self, *options):
+        where = ["--cluster", self.cluster.folder, "--name", NAME]
+        self.driver = start("run", SCRIPT, *where, *options, "--", self.folder)
+
+    def let_it_progress(self):
+        """Waits for another checkpoint and another record."""
+        wait_for(lambda: self.cluster.job(NAME))
+        saved, shown = len(self.events("checkpoint_saved")), self.shown
+        wait_for(lambda: self.reader.done() or self.shown > shown)
+        assert not self.reader.done(), self.reader.exception()
+        wait_for(lambda: len(self.events("checkpoint_saved")) > saved)
+
+    def events(self, kind):
+        return self.cluster.events(NAME, kind)
+
+    def hurry(self):
+        (self.folder / "slow").unlink(missing_ok=True)
+
+    def check(self):
+        self.hurry()
+        if self.driver:
+            assert finish(self.driver)[0] == self.printed
+        self.cluster.run("wait", NAME)
+        self.done.set()
+        self.reader.result()
+        assert records(self.folder).identical(self.records)
+
+
+@pytest.fixture
+def victim(own_cluster, tmp_path, reference):
+    victim = Victim(own_cluster, tmp_path, reference)
+    yield victim
+    victim.done.set()
+    if victim.driver:
+        victim.driver.kill()
+
+
+def kill(*pids):
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+
+
+def test_killed_and_paused_workers_and_moves(victim):
+    cluster = victim.cluster
+    victim.drive()
+    victim.let_it_progress()
+    (worker,) = cluster.pids("worker", machine="m1")
+    hosts = wait_for(lambda: children(worker))
+    kill(worker)
+    wait_for(lambda: not any(map(is_running, hosts)))
+    victim.let_it_progress()
+    cluster.run("move", NAME, "--count", 3)
+    victim.let_it_progress()
+    (worker,) = cluster.pids("worker", machine="m2")
+    os.kill(worker, signal.SIGSTOP)
+    time.sleep(6)
+    with suppress(ProcessLookupError):
+        os.kill(worker, signal.SIGCONT)
+    victim.let_it_progress()
+    # At full speed it spends its time inside the loops.
+    victim.hurry()
+    kill(*cluster.pids("worker", machine="m0"))
+    victim.check()
+    assert victim.events("resumed") and victim.events("patched")
+
+
+def test_killed_python_processes(victim):
+    victim.drive()
+    for _ in range(2):
+        victim.let_it_progress()
+        kill(*(host for worker in victim.cluster.pids("worker") for host in children(worker)))
+    victim.check()
+
+
+def test_a_killed_driver_and_leader_and_machine(victim):
+    cluster = victim.cluster
+    victim.drive()
+    victim.let_it_progress()
+    victim.driver.kill()
+    victim.drive()
+    victim.let_it_progress()
+    victim.driver.kill()
+    machine = cluster.pids("node", machine="m3") + cluster.pids("worker", machine="m3")
+    kill(*cluster.pids("controller", leader=True), *machine)
+    victim.drive()
+    victim.let_it_progress()
+    victim.check()
+
+
+def test_a_paused_driver_that_wakes_after_it_was_replaced(victim):
+    victim.drive()
+    victim.let_it_progress()
+    old = victim.driver
+    old.send_signal(signal.SIGSTOP)
+    try:
+        victim.drive()
+        victim.let_it_progress()
+    finally:
+        old.send_signal(signal.SIGCONT)
+    finish(old, code=3)
+    victim.check()
+
+
+def test_a_submitted_driver_is_run_again(victim):
+    victim.cluster.run("submit", SCRIPT, "--name", NAME, "--", victim.folder)
+    victim.let_it_progress()
+    started = [pid for node in victim.cluster.pids("node") for pid in children(node)]
+    (driver,) = [pid for pid in started if b"_run" in Path(f"/proc/{pid}/cmdline").read_bytes()]
+    kill(driver)
+    victim.let_it_progress()
+    victim.check()
+
+
+def test_restart_files_carry_the_job_and_its_output_to_another_cluster(victim):
+    victim.drive()
+    victim.let_it_progress()
+    victim.cluster.run("export", NAME, victim.folder / "restart")
+    victim.let_it_progress()
+    victim.cluster.run("cancel", NAME)
+    finish(victim.driver, code=1)
+    with Cluster(victim.folder / "second", machines=3, cores=1) as victim.cluster:
+        victim.drive("--resume-from", victim.folder / "restart")
+        victim.check()

@@ -1,0 +1,166 @@
+"""Input from files, and Zarr output as xarray reads it."""
+
+import shutil
+
+import numpy as np
+import pytest
+import xarray
+from support import wait_for
+
+import stencil
+from stencil import _records, _store
+
+FORCING = np.random.default_rng(0).random((3, 11, 13))
+
+
+def opened(path, **options):
+    return xarray.open_zarr(path, chunks=None, **options)
+
+
+def save(path, **encoding):
+    if path.suffix == ".npy":
+        return np.save(path, FORCING)
+    data = xarray.Dataset({"wind": (("time", "y", "x"), FORCING)})
+    data.wind.encoding = encoding
+    if encoding:
+        data["wind"] = data.wind.where(data.wind < 0.9)
+        data.wind.encoding = encoding
+    return data.to_netcdf(path) if path.suffix == ".nc" else data.to_zarr(path, consolidated=False)
+
+
+@pytest.mark.parametrize("name", ["f.npy", "f.zarr", "f.nc"])
+def test_periodic_forcing(job, tmp_path, name):
+    save(tmp_path / name)
+    wind = job.grid((11, 13), (2, 3)).field("wind")
+    for step in job.steps(3):
+        wind.read(tmp_path / name, at=step)
+        np.testing.assert_array_equal(wind.fetch(), FORCING[step])
+
+
+@pytest.mark.parametrize("name", ["f.zarr", "f.nc"])
+@pytest.mark.parametrize("packing", [{"dtype": "int16", "scale_factor": 0.01, "add_offset": 5}, {}])
+def test_packed_and_missing_items(tmp_path, name, packing):
+    save(tmp_path / name, _FillValue=-9999, **packing)
+    with stencil.Job(reference=True) as job:
+        u = job.grid((3,), (2,)).field("u", extra=(11, 13))
+        u.read(tmp_path / name, "wind")
+        np.testing.assert_allclose(u.fetch(), np.where(FORCING < 0.9, FORCING, np.nan), atol=0.01)
+
+
+def test_bad_input_files(venue, tmp_path):
+    save(path := tmp_path / "f.nc")
+    with pytest.raises(stencil.JobFailed, match=r"`read wind`.*cannot read .*gone"):  # noqa: SIM117
+        with stencil.Job(**venue) as job:
+            grid = job.grid((11, 13), (2, 3))
+            wind, small = grid.field("wind"), grid.field("small", dtype=np.float32)
+            for phrase, mistake in {
+                "choose a record with at=": lambda: wind.read(path),
+                "has 3 records": lambda: wind.read(path, at=3),
+                "no variable `rain`, only wind": lambda: wind.read(path, "rain"),
+                "would lose digits": lambda: small.read(path, "wind", at=0),
+            }.items():
+                with pytest.raises(stencil.BadInput, match=phrase):
+                    mistake()
+            wind.read(tmp_path / "gone.nc")
+
+
+@pytest.mark.parametrize("shape", [(12, 12), (13, 10), (5, 7)])
+def test_output_on_any_tiling_with_land(job, tmp_path, shape):
+    random = np.random.default_rng(1)
+    grid = job.grid(shape, (4, 3), mask=random.random((4, 3)) < 0.6)
+    u = grid.field("u", random.random(shape))
+    deep = grid.field("deep", random.integers(1, 9, (*shape, 2)))
+    latitude = np.linspace(-1, 1, shape[0])
+    extras = {"dims": ("lat", "lon"), "coords": {"lat": latitude}, "attrs": {"u": {"units": "m"}}}
+    output, expected = job.output(tmp_path / "out", u, deep, **extras), []
+    for step in job.steps(3):
+        if step == 2:
+            job.edit(remove=job.partitions[:1], add=[min({*range(12)} - {*job.partitions})])
+        u.map_overlap(np.square)
+        output.write(time=u.max())
+        expected.append((u.fetch(), deep.fetch()))
+    job.finish()
+    for consolidated in (True, False):
+        data = opened(output.path, consolidated=consolidated)
+        np.testing.assert_array_equal(data.u, [each[0] for each in expected])
+        np.testing.assert_array_equal(data.deep, [each[1] for each in expected])
+        np.testing.assert_array_equal(data.time, [np.nanmax(each[0]) for each in expected])
+        np.testing.assert_array_equal(data.u.iteration, [0, 1, 2])
+        np.testing.assert_array_equal(data.lat, latitude)
+        assert data.u.units == "m"
+
+
+def test_records_appear_while_the_job_runs(job, tmp_path):
+    output = job.output(tmp_path / "out", job.grid((4,), (2,)).field("u", 1.0))
+    assert opened(output.path).sizes == {"time": 0, "x": 4}
+    for _ in job.steps(3):
+        output.write()
+    job.wait()
+    wait_for(lambda: len(opened(output.path).time) == 2)
+    output.flush()
+    assert opened(output.path).time.values.tolist() == [0, 1, 2]
+
+
+def test_a_record_whose_background_write_was_lost_is_written_from_its_stage(job, tmp_path):
+    u = job.grid((5,), (2,)).field("u", 7.0)
+    output = job.output(tmp_path / "out", u)
+    output.write()
+    u.upload(0)
+    job.wait()
+    notes = [tmp_path / "out" / output._store.workspace / str(tile) for tile in range(2)]
+    wait_for(lambda: all(note.exists() and note.stat().st_size for note in notes))
+    for note in notes:
+        note.unlink()
+    shutil.rmtree(tmp_path / "out/u/c/0")
+    output.flush()
+    assert opened(output.path).u.values.tolist() == [[7] * 5]
+
+
+def test_more_records_than_one_chunk_of_time(tmp_path):
+    with stencil.Job(reference=True) as job:
+        output = job.output(tmp_path / "out", job.grid((1,), (1,)).field("u"))
+        output._written = _records.TIME_CHUNK - 1
+        output.write(5)
+        output.write(6)
+    assert opened(output.path).time.values[-2:].tolist() == [5, 6]
+
+
+def test_a_replaced_driver_cannot_shorten_the_store(tmp_path):
+    with stencil.Job(reference=True) as job:
+        old = job.output(tmp_path / "out", job.grid((1,), (1,)).field("u"))._store
+        old.publish(3)
+        new = _store.Store(str(tmp_path / "out"), old._identity, old._arrays, {}, False)
+        new.publish(2)
+        assert len(opened(tmp_path / "out").time) == 3
+        new.publish(9)
+        with pytest.raises(stencil.Refused, match="taken it over"):
+            old.publish(4)
+    assert len(opened(tmp_path / "out").time) == 9
+
+
+def test_only_stencils_own_output_is_ever_overwritten(tmp_path):
+    def write(path, records, **options):
+        with stencil.Job(reference=True) as job:
+            output = job.output(path, job.grid((1,), (1,)).field("u"), **options)
+            for _ in range(records):
+                output.write()
+
+    write(tmp_path / "out", 3)
+    with pytest.raises(stencil.BadInput, match="overwrite=True"):
+        write(tmp_path / "out", 1)
+    with pytest.raises(stencil.BadInput, match="did not write"):
+        write(tmp_path, 1, overwrite=True)
+    write(tmp_path / "out", 1, overwrite=True)
+    assert len(opened(tmp_path / "out").time) == 1
+    with pytest.raises(stencil.BadInput, match="cannot write the output folder /proc/out"):
+        write("/proc/out", 1)
+
+
+def test_an_output_folder_that_workers_cannot_write(venue, tmp_path):
+    with pytest.raises(stencil.JobFailed, match="cannot write the output folder"):  # noqa: SIM117
+        with stencil.Job(**venue) as job:
+            output = job.output(tmp_path / "out", job.grid((4,), (2,)).field("u"))
+            (tmp_path / "out/u/c/1").touch()
+            for _ in job.steps(4):
+                output.write()
+    assert len(opened(output.path).time) <= 1

@@ -1,0 +1,171 @@
+"""The whole model through the Python interface, against plain NumPy."""
+
+import math
+import os
+import time
+
+import numba
+import numpy as np
+import pytest
+
+import stencil
+from stencil import TASK, halo, write
+
+RANDOM = np.random.default_rng(0)
+
+
+def blur(u):
+    return u[:-4, :-4] + 2 * u[4:, 1:-3] + 3 * u[2:-2, 4:]
+
+
+@pytest.mark.parametrize("periodic", [False, True])
+def test_halos_on_uneven_tiles(job, periodic):
+    whole = RANDOM.random((17, 23, 2))
+    grid = job.grid((17, 23), (3, 4), halo=2, periodic=periodic, corners=True)
+    u = grid.field("u", whole)
+    for _ in job.steps(3):
+        u.map_overlap(blur)
+        whole = blur(np.pad(whole, [(2, 2), (2, 2), (0, 0)], "wrap" if periodic else "constant"))
+    np.testing.assert_array_equal(u.fetch(), whole)
+
+
+def test_map_overlap_trims_a_padded_result(job):
+    u = job.grid((6,), (3,), periodic=True).field("u", np.arange(6))
+    u.map_overlap(np.roll, 1)
+    assert u.fetch().tolist() == [5, 0, 1, 2, 3, 4]
+
+
+def test_land_comes_and_goes(job):
+    grid = job.grid((6,), (3,), mask=[0, 1, 0, 0, 1, 1])
+    u = grid.field("u", 1.0)
+    u.map_overlap(lambda u: u[:-2] + u[2:])
+    np.testing.assert_array_equal(u.fetch(), [1, 1, np.nan, np.nan, 1, 1])
+    job.edit(add=[1], remove=[2])
+    u.map_overlap(lambda u: u[:-2] + u[2:])
+    assert u.fetch(land=-1).tolist() == [1, 1, 1, 0, -1, -1]
+
+
+def test_a_task_knows_its_place(job):
+    def mark(u, task, whole, real):
+        assert type(whole) is int and type(real) is float
+        u[...] = np.arange(35).reshape(5, 7)[task.index] + 100 * task.iteration + whole
+
+    grid = job.grid((5, 7), (2, 3))
+    u = grid.field("u", dtype=np.int32)
+    job.end_iteration()
+    job.launch(mark, write(u), TASK, np.int64(1000), np.float32(1), over=job.subset([1, 5]))
+    expected = np.zeros((5, 7))
+    for tile in map(grid.index, [1, 5]):
+        expected[tile] = np.arange(1100, 1135).reshape(5, 7)[tile]
+    np.testing.assert_array_equal(u.fetch(), expected)
+
+
+def test_reductions_are_exact(job):
+    whole = RANDOM.normal(size=(20, 20)) * 10.0 ** RANDOM.integers(-30, 30, (20, 20))
+    u = job.grid(whole.shape, (3, 3)).field("u", whole)
+    assert float(u.sum()) == math.fsum(whole.flat)
+    low, tiles = job.launch(lambda u: (u, 1), u, reduce=("min", "sum"))
+    assert (float(low), int(tiles), float(u.max())) == (whole.min(), 9, whole.max())
+
+
+def test_arithmetic_on_values(job):
+    job.graph(4)
+    x = job.launch(lambda: 1, reduce="sum")
+    numbers = [x + 1, 1 - x, np.float64(2) * x, 2 / x, -x, abs(-x), x.sqrt(), x.min(3), x.max(3)]
+    assert list(map(float, numbers)) == [5, -3, 8, 0.5, -4, 4, 2, 3, 4]
+    yes, no = x > 3, x < 4
+    truths = [yes, no, x <= 4, x >= 5, x == 4, x != 4, yes | no, yes & no, yes & x, no | no]
+    assert list(map(bool, truths)) == [True, False] * 5
+
+
+def test_nested_loops(job):
+    def add(u, amount):
+        u += amount
+        return u
+
+    u = job.grid((4,), (4,)).field("u")
+    for _ in job.steps(2):
+        limit = job.variable(0)
+        with job.repeat() as outer:
+            limit.set(limit + 1)
+            count = job.variable(0)
+            with job.repeat() as inner:
+                count.set(count + 1)
+                top = job.launch(add, write(u), count, reduce="max")
+                inner.until(count >= limit)
+            outer.until(limit >= 3)
+    assert float(top) == 2 * (1 + 3 + 6)
+
+
+def test_lists_messages_and_a_changing_graph(job):
+    def send(outbox, items):
+        for reader in outbox.readers:
+            outbox.send(reader, items.items)
+            outbox.send(reader, [reader])
+        items.items = []
+
+    def receive(items, inbox):
+        items.items = [item for source, got in inbox.items() for item in (-source, *got)]
+
+    def pass_on():
+        job.launch(send, write(mail), write(items))
+        job.launch(receive, write(items), halo(mail))
+        return {at: piece.tolist() for at, piece in items.fetch().items()}
+
+    graph = job.graph([1, 2, 3], [(1, 2), (3, 2)])
+    mail, items = graph.messages("mail", np.int64), job.list("items", np.int64)
+    items.upload({1: [10, 11], 3: [30]})
+    assert pass_on() == {1: [], 2: [-1, 10, 11, 2, -3, 30, 2], 3: []}
+    graph.edit(disconnect=[(1, 2)], remove=[3], add=[7], connect=[(2, 7)])
+    assert pass_on() == {1: [], 2: [], 7: [-2, -1, 10, 11, 2, -3, 30, 2, 7]}
+
+
+def test_whole_arrays_from_a_grids_neighbours(job):
+    def gather(own, others):
+        own[0] = others[-1,][1] - others[1,][1]
+
+    ring, pair = job.grid((3,), (3,), periodic=True), job.array("pair", 2)
+    pair.upload([[0, 1], [0, 10], [0, 100]])
+    job.launch(gather, write(pair), halo(pair, ring))
+    assert [piece[0] for piece in pair.fetch().values()] == [90, -99, 9]
+
+
+@numba.njit
+def twice(x):
+    return 2 * x
+
+
+@numba.njit
+def compiled(out, u):
+    for i in range(len(out)):
+        out[i] = twice(u[i + 2])
+    return out.sum()
+
+
+def test_numba(job):
+    grid = job.grid((4,), (2,))
+    out, u = grid.field("out"), grid.field("u", np.arange(4.0))
+    assert float(job.launch(compiled, write(out), halo(u), reduce="sum")) == 12
+    assert job.launch(lambda: compiled.targetoptions["nogil"], reduce="min") == 1
+
+
+def test_a_kernel_sees_outer_variables_as_they_are_at_each_launch(job):
+    job.graph(1)
+    outer = 1
+    kernel = lambda: outer  # noqa: E731
+    first = job.launch(kernel, reduce="sum")
+    outer = 2
+    assert (float(first), float(job.launch(kernel, reduce="sum"))) == (1, 2)
+
+
+def test_python_kernels_run_on_every_core_at_once(cluster, tmp_path):
+    def meet():
+        (tmp_path / str(os.getpid())).touch()
+        deadline = time.monotonic() + 200
+        while len(os.listdir(tmp_path)) < 6 and time.monotonic() < deadline:
+            time.sleep(0.01)
+        return len(os.listdir(tmp_path))
+
+    with stencil.Job(cluster=cluster.folder, workers=3) as job:
+        job.grid((6,), (6,))
+        assert job.launch(meet, reduce="min") == 6

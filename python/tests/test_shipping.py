@@ -1,0 +1,61 @@
+"""A driver that is run again must ship the very same bytes."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from support import HERE
+
+import stencil
+from stencil import _shipping
+
+HELPER = """
+import dataclasses, enum
+SEAS = {"north", "irish", "baltic", "red", "dead"}
+class Tide(enum.Enum):
+    HIGH = 1
+@dataclasses.dataclass
+class Physics:
+    rate: float = 0.5
+def is_sea(name):
+    return name in SEAS and name not in {"dead", "red", "dry"}
+"""
+
+SCRIPT = """
+import hashlib, numba, numpy as np, helper, stencil
+from helper import Physics
+from stencil import _shipping
+TABLE, physics = np.arange(3.0), Physics()
+@numba.njit
+def fast(x):
+    return x + TABLE[1]
+def kernel():
+    return fast(physics.rate) + helper.is_sea("irish") + helper.Tide.HIGH.value
+with stencil.Job(reference=True) as job:
+    job.graph(1)
+    assert job.launch(kernel, reduce="sum") == 3.5
+library = stencil.build("kernels.c", "kernels.f90")
+print(hashlib.sha256(_shipping.dumps(kernel, kernel) + library.any.code).hexdigest())
+"""
+
+
+def test_code_is_the_same_in_any_process_and_folder(tmp_path):
+    digests = set()
+    runners = [[], ["-m", "stencil._run"], []]
+    for seed, (folder, runner) in enumerate(zip(["a", "b/deeper", "a"], runners, strict=True)):
+        (tmp_path / folder).mkdir(parents=True, exist_ok=True)
+        sources = {name: (HERE / name).read_text() for name in ("kernels.c", "kernels.f90")}
+        for name, text in {"helper.py": HELPER, "main.py": SCRIPT, **sources}.items():
+            # The third run finds the first one's compiled module.
+            if not (tmp_path / folder / name).exists():
+                (tmp_path / folder / name).write_text(text)
+        options = {"cwd": tmp_path / folder, "env": {**os.environ, "PYTHONHASHSEED": str(seed)}}
+        digests.add(subprocess.check_output([sys.executable, *runner, "main.py"], **options))
+    assert len(digests) == 1
+
+
+def test_code_from_another_python_is_refused():
+    code = _shipping.dumps(print, print)
+    with pytest.raises(stencil.BadInput, match=r"the driver runs Python 2\.7"):
+        _shipping.loads(b"2.7" + code[code.index(b"\n") :])
