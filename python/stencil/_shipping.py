@@ -89,7 +89,9 @@ class _StablePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def reducer_override(self, obj: Any) -> Any:
         if isinstance(obj, CodeType):
-            return self.dispatch_table[CodeType](self._relocate(obj))
+            return _named, (_Unnamed(obj), self._keep_source(obj))
+        if isinstance(obj, _Unnamed):
+            return self.dispatch_table[CodeType](obj.code.replace(co_filename=""))
         if _is_jitted(obj):
             fixed = [] if obj._can_compile else obj.nopython_signatures
             return _jit, (obj.py_func, obj.targetoptions, obj.locals, fixed)
@@ -107,13 +109,25 @@ class _StablePickler(cloudpickle.Pickler):  # type: ignore[misc]
             arguments = [None if type(a) is str and _RANDOM_ID.match(a) else a for a in arguments]
         return make, tuple(arguments), *rest
 
-    def _relocate(self, code: CodeType) -> CodeType:
+    def _keep_source(self, code: CodeType) -> str:
+        """Keeps the lines of `code`, and returns the name of its file without the folder."""
         name = os.path.basename(code.co_filename)
         lines = self.source.setdefault(name, {})
         for _, _, number in code.co_lines():
             if number:
                 lines[number] = linecache.getline(code.co_filename, number)
-        return code.replace(co_filename=name)
+        return name
+
+
+@dataclass
+class _Unnamed:
+    """Code for cloudpickle to save. Some of its releases drop the name of the file."""
+
+    code: CodeType
+
+
+def _named(code: CodeType, name: str) -> CodeType:
+    return code.replace(co_filename=name)
 
 
 class _Unpickler(pickle.Unpickler):

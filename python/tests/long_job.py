@@ -1,4 +1,4 @@
-"""The job that fault tests harm: nested loops on the workers, and output, on uneven tiles with land.
+"""The job that fault tests harm: nested loops on the workers, and output on uneven tiles.
 
 It crawls while the file `slow` exists, so that it outlasts the faults on any machine. It fails at
 a given step while the file `broken` exists.

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import signal
 import sys
 from contextlib import contextmanager
 from types import ModuleType
@@ -136,6 +137,20 @@ def test_a_library_that_does_not_fit(fails, tmp_path, source, phrase):
     (tmp_path / "old.c").write_text(source + "int kernel(void *task) { return 0x600D; }")
     with fails("`kernel`", phrase) as (job, _):
         job.launch(stencil.build(tmp_path / "old.c").kernel)
+
+
+def test_a_kernel_whose_python_is_always_killed_as_if_for_lack_of_memory(own_cluster):
+    def greedy(task):
+        if task.partition == 1:
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    place = "kernel `greedy` in partition 1 at iteration 0 crashed"
+    with (
+        pytest.raises(stencil.JobFailed, match=place),
+        stencil.Job(cluster=own_cluster.folder) as job,
+    ):
+        job.graph(3)
+        job.launch(greedy, TASK)
 
 
 @pytest.mark.parametrize("kernel", ["crashes", "exits"])

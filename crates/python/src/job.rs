@@ -63,6 +63,9 @@ impl Job {
 impl Job {
     #[staticmethod]
     fn reference(name: &str) -> Self {
+        // As much stack as a worker's threads have, since Fortran puts whole arrays there. This
+        // fails only if an earlier job has done it.
+        _ = rayon::ThreadPoolBuilder::new().stack_size(64 << 20).build_global();
         let loader = Arc::new(Loader::for_reference(Registry::default()));
         Self::new(name, client::Job::reference(loader))
     }

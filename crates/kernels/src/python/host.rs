@@ -81,11 +81,10 @@ fn died_in_task(status: Option<ExitStatus>, role: Role) -> KernelError {
         return "it made its Python process exit".into();
     };
     if role == Role::Worker && !FAULTS.contains(&signal) {
-        // The kernel is not to blame, but its fields are half written. Only a rollback mends that.
-        tracing::error!(signal, "a Python process was killed during a task; ending this worker");
-        #[allow(unsafe_code)]
-        // SAFETY: it only ends this process.
-        let _ = unsafe { libc::raise(libc::SIGKILL) };
+        // Its fields are half written, which only a rollback mends. Aborting on this thread marks
+        // the task, so one that runs out of memory every time fails the job by name.
+        eprintln!("a kernel's Python process was {}", signal_name(signal));
+        std::process::abort();
     }
     format!("its Python process crashed ({})", signal_name(signal)).into()
 }

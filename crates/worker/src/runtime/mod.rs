@@ -5,6 +5,7 @@
 
 mod compute;
 mod links;
+mod overstay;
 mod session;
 mod shared;
 mod transfers;
@@ -84,15 +85,19 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
     let info = WorkerInfo { name, incarnation, address, cores, memory_bytes };
     let shared =
         Shared::new(Engine::new(info, config.loader), mesh, Transfers::new(access.clone())?);
+    let observer = Arc::new(overstay::Cores::new(cores, observer));
     for index in 0..cores as usize {
         let (shared, observer) = (shared.clone(), observer.clone());
-        spawn(format!("core-{index}"), move || compute::run(&shared, index, observer.as_deref()))?;
+        spawn(format!("core-{index}"), move || compute::run(&shared, index, Some(&*observer)))?;
     }
     let tended = shared.clone();
     spawn("backstop".to_owned(), move || {
+        let mut overstaying = None;
         loop {
             std::thread::sleep(BACKSTOP_INTERVAL);
             tended.tend_network();
+            let seated = tended.lock().engine.seat().map(|seat| seat.job);
+            overstaying = observer.evict(seated, overstaying);
         }
     })?;
     session::follow_leader(&shared, &access, config.leader).await;

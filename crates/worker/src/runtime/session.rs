@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, watch};
 use super::shared::Shared;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+const PRINTED_WAIT_MAX_MS: u32 = 50;
 
 /// Returns when `leader` is closed.
 pub async fn follow_leader(
@@ -54,12 +55,24 @@ async fn write(
     const BATCH_MAX: usize = 16;
     let mut batch = Vec::new();
     while outgoing.recv_many(&mut batch, BATCH_MAX).await > 0 {
+        let_printed_text_go_first().await;
         for message in batch.drain(..) {
             sender.queue(Frame::encode(&message)?)?;
         }
         sender.flush().await?;
     }
     Ok(())
+}
+
+/// Gives the node a moment to take what kernels have printed. A report may end the job, and their
+/// last lines would then reach nobody.
+async fn let_printed_text_go_first() {
+    for _ in 0..PRINTED_WAIT_MAX_MS {
+        if rustix::io::ioctl_fionread(std::io::stdout()).unwrap_or(0) == 0 {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
 }
 
 async fn read(mut receiver: Receiver, shared: &Arc<Shared>) -> Result<(), Error> {
