@@ -1,13 +1,14 @@
 STENCIL := target/release/stencil
+PYTHON_SOURCES := python examples bench/python
 
-.PHONY: demo test lint test-rust test-slurm toolchain
+.PHONY: demo test lint test-rust test-slurm toolchain test-python python gfortran
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
 	cargo build --release --locked -p stencil-cli
 	$(STENCIL) bench ocean --grid 16x12 --steps 30 --task-us 1000 --checkpoint-every 1 --check
 
-test: lint test-rust
+test: lint test-rust test-python
 
 lint: toolchain
 	cargo fmt --all --check
@@ -15,6 +16,27 @@ lint: toolchain
 
 test-rust: toolchain
 	cargo test --workspace --locked
+
+test-python: python
+	cargo clippy -p stencil-python --features extension --locked -- -D warnings
+	.venv/bin/ruff format --check $(PYTHON_SOURCES)
+	.venv/bin/ruff check $(PYTHON_SOURCES)
+	.venv/bin/mypy
+	.venv/bin/pytest -q
+
+# Installs the package in .venv, so that edits to its Python half need no rebuild.
+python: toolchain gfortran .venv/ready
+	. .venv/bin/activate && maturin develop --locked
+
+.venv/ready: pyproject.toml
+	python3 -m venv .venv
+	.venv/bin/pip install -q "pip>=25.1"
+	.venv/bin/pip install -q --group dev
+	touch $@
+
+gfortran:
+	@command -v gfortran >/dev/null || { apt-get update -q && apt-get install -qy gfortran; } || \
+		{ echo "Install gfortran first"; exit 1; }
 
 # Needs root, and installs Debian's Slurm. So it is not part of `test`.
 test-slurm: toolchain
