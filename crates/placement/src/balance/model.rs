@@ -13,6 +13,7 @@ const TOLERANCE: f64 = 0.01;
 /// machine it may hold up the job with cores to spare, unless it fits in this share of an iteration.
 const CHAIN_SHARE_MAX: f64 = 0.8;
 
+pub fn knob(n: &str, d: f64) -> f64 { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }
 /// A partition.
 #[derive(Clone, Copy)]
 pub(super) struct Item {
@@ -30,8 +31,7 @@ pub(super) struct Bin {
     pub slowness: f64,
     /// The time that its cores need for an iteration.
     pub load: f64,
-    pub bytes: u64,
-    /// The bytes that it would send, and receive.
+    pub bytes: u64, pub heavy: usize, /// The bytes that it would send, and receive.
     pub transfers: [u64; 2],
     pub vertices: Vec<usize>,
 }
@@ -43,8 +43,7 @@ impl Bin {
             capacity,
             slowness,
             load: 0.0,
-            bytes: 0,
-            transfers: [0; 2],
+            bytes: 0, heavy: 0, transfers: [0; 2],
             vertices: Vec::new(),
         }
     }
@@ -66,7 +65,7 @@ pub(super) struct Model {
     /// The load that the search tries to bring every bin under.
     pub ceiling: f64,
     /// The longest that one partition may take on a bin.
-    chain_max: f64,
+    chain_max: f64, pub heavy_ns: f64, pub heavy_max: usize,
     pub iteration_before_ns: f64,
     pub trail: Trail,
 }
@@ -83,7 +82,7 @@ impl Model {
             by_load: (0..bins.len()).map(|bin| (0, bin)).collect(),
             ceiling: (mean * (1.0 + TOLERANCE)).max(chain),
             chain_max: (mean * CHAIN_SHARE_MAX).max(chain),
-            iteration_before_ns: 0.0,
+            iteration_before_ns: 0.0, heavy_ns: mean * knob("HN", 0.5), heavy_max: knob("HM", 99.0) as usize,
             trail: Trail::default(),
             graph,
             items,
@@ -91,7 +90,7 @@ impl Model {
         };
         (0..model.items.len()).for_each(|vertex| model.put(vertex, model.owners[vertex]));
         model.iteration_before_ns = model.iteration_ns();
-        model.evict_long_chains();
+        model.evict_long_chains(); model.thin();
         model.trail.transfer_bytes = model.transfer_bytes();
         model
     }
@@ -134,8 +133,8 @@ impl Model {
             self.bins[item.home].transfers[0] += item.bytes;
             self.bins[to].transfers[1] += item.bytes;
         }
-        self.update(from, |bin| {
-            bin.vertices.retain(|&other| other != vertex);
+        let heavy = self.heavy(vertex); self.update(from, |bin| {
+            bin.vertices.retain(|&other| other != vertex); bin.heavy -= heavy;
             (bin.load, bin.bytes) = (bin.load - bin.burden(item.ns), bin.bytes - item.bytes);
         });
         self.put(vertex, to);
@@ -144,7 +143,7 @@ impl Model {
     fn put(&mut self, vertex: usize, to: usize) {
         let item = self.items[vertex];
         self.owners[vertex] = to;
-        self.update(to, |bin| {
+        let heavy = self.heavy(vertex); self.update(to, |bin| { bin.heavy += heavy;
             bin.vertices.push(vertex);
             (bin.load, bin.bytes) = (bin.load + bin.burden(item.ns), bin.bytes + item.bytes);
         });
@@ -160,7 +159,8 @@ impl Model {
         (0..self.items.len()).filter(|&vertex| self.owners[vertex] != self.items[vertex].home)
     }
 
-    fn evict_long_chains(&mut self) {
+    pub fn heavy(&self, v: usize) -> usize { usize::from(self.items[v].ns > self.heavy_ns) }
+fn evict_long_chains(&mut self) {
         for vertex in 0..self.items.len() {
             let suits = |&bin: &usize| {
                 let Bin { capacity, bytes, .. } = self.bins[bin];

@@ -78,7 +78,21 @@ impl Model {
         true
     }
 
-    fn step(&mut self, vertex: usize, to: usize) {
+    pub fn thin(&mut self) {
+for giver in 0..self.bins.len() {
+ while self.bins[giver].heavy > self.heavy_max {
+  let open = |&b: &usize| self.bins[b].heavy < self.heavy_max;
+  let mut partners = self.partners(giver); partners.retain(open);
+  partners.extend(self.by_load.iter().map(|x| x.1).find(open));
+  let mut best = None;
+  for p in partners { for leg in self.legs(giver, p) { if self.heavy(leg.vertex) == 1 {
+     let over = (self.bins[p].load + self.bins[p].burden(leg.ns) - self.ceiling).max(0.0) / self.bins[p].burden(leg.ns);
+     let price = leg.price + 8.0 * over;
+     if best.is_none_or(|(b, _, _)| price < b) { best = Some((price, leg.vertex, p)); } } } }
+  let Some((_, v, p)) = best else { break };
+  self.shift(v, p);
+ }}}
+fn step(&mut self, vertex: usize, to: usize) {
         self.trail.undo.push((vertex, self.owners[vertex]));
         self.shift(vertex, to);
         let (sent, received) =
@@ -111,9 +125,7 @@ impl Model {
         let has_room = |&bin: &usize| self.bins[bin].load < self.ceiling;
         let can_help = |&bin: &usize| {
             let bytes = |vertex: usize| self.bins[bin].bytes + self.items[vertex].bytes;
-            vertices
-                .iter()
-                .any(|&v| self.keeps_up(bin, v) && self.bins[bin].capacity.holds(bytes(v)))
+            vertices.iter().any(|&v| (self.heavy(v) == 0 || self.bins[bin].heavy < self.heavy_max) && self.keeps_up(bin, v) && self.bins[bin].capacity.holds(bytes(v)))
         };
         let idlest = self.by_load.iter().map(|&(_, bin)| bin).take_while(has_room).filter(can_help);
         let nearby =
@@ -149,6 +161,7 @@ impl Model {
     /// The load that a trade brings under the ceiling, over its price. Zero if it is not allowed.
     fn value(&self, giver: usize, partner: usize, give: Leg, take: Option<Leg>) -> f64 {
         let (giver, partner) = (&self.bins[giver], &self.bins[partner]);
+if self.heavy(give.vertex) > take.map_or(0, |t| self.heavy(t.vertex)) && partner.heavy >= self.heavy_max { return 0.0; }
         let (ns, bytes, price) = take.map_or((0.0, 0, 0.0), |t| (t.ns, t.bytes, t.price));
         let ns = give.ns - ns;
         let partner_load = partner.load + partner.burden(ns);

@@ -1,6 +1,7 @@
 //! Placement, seen from outside: what members are told, and what that costs.
 
 mod balance;
+mod dataflow;
 mod jobs;
 mod layout;
 mod plans;
