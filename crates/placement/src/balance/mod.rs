@@ -6,6 +6,7 @@
 //! it measures once more, since a partition's change of cost tells how fast its machines are. Each
 //! effort that comes to nothing doubles the rest before the next.
 
+mod chains;
 mod model;
 mod search;
 mod speeds;

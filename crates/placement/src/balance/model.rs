@@ -2,18 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use super::quantile;
+use super::chains::Chains;
 use super::search::Trail;
 use crate::graph::Graph;
 use crate::{Capacity, MemberId, Move, Rearrangement};
 
 /// The search aims this far above the mean. Aiming lower moves more, for less than the noise.
 const TOLERANCE: f64 = 0.01;
-/// One partition's tasks run one after another, with a wait for halos between them. So on a slow
-/// machine it may hold up the job with cores to spare, unless it fits in this share of an iteration.
-const CHAIN_SHARE_MAX: f64 = 0.8;
 
-pub fn knob(n: &str, d: f64) -> f64 { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }
 /// A partition.
 #[derive(Clone, Copy)]
 pub(super) struct Item {
@@ -31,7 +27,10 @@ pub(super) struct Bin {
     pub slowness: f64,
     /// The time that its cores need for an iteration.
     pub load: f64,
-    pub bytes: u64, pub heavy: usize, /// The bytes that it would send, and receive.
+    pub bytes: u64,
+    /// How many of its partitions are long chains.
+    pub long: u64,
+    /// The bytes that it would send, and receive.
     pub transfers: [u64; 2],
     pub vertices: Vec<usize>,
 }
@@ -43,7 +42,9 @@ impl Bin {
             capacity,
             slowness,
             load: 0.0,
-            bytes: 0, heavy: 0, transfers: [0; 2],
+            bytes: 0,
+            long: 0,
+            transfers: [0; 2],
             vertices: Vec::new(),
         }
     }
@@ -64,8 +65,7 @@ pub(super) struct Model {
     pub by_load: BTreeSet<(u64, usize)>,
     /// The load that the search tries to bring every bin under.
     pub ceiling: f64,
-    /// The longest that one partition may take on a bin.
-    chain_max: f64, pub heavy_ns: f64, pub heavy_max: usize,
+    pub chains: Chains,
     pub iteration_before_ns: f64,
     pub trail: Trail,
 }
@@ -75,14 +75,13 @@ impl Model {
     pub fn new(graph: Graph, items: Vec<Item>, bins: Vec<Bin>, floor_ns: f64) -> Self {
         let power: f64 = bins.iter().map(|bin| 1.0 / bin.burden(1.0)).sum();
         let mean = (items.iter().map(|item| item.ns).sum::<f64>() / power).max(floor_ns);
-        let usual = quantile(bins.iter().map(|bin| bin.slowness).collect(), 0.5).unwrap_or(1.0);
-        let chain = items.iter().map(|item| item.ns * usual).fold(0.0, f64::max);
+        let chains = Chains::new(&items, &bins, mean);
         let mut model = Self {
             owners: items.iter().map(|item| item.home).collect(),
             by_load: (0..bins.len()).map(|bin| (0, bin)).collect(),
-            ceiling: (mean * (1.0 + TOLERANCE)).max(chain),
-            chain_max: (mean * CHAIN_SHARE_MAX).max(chain),
-            iteration_before_ns: 0.0, heavy_ns: mean * knob("HN", 0.5), heavy_max: knob("HM", 99.0) as usize,
+            ceiling: (mean * (1.0 + TOLERANCE)).max(chains.floor),
+            chains,
+            iteration_before_ns: 0.0,
             trail: Trail::default(),
             graph,
             items,
@@ -90,16 +89,9 @@ impl Model {
         };
         (0..model.items.len()).for_each(|vertex| model.put(vertex, model.owners[vertex]));
         model.iteration_before_ns = model.iteration_ns();
-        model.evict_long_chains(); model.thin();
+        model.spread_chains();
         model.trail.transfer_bytes = model.transfer_bytes();
         model
-    }
-
-    /// How long an iteration would take at the least.
-    pub fn iteration_ns(&self) -> f64 {
-        let chains =
-            self.items.iter().zip(&self.owners).map(|(i, &bin)| i.ns * self.bins[bin].slowness);
-        self.bins.iter().map(|bin| bin.load).chain(chains).fold(1.0, f64::max)
     }
 
     /// The most that one member would send, or receive. Other pairs transfer at the same time.
@@ -118,11 +110,6 @@ impl Model {
         (Rearrangement { moves, measured: true, ..Rearrangement::default() }, members)
     }
 
-    /// Whether `bin` is fast enough for `vertex`.
-    pub fn keeps_up(&self, bin: usize, vertex: usize) -> bool {
-        self.items[vertex].ns * self.bins[bin].slowness <= self.chain_max
-    }
-
     pub fn shift(&mut self, vertex: usize, to: usize) {
         let (item, from) = (self.items[vertex], self.owners[vertex]);
         if from != item.home {
@@ -133,8 +120,9 @@ impl Model {
             self.bins[item.home].transfers[0] += item.bytes;
             self.bins[to].transfers[1] += item.bytes;
         }
-        let heavy = self.heavy(vertex); self.update(from, |bin| {
-            bin.vertices.retain(|&other| other != vertex); bin.heavy -= heavy;
+        self.bins[from].long -= u64::from(self.is_long(from, vertex));
+        self.update(from, |bin| {
+            bin.vertices.retain(|&other| other != vertex);
             (bin.load, bin.bytes) = (bin.load - bin.burden(item.ns), bin.bytes - item.bytes);
         });
         self.put(vertex, to);
@@ -143,7 +131,8 @@ impl Model {
     fn put(&mut self, vertex: usize, to: usize) {
         let item = self.items[vertex];
         self.owners[vertex] = to;
-        let heavy = self.heavy(vertex); self.update(to, |bin| { bin.heavy += heavy;
+        self.bins[to].long += u64::from(self.is_long(to, vertex));
+        self.update(to, |bin| {
             bin.vertices.push(vertex);
             (bin.load, bin.bytes) = (bin.load + bin.burden(item.ns), bin.bytes + item.bytes);
         });
@@ -157,20 +146,5 @@ impl Model {
 
     fn moved(&self) -> impl Iterator<Item = usize> {
         (0..self.items.len()).filter(|&vertex| self.owners[vertex] != self.items[vertex].home)
-    }
-
-    pub fn heavy(&self, v: usize) -> usize { usize::from(self.items[v].ns > self.heavy_ns) }
-fn evict_long_chains(&mut self) {
-        for vertex in 0..self.items.len() {
-            let suits = |&bin: &usize| {
-                let Bin { capacity, bytes, .. } = self.bins[bin];
-                self.keeps_up(bin, vertex) && capacity.holds(bytes + self.items[vertex].bytes)
-            };
-            if !self.keeps_up(self.owners[vertex], vertex)
-                && let Some(to) = self.by_load.iter().map(|&(_, bin)| bin).find(suits)
-            {
-                self.shift(vertex, to);
-            }
-        }
     }
 }

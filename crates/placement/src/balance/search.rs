@@ -21,11 +21,10 @@ const BASE_PRICE: f64 = 3.0;
 
 /// One half of a trade.
 #[derive(Clone, Copy)]
-struct Leg {
-    vertex: usize,
-    ns: f64,
-    bytes: u64,
-    price: f64,
+pub(super) struct Leg {
+    pub vertex: usize,
+    pub ns: f64,
+    pub price: f64,
 }
 
 struct Trade {
@@ -78,21 +77,7 @@ impl Model {
         true
     }
 
-    pub fn thin(&mut self) {
-for giver in 0..self.bins.len() {
- while self.bins[giver].heavy > self.heavy_max {
-  let open = |&b: &usize| self.bins[b].heavy < self.heavy_max;
-  let mut partners = self.partners(giver); partners.retain(open);
-  partners.extend(self.by_load.iter().map(|x| x.1).find(open));
-  let mut best = None;
-  for p in partners { for leg in self.legs(giver, p) { if self.heavy(leg.vertex) == 1 {
-     let over = (self.bins[p].load + self.bins[p].burden(leg.ns) - self.ceiling).max(0.0) / self.bins[p].burden(leg.ns);
-     let price = leg.price + 8.0 * over;
-     if best.is_none_or(|(b, _, _)| price < b) { best = Some((price, leg.vertex, p)); } } } }
-  let Some((_, v, p)) = best else { break };
-  self.shift(v, p);
- }}}
-fn step(&mut self, vertex: usize, to: usize) {
+    fn step(&mut self, vertex: usize, to: usize) {
         self.trail.undo.push((vertex, self.owners[vertex]));
         self.shift(vertex, to);
         let (sent, received) =
@@ -119,14 +104,11 @@ fn step(&mut self, vertex: usize, to: usize) {
         best
     }
 
-    /// Those with room, among the neighbours of `giver` and the idlest that are fast enough.
-    fn partners(&self, giver: usize) -> Vec<usize> {
+    /// Those with room, among the neighbours of `giver` and the idlest that could take something.
+    pub fn partners(&self, giver: usize) -> Vec<usize> {
         let vertices = &self.bins[giver].vertices;
         let has_room = |&bin: &usize| self.bins[bin].load < self.ceiling;
-        let can_help = |&bin: &usize| {
-            let bytes = |vertex: usize| self.bins[bin].bytes + self.items[vertex].bytes;
-            vertices.iter().any(|&v| (self.heavy(v) == 0 || self.bins[bin].heavy < self.heavy_max) && self.keeps_up(bin, v) && self.bins[bin].capacity.holds(bytes(v)))
-        };
+        let can_help = |&bin: &usize| vertices.iter().any(|&v| self.suits(bin, v, None));
         let idlest = self.by_load.iter().map(|&(_, bin)| bin).take_while(has_room).filter(can_help);
         let nearby =
             vertices.iter().flat_map(|&v| self.graph.neighbours(v)).map(|v| self.owners[v]);
@@ -138,7 +120,7 @@ fn step(&mut self, vertex: usize, to: usize) {
     }
 
     /// What could go from one bin to another. The first [`SWAP_CHOICES`] are the cheapest.
-    fn legs(&self, from: usize, to: usize) -> Vec<Leg> {
+    pub fn legs(&self, from: usize, to: usize) -> Vec<Leg> {
         let leg = |&vertex: &usize| {
             let toward =
                 |bin: usize| f64::from(u8::from(bin == from)) - f64::from(u8::from(bin == to));
@@ -148,10 +130,10 @@ fn step(&mut self, vertex: usize, to: usize) {
             }
             let item = self.items[vertex];
             let price = MOVE_PRICE * toward(item.home) + 4.0 * cut / f64::max(links, 4.0);
-            Leg { vertex, ns: item.ns, bytes: item.bytes, price }
+            Leg { vertex, ns: item.ns, price }
         };
-        let movable = self.bins[from].vertices.iter().filter(|&&vertex| self.keeps_up(to, vertex));
-        let mut legs: Vec<_> = movable.map(leg).collect();
+
+        let mut legs: Vec<_> = self.bins[from].vertices.iter().map(leg).collect();
         if legs.len() > SWAP_CHOICES {
             legs.sort_by(|a, b| (a.price, -a.ns).partial_cmp(&(b.price, -b.ns)).expect("finite"));
         }
@@ -159,19 +141,18 @@ fn step(&mut self, vertex: usize, to: usize) {
     }
 
     /// The load that a trade brings under the ceiling, over its price. Zero if it is not allowed.
-    fn value(&self, giver: usize, partner: usize, give: Leg, take: Option<Leg>) -> f64 {
-        let (giver, partner) = (&self.bins[giver], &self.bins[partner]);
-if self.heavy(give.vertex) > take.map_or(0, |t| self.heavy(t.vertex)) && partner.heavy >= self.heavy_max { return 0.0; }
-        let (ns, bytes, price) = take.map_or((0.0, 0, 0.0), |t| (t.ns, t.bytes, t.price));
-        let ns = give.ns - ns;
+    fn value(&self, from: usize, to: usize, give: Leg, take: Option<Leg>) -> f64 {
+        let (giver, partner) = (&self.bins[from], &self.bins[to]);
+        let (ns, price) =
+            take.map_or((give.ns, give.price), |t| (give.ns - t.ns, give.price + t.price));
         let partner_load = partner.load + partner.burden(ns);
         let relief = giver.burden(ns).min(giver.load - self.ceiling)
             - (partner_load - self.ceiling).max(0.0);
         let allowed = relief > self.ceiling * 1e-4
             && ns > give.ns * SWAP_DIFFERENCE_MIN
             && partner_load < giver.load
-            && partner.capacity.holds(partner.bytes + give.bytes - bytes)
-            && (bytes <= give.bytes || giver.capacity.holds(giver.bytes + bytes - give.bytes));
-        if allowed { relief / (BASE_PRICE + give.price + price).max(0.5) } else { 0.0 }
+            && self.suits(to, give.vertex, take.map(|take| take.vertex))
+            && take.is_none_or(|take| self.suits(from, take.vertex, Some(give.vertex)));
+        if allowed { relief / (BASE_PRICE + price).max(0.5) } else { 0.0 }
     }
 }

@@ -79,7 +79,7 @@ fn one_slow_machine_in_a_large_job_costs_a_small_survey() {
 
 #[test]
 fn moves_that_cannot_pay_before_the_end_are_not_made() {
-    for (iterations_left, patched) in [(500, false), (50_000, true)] {
+    for (iterations_left, patched) in [(100, false), (50_000, true)] {
         let mut run = Run::ocean(8);
         (run.partition_bytes, run.iterations_left) = (125 << 20, Some(iterations_left));
         assert_eq!(run.until(10).patches > 0, patched);
@@ -98,7 +98,9 @@ fn no_member_is_filled_beyond_its_memory() {
 #[test]
 #[ignore = "a study, not a check"]
 fn study() {
-    println!("case workers | off | at 3 s | at 60 s | goodput patches moved cut questions");
+    println!(
+        "case workers | off | at 3 s | at 60 s | goodput patches moved cut questions | efficiency by tasks"
+    );
     for case in ["static", "creep", "drift", "slow", "flat+slow", "noisy"] {
         for workers in [8, 56, 1200] {
             let mut run = Run::ocean(workers);
@@ -118,13 +120,14 @@ fn study() {
             let early = run.until(3).imbalance;
             run.until(60);
             println!(
-                "{case:9} {workers:4} | {off:.2} | {early:.3} | {:.3} | {:.3} {:2} {:4.0}% {:.2}x {:.1}",
+                "{case:9} {workers:4} | {off:.2} | {early:.3} | {:.3} | {:.3} {:2} {:4.0}% {:.2}x {:.1} | {:.3}",
                 run.imbalance,
                 run.goodput(),
                 run.patches,
                 100.0 * run.moves as f64 / partitions as f64,
                 run.job.cut() as f64 / cut as f64,
                 run.questions as f64 / f64::from(workers),
+                crate::dataflow::efficiency(&run, 100)
             );
         }
     }

@@ -7,71 +7,76 @@ use stencil_model::TopologyId;
 
 use crate::run::Run;
 
-const STAGES: u64 = 160;
+const STAGES: usize = 160;
+
+struct Partition {
+    member: usize,
+    task_us: u64,
+    neighbours: Vec<usize>,
+    /// Its place among ready tasks of one stage: long ones first, then those on a border.
+    rank: (bool, bool),
+}
+
+fn partitions(run: &Run) -> Vec<Partition> {
+    let (structure, placement) = (&run.job.structure, &run.job.placement);
+    let numbers: BTreeMap<_, _> = structure.partitions().iter().zip(0..).collect();
+    let partition = |&id| {
+        let (owner, links) = (placement.owner(id).unwrap(), structure.links(id, TopologyId(0)));
+        let share = placement.partitions(owner);
+        let typical_ms = share.iter().map(|&p| run.cost_ms(p)).sum::<f64>() / share.len() as f64;
+        let interior = links.iter().all(|link| share.contains(&link.neighbour));
+        Partition {
+            member: owner.index(),
+            task_us: (run.cost_ms(id) * 250.0) as u64,
+            neighbours: links.iter().map(|link| numbers[&link.neighbour]).collect(),
+            rank: (run.cost_ms(id) <= 1.25 * typical_ms, interior),
+        }
+    };
+    structure.partitions().iter().map(partition).collect()
+}
 
 /// The share of the time that cores are busy, when a halo between members takes `latency_us`.
-pub fn efficiency(run: &Run, latency_us: u64, order: u32) -> f64 {
-    let (structure, placement) = (&run.job.structure, &run.job.placement);
-    let ids: Vec<_> = structure.partitions().iter().copied().collect();
-    let members: BTreeMap<_, _> = placement.members().zip(0..).collect();
-    let owner: Vec<usize> = ids.iter().map(|&p| members[&placement.owner(p).unwrap()]).collect();
-    let cost: Vec<_> = ids.iter().map(|&p| (run.cost_ms(p) * 250.0) as u64).collect();
-    let links = |&p| structure.links(p, TopologyId(0)).into_iter();
-    let near: Vec<Vec<_>> = ids.iter().map(|p| links(p).map(|l| ids.binary_search(&l.neighbour).unwrap()).collect()).collect();
-    let stage_us = cost.iter().sum::<u64>() / (8 * members.len() as u64);
-    let urgency = |v: usize, stage: u64| {
-        let interior = near[v].iter().all(|&o| owner[o] == owner[v]) as u64;
-        let c = cost[v] as i64;
-        let s = (stage * stage_us) as i64;
-        Reverse((match order { 0 => s + interior as i64, 1 => s * 2 - c, 2 => s - c * 2, 3 => s - c * 4, _ => s - 8 * c }, v))
-    };
-    let mut ready = vec![BinaryHeap::new(); members.len()];
-    let mut idle = vec![8; members.len()];
-    let mut stage = vec![0; ids.len()];
-    let mut arrived = vec![[0; 4]; ids.len()];
-    // When, whose input, for which stage, and whether it frees a core.
-    let mut events = BinaryHeap::new();
-    for v in 0..ids.len() {
-        arrived[v][0] = near[v].len();
-        events.push(Reverse((v as u64 % 97, v, 0, false)));
-    }
-    let (mut dice, mut ends) = (1u64, vec![0; STAGES as usize + 1]);
-    while let Some(Reverse((now, v, s, frees))) = events.pop() {
-        let m = owner[v];
-        idle[m] += usize::from(frees);
-        arrived[v][s as usize % 4] += 1;
-        ends[s as usize] = now;
-        // No partition gets more than four steps ahead of the slowest, as a reduction steers them.
-        if s < STAGES && arrived[v][s as usize % 4] == near[v].len() + 1 {
-            (arrived[v][s as usize % 4], stage[v]) = (0, s);
-            ready[m].push(urgency(v, s));
+pub fn efficiency(run: &Run, latency_us: u64) -> f64 {
+    let (all, members) = (partitions(run), run.job.placement.members().len());
+    let (mut ready, mut idle_cores) = (vec![BinaryHeap::new(); members], vec![8; members]);
+    // For each stage, a partition waits for its own last task and for each neighbour's.
+    let mut missing: Vec<_> =
+        all.iter().map(|p| vec![p.neighbours.len() + 1; STAGES + 1]).collect();
+    missing.iter_mut().for_each(|missing| missing[0] = 1);
+    // When an input comes, to which partition, for which stage, and whether it frees a core.
+    let mut events: BinaryHeap<_> =
+        (0..all.len()).map(|p| Reverse((p as u64 % 97, p, 0, false))).collect();
+    let mut last_input_us = [0; STAGES + 1];
+    while let Some(Reverse((now, partition, stage, frees_core))) = events.pop() {
+        let member = all[partition].member;
+        idle_cores[member] += usize::from(frees_core);
+        missing[partition][stage] -= 1;
+        last_input_us[stage] = now;
+        if stage < STAGES && missing[partition][stage] == 0 {
+            ready[member].push(Reverse((stage, all[partition].rank, partition)));
         }
-        while idle[m] > 0 && let Some(Reverse((_, v))) = ready[m].pop() {
-            idle[m] -= 1;
-            dice = dice.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-            let end = now + cost[v] + (dice >> 58);
-            events.push(Reverse((end + 1, v, stage[v] + 1, true)));
-            for &o in &near[v] {
-                events.push(Reverse((end + if owner[o] == m { 0 } else { latency_us }, o, stage[v] + 1, false)));
+        while idle_cores[member] > 0
+            && let Some(Reverse((stage, _, task))) = ready[member].pop()
+        {
+            idle_cores[member] -= 1;
+            let jitter_us = (now + task as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 58;
+            let end = now + all[task].task_us + jitter_us;
+            events.push(Reverse((end + 1, task, stage + 1, true)));
+            for &other in &all[task].neighbours {
+                let delay = if all[other].member == member { 0 } else { latency_us };
+                events.push(Reverse((end + delay, other, stage + 1, false)));
             }
         }
     }
-    (stage_us * 100) as f64 / (ends[140] - ends[40]) as f64
+    let stage_us = all.iter().map(|p| p.task_us).sum::<u64>() as f64 / (8 * members) as f64;
+    stage_us * 100.0 / (last_input_us[140] - last_input_us[40]) as f64
 }
 
 #[test]
-#[ignore]
-fn flow() {
+fn hot_partitions_are_spread_so_that_cores_stay_busy() {
     for workers in [8, 56, 300] {
         let mut run = Run::ocean(workers);
-        run.real = true;
-        let cut = run.job.cut();
-        run.until(20);
-        print!("{workers:4} imb {:.3} patches {} moved {:3}% stall {:.1} cut {:.2} counts {:?} |", run.imbalance, run.patches, run.moves * 5 / workers as usize, run.stall_ms / 1e3, run.job.cut() as f64 / cut as f64, run.job.counts());
-        for latency in [100, 1000] {
-            for order in 0..5 { print!(" {:.3}", efficiency(&run, latency, order)); }
-            print!(" |");
-        }
-        println!();
+        let efficiency = efficiency(run.until(20), 100);
+        assert!(efficiency > 0.93, "{efficiency} on {workers}");
     }
 }

@@ -17,7 +17,7 @@ pub struct Run {
     pub job: Job,
     side: u32,
     /// How much costlier than the calmest a partition at the middle of a hot spot is.
-    pub heat: f64, pub real: bool, pub stall_ms: f64,
+    pub heat: f64,
     /// How far the hot spots go in a second, as a share of the grid's side.
     pub drift: f64,
     /// The most that a measurement is off by, as a share.
@@ -52,7 +52,7 @@ impl Run {
         Self {
             job,
             side,
-            heat: 4.0, real: false, stall_ms: 0.0,
+            heat: 4.0,
             drift: 0.0,
             noise: 0.02,
             slowness: BTreeMap::new(),
@@ -86,14 +86,12 @@ impl Run {
 
     /// The task time of `partition` in an iteration, at the usual speed.
     pub fn cost_ms(&self, partition: PartitionId) -> f64 {
-        if self.real { let heat: f64 = [(0.15, 0.2), (0.25, 0.8), (0.85, 0.9)].map(|c| { let d = distance(self.side, partition, c) / 0.15; 1.0 / (1.0 + d*d).powi(2) }).iter().sum();
-return 8.0 * (0.5 + 1.5 * (1.45 * heat).min(1.0)); }
-let shift = self.drift * self.now_ms / 1e3;
+        let shift = self.drift * self.now_ms / 1e3;
         let warmth = [(0.15, 0.2), (0.25, 0.8), (0.85, 0.9)].map(|(row, column)| {
-            let reach = distance(self.side, partition, (row, (column + shift) % 1.0)) / 0.3;
-            (1.0 - reach * reach).max(0.0).powi(2)
+            let reach = distance(self.side, partition, (row, (column + shift) % 1.0)) / 0.15;
+            1.45 / (1.0 + reach * reach).powi(2)
         });
-        4.0 * (1.0 + (self.heat - 1.0) * warmth.into_iter().fold(0.0, f64::max))
+        4.0 * (1.0 + (self.heat - 1.0) * warmth.iter().sum::<f64>().min(1.0))
     }
 
     fn slowness(&self, member: MemberId) -> f64 {
@@ -143,7 +141,7 @@ let shift = self.drift * self.now_ms / 1e3;
             Some(Advice::Rearrange { plan, .. }) => {
                 let patches = self.job.apply(&plan);
                 let most = patches.values().map(|p| p.arrivals.len().max(p.departures.len())).max();
-                self.stall_ms += most.unwrap() as f64 * self.partition_bytes as f64 / BYTES_PER_MS; self.now_ms += most.unwrap() as f64 * self.partition_bytes as f64 / BYTES_PER_MS;
+                self.now_ms += most.unwrap() as f64 * self.partition_bytes as f64 / BYTES_PER_MS;
                 (self.patches, self.moves) = (self.patches + 1, self.moves + plan.moves.len());
                 self.grant();
             }

@@ -15,7 +15,11 @@ use crate::engine::tape::{Amendment, Cursor, Tape, Work};
 
 /// Partitions that need a core.
 #[derive(Default)]
-pub struct ReadyQueue(BinaryHeap<Reverse<Urgency>>);
+pub struct ReadyQueue {
+    heap: BinaryHeap<Reverse<Urgency>>,
+    /// A moving average of what the partitions that were queued cost.
+    typical_ns: u64,
+}
 
 /// The least goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +28,8 @@ struct Urgency {
     runs_kernel: bool,
     /// Then the oldest.
     cursor: Cursor,
+    /// Then those that cost far more than the rest, since they have the least time to spare.
+    short: bool,
     /// Then those whose halos have the network to cross.
     interior: bool,
     id: PartitionId,
@@ -34,9 +40,12 @@ impl ReadyQueue {
         let Partition { id, cursor, .. } = *partition;
         let runs_kernel =
             tape.get(cursor).is_some_and(|step| matches!(step.work, Work::Launch(..)));
-        self.0.push(Reverse(Urgency {
+        let cost_ns = partition.luggage.load.iteration_ns();
+        self.typical_ns = self.typical_ns - self.typical_ns / 64 + cost_ns / 64;
+        self.heap.push(Reverse(Urgency {
             runs_kernel,
             cursor,
+            short: cost_ns <= self.typical_ns + self.typical_ns / 4,
             interior: !partition.feeds_others(),
             id,
         }));
@@ -45,14 +54,14 @@ impl ReadyQueue {
 
 impl Run {
     pub fn ready(&self) -> usize {
-        if self.halted { 0 } else { self.ready.0.len() }
+        if self.halted { 0 } else { self.ready.heap.len() }
     }
 
     pub fn start(&mut self, core: &mut Core) -> bool {
         if self.ready() == 0 {
             return false;
         }
-        let Some(Reverse(Urgency { id, cursor, .. })) = self.ready.0.pop() else { return false };
+        let Some(Reverse(Urgency { id, cursor, .. })) = self.ready.heap.pop() else { return false };
         let slot = self.slots.get_mut(&id).expect("a ready partition has a slot");
         let mut partition = slot.partition.take().expect("a ready partition is here");
         slot.state = State::Running(cursor, partition.load());
