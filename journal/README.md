@@ -12,3 +12,4 @@ One file for each key design decision: the problem, the options with their numbe
 - [old-disks.md](old-disks.md): why every restarted controller is treated as an old copy, and when that makes a cluster wait.
 - [checkpoint-io](checkpoint-io.md): direct I/O against the page cache; the lowest priority starves checkpoints.
 - [checkpoint-copies](checkpoint-copies.md): copysets on a ring, deletion that is safe from a deposed leader, and restart files.
+- [client.md](client.md): a statement stream that never depends on timing; dial every controller but ask one; reading a lagged reduction costs messages, not time.

@@ -58,6 +58,7 @@ impl Link {
     ) {
         let mut silence = SILENCE_MIN;
         loop {
+            let leader = connection.peer_addr();
             let (sender, receiver) = connection.split();
             tokio::select! {
                 () = self.write(sender) => {}
@@ -70,6 +71,9 @@ impl Link {
             match self.reconnect(&controllers, &open, job).await {
                 Ok(next) => connection = next,
                 Err(end) => return self.tell(|session| session.close(end)),
+            }
+            if connection.peer_addr() != leader {
+                silence = SILENCE_MIN;
             }
         }
     }

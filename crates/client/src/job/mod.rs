@@ -163,9 +163,7 @@ impl Job {
 
 impl Drop for Job {
     fn drop(&mut self) {
-        if self.finishing {
-            self.detach();
-        } else if std::thread::panicking() {
+        if std::thread::panicking() {
             self.fail("it panicked");
         } else {
             self.fail("it ended without finishing the job");
