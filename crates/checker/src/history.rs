@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stencil_model::{Iteration, Pieces, Scalar, StatementId, ValueId};
 use stencil_protocol::client::Outcome;
 use stencil_protocol::status::Event;
-use stencil_protocol::{Attempt, CheckpointId, MachineName};
+use stencil_protocol::{Attempt, CheckpointId, JobId, MachineName};
 use xxhash_rust::xxh3::Xxh3;
 
 /// One client across its reconnections. A driver that is run again is a new one.
@@ -34,6 +34,10 @@ pub enum Fact {
     Answered(String, Answer),
     /// How many times that request took effect, seen after every fault was healed.
     Applied(String, u32),
+    /// A client was told something that no fault can excuse.
+    Surprise(String),
+    /// From here on a leader lists the nodes of these machines.
+    Connected(BTreeSet<MachineName>),
     /// Something about the job of this name.
     Job(String, JobFact),
     /// The controller's traffic with one job's workers, in steady state.
@@ -55,6 +59,8 @@ pub enum Answer {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum JobFact {
+    /// Its id, which names its files.
+    Id(JobId),
     /// The reference run's answers.
     Reference(Answers),
     /// A driver is about to send statements, which bring its count to this.
@@ -80,6 +86,11 @@ pub enum JobFact {
     /// What was on the disks when this checkpoint was acknowledged. A copy that was synced, and
     /// that the test itself destroyed, counts too.
     Acknowledged(CheckpointId, Copies),
+    /// This part of a saved checkpoint is needed no longer. These machines had dropped their copies
+    /// earlier, through no doing of the test's.
+    Released(String, BTreeSet<MachineName>),
+    /// This machine gave this name to a copy that is not sound, and that the test had not touched.
+    Torn(String, MachineName),
     /// What was on the disks of the newest checkpoint, after enough calm to rebuild lost copies.
     Rebuilt(Copies),
     /// The test destroyed every copy of part of the newest checkpoint. These machines had held one.

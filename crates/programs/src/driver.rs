@@ -40,7 +40,12 @@ enum Version {
     Carried(Variable),
 }
 
-pub fn drive(program: &Program, job: &mut Job, told: &mut dyn FnMut(Answer)) -> Result<()> {
+pub fn drive(
+    program: &Program,
+    job: &mut Job,
+    told: &mut dyn FnMut(Answer),
+    goes_on: &mut dyn FnMut(&mut Job) -> Result<bool>,
+) -> Result<()> {
     let (seed, mut random) = (program.seed, stamp::random(&[program.seed]));
     let world = World::declare(program, job, &mut random)?;
     let schema = job.structure().schema();
@@ -50,6 +55,9 @@ pub fn drive(program: &Program, job: &mut Job, told: &mut dyn FnMut(Answer)) -> 
     let mut driver =
         Driver { seed, job, told, world, random, values, versions, clock: 0.0, loop_clock: None };
     for _ in 0..program.iterations {
+        if !goes_on(driver.job)? {
+            break;
+        }
         driver.perform_all(&plan)?;
         driver.job.end_iteration()?;
     }

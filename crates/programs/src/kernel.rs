@@ -11,7 +11,7 @@ use stencil_client::model::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::stamp::{self, Stamp, hash, is_member, set_of};
-use crate::{Audit, Program, WRONG_INPUT};
+use crate::{Audit, Program, WRONG_INPUT, Witness};
 
 pub const NAME: &str = "random";
 
@@ -33,8 +33,9 @@ pub fn register(registry: &mut Registry, audit: Arc<Audit>) {
     registry.add_configured(NAME, move |config| {
         let [seed, sleep_us_max]: [u64; 2] =
             bytemuck::try_pod_read_unaligned(config).map_err(|_| "bad settings")?;
-        let audit = audit.clone();
+        let (audit, witness) = (audit.clone(), Witness::new(seed));
         Ok(move |task: &mut Task<'_>| {
+            witness.see(task.iteration);
             let mut inputs = Inputs { task, seed, hash: seed, checked: 0 };
             let outcome = inputs.take_all();
             audit.count(inputs.checked, outcome.is_err());

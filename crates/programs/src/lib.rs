@@ -22,6 +22,7 @@ mod kernel;
 mod plan;
 mod script;
 mod stamp;
+mod witness;
 mod world;
 
 use std::sync::Arc;
@@ -32,6 +33,7 @@ pub use kernel::BLEND;
 pub use script::{Call, record};
 use stencil_client::model::{FieldId, Iteration, Registry, Scalar, ValueId};
 use stencil_client::{Job, Result};
+pub use witness::{FIRST_TASK, FirstTask, WITNESS, Witness};
 
 /// One random program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +67,18 @@ impl Program {
     /// Issues the whole program but its finish, and shows `told` each answer as it comes. It ends
     /// by fetching every field.
     pub fn drive(&self, job: &mut Job, told: &mut dyn FnMut(Answer)) -> Result<()> {
-        driver::drive(self, job, told)
+        self.drive_while(job, told, &mut |_| Ok(true))
+    }
+
+    /// The same, but asks `goes_on` before each iteration. If it says no, the answers are those of
+    /// the program with that many iterations.
+    pub fn drive_while(
+        &self,
+        job: &mut Job,
+        told: &mut dyn FnMut(Answer),
+        goes_on: &mut dyn FnMut(&mut Job) -> Result<bool>,
+    ) -> Result<()> {
+        driver::drive(self, job, told, goes_on)
     }
 
     /// Runs it to the end as `job`, and returns every answer.

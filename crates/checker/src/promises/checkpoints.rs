@@ -22,6 +22,13 @@ pub(super) fn check(job: &str, facts: &[&JobFact], verdict: &mut Verdict) {
             JobFact::Rebuilt(copies) => {
                 check_copies(copies, &format!("after `{job}` healed"), verdict)
             }
+            JobFact::Released(part, early) => {
+                verdict.require(Checkpoints, early.is_empty(), || {
+                    format!("{early:?} dropped {part} while `{job}` still needed it")
+                })
+            }
+            JobFact::Torn(part, machine) => verdict
+                .require(Checkpoints, false, || format!("{machine} kept {part} of `{job}` torn")),
             JobFact::Destroyed(machines) => needed.extend(machines),
             _ => {}
         }

@@ -25,6 +25,7 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
                 leaderless = false;
                 requests.values_mut().for_each(|request| request.only_leaderless = false);
             }
+            Fact::Surprise(what) => verdict.require(Requests, false, || what.clone()),
             Fact::Sent(key) => {
                 let new = Request { only_leaderless: leaderless, ..Request::default() };
                 requests.entry(key).or_insert(new).unrefused += 1;

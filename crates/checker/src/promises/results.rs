@@ -1,5 +1,7 @@
 //! Promise 1: a fault may cost time, never a right answer.
 
+use std::collections::BTreeSet;
+
 use stencil_protocol::client::Outcome;
 
 use crate::{JobFact, Promise::Results, Verdict};
@@ -14,6 +16,7 @@ pub(super) fn check(job: &str, facts: &[&JobFact], verdict: &mut Verdict) {
         return verdict.require(Results, !has_results, || format!("`{job}` has no reference run"));
     };
     let cancelled = facts.iter().any(|fact| matches!(fact, JobFact::Cancelled));
+    let mut given = BTreeSet::new();
     for fact in facts {
         match fact {
             JobFact::Value(id, got) => {
@@ -23,6 +26,7 @@ pub(super) fn check(job: &str, facts: &[&JobFact], verdict: &mut Verdict) {
                 });
             }
             JobFact::Data(label, got) => {
+                given.insert(label);
                 verdict.require(Results, answers.data.get(label) == Some(got), || {
                     format!("the data `{label}` of `{job}` differs from the reference's")
                 });
@@ -40,7 +44,7 @@ pub(super) fn check(job: &str, facts: &[&JobFact], verdict: &mut Verdict) {
     }
     if facts.iter().any(|fact| matches!(fact, JobFact::Ended(Outcome::Finished))) {
         for label in answers.data.keys() {
-            let got = facts.iter().any(|fact| matches!(fact, JobFact::Data(l, _) if l == label));
+            let got = given.contains(label);
             verdict.require(Results, got, || format!("`{job}` finished without giving `{label}`"));
         }
     }

@@ -1,0 +1,104 @@
+//! Compares a job's events with the disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stencil_checker::{Copies, JobFact};
+use stencil_client::protocol::status::{Event, EventKind};
+use stencil_client::protocol::{CheckpointId, JobId, MachineName};
+
+use super::faults::Faults;
+use super::machines::{Machines, Stay};
+use crate::disks::Pack;
+
+/// How long a leader may go on counting the copies of a machine that has died.
+const NOTICE_US: u64 = 6_000_000;
+
+pub(super) struct Evidence<'a> {
+    pub machines: &'a Machines,
+    pub faults: &'a Faults,
+    /// The nodes that a leader listed, from each time on.
+    pub connected: Vec<(u64, &'a BTreeSet<MachineName>)>,
+    pub skew_us: u64,
+    /// How many packs had three copies only if an unwatched machine held one.
+    pub trusted: u64,
+}
+
+impl Evidence<'_> {
+    /// What the disks say about each checkpoint in `events`, which are in order.
+    pub fn testify(&mut self, job: JobId, events: &[&Event]) -> Vec<JobFact> {
+        let (mut facts, mut fields) = (Vec::new(), BTreeMap::<u32, Vec<Pack>>::new());
+        for event in events {
+            let at = event.time_ms * 1000;
+            match event.kind {
+                EventKind::CheckpointSaved { checkpoint, .. } => {
+                    let written = self.written(job, checkpoint);
+                    let replaced = written.keys().filter_map(|field| fields.remove(field));
+                    facts.extend(replaced.flatten().map(|pack| self.kept(pack, at)));
+                    fields.extend(written);
+                    let packs = fields.values().flatten();
+                    let copies: Copies =
+                        packs.map(|&pack| (pack.to_string(), self.holders(pack, at))).collect();
+                    facts.push(JobFact::Acknowledged(checkpoint, copies));
+                }
+                EventKind::Finished | EventKind::Failed { .. } => {
+                    let packs = std::mem::take(&mut fields).into_values().flatten();
+                    facts.extend(packs.map(|pack| self.kept(pack, at)));
+                }
+                _ => {}
+            }
+        }
+        facts
+    }
+
+    /// By field. Every field that a checkpoint writes has a pack for each of its shards.
+    fn written(&self, job: JobId, checkpoint: CheckpointId) -> BTreeMap<u32, Vec<Pack>> {
+        let pack = |shard, field| Pack { job: job.0, checkpoint: checkpoint.0, shard, field };
+        let seen = self.machines.stays.range(pack(0, 0)..=pack(u32::MAX, u32::MAX));
+        let last = seen.clone().map(|(pack, _)| pack.shard).max().unwrap_or(0);
+        let shards = |field| (field, (0..=last).map(|shard| pack(shard, field)).collect());
+        seen.map(|(pack, _)| shards(pack.field)).collect()
+    }
+
+    fn stays(&self, pack: Pack) -> impl Iterator<Item = &Stay> {
+        self.machines.stays.get(&pack).into_iter().flatten()
+    }
+
+    fn was_damaged(&self, stay: &Stay) -> bool {
+        stay.lost_us.as_ref().is_some_and(|lost| {
+            self.faults.damaged(&stay.machine, *lost.start(), lost.end() + self.skew_us)
+        })
+    }
+
+    fn holders(&mut self, pack: Pack, at: u64) -> BTreeSet<MachineName> {
+        let counts = |stay: &&Stay| {
+            let is_there = stay.lost_us.as_ref().is_none_or(|lost| lost.end() + self.skew_us >= at);
+            stay.from_us <= at + self.skew_us && (is_there || self.was_damaged(stay))
+        };
+        let seen = self.stays(pack).filter(counts);
+        let mut holders: BTreeSet<_> = seen.map(|stay| MachineName(stay.machine.clone())).collect();
+        if holders.len() < 3 {
+            holders.extend(self.unwatched(at));
+            self.trusted += u64::from(holders.len() >= 3);
+        }
+        holders
+    }
+
+    /// The machines that may have been up at this time, and whose logs do not cover it.
+    fn unwatched(&self, at: u64) -> impl Iterator<Item = MachineName> {
+        let first = self.connected.partition_point(|(from, _)| from + NOTICE_US < at);
+        let lists = self.connected[first.saturating_sub(1)..].iter();
+        let lists = lists.take_while(move |(from, _)| *from < at + NOTICE_US);
+        let is_watched = move |name: &MachineName| self.machines.was_watched(&name.0, at);
+        lists.flat_map(|(_, names)| *names).filter(move |name| !is_watched(name)).cloned()
+    }
+
+    /// The pack was needed until this time.
+    fn kept(&self, pack: Pack, until_us: u64) -> JobFact {
+        let is_early = |stay: &&Stay| {
+            stay.lost_us.as_ref().is_some_and(|lost| lost.end() + self.skew_us < until_us)
+                && !self.was_damaged(stay)
+        };
+        let early = self.stays(pack).filter(is_early).map(|stay| MachineName(stay.machine.clone()));
+        JobFact::Released(pack.to_string(), early.collect())
+    }
+}

@@ -1,0 +1,181 @@
+//! Merges the logs of an audit into histories, and checks those.
+
+mod copies;
+mod faults;
+mod machines;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use stencil_checker::{Fact, History, JobFact, Verdict};
+use stencil_client::model::Iteration;
+use stencil_client::protocol::status::{Event, EventKind};
+use stencil_client::protocol::{Attempt, MachineName};
+use stencil_programs::{FirstTask, WRONG_INPUT};
+
+use self::copies::Evidence;
+use self::faults::Faults;
+use self::machines::Machines;
+use crate::{log, record};
+
+/// What an audit found.
+#[derive(Default)]
+pub struct Report {
+    /// The checker's.
+    pub verdict: Verdict,
+    /// How often things happened, which shows what the audit reached.
+    pub counts: BTreeMap<String, u64>,
+}
+
+/// Checks the logs in `folders`, from machines whose clocks agree within `skew_us`.
+pub fn check(folders: &[PathBuf], skew_us: u64) -> Result<Report> {
+    let (mut histories, mut machines, mut faults) =
+        (vec![], Machines::default(), Faults::default());
+    for path in folders.iter().flat_map(|folder| files_in(folder)) {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        match (name.split(['-', '.']).next(), name.rsplit('.').next()) {
+            (Some("history"), Some("jsonl")) => {
+                histories.push(History { facts: log::read(&path)? })
+            }
+            (Some("disks"), Some("jsonl")) => machines.add_file(&path)?,
+            (Some("faults"), Some("log")) => faults.add_file(&path)?,
+            _ => {}
+        }
+    }
+    ensure!(!histories.is_empty(), "there is no history-*.jsonl in {folders:?}");
+    let mut report = Report::default();
+    report.count("machines watched", machines.watched.len() as u64);
+    report.count("copies seen", machines.stays.values().map(|stays| stays.len() as u64).sum());
+    report.count("copies deleted before they could be read", machines.glimpsed);
+    faults.facts().for_each(|(_, fact)| report.count_fact(&fact));
+    report.judge(&machines_history(&machines, &faults, skew_us));
+    for mut history in histories {
+        let last = history.facts.last().map(|(_, fact)| fact);
+        ensure!(last == Some(&Fact::Fault(record::END.into())), "a recording has not ended");
+        history.facts.pop();
+        let (testimony, trusted) = testimony(&history, &machines, &faults, skew_us);
+        report.count("packs with a copy taken on trust, from an unwatched machine", trusted);
+        history.facts.extend(testimony.into_iter().map(|fact| (u64::MAX, fact)));
+        report.count_all(&history);
+        history.facts.extend(faults.facts());
+        history.facts.sort_by_key(|(at, _)| *at);
+        report.judge(&history);
+    }
+    Ok(report)
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let Ok(entries) = folder.read_dir() else { return vec![folder.to_owned()] };
+    entries.flatten().flat_map(|entry| files_in(&entry.path())).collect()
+}
+
+/// What is wrong on the machines, whichever job it concerns.
+fn machines_history(machines: &Machines, faults: &Faults, skew_us: u64) -> History {
+    let mut history = History::default();
+    let wrong = machines.printed.iter().filter(|line| line.contains(WRONG_INPUT));
+    history.about(0, "any job", JobFact::Inputs { checked: 0, wrong: wrong.cloned().collect() });
+    for (machine, pack, seen) in &machines.unsound {
+        if !faults.damaged(machine, *seen.start(), seen.end() + skew_us) {
+            let torn = JobFact::Torn(pack.to_string(), MachineName(machine.clone()));
+            history.about(*seen.end(), &format!("job {}", pack.job), torn);
+        }
+    }
+    history
+}
+
+/// What the machines saw of this history's jobs, and how many packs had to be trusted.
+fn testimony(
+    history: &History,
+    machines: &Machines,
+    faults: &Faults,
+    skew_us: u64,
+) -> (Vec<Fact>, u64) {
+    let mut evidence = Evidence { machines, faults, connected: Vec::new(), skew_us, trusted: 0 };
+    let (mut ids, mut events) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
+    for (at, fact) in &history.facts {
+        match fact {
+            Fact::Connected(nodes) => evidence.connected.push((*at, nodes)),
+            Fact::Job(name, JobFact::Id(id)) => _ = ids.insert(name, *id),
+            Fact::Job(name, JobFact::Event { event, .. }) => {
+                events.entry(name).or_default().insert(event.index, event);
+            }
+            _ => {}
+        }
+    }
+    let first_tasks: Vec<FirstTask> = machines.printed.iter().flat_map(|l| l.parse()).collect();
+    let mut facts = Vec::new();
+    for (name, id) in ids {
+        let events: Vec<_> = events.remove(name).unwrap_or_default().into_values().collect();
+        let seed = name.rsplit('-').next().and_then(|seed| seed.parse().ok());
+        let ours = first_tasks.iter().filter(|task| Some(task.seed) == seed);
+        let ran = ours.filter_map(|task| attempt_of(task, &events, skew_us));
+        let ran: Vec<_> = ran.map(|(attempt, first)| JobFact::Ran(attempt, first)).collect();
+        let all = evidence.testify(id, &events).into_iter().chain(ran);
+        facts.extend(all.map(|fact| Fact::Job(name.clone(), fact)));
+    }
+    (facts, evidence.trusted)
+}
+
+/// The attempt that a task ran in, unless that is the first. Where the clocks leave it in doubt,
+/// the later one: no checkpoint can be saved in so short a time.
+fn attempt_of(task: &FirstTask, events: &[&Event], skew_us: u64) -> Option<(Attempt, Iteration)> {
+    let before = events.iter().filter(|event| event.time_ms * 1000 <= task.at_us + skew_us);
+    let resumed = before.rev().find_map(|event| match event.kind {
+        EventKind::Resumed { attempt, .. } => Some(attempt),
+        _ => None,
+    });
+    Some((resumed?, task.iteration))
+}
+
+impl Report {
+    fn judge(&mut self, history: &History) {
+        let Verdict { violations, checked } = stencil_checker::check(history);
+        self.verdict.violations.extend(violations);
+        for (promise, count) in checked {
+            *self.verdict.checked.entry(promise).or_default() += count;
+        }
+    }
+
+    fn count(&mut self, what: &str, times: u64) {
+        *self.counts.entry(what.to_owned()).or_default() += times;
+    }
+
+    fn count_all(&mut self, history: &History) {
+        let mut counted = BTreeSet::new();
+        for (_, fact) in &history.facts {
+            match fact {
+                Fact::Job(job, JobFact::Event { event, .. })
+                    if counted.insert((job, event.index)) =>
+                {
+                    self.count(&format!("events: {}", first_word(&event.kind)), 1);
+                }
+                _ => self.count_fact(fact),
+            }
+        }
+    }
+
+    fn count_fact(&mut self, fact: &Fact) {
+        let what = match fact {
+            Fact::Fault(words) => format!("faults: {}", words.split(' ').next().unwrap_or("")),
+            Fact::Answered(_, answer) => format!("requests: {answer:?}"),
+            Fact::Job(_, JobFact::Reference(_)) => "jobs".into(),
+            Fact::Job(_, JobFact::Value(..) | JobFact::Data(..)) => "answers".into(),
+            Fact::Job(_, JobFact::Ran(..)) => "first tasks after a rollback".into(),
+            _ => return,
+        };
+        self.count(&what, 1);
+    }
+}
+
+fn first_word(kind: &EventKind) -> String {
+    format!("{kind:?}").split(' ').next().unwrap_or_default().to_owned()
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.counts.iter().try_for_each(|(what, count)| writeln!(f, "{count:>9}  {what}"))?;
+        self.verdict.fmt(f)
+    }
+}

@@ -1,0 +1,68 @@
+//! The `stencil-audit` command.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use clap::Parser;
+use stencil_faults::{check, disks, record};
+
+/// Audits a running cluster against Stencil's promises. See docs/promises.md.
+#[derive(Parser)]
+enum Command {
+    /// Load the cluster, and log what its clients send and get
+    Record {
+        /// The cluster's folder
+        #[arg(long, value_name = "DIR")]
+        cluster: PathBuf,
+        /// Where to write history-SEED.jsonl
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        /// When to stop making work. Every fault should be healed soon after
+        #[arg(long)]
+        seconds: u64,
+        #[command(flatten)]
+        load: record::Load,
+    },
+    /// Log the checkpoint copies of one node, until killed. Start it again after a power loss
+    Disks {
+        /// The node's data folder, which need not exist yet
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+        /// The node's machine name
+        #[arg(long)]
+        machine: String,
+        /// Where to append to disks-MACHINE.jsonl
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Hold the logs against the promises. Exits with 1 if one is broken
+    Check {
+        /// Searched to any depth for history-*.jsonl, disks-*.jsonl and faults*.log
+        #[arg(required = true, value_name = "DIR")]
+        folders: Vec<PathBuf>,
+        /// How far the machines' clocks may disagree
+        #[arg(long, default_value_t = 100)]
+        skew_ms: u64,
+    },
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    match Command::parse() {
+        Command::Record { cluster, out, seconds, load } => {
+            let recording = record::Recording::start(&cluster, &out, load)?;
+            std::thread::sleep(Duration::from_secs(seconds));
+            recording.finish();
+        }
+        Command::Disks { data, machine, out } => {
+            disks::watch(&data, &machine, &out, &AtomicBool::new(false))?;
+        }
+        Command::Check { folders, skew_ms } => {
+            let report = check::check(&folders, skew_ms * 1000)?;
+            println!("{report}");
+            return Ok(ExitCode::from(u8::from(!report.verdict.is_ok())));
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
