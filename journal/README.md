@@ -13,3 +13,5 @@ One file for each key design decision: the problem, the options with their numbe
 - [checkpoint-io](checkpoint-io.md): direct I/O against the page cache; the lowest priority starves checkpoints.
 - [checkpoint-copies](checkpoint-copies.md): copysets on a ring, deletion that is safe from a deposed leader, and restart files.
 - [client.md](client.md): a statement stream that never depends on timing; dial every controller but ask one; reading a lagged reduction costs messages, not time.
+- [grants.md](grants.md): grants are sized by count and run ahead by time; what the controller costs at 1,200 and 12,000 workers.
+- [recovery.md](recovery.md): a clock that stops with the leader, no stored verdicts, and whom to quarantine.
