@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""Times `up` and `down`, and how long each kind of fault holds up a job, on a local cluster.
+
+usage: outages.py STENCIL [--machines M] [--workers W] [--repeats N] [--faults NAME ...]
+"""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+
+FAULTS = {
+    "kill-leader": ("controller", signal.SIGKILL),
+    "stop-leader": ("controller", signal.SIGSTOP),
+    "kill-worker": ("worker", signal.SIGKILL),
+    "stop-worker": ("worker", signal.SIGSTOP),
+    "kill-node": ("node", signal.SIGKILL),
+    "stop-node": ("node", signal.SIGSTOP),
+}
+SETTLE_S, WATCH_S = 2, 6
+
+
+def trial(args, fault, folder):
+    def command(*words):
+        return [args.stencil, *map(str, words), "--cluster", folder, "--json"]
+
+    def ask(*words):
+        output = subprocess.run(command(*words), check=True, stdout=subprocess.PIPE).stdout
+        return [json.loads(line) for line in output.splitlines()]
+
+    def timed(*words):
+        start = time.monotonic()
+        ask(*words)
+        return round(time.monotonic() - start, 2)
+
+    result, commits, follower = {"fault": fault}, [], None
+    try:
+        shape = ["--machines", args.machines, "--workers", args.workers, "--cores", 1]
+        result["up_s"] = timed("up", *shape)
+        job = ["bench", "ring", "--grid", f"{args.machines}x{2 * args.workers}", "--kernel", "wait"]
+        job += ["--steps", 10**7, "--task-us", args.task_us, "--checkpoint-every", 1]
+        ask_job = command("submit", "--name", "j") + ["--", "stencil", *map(str, job)]
+        subprocess.run(ask_job, check=True, stdout=subprocess.DEVNULL)
+        follower = subprocess.Popen(command("events", "j", "--follow"), stdout=subprocess.PIPE)
+
+        def follow():
+            events = map(json.loads, follower.stdout)
+            commits.extend(e["time_ms"] / 1000 for e in events if e["event"] == "committed")
+
+        threading.Thread(target=follow, daemon=True).start()
+        while not commits:
+            time.sleep(0.1)
+        time.sleep(SETTLE_S)
+        role, how = FAULTS[fault]
+        processes = [p for p in ask("status")[0]["processes"] if p["role"] == role]
+        os.kill(max(reversed(processes), key=lambda p: p["leader"])["pid"], how)
+        first = len(commits) - 1
+        time.sleep(WATCH_S)
+        times = [*commits[first:], time.time()]
+        result["longest_gap_s"] = round(max(b - a for a, b in zip(times, times[1:])), 2)
+        result["rollbacks"] = sum(event["event"] == "resumed" for event in ask("events", "j"))
+    finally:
+        if follower:
+            follower.kill()
+        result["down_s"] = timed("down")
+    return result | {"load": round(os.getloadavg()[0])}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("stencil")
+    parser.add_argument("--machines", type=int, default=4)
+    parser.add_argument("--workers", type=int, default=1)
+    parser.add_argument("--task-us", type=int, default=2000)
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    args = parser.parse_args()
+    for fault in args.faults:
+        for _ in range(args.repeats):
+            with tempfile.TemporaryDirectory() as folder:
+                print(json.dumps(trial(args, fault, folder)), flush=True)
+
+
+if __name__ == "__main__":
+    main()
