@@ -6,7 +6,7 @@ PYTHON_SOURCES := python examples bench/python
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
 	cargo build --release --locked -p stencil-cli
-	$(STENCIL) bench ocean --grid 16x12 --steps 30 --task-us 1000 --checkpoint-every 1 --check
+	$(STENCIL) bench ocean --grid 16x12 --steps $$((8 * $$(nproc))) --checkpoint-every 2 --check
 
 test: lint test-rust test-python
 

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Times `up` and `down`, and how long each kind of fault holds up a job, on a local cluster.
 
+The gap between two commits includes the replay after a rollback, of up to a second's work.
+
 usage: outages.py STENCIL [--machines M] [--workers W] [--repeats N] [--faults NAME ...]
 """
 
@@ -62,6 +64,7 @@ def trial(args, fault, folder):
         time.sleep(WATCH_S)
         times = [*commits[first:], time.time()]
         result["longest_gap_s"] = round(max(b - a for a, b in zip(times, times[1:])), 2)
+        result["usual_gap_s"] = round((commits[first] - commits[0]) / max(first, 1), 2)
         result["rollbacks"] = sum(event["event"] == "resumed" for event in ask("events", "j"))
     finally:
         if follower:

@@ -18,7 +18,7 @@ use crate::{Error, Result};
 /// A process cannot die while it waits for a disk.
 const DEATH_PATIENCE: Duration = Duration::from_secs(60);
 /// The wait for dead processes to leave the process table, which in some containers they never do.
-const REAPING_PATIENCE: Duration = Duration::from_millis(300);
+const REAPING_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A row of the system's process table.
 struct Entry {

@@ -67,9 +67,11 @@ pub(crate) fn keep(program: &Program, shape: &Shape) -> Result<()> {
     let folder = tempfile::Builder::new().prefix("stencil-").tempdir();
     let folder =
         folder.map_err(|error| crate::folder::unwritable(&std::env::temp_dir(), &error))?;
+    // Orphaned workers come to this process, which reaps them sooner than the system might.
+    let _ = rustix::process::set_child_subreaper(Some(rustix::process::getpid()));
     let started = up(program, folder.path(), shape, Lifetime::ThisThread);
+    std::thread::spawn(|| while rustix::process::wait(WaitOptions::empty()).is_ok() {});
     if started.is_ok() && writeln!(io::stdout(), "{}", folder.path().display()).is_ok() {
-        std::thread::spawn(|| while rustix::process::wait(WaitOptions::empty()).is_ok() {});
         let (tell, input_closed) = tokio::sync::oneshot::channel();
         std::thread::spawn(|| tell.send(io::copy(&mut io::stdin(), &mut io::sink())));
         runtime.block_on(async {

@@ -7,8 +7,11 @@ use stencil_protocol::Term;
 
 use super::{Action, Actions, CallId, TICK_MS};
 
-/// After three missed heartbeats, the other controllers are asked.
+/// After three missed heartbeats, the other controllers are dialled.
 const SILENCE_TO_SEARCH_MS: u64 = 600;
+/// Those on standby announce a new leader unasked. Asking them too is only a backstop, and is left
+/// until an election should be over, because a thousand nodes' questions would slow it.
+const SILENCE_TO_ASK_STANDBY_MS: u64 = 1000;
 /// After this the connection itself may be the trouble, and a new one is made.
 const SILENCE_TO_HANG_UP_MS: u64 = 5000;
 /// The time for a dial or an answer. It doubles with each timeout, in case the peer is only busy.
@@ -48,6 +51,8 @@ struct Line {
     timeouts: u32,
     /// Someone said that it leads.
     hinted: bool,
+    /// It turned this node away, and hints are no reason to ask sooner.
+    rejected: bool,
 }
 
 pub(super) struct Search {
@@ -81,9 +86,10 @@ impl Search {
 
     pub fn tick(&mut self, now: u64, actions: &mut Actions) {
         let searching = self.is_searching(now);
+        let overdue = now - self.led_ms >= SILENCE_TO_ASK_STANDBY_MS;
         for line in &mut self.lines {
             line.expire(now, actions);
-            if line.is_due(now, searching) {
+            if line.is_due(now, if line.call.is_some() { overdue } else { searching }) {
                 line.ask(now, &mut self.next_call, actions);
             }
         }
@@ -120,10 +126,9 @@ impl Search {
         now: u64,
         actions: &mut Actions,
     ) {
-        let retry_ms = self.retry_time(now);
         let Some(line) = self.line(id) else { return };
         line.enter(Stage::Standby, now);
-        (line.retry_ms, line.timeouts) = (retry_ms, 0);
+        (line.retry_ms, line.timeouts) = (now + SILENCE_TO_ASK_STANDBY_MS, 0);
         if let Some(address) = hint {
             self.take_hint(address, now, actions);
         }
@@ -133,7 +138,7 @@ impl Search {
         if let Some(line) = self.line(id) {
             tracing::error!(why, "the leader does not let this node join; it will keep asking");
             line.hang_up(actions);
-            (line.retry_ms, line.tried_ms) = (now + REJECTED_RETRY_MS, None);
+            (line.retry_ms, line.rejected) = (now + REJECTED_RETRY_MS, true);
         }
     }
 
@@ -204,12 +209,12 @@ impl Line {
 
     fn is_due(&self, now: u64, searching: bool) -> bool {
         // A hint is followed once a tick at most, or two controllers that name each other would spin.
-        let hinted = self.hinted && self.tried_ms.is_some_and(|tried| tried < now);
-        self.is_free() && (hinted || ((searching || self.hinted) && now >= self.retry_ms))
+        let hinted = self.hinted && self.tried_ms != Some(now) && !self.rejected;
+        self.is_free() && (hinted || (searching && now >= self.retry_ms))
     }
 
     fn ask(&mut self, now: u64, next_call: &mut CallId, actions: &mut Actions) {
-        (self.tried_ms, self.hinted) = (Some(now), false);
+        (self.tried_ms, self.hinted, self.rejected) = (Some(now), false, false);
         if let Some(call) = self.call {
             self.enter(Stage::Asked, now);
             actions.push_back(Action::Greet(call.id));

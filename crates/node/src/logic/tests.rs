@@ -203,6 +203,7 @@ fn a_crash_with_no_leader_is_reported_to_the_next() {
     rig.node.on_closed(CallId(0));
     rig.crash_worker();
     rig.pass(100);
+    assert_eq!(rig.hear(1, ToNode::Elected("b:1".into())), [Action::Greet(CallId(1))]);
     let actions = rig.hear(1, ToNode::Welcome(Term(6)));
     assert!(matches!(actions[..], [Action::Send(CallId(1), FromNode::WorkerEnded(_))]));
 }
