@@ -55,6 +55,11 @@ impl Listener {
             None => std::future::pending().await,
         }
     }
+
+    /// Like [`accept`](Self::accept), but only if a dialer is waiting already.
+    pub fn try_accept(&mut self) -> Option<Connection> {
+        self.admitted.try_recv().ok()
+    }
 }
 
 async fn open(addr: impl ToSocketAddrs) -> io::Result<TcpListener> {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use connections::Connections;
 use stencil_consensus::{Log, Update};
-use stencil_net::{Access, Listener, Service};
+use stencil_net::{Access, Connection, Listener, Service};
 use stencil_protocol::MachineName;
 use stencil_protocol::status::{Process, Role};
 use tokio::runtime::Runtime;
@@ -107,10 +107,7 @@ async fn run(
         let mut batch = Vec::new();
         tokio::select! {
             connection = listener.accept() => {
-                match connection.service() {
-                    Service::Raft => log.serve(connection),
-                    _ => connections.add(connection),
-                }
+                admit(connection, &log, &mut connections);
                 continue;
             }
             update = updates.recv() => {
@@ -118,6 +115,10 @@ async fn run(
             }
             input = inputs.recv() => batch.extend(input),
             _ = ticks.tick() => {}
+        }
+        // All of them: after a failover every worker dials at once, and each has 3 s to be heard.
+        while let Some(connection) = listener.try_accept() {
+            admit(connection, &log, &mut connections);
         }
         batch.extend(
             std::iter::from_fn(|| updates.try_recv().ok()).map(Input::Log).take(INPUTS_MAX),
@@ -150,6 +151,13 @@ async fn run(
                 Task::Connection(conn, order) => connections.carry_out(conn, order),
             }
         }
+    }
+}
+
+fn admit(connection: Connection, log: &Log, connections: &mut Connections) {
+    match connection.service() {
+        Service::Raft => log.serve(connection),
+        _ => connections.add(connection),
     }
 }
 
