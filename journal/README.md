@@ -15,3 +15,5 @@ One file for each key design decision: the problem, the options with their numbe
 - [client.md](client.md): a statement stream that never depends on timing; dial every controller but ask one; reading a lagged reduction costs messages, not time.
 - [grants.md](grants.md): grants are sized by count and run ahead by time; what the controller costs at 1,200 and 12,000 workers.
 - [recovery.md](recovery.md): a clock that stops with the leader, no stored verdicts, and whom to quarantine.
+- [finding-the-leader.md](finding-the-leader.md): 1,200 nodes that ask who leads stop the election; let followers tell them.
+- [supervision.md](supervision.md): dead or slow, which task to blame, and leaving no process behind.

@@ -22,6 +22,7 @@ class Wishes:
     spares: int
     iterations: int | None
     checkpoint_every_ms: int | None
+    work_lost_max_ms: int
 
 
 def job_name(asked: str | None) -> str:

@@ -44,6 +44,7 @@ class Job:
         spares: How many more to hold idle, to replace lost ones.
         iterations: How many iterations to expect, for `stencil status`.
         checkpoint_every: Seconds between checkpoints; by default chosen from their measured cost.
+        work_lost_max: The most seconds of work that a failure may undo.
     """
 
     def __init__(
@@ -56,6 +57,7 @@ class Job:
         spares: int = 0,
         iterations: int | None = None,
         checkpoint_every: float | None = None,
+        work_lost_max: float = 60,
     ) -> None:
         self.name = _venue.job_name(name)
         """What the cluster calls it."""
@@ -64,7 +66,8 @@ class Job:
         if self._cluster is None:
             self._native = _native.Job.reference(self.name)
         else:
-            wishes = _venue.Wishes(self.name, workers, spares, iterations, every_ms)
+            lost_ms = round(work_lost_max * 1000)
+            wishes = _venue.Wishes(self.name, workers, spares, iterations, every_ms, lost_ms)
             self._native = self._cluster.open(wishes)
         self._launcher = Launcher(self._native)
         self._outputs: builtins.list[Output] = []

@@ -71,7 +71,8 @@ pub(crate) fn is_loopback(address: &str) -> bool {
 pub(crate) fn address_towards(controllers: &[String]) -> Result<IpAddr> {
     let routes = controllers.iter().filter_map(|to| route(preferred(to.to_socket_addrs().ok()?)?));
     let Some(address) = routes.min_by_key(IpAddr::is_loopback) else {
-        return Err(Error::bad_input(format!(
+        // Not bad input, since at boot it passes, and a service manager should try again.
+        return Err(Error::failed(format!(
             "there is no route to {}; check those names, or give --advertise",
             controllers.join(", ")
         )));

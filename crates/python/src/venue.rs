@@ -29,6 +29,7 @@ pub struct Wishes {
     spares: u32,
     iterations: Option<u64>,
     checkpoint_every_ms: Option<u64>,
+    work_lost_max_ms: u64,
 }
 
 #[pyclass]
@@ -65,6 +66,7 @@ impl Cluster {
         (spec.workers, spec.spares) = (wishes.workers, wishes.spares);
         spec.iterations = wishes.iterations.map(Iteration);
         spec.checkpoint_every_ms = wishes.checkpoint_every_ms;
+        spec.work_lost_max_ms = wishes.work_lost_max_ms;
         Ok(Job::new(&wishes.name, blocking(py, || self.cluster.open(spec))?))
     }
 

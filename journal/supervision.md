@@ -1,0 +1,45 @@
+# Telling dead from slow, and whom to blame
+
+These were settled by reasoning about faults and checked by tests. Only the last part has figures.
+
+## Silence
+
+A worker is killed after 3 s without an answer. Three things could look like that and are not:
+
+- **A long kernel.** The answer comes from a thread that does nothing else. The price is that a
+  deadlock inside the worker is not silence; `stencil why` shows it instead.
+- **No free core.** From 1.5 s the node looks at that thread in `/proc`. Runnable counts as an answer.
+- **The node's own pause.** Its clock advances at most 200 ms a tick, so time that it slept through
+  is held against nobody.
+
+## Blame
+
+Three crashes in one task fail the job, so a wrong accusation turns a fault into a lost run. Each core
+writes its task to shared memory, which the node reads after the death. Telling the node by message
+would cost a system call a task, and a report from a signal handler would miss SIGKILL.
+
+A thread that faults or calls `exit` marks its own slot, so innocent tasks on other cores are cleared.
+After a SIGKILL nobody can. Our first plan was to suspect every running task then, as that is how
+running out of memory looks. But so does an operator's `kill -9`, and with long tasks three of those
+land in the same one. So a SIGKILL counts only if the machine's count of out-of-memory kills rose
+during that worker's life. The price: a kernel that kills itself, or is killed by a user-space memory
+watchdog, is retried for ever, visibly in `stencil events`.
+
+## Leaving nothing behind
+
+Nothing has an orderly shutdown, since the disorderly one has to be right anyway.
+
+- A worker has a parent-death signal. End of input alone would leave a *stopped* worker behind.
+- A driver shares its process group with a shell that kills the group when its pipe from the node closes.
+- A temporary cluster belongs to a keeper process that waits on a pipe, so SIGKILL cleans up too.
+- `down` finds processes by their command lines and checks their start times. Files of process ids
+  would be wrong in just the cases that matter: a wiped folder, an old copy, an `up` killed halfway.
+- Controllers' ports are drawn from below the range that outgoing connections use. A port from
+  "bind to 0" could be taken by any client while its controller is down, and it could never come back.
+
+## Starting
+
+Real, release build, busy 32-core host. `up` took 0.08 to 0.36 s for 4 machines (18 runs), and 1.2 to
+1.5 s for 150 machines of 8 workers (3 runs). `down` took 0.3 and 0.7 s while it allowed dead processes
+0.3 s to leave the process table. It now allows 3 s, because that host's init reaps only every
+couple of seconds, and until then a script that checks the ids sees them as alive.
