@@ -68,7 +68,7 @@ impl Conductor {
         let awaited = run.committed_mark.value..run.sequenced.value;
         view.watermark.values.extend(report.values.into_iter().filter(|v| awaited.contains(&v.0)));
         if scene.job.spec.balance {
-            view.balancer.on_report(scene.now_ms, id, report.busy_us, report.state_bytes);
+            view.balancer.on_report(scene.now_ms, id, report.busy_us);
         }
     }
 

@@ -124,8 +124,8 @@ impl Rest {
 }
 
 impl Balancer {
-    /// Takes a member's total task time so far. Sizes come with [`Self::on_loads`].
-    pub fn on_report(&mut self, now_ms: u64, member: MemberId, busy_us: u64, _state_bytes: u64) {
+    /// Takes a member's total task time so far.
+    pub fn on_report(&mut self, now_ms: u64, member: MemberId, busy_us: u64) {
         self.watch.on_report(now_ms, member, busy_us);
     }
 

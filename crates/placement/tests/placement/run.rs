@@ -121,7 +121,7 @@ impl Run {
         self.iterations += GRANT_ITERATIONS;
         if let Some(balancer) = &mut self.balancer {
             for member in members {
-                balancer.on_report(self.now_ms as u64, member, self.busy_us[&member] as u64, 0);
+                balancer.on_report(self.now_ms as u64, member, self.busy_us[&member] as u64);
             }
         }
     }
