@@ -55,6 +55,20 @@ impl Core {
         Some((&context.schema.kernel(launch.kernel).name, self.id, self.iteration))
     }
 
+    /// Lists the workers that the task will send to, and returns about how long it will take.
+    pub fn forecast(&self, to: &mut Vec<SocketAddr>) -> std::time::Duration {
+        to.clear();
+        let (Some(p), Some(c)) = (&self.partition, &self.context) else {
+            return Default::default();
+        };
+        for &(exchange, _) in &self.sends {
+            to.extend(
+                p.links(exchange).1.iter().filter(|&&o| o != c.seat.member).map(|o| c.addresses[o]),
+            );
+        }
+        if self.launch.is_some() { p.last } else { Default::default() }
+    }
+
     /// Whether the task may send to another worker.
     pub fn feeds_others(&self) -> bool {
         !self.sends.is_empty() && self.partition.as_ref().is_some_and(|p| p.feeds_others())

@@ -30,6 +30,8 @@ pub struct Partition {
     new_routes: Routes,
     /// Whether a neighbour is on another worker.
     feeds_others: bool,
+    pub peer: u32,
+    pub last: Duration,
 }
 
 /// What a partition takes along when it moves, besides its fields.
@@ -102,6 +104,8 @@ impl Partition {
     /// Sets the routes of a partition that brought the halos of all of them.
     pub fn route(&mut self, routes: Routes, here: MemberId) {
         self.feeds_others = routes.owners.iter().flatten().any(|&owner| owner != here);
+        self.peer =
+            routes.owners.iter().flatten().filter(|&&o| o != here).map(|o| o.0).min().unwrap_or(0);
         self.routes = routes;
     }
 

@@ -82,13 +82,18 @@ impl<'a> Thread<'a> {
     /// Watches the engine and the network for a moment. Returns whether a task became ready.
     fn spin(&mut self) -> bool {
         let began = Instant::now();
+        if crate::knobs::get(&crate::knobs::MERGE_US) == 0 {
+            self.unflushed.take_all(&mut self.shared.held.lock());
+        }
         loop {
             self.unflushed.flush();
             if self.shared.has_ready_task() {
                 return true;
             }
             self.polled = Instant::now();
-            if self.polled - began > SPIN {
+            if self.polled - began
+                > Duration::from_micros(crate::knobs::get(&crate::knobs::SPIN_US))
+            {
                 return false;
             }
             self.shared.poll(&mut self.unflushed);
@@ -101,6 +106,7 @@ impl<'a> Thread<'a> {
         if self.seat != seat {
             self.seat = seat;
             self.links.clear();
+            crate::knobs::load(self.index);
         }
         if let (Some(observer), Some(seat), Some((kernel, partition, iteration))) =
             (self.observer, seat, self.core.place())
@@ -108,6 +114,11 @@ impl<'a> Thread<'a> {
             observer.begin(self.index, seat.job, kernel, partition, iteration);
         }
         let began = Instant::now();
+        let merge = Duration::from_micros(crate::knobs::get(&crate::knobs::MERGE_US));
+        if !merge.is_zero() {
+            let mine = &mut self.shared.running.lock()[self.index];
+            mine.0 = began + self.core.forecast(&mut mine.1);
+        }
         self.core.execute(|address, header, payload| {
             if let Some(link) =
                 self.links.entry(address).or_insert_with(|| self.shared.link(seat, address))
@@ -120,7 +131,41 @@ impl<'a> Thread<'a> {
         if let Some(observer) = self.observer {
             observer.end(self.index);
         }
-        self.unflushed.flush();
+        let hold = Duration::from_micros(crate::knobs::get(&crate::knobs::HOLD_US));
+        if !merge.is_zero() {
+            {
+                let mut running = self.shared.running.lock();
+                running[self.index].1.clear();
+                let long =
+                    (ended - began).as_micros() as u64 > crate::knobs::get(&crate::knobs::LONG_US);
+                let mut held = self.shared.held.lock();
+                self.unflushed.hand_over(
+                    &mut held,
+                    if long { ended } else { ended + merge },
+                    ended,
+                );
+                let mut lonely = held
+                    .extract_if(.., |(link, due)| {
+                        !running.iter().any(|(end, to)| {
+                            *end <= *due && *end + merge > ended && to.contains(&link.addr())
+                        })
+                    })
+                    .collect();
+                self.unflushed.take_all(&mut lonely);
+            }
+            self.unflushed.flush();
+        } else if hold.is_zero() {
+            self.unflushed.flush();
+        } else {
+            let long =
+                (ended - began).as_micros() as u64 > crate::knobs::get(&crate::knobs::LONG_US);
+            self.unflushed.hand_over(
+                &mut self.shared.held.lock(),
+                if long { ended } else { ended + hold },
+                ended,
+            );
+            self.unflushed.flush();
+        }
         if ended - self.polled >= POLL_INTERVAL {
             self.polled = ended;
             self.shared.poll(&mut self.unflushed);

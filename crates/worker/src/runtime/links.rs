@@ -37,6 +37,25 @@ impl Unflushed {
         }
     }
 
+    pub fn hand_over(
+        &mut self,
+        held: &mut Vec<(Arc<Link>, std::time::Instant)>,
+        due: std::time::Instant,
+        now: std::time::Instant,
+    ) {
+        for link in self.0.drain(..) {
+            match held.iter_mut().find(|(other, _)| Arc::ptr_eq(other, &link)) {
+                Some((_, earlier)) => *earlier = due.min(*earlier),
+                None => held.push((link, due)),
+            }
+        }
+        self.0.extend(held.extract_if(.., |(_, due)| *due <= now).map(|(link, _)| link));
+    }
+
+    pub fn take_all(&mut self, held: &mut Vec<(Arc<Link>, std::time::Instant)>) {
+        self.0.extend(held.drain(..).map(|(link, _)| link));
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -25,6 +25,8 @@ pub struct Shared {
     /// A copy of [`Engine::ready`], for idle cores to watch without the lock.
     ready: AtomicUsize,
     pub mesh: Mesh,
+    pub running: Mutex<Vec<(std::time::Instant, Vec<SocketAddr>)>>,
+    pub held: Mutex<Vec<(Arc<Link>, std::time::Instant)>>,
 }
 
 pub struct State {
@@ -49,6 +51,8 @@ impl Shared {
             idle: Condvar::new(),
             ready: AtomicUsize::new(0),
             mesh,
+            running: Mutex::new(vec![(std::time::Instant::now(), Vec::new()); 64]),
+            held: Mutex::default(),
         })
     }
 

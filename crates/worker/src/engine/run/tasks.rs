@@ -15,11 +15,7 @@ use crate::engine::tape::{Amendment, Cursor, Tape, Work};
 
 /// Partitions that need a core.
 #[derive(Default)]
-pub struct ReadyQueue {
-    heap: BinaryHeap<Reverse<Urgency>>,
-    /// A moving average of what the partitions that were queued cost.
-    typical_ns: u64,
-}
+pub struct ReadyQueue(BinaryHeap<Reverse<Urgency>>);
 
 /// The least goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -28,25 +24,33 @@ struct Urgency {
     runs_kernel: bool,
     /// Then the oldest.
     cursor: Cursor,
-    /// Then those that cost far more than the rest, since they have the least time to spare.
-    short: bool,
+    short: Reverse<u32>,
     /// Then those whose halos have the network to cross.
     interior: bool,
+    peer: u32,
     id: PartitionId,
 }
 
 impl ReadyQueue {
     pub fn push(&mut self, partition: &Partition, tape: &Tape) {
         let Partition { id, cursor, .. } = *partition;
+        let order = crate::knobs::get(&crate::knobs::ORDER);
         let runs_kernel =
             tape.get(cursor).is_some_and(|step| matches!(step.work, Work::Launch(..)));
-        let cost_ns = partition.luggage.load.iteration_ns();
-        self.typical_ns = self.typical_ns - self.typical_ns / 64 + cost_ns / 64;
-        self.heap.push(Reverse(Urgency {
+        self.0.push(Reverse(Urgency {
             runs_kernel,
             cursor,
-            short: cost_ns <= self.typical_ns + self.typical_ns / 4,
             interior: !partition.feeds_others(),
+            peer: if order & 1 == 1 { partition.peer } else { 0 },
+            short: Reverse(if order & 2 == 2 {
+                (((partition.luggage.load.iteration_ns()
+                    + if partition.feeds_others() { 6_000_000 } else { 0 })
+                    as f64)
+                    .log2()
+                    * 3.0) as u32
+            } else {
+                0
+            }),
             id,
         }));
     }
@@ -54,14 +58,14 @@ impl ReadyQueue {
 
 impl Run {
     pub fn ready(&self) -> usize {
-        if self.halted { 0 } else { self.ready.heap.len() }
+        if self.halted { 0 } else { self.ready.0.len() }
     }
 
     pub fn start(&mut self, core: &mut Core) -> bool {
         if self.ready() == 0 {
             return false;
         }
-        let Some(Reverse(Urgency { id, cursor, .. })) = self.ready.heap.pop() else { return false };
+        let Some(Reverse(Urgency { id, cursor, .. })) = self.ready.0.pop() else { return false };
         let slot = self.slots.get_mut(&id).expect("a ready partition has a slot");
         let mut partition = slot.partition.take().expect("a ready partition is here");
         slot.state = State::Running(cursor, partition.load());
@@ -129,6 +133,9 @@ impl Run {
         self.watermark.state_bytes += partition.bytes();
         self.watermark.busy += elapsed;
         partition.luggage.load.add(core.iteration, elapsed);
+        if core.launch.is_some() {
+            partition.last = elapsed;
+        }
         self.deliver_local_halos(&partition, core);
         if core.launch.is_some() {
             self.contribute(core.stamp.tick, &core.reductions);
