@@ -17,6 +17,12 @@ pub(crate) fn cores() -> u32 {
     std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32)
 }
 
+/// The CPUs that this process may run on.
+pub(crate) fn cpus() -> Vec<usize> {
+    let allowed = rustix::thread::sched_getaffinity(None).unwrap_or_default();
+    (0..rustix::thread::CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect()
+}
+
 /// How much state each of this many workers can hold.
 pub(crate) fn state_bytes_each(workers: u32) -> u64 {
     let system = rustix::system::sysinfo();

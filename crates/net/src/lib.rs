@@ -42,5 +42,3 @@ pub use listener::Listener;
 pub use mesh::{Event, LINK_TIMEOUT, Link, MESH_FRAME_LIMIT, Mesh};
 pub use outbox::Outbox;
 pub use socket::raise_file_limit;
-/// Under trial.
-pub static LAZY_ACKS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);

@@ -28,6 +28,8 @@ pub struct WorkerSetup {
     pub incarnation: Incarnation,
     /// How many tasks it runs at once.
     pub cores: u32,
+    /// The CPU for each core, or none to leave that to the system.
+    pub cpus: Vec<usize>,
     /// How much it may hold.
     pub memory_bytes: u64,
     /// Where it listens for other workers.

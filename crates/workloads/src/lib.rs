@@ -11,6 +11,7 @@
 //! ```
 
 mod bench;
+mod deep;
 mod mix;
 mod ocean;
 mod pace;

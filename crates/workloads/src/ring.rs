@@ -3,22 +3,24 @@
 use stencil_client::model::{Dtype, Grid, Halo, Registry, Task};
 use stencil_client::{Job, Launch, Result};
 
+use crate::deep::{STAGES, stir, window, words_in};
 use crate::mix::{MULTIPLIER, decode, digest, encode, splitmix64};
 use crate::{Pace, Size, Workload};
 
-const STAGES: u64 = 4;
 const WORDS: usize = 128;
 
 /// The ring benchmark.
 #[derive(Clone, Debug)]
 pub struct Ring {
+    /// The size of a deep state that gives checkpoints their weight, but is not in the digest.
+    pub state_mib: f64,
     size: Size,
 }
 
 impl Ring {
     /// A torus of this size.
     pub fn new(size: Size) -> Self {
-        Self { size }
+        Self { state_mib: 0.0, size }
     }
 }
 
@@ -46,13 +48,21 @@ impl Workload for Ring {
         let torus = job.grid(Grid { periodic: vec![true; 2], ..Grid::new(&[y, x]) })?;
         let block = job.array("block", Dtype::U64, &[WORDS as u64])?;
         let (start, stage) = (job.builtin("ring.start")?, job.builtin_with("ring", encode(&pace))?);
-        job.launch(&Launch::new(start).writes(block))?;
-        reached(job)?;
+        let mut start = Launch::new(start).writes(block);
         let mut launch = Launch::new(stage).writes(block).halos(block, torus).param(0_u64);
+        if self.state_mib > 0.0 {
+            let deep = job.array("deep", Dtype::U64, &[words_in(self.state_mib)])?;
+            (start, launch) = (start.writes(deep), launch.writes(deep).param(0_u64));
+        }
+        job.launch(&start)?;
+        reached(job)?;
         for step in 0..steps {
             let param = splitmix64((1 << 63) + step);
             for stage in 0..STAGES {
                 launch.params[0] = param.wrapping_add(stage).into();
+                if let Some(turn) = launch.params.get_mut(1) {
+                    *turn = (step * STAGES + stage).into();
+                }
                 job.launch(&launch)?;
             }
             job.end_iteration()?;
@@ -65,8 +75,10 @@ impl Workload for Ring {
 pub(crate) fn register(registry: &mut Registry) {
     registry.add("ring.start", |task: &mut Task<'_>| {
         let first = u64::from(task.partition.0) << 32;
-        for (word, index) in task.writes[0].as_mut_slice::<u64>().iter_mut().zip(first..) {
-            *word = splitmix64(index);
+        for field in &mut *task.writes {
+            for (word, index) in field.as_mut_slice::<u64>().iter_mut().zip(first..) {
+                *word = splitmix64(index);
+            }
         }
         Ok(())
     });
@@ -75,6 +87,11 @@ pub(crate) fn register(registry: &mut Registry) {
         Ok(move |task: &mut Task<'_>| {
             let halos: &[Halo; 4] = task.halos[0][..].try_into().map_err(|_| "it needs a torus")?;
             mix(task.writes[0].as_mut_slice(), halos, task.params[0].u64());
+            if let [_, deep] = task.writes {
+                let deep = deep.as_mut_slice();
+                let window = window(deep.len(), task.params[1].u64());
+                stir(&mut deep[window], task.params[0].u64());
+            }
             pace.pass(1.0);
             Ok(())
         })

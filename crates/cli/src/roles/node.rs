@@ -22,6 +22,10 @@ pub(crate) struct Args {
     /// Cores for each worker [default: an even share of all]
     #[arg(long, value_name = "C", value_parser = clap::value_parser!(u32).range(1..))]
     cores: Option<u32>,
+    /// Leave tasks to the system's scheduler. Otherwise, if the workers have exactly as many cores
+    /// as the machine, each core keeps to one CPU, at a priority below the network's
+    #[arg(long)]
+    no_pin: bool,
     /// The most state that each worker may hold, such as 16G [default: an even share of 45% of all]
     #[arg(long, value_name = "SIZE", value_parser = host::parse_bytes)]
     memory: Option<u64>,
@@ -48,6 +52,9 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let open = if advertise.is_loopback() { advertise } else { host::every_interface(advertise) };
     let listen = args.listen.unwrap_or(open);
     let data = args.common.settle("node", &membership)?;
+    let cores = args.cores.unwrap_or_else(|| (host::cores() / workers.max(1)).max(1));
+    let cpus = host::cpus();
+    let fills_machine = cpus.len() == workers as usize * cores as usize;
     let config = Config {
         machine: args.common.machine(),
         access: membership.access,
@@ -55,7 +62,8 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         data_dir: data.path.clone(),
         controllers: membership.controllers,
         workers,
-        cores: args.cores.unwrap_or_else(|| (host::cores() / workers.max(1)).max(1)),
+        cores,
+        cpus: if args.no_pin || !fills_machine { Vec::new() } else { cpus },
         memory_bytes: args.memory.unwrap_or_else(|| host::state_bytes_each(workers)),
         listen,
         advertise,

@@ -44,6 +44,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         name: setup.name,
         incarnation: setup.incarnation,
         cores: setup.cores,
+        cpus: setup.cpus,
         memory_bytes: setup.memory_bytes,
         listen: setup.listen,
         advertise: setup.advertise,

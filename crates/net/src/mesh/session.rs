@@ -72,9 +72,6 @@ impl<S: Side> Session<S> {
     /// A short read shows that no data is left, which saves a system call on nearly every frame.
     /// It says nothing of the stream's end, so after a `hangup` event it is not trusted.
     pub fn read(&mut self, hangup: bool) -> Result<Option<usize>, Error> {
-        if crate::LAZY_ACKS.load(std::sync::atomic::Ordering::Relaxed) == 1 {
-            socket2::SockRef::from(&self.socket).set_tcp_quickack(false)?;
-        }
         let wanted = self.read_bytes;
         let room = &mut self.incoming.room(wanted)[..wanted];
         let Some(len) = attempt(|| self.socket.read(room))? else { return Ok(None) };

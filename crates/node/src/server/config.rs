@@ -25,6 +25,8 @@ pub struct Config {
     pub workers: u32,
     /// The cores of each.
     pub cores: u32,
+    /// The CPU for each core of each worker in turn, or none to leave that to the system.
+    pub cpus: Vec<usize>,
     /// The memory of each.
     pub memory_bytes: u64,
     /// The interface to listen on.

@@ -88,10 +88,12 @@ impl Run {
 
     fn setup(&self, board: &File) -> WorkerSetup {
         let config: &Config = &self.shared.config;
+        let cpus = config.cpus.chunks(config.cores as usize).nth(self.index as usize);
         WorkerSetup {
             name: WorkerName { machine: config.machine.clone(), index: self.index },
             incarnation: self.incarnation,
             cores: config.cores,
+            cpus: cpus.unwrap_or_default().to_vec(),
             memory_bytes: config.memory_bytes,
             listen: config.worker_listen(self.index),
             advertise: config.advertise,

@@ -3,6 +3,7 @@
 use std::mem::take;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stencil_model::{
     Accumulator, Buffer, Failure, Halo, Iteration, KernelError, Launch, PartitionId, Place, Scalar,
@@ -32,6 +33,7 @@ pub struct Core {
     pub(super) params: Vec<Scalar>,
     pub(super) sends: Vec<(Exchange, Stamp)>,
     pub(super) departs_to: Option<MemberId>,
+    pub(super) slack: f32,
     /// One for each link of each send, and perhaps spare ones after those.
     pub(super) outgoing: Vec<Halo>,
     pub(super) reductions: Vec<Accumulator>,
@@ -55,23 +57,22 @@ impl Core {
         Some((&context.schema.kernel(launch.kernel).name, self.id, self.iteration))
     }
 
-    /// Lists the workers that the task will send to, and returns about how long it will take.
-    pub fn forecast(&self, to: &mut Vec<SocketAddr>) -> std::time::Duration {
-        to.clear();
-        let (Some(p), Some(c)) = (&self.partition, &self.context) else {
-            return Default::default();
-        };
-        for &(exchange, _) in &self.sends {
-            to.extend(
-                p.links(exchange).1.iter().filter(|&&o| o != c.seat.member).map(|o| c.addresses[o]),
-            );
-        }
-        if self.launch.is_some() { p.last } else { Default::default() }
+    /// The other workers that the task may send halos to.
+    pub(crate) fn destinations(&self) -> impl Iterator<Item = SocketAddr> {
+        let sender = self.partition.as_ref().filter(|_| !self.sends.is_empty());
+        let peers = sender.into_iter().flat_map(|partition| partition.peers());
+        peers.filter_map(|peer| self.context.as_ref()?.addresses.get(peer).copied())
     }
 
-    /// Whether the task may send to another worker.
-    pub fn feeds_others(&self) -> bool {
-        !self.sends.is_empty() && self.partition.as_ref().is_some_and(|p| p.feeds_others())
+    /// How long the task took last time, if it has run before.
+    pub(crate) fn forecast(&self) -> Option<Duration> {
+        let Some(launch) = &self.launch else { return Some(Duration::ZERO) };
+        self.partition.as_ref()?.luggage.load.latest(launch.kernel)
+    }
+
+    /// How long the partition can wait after a task that took `elapsed`, before it holds others up.
+    pub(crate) fn slack(&self, elapsed: Duration) -> Duration {
+        Duration::from_nanos((elapsed.as_nanos() as f32 * self.slack) as u64)
     }
 
     /// Runs the task that [`Engine::start`](crate::Engine::start) gave. `send` takes frames for

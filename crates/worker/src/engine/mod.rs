@@ -5,6 +5,7 @@ mod core;
 mod frame;
 mod handover;
 mod inbox;
+mod load;
 mod partition;
 mod run;
 mod tape;
@@ -198,7 +199,7 @@ impl Engine {
             return;
         }
         self.vacate();
-        let mut run = Box::new(Run::new(join, self.loader.clone()));
+        let mut run = Box::new(Run::new(join, self.info.cores, self.loader.clone()));
         for frame in self.waiting_room.admit(seat) {
             if let Some((header, payload)) = frame::decode(&frame) {
                 run.on_peer(header, payload);

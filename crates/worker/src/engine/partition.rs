@@ -1,17 +1,18 @@
 //! One partition's data and routes. Whoever holds it, the engine or a core, may change it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Buffer, Channel, FieldId, Halo, Iteration, Launch, Link, PartitionId, Schema, TopologyId,
+    Buffer, Channel, FieldId, Halo, Launch, Link, PartitionId, Schema, TopologyId,
 };
 use stencil_placement::{Reroute, Routes};
 use stencil_protocol::worker::PartitionLoad;
 use stencil_protocol::{Attempt, MemberId, Tick};
 
 use super::inbox::Pool;
+use super::load::Load;
 use super::tape::{Cursor, Exchange, Stamp};
 
 #[derive(Default)]
@@ -28,10 +29,8 @@ pub struct Partition {
     routes: Routes,
     /// The part of `routes` that the latest patch added.
     new_routes: Routes,
-    /// Whether a neighbour is on another worker.
-    feeds_others: bool,
-    pub peer: u32,
-    pub last: Duration,
+    /// The other members that hold its neighbours, in ascending order.
+    peers: Vec<MemberId>,
 }
 
 /// What a partition takes along when it moves, besides its fields.
@@ -72,7 +71,7 @@ impl Partition {
         *grown(&mut self.fields, field) = Some(Arc::new(contents));
     }
 
-    pub fn bytes(&self) -> u64 {
+    fn bytes(&self) -> u64 {
         self.fields.iter().flatten().map(|buffer| buffer.len() as u64).sum()
     }
 
@@ -85,8 +84,8 @@ impl Partition {
         launch.over.is_none_or(|set| self.routes.sets.binary_search(&set).is_ok())
     }
 
-    pub fn feeds_others(&self) -> bool {
-        self.feeds_others
+    pub fn peers(&self) -> &[MemberId] {
+        &self.peers
     }
 
     pub fn all_links(&self) -> &[Vec<Link>] {
@@ -103,9 +102,8 @@ impl Partition {
 
     /// Sets the routes of a partition that brought the halos of all of them.
     pub fn route(&mut self, routes: Routes, here: MemberId) {
-        self.feeds_others = routes.owners.iter().flatten().any(|&owner| owner != here);
-        self.peer =
-            routes.owners.iter().flatten().filter(|&&o| o != here).map(|o| o.0).min().unwrap_or(0);
+        let peers = routes.owners.iter().flatten().copied().filter(|&owner| owner != here);
+        self.peers = peers.collect::<BTreeSet<_>>().into_iter().collect();
         self.routes = routes;
     }
 
@@ -208,37 +206,4 @@ fn in_topology(routes: &Routes, topology: TopologyId) -> (&[Link], &[MemberId]) 
 
 fn find_link(links: &[Link], key: (stencil_model::Side, PartitionId)) -> Option<&Link> {
     links.binary_search_by_key(&key, Link::key).ok().map(|index| &links[index])
-}
-
-/// A moving average of a partition's task time in one iteration.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Load {
-    iteration: Iteration,
-    so_far_ns: u64,
-    average_ns: u64,
-    samples: u32,
-}
-
-impl Load {
-    const SAMPLES_MAX: u32 = 8;
-
-    pub fn add(&mut self, iteration: Iteration, elapsed: Duration) {
-        if iteration != self.iteration && self.so_far_ns > 0 {
-            // The second sample replaces the first, which paid for loading and for fresh memory.
-            let weight = u64::from(self.samples.clamp(1, Self::SAMPLES_MAX));
-            self.average_ns = (self.average_ns * (weight - 1) + self.so_far_ns) / weight;
-            (self.so_far_ns, self.samples) = (0, self.samples.saturating_add(1));
-        }
-        self.iteration = iteration;
-        self.so_far_ns += elapsed.as_nanos() as u64;
-    }
-
-    /// Lets measurements on a new machine replace those from the old one.
-    pub fn restart(&mut self) {
-        self.samples = 0;
-    }
-
-    pub fn iteration_ns(&self) -> u64 {
-        if self.average_ns == 0 { self.so_far_ns } else { self.average_ns }
-    }
 }

@@ -30,6 +30,8 @@ struct Thread<'a> {
     /// The links of `seat` that this thread has used; `None` if the seat was gone by then.
     links: FxHashMap<SocketAddr, Option<Arc<Link>>>,
     seat: Option<Seat>,
+    /// The workers that the current task has sent to.
+    fed: Vec<SocketAddr>,
     unflushed: Unflushed,
     polled: Instant,
 }
@@ -42,14 +44,17 @@ pub fn run(shared: &Arc<Shared>, index: usize, observer: Option<&dyn TaskObserve
         core: Core::default(),
         links: FxHashMap::default(),
         seat: None,
+        fed: Vec::new(),
         unflushed: Unflushed::default(),
         polled: Instant::now(),
     };
     let mut state = shared.lock();
     loop {
         thread.take_task(state);
-        let elapsed = thread.execute();
+        let (ended, elapsed) = thread.execute();
+        let slack = thread.core.slack(elapsed);
         state = shared.lock();
+        state.coalescer.on_ended(index, ended, slack, thread.fed.drain(..));
         state.engine.finish(&mut thread.core, elapsed);
     }
 }
@@ -61,6 +66,12 @@ impl<'a> Thread<'a> {
         loop {
             let started = state.engine.start(&mut self.core);
             self.shared.dispatch(&mut state, &mut self.unflushed);
+            let now = Instant::now();
+            if started {
+                let ends = self.core.forecast().map(|duration| now + duration);
+                state.coalescer.on_started(self.index, ends, self.core.destinations());
+            }
+            state.release_halos(now, &mut self.unflushed);
             if started {
                 self.shared.unlock_and_wake(state);
                 return self.unflushed.flush();
@@ -82,31 +93,25 @@ impl<'a> Thread<'a> {
     /// Watches the engine and the network for a moment. Returns whether a task became ready.
     fn spin(&mut self) -> bool {
         let began = Instant::now();
-        if crate::knobs::get(&crate::knobs::MERGE_US) == 0 {
-            self.unflushed.take_all(&mut self.shared.held.lock());
-        }
         loop {
             self.unflushed.flush();
             if self.shared.has_ready_task() {
                 return true;
             }
             self.polled = Instant::now();
-            if self.polled - began
-                > Duration::from_micros(crate::knobs::get(&crate::knobs::SPIN_US))
-            {
+            if self.polled - began > SPIN {
                 return false;
             }
             self.shared.poll(&mut self.unflushed);
         }
     }
 
-    /// Runs the task and sends its halos. Returns how long the task took.
-    fn execute(&mut self) -> Duration {
+    /// Runs the task and queues its halos. Returns when it ended, and how long it took.
+    fn execute(&mut self) -> (Instant, Duration) {
         let seat = self.core.seat();
         if self.seat != seat {
             self.seat = seat;
             self.links.clear();
-            crate::knobs::load(self.index);
         }
         if let (Some(observer), Some(seat), Some((kernel, partition, iteration))) =
             (self.observer, seat, self.core.place())
@@ -114,63 +119,26 @@ impl<'a> Thread<'a> {
             observer.begin(self.index, seat.job, kernel, partition, iteration);
         }
         let began = Instant::now();
-        let merge = Duration::from_micros(crate::knobs::get(&crate::knobs::MERGE_US));
-        if !merge.is_zero() {
-            let mine = &mut self.shared.running.lock()[self.index];
-            mine.0 = began + self.core.forecast(&mut mine.1);
-        }
         self.core.execute(|address, header, payload| {
             if let Some(link) =
                 self.links.entry(address).or_insert_with(|| self.shared.link(seat, address))
             {
                 wait_for_room(self.shared, link);
-                self.unflushed.push(link, &[header, payload]);
+                link.push(&[header, payload]);
+                if !self.fed.contains(&address) {
+                    self.fed.push(address);
+                }
             }
         });
         let ended = Instant::now();
         if let Some(observer) = self.observer {
             observer.end(self.index);
         }
-        let hold = Duration::from_micros(crate::knobs::get(&crate::knobs::HOLD_US));
-        if !merge.is_zero() {
-            {
-                let mut running = self.shared.running.lock();
-                running[self.index].1.clear();
-                let long =
-                    (ended - began).as_micros() as u64 > crate::knobs::get(&crate::knobs::LONG_US);
-                let mut held = self.shared.held.lock();
-                self.unflushed.hand_over(
-                    &mut held,
-                    if long { ended } else { ended + merge },
-                    ended,
-                );
-                let mut lonely = held
-                    .extract_if(.., |(link, due)| {
-                        !running.iter().any(|(end, to)| {
-                            *end <= *due && *end + merge > ended && to.contains(&link.addr())
-                        })
-                    })
-                    .collect();
-                self.unflushed.take_all(&mut lonely);
-            }
-            self.unflushed.flush();
-        } else if hold.is_zero() {
-            self.unflushed.flush();
-        } else {
-            let long =
-                (ended - began).as_micros() as u64 > crate::knobs::get(&crate::knobs::LONG_US);
-            self.unflushed.hand_over(
-                &mut self.shared.held.lock(),
-                if long { ended } else { ended + hold },
-                ended,
-            );
-            self.unflushed.flush();
-        }
         if ended - self.polled >= POLL_INTERVAL {
             self.polled = ended;
             self.shared.poll(&mut self.unflushed);
         }
-        ended - began
+        (ended, ended - began)
     }
 }
 

@@ -16,6 +16,11 @@ impl Links {
         self.0.entry(address).or_insert_with(|| mesh.link(address))
     }
 
+    /// The link to `address`, if this seat has used it.
+    pub fn existing(&self, address: SocketAddr) -> Option<&Arc<Link>> {
+        self.0.get(&address)
+    }
+
     pub fn backlogged(&self) -> Vec<Arc<Link>> {
         self.0.values().filter(|link| link.backlog() > 0).cloned().collect()
     }
@@ -32,28 +37,13 @@ pub struct Unflushed(Vec<Arc<Link>>);
 impl Unflushed {
     pub fn push(&mut self, link: &Arc<Link>, parts: &[&[u8]]) {
         link.push(parts);
+        self.add(link);
+    }
+
+    pub fn add(&mut self, link: &Arc<Link>) {
         if !self.0.iter().any(|other| Arc::ptr_eq(other, link)) {
             self.0.push(link.clone());
         }
-    }
-
-    pub fn hand_over(
-        &mut self,
-        held: &mut Vec<(Arc<Link>, std::time::Instant)>,
-        due: std::time::Instant,
-        now: std::time::Instant,
-    ) {
-        for link in self.0.drain(..) {
-            match held.iter_mut().find(|(other, _)| Arc::ptr_eq(other, &link)) {
-                Some((_, earlier)) => *earlier = due.min(*earlier),
-                None => held.push((link, due)),
-            }
-        }
-        self.0.extend(held.extract_if(.., |(_, due)| *due <= now).map(|(link, _)| link));
-    }
-
-    pub fn take_all(&mut self, held: &mut Vec<(Arc<Link>, std::time::Instant)>) {
-        self.0.extend(held.drain(..).map(|(link, _)| link));
     }
 
     pub fn is_empty(&self) -> bool {

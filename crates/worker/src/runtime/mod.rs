@@ -3,9 +3,11 @@
 //! One lock guards the engine. The threads that compute also drive the network between their
 //! tasks, as MPI ranks do, so a halo never waits for another thread to be scheduled.
 
+mod coalesce;
 mod compute;
 mod links;
 mod overstay;
+mod pin;
 mod session;
 mod shared;
 mod transfers;
@@ -35,6 +37,8 @@ pub struct Config {
     pub incarnation: Incarnation,
     /// How many tasks it runs at once.
     pub cores: u32,
+    /// The CPU for each core, or none to leave that to the system.
+    pub cpus: Vec<usize>,
     /// How much it may hold.
     pub memory_bytes: u64,
     /// Where it listens for other workers, with port 0 for any.
@@ -83,12 +87,20 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
     let mesh = Mesh::bind(config.listen, &access)?;
     let address = SocketAddr::new(config.advertise, mesh.local_addr().port());
     let info = WorkerInfo { name, incarnation, address, cores, memory_bytes };
-    let shared =
-        Shared::new(Engine::new(info, config.loader), mesh, Transfers::new(access.clone())?);
+    let shared = Shared::new(
+        Engine::new(info, config.loader),
+        cores as usize,
+        mesh,
+        Transfers::new(access.clone())?,
+    );
     let observer = Arc::new(overstay::Cores::new(cores, observer));
     for index in 0..cores as usize {
         let (shared, observer) = (shared.clone(), observer.clone());
-        spawn(format!("core-{index}"), move || compute::run(&shared, index, Some(&*observer)))?;
+        let cpu = config.cpus.get(index).copied();
+        spawn(format!("core-{index}"), move || {
+            cpu.into_iter().for_each(pin::pin);
+            compute::run(&shared, index, Some(&*observer))
+        })?;
     }
     let tended = shared.clone();
     spawn("backstop".to_owned(), move || {

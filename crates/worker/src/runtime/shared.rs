@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use stencil_net::{Event, Link, Mesh};
@@ -11,6 +11,7 @@ use stencil_protocol::Seat;
 use stencil_protocol::worker::FromWorker;
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::coalesce::Coalescer;
 use super::links::{Links, Unflushed};
 use super::transfers::Transfers;
 use crate::{Action, Engine};
@@ -25,8 +26,6 @@ pub struct Shared {
     /// A copy of [`Engine::ready`], for idle cores to watch without the lock.
     ready: AtomicUsize,
     pub mesh: Mesh,
-    pub running: Mutex<Vec<(std::time::Instant, Vec<SocketAddr>)>>,
-    pub held: Mutex<Vec<(Arc<Link>, std::time::Instant)>>,
 }
 
 pub struct State {
@@ -37,22 +36,36 @@ pub struct State {
     pub spinning: usize,
     /// Whether an idle core is asleep on the network.
     pub listening: bool,
+    pub coalescer: Coalescer,
     links: Links,
     transfers: Transfers,
 }
 
+impl State {
+    /// Adds the links whose halos should wait no longer.
+    pub fn release_halos(&mut self, now: Instant, unflushed: &mut Unflushed) {
+        let links = self.coalescer.release(now).filter_map(|address| self.links.existing(address));
+        links.for_each(|link| unflushed.add(link));
+    }
+}
+
 impl Shared {
-    pub fn new(engine: Engine, mesh: Mesh, transfers: Transfers) -> Arc<Self> {
-        let links = Links::default();
-        let state =
-            State { engine, to_leader: None, spinning: 0, listening: false, links, transfers };
+    pub fn new(engine: Engine, cores: usize, mesh: Mesh, transfers: Transfers) -> Arc<Self> {
+        let (links, coalescer) = (Links::default(), Coalescer::new(cores));
+        let state = State {
+            engine,
+            to_leader: None,
+            spinning: 0,
+            listening: false,
+            coalescer,
+            links,
+            transfers,
+        };
         Arc::new(Self {
             state: Mutex::new(state),
             idle: Condvar::new(),
             ready: AtomicUsize::new(0),
             mesh,
-            running: Mutex::new(vec![(std::time::Instant::now(), Vec::new()); 64]),
-            held: Mutex::default(),
         })
     }
 

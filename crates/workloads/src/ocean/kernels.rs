@@ -9,16 +9,14 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::cost::{HotSpots, Weather};
 use crate::Pace;
-use crate::mix::{MULTIPLIER, decode, fraction, hash, splitmix64};
+use crate::deep::{STAGES, stir, window};
+use crate::mix::{decode, fraction, hash, splitmix64};
 
-pub const STAGES: u64 = 4;
 /// A tile of water is two columns each way, which keeps a task's own work small.
 pub const COLUMNS: u64 = 2;
 /// With two columns to an edge, this makes a halo 8 KiB.
 pub const LEVELS: u64 = 512;
 pub const WIND_WORDS: u64 = 64;
-/// The deep state is rewritten once in this many steps: within a minute, at up to 60 ms a step.
-const SWEEP_STEPS: u64 = 1000;
 
 /// A tile is stored as four by four columns. These are its own,
 const INTERIOR: [Range<usize>; 2] = [5..7, 9..11];
@@ -94,13 +92,6 @@ fn take_time(config: &Config, task: &Task<'_>) {
     config.pace.pass(config.hot.cost(task.partition, weather));
 }
 
-/// The part of a deep state of `len` words that a partition's task number `turn` rewrites.
-fn window(len: usize, turn: u64) -> Range<usize> {
-    let turns = SWEEP_STEPS * STAGES;
-    let edge = |turn| (len as u64 * turn / turns) as usize;
-    edge(turn % turns)..edge(turn % turns + 1)
-}
-
 fn words(columns: &Range<usize>) -> Range<usize> {
     columns.start * LEVELS as usize..columns.end * LEVELS as usize
 }
@@ -111,26 +102,4 @@ fn absorb(hash: u64, words: &[u64]) -> u64 {
 
 fn absorb_columns(hash: u64, water: &[u64], runs: &[Range<usize>]) -> u64 {
     runs.iter().fold(hash, |hash, columns| absorb(hash, &water[words(columns)]))
-}
-
-fn stir(words: &mut [u64], inputs: u64) {
-    for word in words {
-        *word = (*word ^ inputs).wrapping_mul(MULTIPLIER).rotate_left(29);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn any_sweep_of_steps_rewrites_every_word_once() {
-        for len in [0, 7, 131_072] {
-            let mut writes = vec![0; len];
-            for turn in 123..123 + SWEEP_STEPS * STAGES {
-                writes[window(len, turn)].iter_mut().for_each(|count| *count += 1);
-            }
-            assert!(writes.iter().all(|&count| count == 1));
-        }
-    }
 }

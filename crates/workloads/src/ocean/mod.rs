@@ -11,7 +11,8 @@ use stencil_client::{FieldRef, Job, Launch, Param, Result, Value};
 
 use self::cost::HotSpots;
 pub(crate) use self::kernels::register;
-use self::kernels::{COLUMNS, Config, LEVELS, STAGES, WIND_WORDS};
+use self::kernels::{COLUMNS, Config, LEVELS, WIND_WORDS};
+use crate::deep::{STAGES, words_in};
 use crate::mix::{digest, encode, hash};
 use crate::{Pace, Size, Workload};
 
@@ -69,8 +70,7 @@ impl Ocean {
         let globe = job.masked_grid(grid, &self.sea)?;
         let shape = [u64::from(y) * COLUMNS, u64::from(x) * COLUMNS, LEVELS];
         let water = job.tiled("water", Dtype::U64, globe, &shape)?;
-        let deep =
-            job.array("deep", Dtype::U64, &[(self.state_mib * f64::from(1 << 17)) as u64])?;
+        let deep = job.array("deep", Dtype::U64, &[words_in(self.state_mib)])?;
         let wind = job.array("wind", Dtype::U64, &[WIND_WORDS])?;
         let summary = job.array("summary", Dtype::U64, &[2])?;
         let mut launch = |name| job.builtin_with(name, encode(config)).map(Launch::new);

@@ -11,7 +11,7 @@ use crate::{Context, Result};
 #[derive(clap::Subcommand)]
 pub(crate) enum Bench {
     /// Equal tasks on a torus, with 1 KiB halos
-    Ring(workload::Args),
+    Ring(workload::RingArgs),
     /// A job shaped like an ocean model: coasts, uneven tasks, 8 KiB halos, reductions
     Ocean(workload::OceanArgs),
     /// Check a cluster against the reference run, with random programs

@@ -61,8 +61,19 @@ pub(crate) struct OceanArgs {
     common: Args,
 }
 
-pub(crate) fn ring(args: Args, context: &Context) -> Result<()> {
-    run(Ring::new(args.grid), &args, context)
+#[derive(clap::Args)]
+pub(crate) struct RingArgs {
+    /// More state for each partition, which is rewritten and checkpointed, but not in the digest
+    #[arg(long, value_name = "MIB", default_value_t = 0.0, value_parser = amount)]
+    state_mib: f64,
+    #[command(flatten)]
+    common: Args,
+}
+
+pub(crate) fn ring(args: RingArgs, context: &Context) -> Result<()> {
+    let mut ring = Ring::new(args.common.grid);
+    ring.state_mib = args.state_mib;
+    run(ring, &args.common, context)
 }
 
 pub(crate) fn ocean(args: OceanArgs, context: &Context) -> Result<()> {

@@ -5,6 +5,7 @@
 
 mod explain;
 mod moves;
+mod ready;
 mod reduce;
 mod retire;
 mod slot;
@@ -22,14 +23,15 @@ use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, Grant, Join, Trouble};
 use stencil_protocol::{PackId, Position, Seat, Tick};
 
+use self::ready::ReadyQueue;
 use self::reduce::Reduction;
 use self::retire::Watermark;
 use self::slot::Slot;
-use self::tasks::ReadyQueue;
 use self::unroll::Unroller;
 use super::Action;
 use super::context::Context;
 use super::inbox::Pool;
+use super::load::Burden;
 use super::tape::{Stamp, Tape};
 use super::values::Values;
 
@@ -47,6 +49,7 @@ pub struct Run {
     woken: Vec<PartitionId>,
     reductions: BTreeMap<Tick, Reduction>,
     pool: Pool,
+    burden: Burden,
     watermark: Watermark,
     /// `None` until the checkpoint has been read; then what partitions have not yet claimed of it.
     restored: Option<BTreeMap<PartitionId, Vec<(FieldId, Buffer)>>>,
@@ -57,7 +60,7 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(join: Join, loader: Arc<dyn KernelLoader>) -> Self {
+    pub fn new(join: Join, cores: u32, loader: Arc<dyn KernelLoader>) -> Self {
         let Join { seat, position, schema, templates, restore } = join;
         let restores = !restore.is_empty();
         Self {
@@ -71,6 +74,7 @@ impl Run {
             woken: Vec::new(),
             reductions: BTreeMap::new(),
             pool: Pool::default(),
+            burden: Burden::new(cores),
             watermark: Watermark::new(position),
             restored: (!restores).then(BTreeMap::new),
             troubles: Vec::new(),

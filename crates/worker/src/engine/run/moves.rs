@@ -101,7 +101,7 @@ impl Run {
             }
             partition.relink(next.arrival.routes, here);
         }
-        self.watermark.state_bytes += partition.bytes();
+        self.burden.add(partition.load());
         (slot.state, slot.partition) = (State::Woken, Some(partition));
         self.woken.push(id);
     }

@@ -18,7 +18,6 @@ const FETCH_PART_BYTES: usize = 8 << 20;
 pub struct Watermark {
     pub done: Position,
     pub busy: Duration,
-    pub state_bytes: u64,
     unreported: Vec<(ValueId, Scalar)>,
     /// Reported, but to a leader that may yet fail before it logs them.
     unlogged: VecDeque<(ValueId, Scalar)>,
@@ -26,13 +25,7 @@ pub struct Watermark {
 
 impl Watermark {
     pub fn new(done: Position) -> Self {
-        Self {
-            done,
-            busy: Duration::ZERO,
-            state_bytes: 0,
-            unreported: Vec::new(),
-            unlogged: VecDeque::new(),
-        }
+        Self { done, busy: Duration::ZERO, unreported: Vec::new(), unlogged: VecDeque::new() }
     }
 
     pub fn forget_values_below(&mut self, logged: ValueId) {
@@ -90,8 +83,8 @@ impl Run {
     }
 
     fn report(&mut self, values: Vec<(ValueId, Scalar)>) {
-        let Watermark { done, busy, state_bytes, .. } = self.watermark;
-        let busy_us = busy.as_micros() as u64;
+        let Watermark { done, busy, .. } = self.watermark;
+        let (busy_us, state_bytes) = (busy.as_micros() as u64, self.burden.state_bytes);
         self.tell(FromWorker::Report(Report {
             seat: self.seat(),
             done,

@@ -1,71 +1,26 @@
 //! Hands ready partitions to cores, and takes them back.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stencil_model::{Halo, PartitionId};
+use stencil_model::Halo;
 
 use super::Run;
 use super::slot::State;
 use crate::engine::Core;
 use crate::engine::partition::Partition;
-use crate::engine::tape::{Amendment, Cursor, Tape, Work};
-
-/// Partitions that need a core.
-#[derive(Default)]
-pub struct ReadyQueue(BinaryHeap<Reverse<Urgency>>);
-
-/// The least goes first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Urgency {
-    /// Sends and moves come before kernels: they are short, and others wait for them.
-    runs_kernel: bool,
-    /// Then the oldest.
-    cursor: Cursor,
-    short: Reverse<u32>,
-    /// Then those whose halos have the network to cross.
-    interior: bool,
-    peer: u32,
-    id: PartitionId,
-}
-
-impl ReadyQueue {
-    pub fn push(&mut self, partition: &Partition, tape: &Tape) {
-        let Partition { id, cursor, .. } = *partition;
-        let order = crate::knobs::get(&crate::knobs::ORDER);
-        let runs_kernel =
-            tape.get(cursor).is_some_and(|step| matches!(step.work, Work::Launch(..)));
-        self.0.push(Reverse(Urgency {
-            runs_kernel,
-            cursor,
-            interior: !partition.feeds_others(),
-            peer: if order & 1 == 1 { partition.peer } else { 0 },
-            short: Reverse(if order & 2 == 2 {
-                (((partition.luggage.load.iteration_ns()
-                    + if partition.feeds_others() { 6_000_000 } else { 0 })
-                    as f64)
-                    .log2()
-                    * 3.0) as u32
-            } else {
-                0
-            }),
-            id,
-        }));
-    }
-}
+use crate::engine::tape::{Amendment, Cursor, Work};
 
 impl Run {
     pub fn ready(&self) -> usize {
-        if self.halted { 0 } else { self.ready.0.len() }
+        if self.halted { 0 } else { self.ready.len() }
     }
 
     pub fn start(&mut self, core: &mut Core) -> bool {
         if self.ready() == 0 {
             return false;
         }
-        let Some(Reverse(Urgency { id, cursor, .. })) = self.ready.0.pop() else { return false };
+        let Some((id, cursor)) = self.ready.pop() else { return false };
         let slot = self.slots.get_mut(&id).expect("a ready partition has a slot");
         let mut partition = slot.partition.take().expect("a ready partition is here");
         slot.state = State::Running(cursor, partition.load());
@@ -76,6 +31,7 @@ impl Run {
         let step = self.tape.get(cursor).expect("a ready partition is at a step");
         (core.id, core.stamp, core.iteration) = (id, step.stamp, step.iteration);
         (core.launch, core.departs_to) = (None, None);
+        core.slack = self.burden.slack(&partition.luggage.load);
         core.sends.clear();
         match &step.work {
             Work::Launch(launch, params) => {
@@ -104,7 +60,7 @@ impl Run {
         let State::Running(cursor, before) = self.slots[&core.id].state else {
             unreachable!("only a running partition finishes");
         };
-        self.watermark.state_bytes -= before.state_bytes;
+        self.burden.remove(before);
         match core.partition.take() {
             Some(partition) => self.take_back(partition, core, elapsed),
             None => {
@@ -130,12 +86,10 @@ impl Run {
     }
 
     fn take_back(&mut self, mut partition: Box<Partition>, core: &mut Core, elapsed: Duration) {
-        self.watermark.state_bytes += partition.bytes();
+        let kernel = core.launch.as_ref().map(|launch| launch.kernel);
+        partition.luggage.load.add(core.iteration, kernel, elapsed);
+        self.burden.add(partition.load());
         self.watermark.busy += elapsed;
-        partition.luggage.load.add(core.iteration, elapsed);
-        if core.launch.is_some() {
-            partition.last = elapsed;
-        }
         self.deliver_local_halos(&partition, core);
         if core.launch.is_some() {
             self.contribute(core.stamp.tick, &core.reductions);

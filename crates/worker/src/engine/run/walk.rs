@@ -34,13 +34,13 @@ impl Run {
             Stop::Wait(state) => {
                 match state {
                     State::Parked => self.parked.push(id),
-                    State::Ready => self.ready.push(&partition, &self.tape),
+                    State::Ready => self.ready.push(&partition, &self.tape, &self.burden),
                     _ => {}
                 }
                 (slot.state, slot.partition) = (state, Some(partition));
             }
             Stop::Removed => {
-                self.watermark.state_bytes -= partition.bytes();
+                self.burden.remove(partition.load());
                 self.count_passed(partition.cursor);
                 self.on_departed(id);
             }
@@ -109,9 +109,9 @@ impl Run {
             }
             Work::Upload(field, pieces) => {
                 if let Ok(index) = pieces.binary_search_by_key(&id, |&(partition, _)| partition) {
-                    self.watermark.state_bytes -= partition.bytes();
+                    self.burden.remove(partition.load());
                     partition.set_field(*field, schema.import(*field, id, &pieces[index].1));
-                    self.watermark.state_bytes += partition.bytes();
+                    self.burden.add(partition.load());
                 }
             }
             Work::Fetch(fetch) => {
