@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""Finds how short a task can be: the ring's efficiency on 16 cores of this host, by task length.
+
+METG is the task length at which efficiency falls to 50%. Every run's digest is checked against the
+reference. A rival is any command with {grid}, {task_us} and {steps} in it that runs the same
+workload on 16 cores and prints a JSON line with `efficiency`, `tasks_per_s` and `digest`.
+"""
+
+import argparse
+import contextlib
+import itertools
+import json
+import math
+import shlex
+import subprocess
+import tempfile
+
+CORES = 16
+# The grid, and the workers and cores that share it. With one core a worker, every halo that leaves
+# a core goes through a socket.
+SHAPES = {"2x8": ("8x5", 2, 8), "16x1": ("8x6", 16, 1)}
+LENGTHS_US = [2000, 400, 200, 100, 50, 32, 20, 13, 8, 5, 3]
+STEPS_MAX = 20_000
+
+
+def run(command):
+    return json.loads(subprocess.run(command, check=True, capture_output=True).stdout.splitlines()[-1])
+
+
+@contextlib.contextmanager
+def cluster(stencil, workers, cores):
+    """Yields the command for one run on a fresh cluster."""
+    with tempfile.TemporaryDirectory() as folder:
+        where = ["--cluster", folder, "--json"]
+        run([stencil, "up", *where, "--machines", str(workers), "--cores", str(cores)])
+        try:
+            options = "--grid {grid} --task-us {task_us} --steps {steps}".split()
+            yield [stencil, "bench", "ring", *where, *options]
+        finally:
+            subprocess.run([stencil, "down", *where], check=True, capture_output=True)
+
+
+def crossing(curve, level):
+    """The task length at which efficiency first falls below `level`, on a log scale."""
+    for (long, high), (short, low) in itertools.pairwise(curve.items()):
+        if high >= level > low:
+            return round(short * (long / short) ** ((level - low) / (high - low)), 1)
+    return None
+
+
+def sweep(args, system, shape, command):
+    grid = SHAPES[shape][0]
+    tasks_per_step = 4 * math.prod(map(int, grid.split("x")))
+
+    def measure(task_us, steps):
+        result = run([word.format(grid=grid, task_us=task_us, steps=steps) for word in command])
+        options = ["--reference", "--json", "--grid", grid, "--steps", str(steps)]
+        if result["digest"] != run([args.stencil, "bench", "ring", *options])["digest"]:
+            raise SystemExit(f"{system} gave a wrong digest")
+        return result
+
+    rate, curve = measure(0, 3000)["tasks_per_s"], {}
+    for task_us in LENGTHS_US:
+        step_s = tasks_per_step * (1 / rate + task_us / 1e6 / CORES)
+        steps = min(STEPS_MAX, round(args.seconds * (4 if task_us >= 1000 else 1) / step_s))
+        curve[task_us] = round(measure(task_us, steps)["efficiency"], 4)
+        if curve[task_us] < 0.5:
+            break
+    found = {"metg_us": crossing(curve, 0.5), "keeps_90_us": crossing(curve, 0.9)}
+    result = {"system": system, "shape": shape, **found, "empty_tasks_per_s": round(rate)}
+    print(json.dumps({**result, "efficiency": curve}, separators=(",", ":")), flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("stencil", help="the stencil binary")
+    parser.add_argument("--shapes", nargs="+", default=list(SHAPES), choices=list(SHAPES))
+    parser.add_argument("--seconds", type=float, default=1.0, help="the length of a run")
+    parser.add_argument("--rival", nargs=2, action="append", default=[], metavar=("NAME", "COMMAND"))
+    args = parser.parse_args()
+    for shape in args.shapes:
+        with cluster(args.stencil, *SHAPES[shape][1:]) as command:
+            sweep(args, "stencil", shape, command)
+        for name, command in args.rival:
+            sweep(args, name, shape, shlex.split(command))
+
+
+if __name__ == "__main__":
+    main()
