@@ -225,3 +225,13 @@ fn a_driver_that_lost_the_cluster_is_run_again() {
     rig.node.on_driver_ended(JobId(1), refused);
     assert_eq!(rig.drain(), report(DriverEnd::Killed));
 }
+
+#[test]
+fn a_node_that_is_turned_away_asks_only_once_a_second() {
+    let mut rig = Rig::led();
+    rig.hear(0, ToNode::Rejected("the name is taken".into()));
+    let is_redial = |action: &Action| matches!(action, Action::Dial(_, to) if to == "a:1");
+    let hint = |node: &mut Node| node.on_message(CallId(1), ToNode::Elected("a:1".into()));
+    assert_eq!(count(&rig.pass_with(900, hint), is_redial), 0);
+    assert_eq!(count(&rig.pass(200), is_redial), 1);
+}
