@@ -1,14 +1,14 @@
 STENCIL := target/release/stencil
 PYTHON_SOURCES := python examples bench/python
 
-.PHONY: demo test lint test-rust test-slurm toolchain test-python python gfortran
+.PHONY: demo test lint test-rust test-planted test-slurm toolchain test-python python gfortran
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
 	cargo build --release --locked -p stencil-cli
 	$(STENCIL) bench ocean --grid 16x12 --steps $$((8 * $$(nproc))) --checkpoint-every 2 --check
 
-test: lint test-rust test-python
+test: lint test-rust test-python test-planted
 
 lint: toolchain
 	cargo fmt --all --check
@@ -37,6 +37,10 @@ python: toolchain gfortran .venv/ready
 gfortran:
 	@command -v gfortran >/dev/null || { apt-get update -q && apt-get install -qy gfortran; } || \
 		{ echo "Install gfortran first"; exit 1; }
+
+# Plants five bugs in a copy of the tree, and shows that the simulator finds each.
+test-planted: toolchain
+	crates/sim/planted-bugs.sh
 
 # Needs root, and installs Debian's Slurm. So it is not part of `test`.
 test-slurm: toolchain

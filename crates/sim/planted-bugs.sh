@@ -1,0 +1,87 @@
+#!/usr/bin/env bash
+# Shows that the simulator's checks can fail. Each bug is planted in a copy of the tree, and random
+# seeds must then report the promise that it breaks. Usage: planted-bugs.sh [BUG...]
+set -euo pipefail
+
+root=$(cd "$(dirname "$0")/../.." && pwd)
+export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$root/target}
+copy=$CARGO_TARGET_DIR/planted
+
+no_stamp_check() {
+    expected='read wrong inputs'
+    plant worker/src/engine/mod.rs 'if run.seat() == header.to' \
+        'if run.seat().job == header.to.job && run.seat().attempt >= header.to.attempt'
+    plant worker/src/engine/run/mod.rs 'Stamp { attempt: to.attempt, epoch,' \
+        'Stamp { attempt: self.seat().attempt, epoch: Default::default(),'
+    plant worker/src/engine/run/unroll.rs 'attempt, epoch, tick: Tick {' \
+        'attempt, epoch: Default::default(), tick: Tick {'
+}
+
+# It goes on saying three, so only a look at the disks can tell.
+acknowledge_at_two_copies() {
+    expected='was synced only on'
+    plant checkpoint/src/inventory/copies.rs '>= COPIES' '>= 2'
+    plant checkpoint/src/inventory/mod.rs 'entry.holders.len() >= COPIES' 'entry.holders.len() >= 2'
+    plant checkpoint/src/inventory/mod.rs 'fewest.unwrap_or(COPIES) as u32' '3'
+}
+
+no_sync() {
+    expected='was synced only on'
+    plant checkpoint/src/store/writer.rs 'self.disk.sync(&mut writer.file)?;' ''
+}
+
+# Every other checkpoint is announced, and recovery goes on using the one before.
+resume_from_the_older_checkpoint() {
+    expected='resumed from iteration'
+    plant controller/src/state/checkpoints.rs 'if !self.manifest.acknowledge(checkpoint) {' '
+        if self.saved.is_some() && checkpoint.0 % 2 == 0 {
+            self.manifest.abandon(checkpoint);
+            let saved = EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy };
+            return self.events.push(cx.time_ms, cut.mark.iteration, saved);
+        }
+        if !self.manifest.acknowledge(checkpoint) {'
+}
+
+announce_a_replayed_iteration() {
+    expected='announced iteration'
+    plant controller/src/state/commit.rs 'mark.statement <= self.committed.statement' \
+        'mark.statement == self.committed.statement'
+}
+
+# plant FILE OLD NEW
+plant() {
+    local file=$copy/crates/$1 text
+    text=$(<"$file")
+    if [[ $text != *"$2"* ]]; then
+        echo "crates/$1 no longer has \`$2\`; plant the same bug in the new code, in $0" >&2
+        exit 2
+    fi
+    printf '%s\n' "${text//"$2"/"$3"}" >"$file"
+    planted+=("$1")
+}
+
+# The copy has a version and a program name of its own. So it shares the compiled libraries of the
+# real tree, and can never be taken for it.
+rm -rf "$copy"
+mkdir -p "$copy"
+cp -R "$root/Cargo.lock" "$root/crates" "$copy"
+sed 's/^version = ".*"/version = "0.0.0-planted"/' "$root/Cargo.toml" >"$copy/Cargo.toml"
+printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/crates/sim/Cargo.toml"
+
+[[ $# -gt 0 ]] || set -- no_stamp_check acknowledge_at_two_copies no_sync \
+    resume_from_the_older_checkpoint announce_a_replayed_iteration
+for bug; do
+    planted=()
+    "$bug"
+    cargo build --manifest-path "$copy/Cargo.toml" --bin planted-sim -p stencil-sim 2>"$copy/log" ||
+        { cat "$copy/log" >&2; exit 2; }
+    "$CARGO_TARGET_DIR/debug/planted-sim" 0 --count 2000 --failures-max 12 >"$copy/log" 2>&1 || true
+    if ! found=$(grep -m 1 -F "$expected" "$copy/log"); then
+        tail -n 30 "$copy/log" >&2
+        echo "MISSED $bug: no seed reported \"$expected\"" >&2
+        exit 1
+    fi
+    printf 'caught %s (%s)\n    %s\n' "$bug" "$(tail -n 1 "$copy/log")" "${found:0:200}"
+    for file in "${planted[@]}"; do cp "$root/crates/$file" "$copy/crates/$file"; done
+done
+rm -rf "$copy"
