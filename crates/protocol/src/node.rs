@@ -92,8 +92,10 @@ pub struct WorkerEnd {
 /// How a driver ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DriverEnd {
-    /// By a signal, so running it again may work.
+    /// From outside, which says nothing against it.
     Killed,
+    /// By a signal that it may have caused, in these words. Running it again may work.
+    Crashed(String),
     /// By itself, with this code and the end of its output.
     Exited(i32, String),
 }

@@ -89,8 +89,8 @@ impl Host {
 impl Network {
     fn carries(&self, from: Host, to: Host, is_mesh: bool) -> bool {
         let is_cut = |mesh_only| self.cuts.contains_key(&(from, to, mesh_only));
-        !(self.down.contains(&from) || self.down.contains(&to) || is_cut(false))
-            && !(is_mesh && is_cut(true))
+        let is_down = self.down.contains(&from) || self.down.contains(&to);
+        !(is_down || is_cut(false) || (is_mesh && is_cut(true)))
     }
 
     /// Whether two hosts can hold a conversation.

@@ -59,6 +59,8 @@ impl Sweep {
         problems.dedup_by(|a, b| words(a).eq(words(b)));
         problems.truncate(PROBLEMS_MAX);
         if !problems.is_empty() {
+            // At once, since a long sweep may be interrupted.
+            eprintln!("seed {seed} failed");
             self.failures.insert(seed, problems.join("\n    "));
         }
     }

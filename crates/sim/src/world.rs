@@ -24,6 +24,9 @@ pub const MS: Micros = 1000;
 /// A second.
 pub const SECOND: Micros = 1000 * MS;
 
+/// Far more than any run needs.
+const STEPS_MAX: u64 = 50_000_000;
+
 id_type! {
     /// One run of one process.
     Pid(u32)
@@ -190,6 +193,7 @@ impl World {
     /// Does something after a delay.
     pub fn after(&mut self, delay: Micros, work: impl FnOnce(&mut Self) + 'static) {
         self.scheduled += 1;
+        assert!(self.scheduled < STEPS_MAX, "the run does not end: something keeps itself busy");
         self.queue.insert((self.now + delay, self.scheduled), Box::new(work));
     }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stencil_protocol::MachineName;
 
+use super::links::BrokenLinks;
 use super::{Leader, Proposal, Scene};
 use crate::State;
 use crate::state::{Exclusion, Op};
@@ -13,8 +14,6 @@ const MEMORY_MS: u64 = 300_000;
 const QUARANTINE_MS: u64 = 120_000;
 /// A machine that has caused this many rollbacks is flapping.
 const STRIKES_MAX: usize = 3;
-/// A link that breaks in this many attempts will go on breaking.
-const BREAKS_MAX: usize = 2;
 
 /// One rollback, and who had a part in it.
 pub(super) struct Incident {
@@ -25,16 +24,29 @@ pub(super) struct Incident {
     pub links: BTreeSet<(MachineName, MachineName)>,
 }
 
+/// What a rollback does about machines.
+#[derive(Default)]
+pub(super) struct Verdict {
+    /// Those to keep out, and why.
+    pub unfit: BTreeMap<MachineName, String>,
+    /// Which of those are kept out for their links.
+    cut_off: BTreeSet<MachineName>,
+    /// Those that were, and that now seem to be on the better side.
+    cleared: BTreeSet<MachineName>,
+}
+
 #[derive(Default)]
 pub(super) struct Health {
     incidents: VecDeque<Incident>,
+    /// The machines that this leader keeps out for their links.
+    cut_off: BTreeSet<MachineName>,
     pardoning: Proposal,
 }
 
 impl Health {
     /// The machines to keep out, counting this incident too, and why. At most `room` are kept out
     /// for flapping: if more fail than that, the machines are not the cause.
-    pub fn unfit(&self, latest: &Incident, room: usize) -> BTreeMap<MachineName, String> {
+    pub fn judge(&self, latest: &Incident, room: usize) -> Verdict {
         let recent = self.incidents.iter().filter(|past| past.at_ms + MEMORY_MS > latest.at_ms);
         let recent: Vec<_> = recent.chain([latest]).collect();
         let mut unfit = BTreeMap::new();
@@ -47,40 +59,37 @@ impl Health {
                 );
             }
         }
-        let mut ends = BTreeMap::<_, (BTreeSet<_>, BTreeSet<_>, usize)>::new();
-        for (index, incident) in recent.iter().enumerate() {
-            for (from, to) in &incident.links {
-                for (end, other) in [(from, to), (to, from)] {
-                    let (others, incidents, accusations) = ends.entry(end).or_default();
-                    others.insert(other);
-                    incidents.insert(index);
-                    *accusations += usize::from(end == to);
-                }
-            }
+        let mut verdict = Verdict { unfit, ..Verdict::default() };
+        let links = BrokenLinks::around_repeats(recent.iter().map(|incident| &incident.links));
+        let cover = links.cover();
+        let (known, new): (Vec<_>, Vec<_>) = cover.iter().partition(|m| self.cut_off.contains(**m));
+        // The count at most doubles, so a passing fault of the whole network costs one machine.
+        for &machine in new.into_iter().take(known.len() + 1) {
+            let others = super::list(links.others(machine));
+            verdict.unfit.insert(machine.clone(), format!("its links to {others} keep breaking"));
+            verdict.cut_off.insert(machine.clone());
         }
-        // The one in the most broken pairs; of two, the one that cannot be reached.
-        let repeats = ends.into_iter().filter(|(_, (_, incidents, _))| {
-            incidents.len() >= BREAKS_MAX && incidents.contains(&(recent.len() - 1))
-        });
-        if let Some((machine, (others, ..))) = repeats.max_by_key(|(_, end)| (end.0.len(), end.2)) {
-            let others = super::list(others);
-            unfit.insert(machine.clone(), format!("its links to {others} keep breaking"));
-        }
-        unfit
+        let is_cleared = |machine: &&MachineName| links.touch(machine) && !cover.contains(machine);
+        verdict.cleared = self.cut_off.iter().filter(is_cleared).cloned().collect();
+        verdict
     }
 }
 
 impl Scene<'_> {
-    /// Records an incident, and quarantines these machines. They start afresh afterwards.
-    pub fn record(&mut self, incident: Incident, unfit: BTreeMap<MachineName, String>) {
+    /// Records an incident, and carries out the verdict. A machine that flapped starts afresh
+    /// afterwards. Broken links are remembered, since they tell on the machines at both ends.
+    pub fn record(&mut self, incident: Incident, verdict: Verdict) {
+        let Verdict { unfit, cut_off, cleared } = verdict;
+        self.health.cut_off.extend(cut_off);
+        for machine in cleared {
+            self.health.cut_off.remove(&machine);
+            self.out.propose(Op::Pardon(machine));
+        }
         let incidents = &mut self.health.incidents;
         incidents.retain(|past| past.at_ms + MEMORY_MS > incident.at_ms);
         incidents.push_back(incident);
         for (machine, reason) in unfit {
-            for past in incidents.iter_mut() {
-                past.culprits.remove(&machine);
-                past.links.retain(|(from, to)| *from != machine && *to != machine);
-            }
+            incidents.iter_mut().for_each(|past| _ = past.culprits.remove(&machine));
             self.out.propose(Op::Quarantine(machine, self.out.wall_ms + QUARANTINE_MS, reason));
         }
     }
@@ -97,6 +106,7 @@ impl Leader {
         for (machine, exclusion) in &state.excluded {
             if matches!(exclusion, Exclusion::Quarantined { until_ms, .. } if needed || *until_ms <= self.out.wall_ms)
             {
+                self.health.cut_off.remove(machine);
                 self.health.pardoning = self.out.propose(Op::Pardon(machine.clone()));
             }
         }

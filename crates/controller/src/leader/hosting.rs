@@ -8,7 +8,8 @@ use stencil_protocol::node::{DriverEnd, ToNode};
 use super::{Conductor, Proposal, Scene};
 use crate::state::JobOp;
 
-/// A driver that is killed this often without adding a statement is killing itself.
+/// A driver that crashes this often without adding a statement will go on crashing. Kills from
+/// outside never count, since a fault must not fail a job.
 const FUTILE_RUNS_MAX: u32 = 10;
 const RESTART_MS: u64 = 100;
 
@@ -73,14 +74,15 @@ impl Conductor {
         }
         let logged = job.history.head.statement.0;
         let futile = std::mem::replace(&mut hosting.logged, logged) == logged;
-        hosting.futile_runs = if futile { hosting.futile_runs + 1 } else { 0 };
+        let has_crashed = matches!(end, DriverEnd::Crashed(_));
+        hosting.futile_runs = u32::from(has_crashed) + if futile { hosting.futile_runs } else { 0 };
         hosting.not_before_ms = scene.now_ms + (RESTART_MS << hosting.futile_runs.min(4));
         let why = match end {
             DriverEnd::Exited(code, output) if !hosting.displaced => {
                 format!("it exited with code {code} before finishing the job\n{output}")
             }
-            _ if hosting.futile_runs >= FUTILE_RUNS_MAX => {
-                format!("it was killed {FUTILE_RUNS_MAX} times in a row without getting further")
+            DriverEnd::Crashed(how) if hosting.futile_runs >= FUTILE_RUNS_MAX => {
+                format!("it crashed {FUTILE_RUNS_MAX} times without getting further ({how})")
             }
             _ => return,
         };

@@ -7,7 +7,7 @@ use stencil_protocol::worker::{Trouble, WorkerInfo};
 use stencil_protocol::{MachineName, MemberId, WorkerName};
 
 use super::driver::Topic;
-use super::health::Incident;
+use super::health::{Incident, Verdict};
 use super::roster::SILENCE_MS;
 use super::{Conductor, Proposal, Scene, list};
 use crate::state::{AttemptOp, JobOp, Rollback};
@@ -185,11 +185,11 @@ impl Conductor {
         let incident = self.incident(scene, &lost);
         let quarantined = scene.state.excluded.keys().filter(|name| !scene.state.is_drained(name));
         let room = (scene.roster.nodes.len() / 3).max(1).saturating_sub(quarantined.count());
-        let mut unfit = scene.health.unfit(&incident, room);
-        let mut rollback = self.plan_rollback(scene, &lost, &unfit);
-        if rollback.is_none() && !unfit.is_empty() {
-            unfit.clear();
-            rollback = self.plan_rollback(scene, &lost, &unfit);
+        let mut verdict = scene.health.judge(&incident, room);
+        let mut rollback = self.plan_rollback(scene, &lost, &verdict.unfit);
+        if rollback.is_none() && !verdict.unfit.is_empty() {
+            verdict = Verdict::default();
+            rollback = self.plan_rollback(scene, &lost, &verdict.unfit);
         }
         let Some(rollback) = rollback else {
             let text =
@@ -197,7 +197,7 @@ impl Conductor {
             self.notices.set(Topic::Workers, self.has_heard_all(scene).then_some(text));
             return false;
         };
-        scene.record(incident, unfit);
+        scene.record(incident, verdict);
         let rollback = AttemptOp::Rollback(Box::new(rollback));
         self.reshaping = scene.out.propose_for_attempt(scene.job, rollback);
         true

@@ -89,6 +89,20 @@ fn a_submitted_driver_runs_again_until_it_exits_by_itself() {
 }
 
 #[test]
+fn a_submitted_driver_that_keeps_crashing_fails_its_job() {
+    let mut world = World::new(1);
+    let program = node::Driver { files: Vec::new(), command: vec!["driver".into()] };
+    world.order(|key| Request::Submit(key, spec("job"), program)).unwrap();
+    for _ in 0..10 {
+        world.run(4000);
+        assert_eq!(std::mem::take(&mut world.machines[0].drivers).len(), 1);
+        world.node_says(0, FromNode::DriverEnded(JobId(0), DriverEnd::Crashed("a fault".into())));
+    }
+    world.run(100);
+    assert!(matches!(world.job("job").state, JobState::Ended(Outcome::Failed(_))));
+}
+
+#[test]
 fn why_names_what_is_waited_for() {
     let (mut world, mut driver) = running(3, |_| ());
     let why = |world: &mut World| match world.ask(Request::Why("job".into())) {

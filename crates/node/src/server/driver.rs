@@ -37,7 +37,7 @@ pub(super) async fn run(shared: Arc<Shared>, job: JobId, name: String, driver: D
             _ => DriverEnd::Exited(BAD_INPUT, why),
         }
     });
-    if end == DriverEnd::Killed {
+    if !matches!(end, DriverEnd::Exited(..)) {
         tokio::time::sleep(RETRY_DELAY).await;
     }
     shared.tell(Event::DriverEnded(job, end)).await;
@@ -74,6 +74,7 @@ async fn live(
     let tail = tokio::time::timeout(OUTPUT_WAIT, tail).await.ok().and_then(Result::ok);
     Ok(match status.code().filter(|code| !SHELL_KILLED.contains(code)) {
         Some(code) => DriverEnd::Exited(code, tail.unwrap_or_default()),
+        None if status.code().is_none() && death.self_inflicted => DriverEnd::Crashed(death.how),
         None => DriverEnd::Killed,
     })
 }

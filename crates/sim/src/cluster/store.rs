@@ -17,7 +17,9 @@ const READ_PATIENCE: [Micros; 2] = [2 * SECOND, 15 * SECOND];
 
 /// A transfer goes on while a clone of this is held by its worker.
 pub(super) type Wanted = Rc<()>;
-type Answer<T> = Rc<Cell<Option<Box<dyn FnOnce(&mut World, Option<T>)>>>>;
+type Done<T> = Box<dyn FnOnce(&mut World, Option<T>)>;
+/// Taken by whichever comes first: the store's answer, or the timeout.
+type Answer<T> = Rc<Cell<Option<Done<T>>>>;
 type Restored = Vec<(PartitionId, FieldId, Buffer)>;
 
 impl World {
@@ -118,7 +120,7 @@ impl World {
         pack: PackId,
         wanted: Option<Vec<PartitionId>>,
         mut attempts: Vec<(SocketAddr, Micros)>,
-        done: Box<dyn FnOnce(&mut Self, Option<Vec<u8>>)>,
+        done: Done<Vec<u8>>,
     ) {
         let Some((holder, patience)) = attempts.pop() else { return done(self, None) };
         let asked = wanted.clone();
@@ -169,11 +171,9 @@ impl World {
         let (near, far) = (self.host_of(pid), Host::of(address));
         let give = move |world: &mut Self, answer: Answer<T>, delay, result| {
             world.later(pid, delay, move |world| {
-                answer
-                    .take()
-                    .into_iter()
-                    .zip([result])
-                    .for_each(|(done, result)| done(world, result))
+                if let Some(done) = answer.take() {
+                    done(world, result);
+                }
             });
         };
         give(self, answer.clone(), patience, None);

@@ -88,6 +88,12 @@ impl World {
         self.machines[&host].disk.durable_copy()
     }
 
+    /// Leaves a machine's disk room for only so many bytes, or for any number.
+    pub fn limit_disk(&mut self, host: Host, bytes: Option<usize>) {
+        self.note_fault(format!("limit the disk of h{host} to {bytes:?} bytes"));
+        self.machine(host).disk.set_capacity(bytes);
+    }
+
     /// Flips a bit of a file, if the machine has it.
     pub fn corrupt(&mut self, host: Host, name: &str) {
         self.note_fault(format!("corrupt {name} on h{host}"));
@@ -110,8 +116,9 @@ impl World {
         for path in from.iter().flat_map(|&a| to.iter().map(move |&b| (a, b, mesh_only))) {
             *self.network.cuts.entry(path).or_default() += 1;
             self.after(duration, move |world| {
-                world.network.cuts.entry(path).and_modify(|cuts| *cuts -= 1);
-                world.network.cuts.retain(|_, cuts| *cuts > 0);
+                if let Some(cuts @ 2..) = world.network.cuts.remove(&path) {
+                    world.network.cuts.insert(path, cuts - 1);
+                }
                 world.note_quorum();
             });
         }

@@ -7,6 +7,9 @@ use stencil_protocol::client::{Moves, Request};
 
 use crate::{Host, MS, Micros, Pid, Role, SECOND, USERS, World};
 
+/// Over a whole run, destroyed ones included.
+const MACHINES_MAX: usize = 24;
+
 /// Its name, and how to inject it. It gives `None` if there was nothing to inject it into.
 pub(super) type Kind = (&'static str, fn(&mut World) -> Option<()>);
 
@@ -44,7 +47,9 @@ pub(super) const FAULTS: &[Kind] = &[
     ("fault: fill a disk", |w| w.any_machine().map(|host| w.fill(host))),
     ("fault: wipe a disk", |w| w.any_host().map(|host| w.reinstall(host, false))),
     ("fault: put back an old disk", |w| w.any_machine().map(|host| w.reinstall(host, true))),
-    ("fault: destroy a machine", |w| w.any_machine().map(|host| w.replace(host))),
+    ("fault: destroy a machine", |w| {
+        w.any_machine().filter(|_| w.machines.len() < MACHINES_MAX).map(|host| w.replace(host))
+    }),
 ];
 
 impl World {
@@ -178,10 +183,9 @@ impl World {
     }
 
     fn fill(&mut self, host: Host) {
-        let disk = self.machine(host).disk.clone();
-        self.note_fault(format!("fill the disk of h{host}"));
-        disk.set_capacity(Some(self.dice.scale(1..=20_000) as usize));
-        self.after_outage(move |_| disk.set_capacity(None));
+        let bytes = self.dice.scale(1..=20_000) as usize;
+        self.limit_disk(host, Some(bytes));
+        self.after_outage(move |world| world.limit_disk(host, None));
     }
 
     fn slow(&mut self, host: Host) {

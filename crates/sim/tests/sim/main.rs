@@ -1,6 +1,7 @@
 //! The simulator's tests: random seeds, named scenarios, costs, and bugs that seeds once found.
 
 mod costs;
+mod lasting;
 mod regressions;
 mod scenarios;
 mod seeds;
@@ -16,9 +17,9 @@ use stencil_sim::{Counts, Host, MS, Moment, Pid, Role, SECOND, Setup, World, rin
 const NAME: &str = "ring";
 const JOB: JobId = JobId(0);
 
-/// A cluster with one worker on each machine, all of which have joined.
-fn cluster(seed: u64, machines: u32) -> World {
-    let mut world = World::new(Setup {
+/// One worker on each machine, and a quick network.
+fn setup(seed: u64, machines: u32) -> Setup {
+    Setup {
         controllers: 3,
         machines,
         workers_max: 1,
@@ -30,7 +31,12 @@ fn cluster(seed: u64, machines: u32) -> World {
         has_hot_spots: false,
         trace: std::env::var_os("STENCIL_SIM_TRACE").is_some(),
         ..Setup::new(seed)
-    });
+    }
+}
+
+/// A cluster that every worker has joined.
+fn cluster(seed: u64, machines: u32) -> World {
+    let mut world = World::new(setup(seed, machines));
     world.run_for(2 * SECOND);
     world
 }

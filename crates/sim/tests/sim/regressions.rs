@@ -49,6 +49,17 @@ fn a_driver_is_started_again_on_a_machine_where_it_was_stopped() {
 }
 
 #[test]
+fn killing_a_submitted_driver_again_and_again_does_not_fail_its_job() {
+    let mut world = cluster(0, 3);
+    world.add_job(spec(NAME), ring(4, 100), true);
+    for _ in 0..20 {
+        let driver = wait_for_driver(&mut world);
+        world.kill(driver);
+    }
+    assert_eq!(conclude(world)["a job finishes"], 1);
+}
+
+#[test]
 fn a_driver_that_is_run_again_after_its_finish_has_not_diverged() {
     let mut world = held_ring();
     // A patch that nobody carries out keeps the finish from being committed.

@@ -1,0 +1,115 @@
+//! Which machines to do without, so that no broken link is left between the others.
+//!
+//! That is a vertex cover. If the network is split in two, the smaller side is one, so a small
+//! cover leaves at least as many machines as the larger side has, whichever links were tried.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stencil_protocol::MachineName;
+
+/// A machine whose links break in this many attempts will go on having them break.
+const BREAKS_MAX: usize = 2;
+
+type Links = BTreeSet<(MachineName, MachineName)>;
+
+/// A graph of machines, with an edge for each broken link.
+#[derive(Clone, Default)]
+pub(super) struct BrokenLinks<'a> {
+    ends: BTreeMap<&'a MachineName, End<'a>>,
+}
+
+#[derive(Clone, Default)]
+struct End<'a> {
+    others: BTreeSet<&'a MachineName>,
+    incidents: BTreeSet<usize>,
+    /// How often it was the one that could not be reached.
+    accusations: usize,
+}
+
+impl<'a> BrokenLinks<'a> {
+    /// The links of these incidents that hang together with a machine that is in the last of them,
+    /// and not for the first time. Each link starts at the machine that complained.
+    pub fn around_repeats(incidents: impl ExactSizeIterator<Item = &'a Links>) -> Self {
+        let (last, mut all) = (incidents.len().saturating_sub(1), BTreeMap::<_, End>::new());
+        for (index, links) in incidents.enumerate() {
+            for (from, to) in links {
+                for (machine, other) in [(from, to), (to, from)] {
+                    let end = all.entry(machine).or_default();
+                    end.others.insert(other);
+                    end.incidents.insert(index);
+                    end.accusations += usize::from(machine == to);
+                }
+            }
+        }
+        let repeats =
+            |end: &End| end.incidents.len() >= BREAKS_MAX && end.incidents.contains(&last);
+        let mut next: Vec<_> =
+            all.iter().filter(|(_, end)| repeats(end)).map(|(&m, _)| m).collect();
+        let mut ends = BTreeMap::new();
+        while let Some(machine) = next.pop() {
+            if let Some(end) = all.remove(machine) {
+                next.extend(&end.others);
+                ends.insert(machine, end);
+            }
+        }
+        Self { ends }
+    }
+
+    pub fn touch(&self, machine: &MachineName) -> bool {
+        self.ends.contains_key(machine)
+    }
+
+    pub fn others(&self, machine: &'a MachineName) -> &BTreeSet<&'a MachineName> {
+        &self.ends[machine].others
+    }
+
+    /// Few machines that touch every link, the worst first. It costs O(links) for each.
+    pub fn cover(&self) -> Vec<&'a MachineName> {
+        let (mut left, mut cover) = (self.clone(), Vec::new());
+        while let Some(worst) = left.worst() {
+            for other in left.ends.remove(worst).map(|end| end.others).unwrap_or_default() {
+                left.ends.entry(other).and_modify(|end| _ = end.others.remove(worst));
+            }
+            cover.push(worst);
+        }
+        cover
+    }
+
+    /// One that is another's only trouble, which is never a mistake; or else the one in the most
+    /// broken pairs; and of two, the one that cannot be reached.
+    fn worst(&self) -> Option<&'a MachineName> {
+        let rank = |end: &End| {
+            let is_sole_trouble = end.others.iter().any(|other| self.ends[other].others.len() == 1);
+            (is_sole_trouble, end.others.len(), end.accusations)
+        };
+        let linked = self.ends.iter().filter(|(_, end)| !end.others.is_empty());
+        linked.max_by_key(|(_, end)| rank(end)).map(|(&machine, _)| machine)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each incident is pairs of letters.
+    fn cover(incidents: &[&str]) -> String {
+        let pair = |pair: &str| (MachineName(pair[..1].into()), MachineName(pair[1..].into()));
+        let links: Vec<Links> =
+            incidents.iter().map(|i| i.split(' ').map(pair).collect()).collect();
+        let cover = BTreeSet::from_iter(BrokenLinks::around_repeats(links.iter()).cover());
+        cover.into_iter().map(|machine| &*machine.0).collect()
+    }
+
+    #[test]
+    fn one_break_or_unrelated_ones_condemn_nobody() {
+        assert_eq!(cover(&["ab ac"]), "");
+        assert_eq!(cover(&["ab", "cd"]), "");
+        assert_eq!(cover(&["ab", "cd", "cd"]), "d");
+    }
+
+    #[test]
+    fn of_a_split_network_the_smaller_side_goes() {
+        assert_eq!(cover(&["ax", "xb", "ay", "bz"]), "ab");
+        assert_eq!(cover(&["ax ay az", "bx by bz"]), "ab");
+    }
+}
