@@ -22,7 +22,7 @@ test-python: python
 	.venv/bin/ruff format --check $(PYTHON_SOURCES)
 	.venv/bin/ruff check $(PYTHON_SOURCES)
 	.venv/bin/mypy
-	.venv/bin/pytest -q
+	.venv/bin/pytest -q --maxfail 3
 
 # Installs the package in .venv, so that edits to its Python half need no rebuild.
 python: toolchain gfortran .venv/ready

@@ -8,10 +8,10 @@ import hashlib
 from pathlib import Path
 
 import numpy as np
-
-import stencil
 import world
 from model import DEPTH, GRAVITY, Basin, Model
+
+import stencil
 
 COURANT = 2.0
 TILE_DEGREES = 20

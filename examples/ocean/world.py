@@ -4,7 +4,6 @@ import os
 from pathlib import Path
 
 import numpy as np
-
 from model import Basin
 
 RADIUS = 6.371e6

@@ -138,6 +138,9 @@ class Store:
         # place, so it cannot shorten the store.
         for drafts in (self._root / self.workspace).glob("driver-*"):
             shutil.rmtree(drafts.rename(drafts.with_name(f"old-{drafts.name}")), ignore_errors=True)
+        # A job that is retried after a failure may give other records from its last commit on.
+        for note in (self._root / self.workspace).glob("[0-9]*"):
+            note.unlink(missing_ok=True)
         self._drafts.mkdir(parents=True)
         # It may also have died between two of the files. Each of them tells the truth.
         shown = [json.loads((self._root / name / "zarr.json").read_text()) for name in self._arrays]

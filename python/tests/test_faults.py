@@ -167,3 +167,17 @@ def test_restart_files_carry_the_job_and_its_output_to_another_cluster(victim):
     with Cluster(victim.folder / "second", machines=3, cores=1) as victim.cluster:
         victim.drive("--resume-from", victim.folder / "restart")
         victim.check()
+
+
+def test_a_failed_job_goes_on_from_its_checkpoint_once_it_is_mended(victim):
+    (victim.folder / "broken").touch()
+    victim.drive()
+    victim.let_it_progress()
+    victim.hurry()
+    assert "at iteration 350" in finish(victim.driver, code=1)[1]
+    saved = victim.events("checkpoint_saved")[-1]["iteration"]
+    (victim.folder / "broken").unlink()
+    victim.cluster.run("retry", NAME)
+    victim.drive()
+    victim.check()
+    assert victim.events("resumed")[-1]["iteration"] == saved > 0

@@ -164,3 +164,32 @@ def test_an_output_folder_that_workers_cannot_write(venue, tmp_path):
             for _ in job.steps(4):
                 output.write()
     assert len(opened(output.path).time) <= 1
+
+
+def test_a_retried_job_replaces_records_that_were_never_committed(own_cluster, tmp_path):
+    def drive(last):
+        with stencil.Job("mended", cluster=own_cluster.folder, checkpoint_every=0.2) as job:
+            u = job.grid((4,), (2,)).field("u")
+            output = job.output(tmp_path / "out", u)
+            for value in (1.0, last):
+                job.launch(fill, stencil.write(u), value)
+                output.write()
+                job.launch(check, u)
+                job.end_iteration()
+                job.wait()
+                wait_for(lambda: own_cluster.job("mended")["checkpoint"])
+
+    def fill(u, value):
+        u[:] = value
+
+    def check(u):
+        if u[0] < 0:
+            notes = "out/time/.job-*/?"
+            wait_for(lambda: any(note.read_bytes()[:1] == b"\2" for note in tmp_path.glob(notes)))
+            raise ValueError("negative")
+
+    with pytest.raises(stencil.JobFailed, match="negative"):
+        drive(last=-1.0)
+    own_cluster.run("retry", "mended")
+    drive(last=2.0)
+    assert opened(tmp_path / "out").u.values.tolist() == [[1] * 4, [2] * 4]
