@@ -4,11 +4,13 @@
 //! and every protocol starts afresh on a new one.
 
 pub mod client;
+mod core_time;
 mod ids;
 pub mod node;
 pub mod peer;
 pub mod status;
 pub mod worker;
 
+pub use core_time::CoreTime;
 pub use ids::*;
 pub use stencil_placement::{Epoch, MemberId};

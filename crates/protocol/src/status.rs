@@ -21,6 +21,8 @@ pub struct ClusterStatus {
     pub excluded: Vec<(MachineName, String)>,
     /// What keeps this controller from voting, if anything does.
     pub waiting: Option<String>,
+    /// The CPU time that its process has used.
+    pub cpu_ms: u64,
 }
 
 /// What a process is for.
@@ -100,7 +102,8 @@ pub enum JobState {
     Ended(Outcome),
 }
 
-/// What a leader has exchanged with one job's workers, in both directions, and how it ran blocks.
+/// What a leader has exchanged with one job's workers, in both directions, and what else it
+/// has counted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {
     /// The leader that counted. Counts start from zero under each.
@@ -115,6 +118,10 @@ pub struct Traffic {
     pub blocks_sent: u64,
     /// Preconditions that failed.
     pub fixups: u64,
+    /// Where the job's core-time has gone. This alone is carried over from leader to leader.
+    pub core_time: CoreTime,
+    /// The CPU time of the leader's whole process since it started. Only a driver is told.
+    pub leader_cpu_ms: u64,
 }
 
 /// Something that happened to a job.

@@ -214,6 +214,9 @@ pub struct Report {
     /// Time spent in tasks since it took the seat, over all cores, in microseconds.
     #[serde(with = "postcard::fixint::le")]
     pub busy_us: u64,
+    /// How long it had nothing granted, since its last report, in microseconds.
+    #[serde(with = "postcard::fixint::le")]
+    pub ungranted_us: u64,
     /// The size of its partitions' fields.
     #[serde(with = "postcard::fixint::le")]
     pub state_bytes: u64,

@@ -9,7 +9,7 @@ use stencil_client::protocol::status::{Event, EventKind, Traffic};
 use stencil_client::{Cluster, Job, Result, bar};
 
 use crate::timeline::Timeline;
-use crate::{Burn, Pace, Report};
+use crate::{Burn, LostTime, Pace, Report};
 
 /// A job whose tasks take a declared time.
 pub trait Workload {
@@ -105,6 +105,7 @@ impl<W: Workload> Bench<W> {
         Ok(Report {
             name: Some(name),
             resumed,
+            leader_cpu_s: to.leader_cpu_ms.saturating_sub(from.leader_cpu_ms) as f64 / 1e3,
             controller_messages_per_iteration: per_step(to.messages - from.messages),
             controller_bytes_per_iteration: per_step(to.bytes - from.bytes),
             ..self.report(run, run_label(Some(self.pace.burn)))
@@ -144,6 +145,7 @@ impl<W: Workload> Bench<W> {
         let share_of_cores = |tasks: u64, seconds: f64| {
             ratio(tasks as f64 * self.pace.task_us / 1e6, f64::from(timeline.cores) * seconds)
         };
+        let lost = |time, tasks: u64| LostTime::new(time, tasks as f64 * self.pace.task_us);
         let spread = timeline.spread((warm.time, warm.steps));
         let ms = |time: Duration| time.as_secs_f64() * 1e3;
         Report {
@@ -165,6 +167,9 @@ impl<W: Workload> Bench<W> {
             tasks_per_s: ratio(timed_tasks as f64, timed_wall_s),
             efficiency: share_of_cores(timed_tasks, timed_wall_s),
             goodput: share_of_cores(all_tasks, wall_s),
+            lost_time: lost(done.traffic.core_time, all_tasks),
+            timed_lost_time: lost(done.traffic.core_time - warm.traffic.core_time, timed_tasks),
+            leader_cpu_s: 0.0,
             controller_messages_per_iteration: 0.0,
             controller_bytes_per_iteration: 0.0,
             iteration_p50_ms: ms(spread.median),

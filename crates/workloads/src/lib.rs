@@ -12,6 +12,7 @@
 
 mod bench;
 mod deep;
+mod lost_time;
 mod mix;
 mod ocean;
 mod pace;
@@ -21,6 +22,7 @@ mod size;
 mod timeline;
 
 pub use bench::{Bench, Workload};
+pub use lost_time::LostTime;
 pub use ocean::{Ocean, Steering};
 pub use pace::{Burn, Pace};
 pub use report::Report;

@@ -2,6 +2,8 @@
 
 use serde::Serialize;
 
+use crate::LostTime;
+
 /// One run's result and measures. *Timed* steps are those after the warm-up.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -41,6 +43,12 @@ pub struct Report {
     pub efficiency: f64,
     /// All declared time, over `cores` times `wall_s`.
     pub goodput: f64,
+    /// Where all the core-time went that the job held.
+    pub lost_time: LostTime,
+    /// The same for the timed steps alone.
+    pub timed_lost_time: LostTime,
+    /// The CPU time of the leader's process over the timed steps; after a failover, all of it.
+    pub leader_cpu_s: f64,
     /// To and from the job's workers, over the timed steps under the last leader.
     pub controller_messages_per_iteration: f64,
     /// The size of those messages.
@@ -68,6 +76,7 @@ impl std::fmt::Display for Report {
                 "  efficiency      {efficiency:.3} of {cores} cores, {task_us} us {kernel}"
             )?;
             writeln!(f, "  goodput         {:.3}", self.goodput)?;
+            writeln!(f, "  lost time       {}", self.lost_time)?;
             let Self { iteration_p50_ms: p50, iteration_p99_ms: p99, .. } = self;
             let worst = self.iteration_worst_ms;
             writeln!(f, "  a step          {p50:.2} ms median, {p99:.2} p99, {worst:.2} worst")?;

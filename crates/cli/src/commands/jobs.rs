@@ -42,6 +42,11 @@ pub(super) fn to_json(job: &JobStatus) -> Value {
     object["state"] = json!(state);
     object["reason"] = json!(reason);
     object["workers"] = job.workers.iter().map(worker).collect();
+    let time = job.traffic.core_time;
+    let shares = time.parts().map(|(name, us)| (name, us as f64 / time.total().max(1) as f64));
+    object["lost_time"] =
+        shares.into_iter().chain([("core_s", time.total() as f64 / 1e6)]).collect();
+    object["traffic"].as_object_mut().map(|traffic| traffic.remove("leader_cpu_ms"));
     if let JobState::WaitingForMachines(machines) = &job.state {
         object["machines"] = json!(machines);
     }

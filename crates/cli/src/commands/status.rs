@@ -71,6 +71,7 @@ fn to_json(status: &Status, rows: &[Row]) -> Value {
         status.waiting.iter().map(|(address, why)| json!({ "address": address, "reason": why }));
     json!({
         "leader": status.leader,
+        "leader_cpu_s": status.leader_cpu.map(|cpu| cpu.as_secs_f64()),
         "processes": rows,
         "jobs": status.jobs.iter().map(jobs::to_json).collect::<Vec<_>>(),
         "excluded": excluded.collect::<Vec<_>>(),

@@ -20,6 +20,8 @@ const ANSWER_MAX: Duration = Duration::from_secs(2);
 pub struct Status {
     /// The leader's address, if one answered.
     pub leader: Option<String>,
+    /// The CPU time that its process has used.
+    pub leader_cpu: Option<Duration>,
     /// The controllers that answered, then the nodes and workers that the leader knows.
     pub processes: Vec<Process>,
     /// Live jobs, and the latest that ended. Without a leader they may be out of date.
@@ -99,6 +101,7 @@ fn merge(mut views: Vec<ClusterStatus>, silent: Vec<String>) -> Option<Status> {
     let waits =
         |view: &ClusterStatus| Some((view.controller.address.clone(), view.waiting.clone()?));
     Some(Status {
+        leader_cpu: leader.as_ref().map(|_| Duration::from_millis(best.cpu_ms)),
         leader,
         processes,
         jobs: best.jobs.clone(),

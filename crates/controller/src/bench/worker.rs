@@ -120,6 +120,7 @@ impl InstantWorker {
             done,
             values,
             busy_us: done.0,
+            ungranted_us: 0,
             state_bytes,
         }))
     }

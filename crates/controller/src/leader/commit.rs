@@ -58,6 +58,7 @@ impl Conductor {
         if Some(report.done) > seat.granted {
             return view.alarm.raise(format!("{} ran beyond its grants", member.info.name));
         }
+        self.ledger.on_report(&report, member.info.cores);
         let news = run.batches_after(seat.done).take_while(|batch| batch.until <= report.done);
         news.filter(|b| b.concerns(id, member)).for_each(|b| view.watermark.count_finished(b));
         seat.done = seat.done.max(report.done);

@@ -11,6 +11,7 @@ use super::driver::{Notices, Session};
 use super::grants::Seats;
 use super::health::Health;
 use super::hosting::Hosting;
+use super::ledger::Ledger;
 use super::pace::Pacer;
 use super::printing::Transcript;
 use super::recovery::Alarm;
@@ -40,12 +41,13 @@ pub(super) struct Scene<'a> {
 #[derive(Default)]
 pub(super) struct Conductor {
     /// Whether the job began under another leader.
-    inherited: bool,
+    pub inherited: bool,
     pub driver: Option<Session>,
     pub notices: Notices,
     pub transcript: Transcript,
     pub hosting: Hosting,
     pub checkpoints: Checkpoints,
+    pub ledger: Ledger,
     pub messages: u64,
     pub bytes: u64,
     /// How many attempts in a row have committed nothing.
@@ -101,6 +103,7 @@ impl Conductor {
         if self.view.attempt.is_some() {
             self.commit(scene);
         }
+        self.keep_ledger(scene);
         self.log_statements(scene);
         self.serve_fetch(scene);
         self.report_progress(scene);
@@ -117,7 +120,14 @@ impl Conductor {
     }
 
     pub fn traffic(&self, job: &Job, out: &Output) -> Traffic {
-        Traffic { term: out.term, messages: self.messages, bytes: self.bytes, ..job.traffic }
+        let core_time = self.core_time(job.traffic.core_time);
+        Traffic {
+            core_time,
+            term: out.term,
+            messages: self.messages,
+            bytes: self.bytes,
+            ..job.traffic
+        }
     }
 
     /// Counts a message to or from one of the job's workers.

@@ -12,6 +12,7 @@ mod fetch;
 mod grants;
 mod health;
 mod hosting;
+mod ledger;
 mod links;
 mod output;
 mod pace;

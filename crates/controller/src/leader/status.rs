@@ -28,6 +28,7 @@ pub(crate) fn bare_status(
         jobs,
         excluded: excluded.collect(),
         waiting: None,
+        cpu_ms: 0,
     }
 }
 

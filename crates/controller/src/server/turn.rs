@@ -3,7 +3,7 @@
 use stencil_consensus::{Log, Update};
 use stencil_net::Frame;
 use stencil_protocol::Term;
-use stencil_protocol::client::{FromDriver, Reply, Request};
+use stencil_protocol::client::{FromDriver, Reply, Request, ToDriver};
 use stencil_protocol::node::FromNode;
 use stencil_protocol::worker::FromWorker;
 
@@ -63,6 +63,10 @@ pub(super) fn take(
             Action::Send(conn, mut message) => {
                 if let Outgoing::Reply(Reply::Status(status)) = &mut message {
                     status.waiting = log.status().waiting.map(|waiting| waiting.to_string());
+                    status.cpu_ms = cpu_ms();
+                }
+                if let Outgoing::Driver(ToDriver::Traffic(traffic)) = &mut message {
+                    traffic.leader_cpu_ms = cpu_ms();
                 }
                 if matches!(message, Outgoing::Reply(Reply::Opened(_))) {
                     tasks.push(Task::Connection(conn, Order::ExpectDriver));
@@ -75,6 +79,11 @@ pub(super) fn take(
         }
     }
     Ok(tasks)
+}
+
+fn cpu_ms() -> u64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    (time.tv_sec * 1000 + time.tv_nsec / 1_000_000) as u64
 }
 
 fn apply(controller: &mut Controller, update: Update) -> Result<(), ServeError> {

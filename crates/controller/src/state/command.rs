@@ -90,6 +90,8 @@ pub enum JobOp {
     Repaired(Vec<(PackId, MachineName)>),
     /// Drop the committed history of a job that cannot checkpoint, and with it the means to recover.
     Forget,
+    /// This is where the job's core-time has gone so far.
+    Account(Box<CoreTime>),
     /// An export has ended.
     Exported(Exported),
     /// The export that the job begins from is in the stores, as these copies.

@@ -59,6 +59,10 @@ impl Crew {
         self.spares.keys()
     }
 
+    pub fn spare_cores(&self) -> u32 {
+        self.spares.values().fold(0, |all, &cores| all.saturating_add(cores))
+    }
+
     pub fn id_of(&self, name: &WorkerName) -> Option<MemberId> {
         self.ids.get(name).copied()
     }

@@ -51,6 +51,8 @@ pub(crate) struct Job {
     pub waiting: Vec<MachineName>,
     /// How it ran its blocks. The leader fills in the rest.
     pub traffic: Traffic,
+    /// When the core-time in `traffic` was logged.
+    pub accounted_ms: u64,
     pub outcome: Option<Outcome>,
     pub(super) crashes: BTreeMap<Place, u32>,
     /// The furthest that any attempt has sequenced.
@@ -89,6 +91,7 @@ impl Job {
             restarts: Restarts::default(),
             waiting: Vec::new(),
             traffic: Traffic::default(),
+            accounted_ms: 0,
             outcome: None,
             crashes: BTreeMap::new(),
             sequenced_max: Mark::default(),
@@ -153,6 +156,9 @@ impl Job {
             }
             JobOp::NotSaved(checkpoint, reason) => self.give_up_checkpoint(checkpoint, reason, cx),
             JobOp::Repaired(holders) => self.manifest.add_holders(&holders),
+            JobOp::Account(time) => {
+                (self.traffic.core_time, self.accounted_ms) = (*time, cx.time_ms)
+            }
             JobOp::Forget => self.forget(),
             JobOp::Exported(exported) => self.end_export(exported, cx),
             JobOp::Imported(holders) => {

@@ -65,7 +65,14 @@ fn meddle(world: &mut World, driver: &mut Driver, dice: u64) {
             let (done, values) = (Position(3), vec![(ValueId(1), 1_u64.into())]);
             let load = PartitionLoad { partition: PartitionId(1), iteration_ns: 1, state_bytes: 1 };
             let messages = vec![
-                FromWorker::Report(Report { seat, done, values, busy_us: 1, state_bytes: 1 }),
+                FromWorker::Report(Report {
+                    seat,
+                    done,
+                    values,
+                    busy_us: 1,
+                    ungranted_us: 1,
+                    state_bytes: 1,
+                }),
                 FromWorker::Trouble(seat, Trouble::LinkBroken(MemberId(1))),
                 FromWorker::Loads(seat, Loads { partitions: vec![load] }),
                 FromWorker::Fetched(seat, done, Vec::new(), true),

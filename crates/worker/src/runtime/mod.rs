@@ -5,6 +5,7 @@
 
 mod coalesce;
 mod compute;
+mod hunger;
 mod links;
 mod overstay;
 mod pin;

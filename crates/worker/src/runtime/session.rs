@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use stencil_net::{Access, Error, Frame, Receiver, Sender, Service};
 use stencil_protocol::worker::FromWorker;
 use tokio::sync::{mpsc, watch};
 
+use super::hunger::Hunger;
 use super::shared::Shared;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -42,21 +44,24 @@ async fn session(shared: &Arc<Shared>, access: &Access, address: &str) -> Result
         drop(to_leader.send(state.engine.hello()));
         state.to_leader = Some(to_leader);
     });
+    let hunger = Mutex::default();
     tokio::select! {
-        ended = write(sender, outgoing) => ended,
-        ended = read(receiver, shared) => ended,
+        ended = write(sender, outgoing, &hunger) => ended,
+        ended = read(receiver, shared, &hunger) => ended,
     }
 }
 
 async fn write(
     mut sender: Sender,
     mut outgoing: mpsc::UnboundedReceiver<FromWorker>,
+    hunger: &Mutex<Hunger>,
 ) -> Result<(), Error> {
     const BATCH_MAX: usize = 16;
     let mut batch = Vec::new();
     while outgoing.recv_many(&mut batch, BATCH_MAX).await > 0 {
         let_printed_text_go_first().await;
-        for message in batch.drain(..) {
+        for mut message in batch.drain(..) {
+            hunger.lock().on_sending(&mut message);
             sender.queue(Frame::encode(&message)?)?;
         }
         sender.flush().await?;
@@ -75,9 +80,14 @@ async fn let_printed_text_go_first() {
     }
 }
 
-async fn read(mut receiver: Receiver, shared: &Arc<Shared>) -> Result<(), Error> {
+async fn read(
+    mut receiver: Receiver,
+    shared: &Arc<Shared>,
+    hunger: &Mutex<Hunger>,
+) -> Result<(), Error> {
     loop {
         let message = receiver.recv().await?;
+        hunger.lock().on_received(&message);
         shared.with(|state| state.engine.on_leader(message));
     }
 }

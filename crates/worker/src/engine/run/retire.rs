@@ -90,6 +90,7 @@ impl Run {
             done,
             values,
             busy_us,
+            ungranted_us: 0,
             state_bytes,
         }));
     }

@@ -1,0 +1,203 @@
+//! Accounts for the core-time that a job holds.
+//!
+//! Time is cut into stretches of about a second. Each ends at a position, not at a moment, so that
+//! members are compared over the same work however far apart they run. A report costs one look-up,
+//! and a stretch one pass over the members.
+
+mod split;
+
+use std::collections::BTreeMap;
+
+use split::{Calm, Effort, Stretch};
+use stencil_protocol::worker::Report;
+use stencil_protocol::{Attempt, CoreTime, MemberId, Position};
+
+use super::{Conductor, Scene};
+use crate::state::JobOp;
+
+const STRETCH_US: u64 = 1_000_000;
+/// A failover forgets at most about this much, which is then estimated.
+const LOG_EVERY_MS: u64 = 5000;
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    /// Of the stretches that are over.
+    closed: CoreTime,
+    /// The latest of them.
+    pub recent: CoreTime,
+    calm: Option<Calm>,
+    open: Stretch,
+    /// Where the open stretch ends, once it is long enough.
+    end: Option<Position>,
+    /// What members have held since the last commit. A rollback makes it a stall.
+    uncommitted: u64,
+    /// Under an earlier leader, and not logged. It is taken to be like the next stretch.
+    unseen: u64,
+    accounts: BTreeMap<MemberId, Account>,
+    /// The attempt that the accounts belong to.
+    attempt: Option<Attempt>,
+    /// Whether its members began under another leader, and so report task time from before.
+    is_inherited: bool,
+    /// As of the last look.
+    seen: Option<Seen>,
+    logged_ms: u64,
+}
+
+#[derive(Default)]
+struct Account {
+    cores: u32,
+    busy_reported_us: u64,
+    within: Effort,
+    /// Reported from beyond the end of the open stretch.
+    beyond: Effort,
+    /// The share of its cores' time that it spent in tasks, in the last stretch.
+    busy: f32,
+}
+
+#[derive(Clone, Copy)]
+struct Seen {
+    at_us: u64,
+    cores: u64,
+    spare_cores: u64,
+    is_owed: bool,
+    committed: Position,
+    blocks: u64,
+    /// The most that any attempt had committed.
+    blocks_max: u64,
+}
+
+impl Ledger {
+    /// Everything so far, with an estimate for the open stretch.
+    pub fn total(&self) -> CoreTime {
+        self.closed + self.open.split(&self.efforts(), self.calm)
+    }
+
+    /// The share of a member's time that went to tasks lately.
+    #[expect(dead_code)]
+    pub fn busy(&self, member: MemberId) -> f32 {
+        self.accounts.get(&member).map_or(0.0, |account| account.busy)
+    }
+
+    pub fn on_report(&mut self, report: &Report, cores: u32) {
+        let account = self.accounts.entry(report.seat.member).or_insert_with(|| Account {
+            cores,
+            busy_reported_us: if self.is_inherited { report.busy_us } else { 0 },
+            ..Account::default()
+        });
+        let before = std::mem::replace(&mut account.busy_reported_us, report.busy_us);
+        let is_beyond = self.end.is_some_and(|end| report.done > end);
+        let effort = if is_beyond { &mut account.beyond } else { &mut account.within };
+        effort.busy_us = effort.busy_us.saturating_add(report.busy_us.saturating_sub(before));
+        effort.ungranted_us = effort.ungranted_us.saturating_add(report.ungranted_us);
+    }
+
+    fn efforts(&self) -> Vec<(u32, Effort)> {
+        self.accounts.values().map(|account| (account.cores, account.within)).collect()
+    }
+
+    fn pass_time(&mut self, from: Seen, to: Seen) {
+        let (open, wall_us) = (&mut self.open, to.at_us - from.at_us);
+        let held = wall_us.saturating_mul(from.cores);
+        open.wall_us += wall_us;
+        open.held = open.held.saturating_add(held);
+        open.spares = open.spares.saturating_add(wall_us.saturating_mul(from.spare_cores));
+        if from.is_owed {
+            self.uncommitted = self.uncommitted.saturating_add(held);
+        } else {
+            open.unowed = open.unowed.saturating_add(held);
+        }
+        if to.committed > from.committed {
+            self.uncommitted = 0;
+            open.blocks += to.blocks.saturating_sub(from.blocks);
+            open.blocks_again += to.blocks.min(from.blocks_max).saturating_sub(from.blocks);
+        }
+    }
+
+    fn close(&mut self) {
+        let time = self.open.split(&self.efforts(), self.calm);
+        self.calm = self.open.as_calm(time, self.calm);
+        (self.closed, self.recent, self.end) = (self.closed + time, time, None);
+        if self.open.blocks > 0 {
+            let unseen = std::mem::take(&mut self.unseen) as f64;
+            let like = if self.closed.tasks > time.tasks { self.closed } else { time };
+            self.closed = self.closed + like.scaled(unseen / like.total().max(1) as f64);
+        }
+        let wall_us = std::mem::take(&mut self.open).wall_us.max(1) as f32;
+        for account in self.accounts.values_mut() {
+            account.busy = account.within.busy_us as f32 / account.cores as f32 / wall_us;
+            account.within = std::mem::take(&mut account.beyond);
+        }
+    }
+
+    /// Closes the books of an attempt.
+    fn end_attempt(&mut self, is_rollback: bool) {
+        if is_rollback {
+            let stall = std::mem::take(&mut self.uncommitted).min(self.open.held);
+            self.open.held -= stall;
+            let recovery = stall.saturating_add(std::mem::take(&mut self.unseen));
+            self.closed = self.closed + CoreTime { recovery, ..CoreTime::default() };
+        }
+        self.close();
+        self.accounts.clear();
+        self.is_inherited = false;
+        self.open.is_troubled = is_rollback;
+    }
+}
+
+impl Conductor {
+    /// Call it whenever the job has had news.
+    pub fn keep_ledger(&mut self, scene: &mut Scene) {
+        let (job, view, is_gathered) = (scene.job, &self.view, self.has_heard_all(scene));
+        let (run, ledger) = (&job.run, &mut self.ledger);
+        let spare_cores = job.crew.spare_cores();
+        let now = Seen {
+            at_us: scene.now_us,
+            cores: job.crew.cores.saturating_sub(spare_cores).into(),
+            spare_cores: spare_cores.into(),
+            is_owed: view.watermark.lowest().is_some(),
+            committed: run.committed,
+            blocks: run.committed_mark.blocks,
+            blocks_max: job.committed.blocks,
+        };
+        match std::mem::replace(&mut ledger.seen, view.attempt.map(|_| now)) {
+            Some(before) => ledger.pass_time(before, now),
+            None if view.attempt.is_some() => {
+                let since_ms = job.accounted_ms.max(job.started_ms);
+                let unseen_us = scene.out.wall_ms.saturating_sub(since_ms).saturating_mul(1000);
+                ledger.unseen = unseen_us.saturating_mul(job.crew.cores.into());
+                (ledger.closed, ledger.is_inherited) = (job.traffic.core_time, self.inherited);
+            }
+            None => return,
+        }
+        if std::mem::replace(&mut ledger.attempt, view.attempt)
+            .is_some_and(|a| Some(a) != view.attempt)
+        {
+            return ledger.end_attempt(view.attempt.is_some());
+        }
+        let is_missing = is_gathered && run.placed && !view.seats.absent.is_empty();
+        ledger.open.is_troubled |= is_missing || !view.seats.held_back.is_empty();
+        // The first patch only hands out the shares.
+        let is_moving = run.patched > run.committed && view.watermark.has_advanced;
+        ledger.open.is_disturbed |=
+            is_moving || run.pending.as_ref().is_some_and(|cut| cut.until > run.committed);
+        ledger.open.is_saving |= run.pending.is_some();
+
+        if ledger.open.wall_us >= STRETCH_US && ledger.open.blocks > 0 {
+            let end = *ledger.end.get_or_insert(view.seats.dispatched);
+            if run.committed < end {
+                return;
+            }
+            ledger.close();
+            ledger.accounts.retain(|&member, _| job.crew.get(member).is_some());
+            if scene.now_ms >= ledger.logged_ms + LOG_EVERY_MS {
+                ledger.logged_ms = scene.now_ms;
+                scene.out.propose_for_job(job, JobOp::Account(Box::new(ledger.closed)));
+            }
+        }
+    }
+
+    /// This leader's account, or else the last that was logged.
+    pub fn core_time(&self, logged: CoreTime) -> CoreTime {
+        Some(self.ledger.total()).filter(|time| time.total() > 0).unwrap_or(logged)
+    }
+}

@@ -1,0 +1,62 @@
+//! Where a benchmark's core-time went.
+
+use serde::Serialize;
+use stencil_client::protocol::CoreTime;
+
+/// Shares of the core-time that a job held, which add up to one.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct LostTime {
+    /// The whole, in core-seconds.
+    pub core_s: f64,
+    /// The time that tasks declared. It alone is not lost.
+    pub declared: f64,
+    /// Task time beyond that: arithmetic, cutting halos, and whatever the system took meanwhile.
+    pub beyond_declared: f64,
+    /// Stalls after failures, and replay.
+    pub recovery: f64,
+    /// Workers held in reserve.
+    pub spares: f64,
+    /// With no work granted.
+    pub control: f64,
+    /// Idle because the busiest worker had more task time.
+    pub imbalance: f64,
+    /// The slowdown while one was in flight.
+    pub checkpoints_and_moves: f64,
+    /// Waiting for halos and reductions, and sending and receiving them.
+    pub network: f64,
+}
+
+impl LostTime {
+    pub(crate) fn new(time: CoreTime, declared_us: f64) -> Self {
+        let share = |us: f64| us / time.total().max(1) as f64;
+        Self {
+            core_s: time.total() as f64 / 1e6,
+            declared: share(declared_us),
+            beyond_declared: share(time.tasks as f64 - declared_us),
+            recovery: share(time.recovery as f64),
+            spares: share(time.spares as f64),
+            control: share(time.control as f64),
+            imbalance: share(time.imbalance as f64),
+            checkpoints_and_moves: share(time.checkpoints_and_moves as f64),
+            network: share(time.network as f64),
+        }
+    }
+}
+
+impl std::fmt::Display for LostTime {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let mut losses = [
+            (self.beyond_declared, "longer tasks"),
+            (self.recovery, "recovery"),
+            (self.spares, "spares"),
+            (self.control, "no grant"),
+            (self.imbalance, "imbalance"),
+            (self.checkpoints_and_moves, "checkpoints and moves"),
+            (self.network, "network"),
+        ];
+        losses.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let shown = losses.iter().filter(|loss| loss.0 >= 0.0005);
+        let shown: Vec<_> = shown.map(|(share, to)| format!("{:.1}% {to}", share * 1e2)).collect();
+        f.write_str(&shown.join(", "))
+    }
+}
