@@ -285,7 +285,9 @@ impl World {
 
     /// Delivers what is due from one end.
     fn deliver(&mut self, id: ConnectionId, side: usize) {
-        while let Some(connection) = self.network.connections.get(&id) {
+        while let Some(connection) = self.network.connections.get(&id)
+            && !connection.ends[side].outgoing.is_empty()
+        {
             let (near, far) = (&connection.ends[side], &connection.ends[1 - side]);
             let (service, reader) = (connection.service, far.holder);
             let is_mesh = service == Service::Mesh;

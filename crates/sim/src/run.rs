@@ -11,9 +11,18 @@ use crate::{MS, Report, SECOND, Setup, World};
 /// One seed in this many has no faults, and only operators who shuffle the placement.
 const FAULT_FREE_EVERY: u64 = 8;
 
+/// One in this many has short tasks, so that the network and the log are what is slow; and one in
+/// that many has enough workers for a deep reduction tree.
+const HASTY_EVERY: u64 = 5;
+const LARGE_EVERY: u64 = 97;
+
 /// Runs one seed.
-pub fn run(setup: Setup) -> Report {
+pub fn run(mut setup: Setup) -> Report {
     let has_faults = !setup.seed.is_multiple_of(FAULT_FREE_EVERY);
+    let haste = if setup.seed % HASTY_EVERY == 1 { 30 } else { 1 };
+    if setup.seed % LARGE_EVERY == 1 {
+        (setup.machines, setup.workers_max) = (12, 6);
+    }
     let mut world = World::new(setup);
     world.trace(crate::Pid(0), format_args!("{:?}", world.setup));
     let start = world.dice.within(0..=2 * SECOND);
@@ -26,12 +35,12 @@ pub fn run(setup: Setup) -> Report {
     }
 
     // Tasks take as long as makes the jobs last through several faults.
-    let length = world.dice.scale(SECOND..=12 * SECOND);
+    let length = world.dice.scale(SECOND..=12 * SECOND) / haste;
     let cores: u32 = world.machines.values().map(|machine| machine.workers * machine.cores).sum();
     let tasks = world.audit.witness.learned().max(1);
     world.setup.task_time = (length * u64::from(cores.min(6)) / tasks).clamp(20, 100 * MS);
 
-    let mut storm = Storm::new(&mut world.dice, has_faults);
+    let mut storm = Storm::new(&mut world.dice, has_faults, haste);
     world.is_stormy = has_faults;
     let duration = world.dice.within(length..=4 * length + 60 * SECOND);
     world.run_until(duration, |world| {

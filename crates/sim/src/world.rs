@@ -3,19 +3,19 @@
 //! Everything that happens is a closure on one queue. One that belongs to a process waits while
 //! that is paused, and is dropped if it dies.
 
-use std::collections::BTreeMap;
+use std::cmp::{Ordering, Reverse};
+use std::collections::{BTreeMap, BinaryHeap};
 use std::fmt::Arguments;
 
 use stencil_checker::{Fact, History};
-use stencil_model::{Iteration, id_type};
-use stencil_protocol::status::Event;
+use stencil_model::id_type;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::audit::Audit;
 use crate::clients::{Driver, Job, Operator};
 use crate::cluster::{ControllerProcess, Log, Machine, NodeProcess, WorkerProcess};
 use crate::network::{ConnectionId, Incoming, Network};
-use crate::{Counts, Dice, Setup};
+use crate::{Counts, Dice, Moment, Setup};
 
 /// A time or a duration, in microseconds.
 pub type Micros = u64;
@@ -38,6 +38,29 @@ id_type! {
 
 pub(crate) type Work = Box<dyn FnOnce(&mut World)>;
 
+/// Work, in order of its time and then of when it was scheduled.
+struct Due(Reverse<(Micros, u64)>, Work);
+
+impl Ord for Due {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.0.cmp(&other.0)
+    }
+}
+
+impl PartialOrd for Due {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Due {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl Eq for Due {}
+
 /// What a process is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
@@ -54,41 +77,6 @@ pub(crate) struct Process {
     pub role: Role,
     /// While it is paused, what it will do when it wakes.
     pub held: Option<Vec<Work>>,
-}
-
-/// Something that has just happened, at which a fault would be most awkward.
-#[derive(Clone, Debug)]
-pub enum Moment {
-    /// This leader proposed an entry, which is not yet committed.
-    Proposed(Pid, Entry),
-    /// An entry is committed, and no controller has applied it.
-    Committed(Entry),
-    /// That entry made this event.
-    Event(Event),
-    /// This worker began a task of this iteration.
-    Task(Pid, Iteration),
-    /// This worker was sent this frame by another.
-    Frame(Pid, Vec<u8>),
-    /// A message of this size went between a controller and a worker.
-    Control(usize),
-    /// The leader sent this worker a patch.
-    PatchSent(Pid),
-    /// The first worker sent the second a partition.
-    Handover(Pid, Pid),
-    /// This worker began to read a checkpoint.
-    Restoring(Pid),
-}
-
-/// The kinds of log entry that faults lie in wait for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs)]
-pub enum Entry {
-    Request,
-    Patch,
-    Checkpoint,
-    Acknowledge,
-    Rollback,
-    Other,
 }
 
 /// A whole cluster, its users, and all that has been seen of them.
@@ -122,7 +110,7 @@ pub struct World {
     pub(crate) drivers: BTreeMap<Pid, Driver>,
     pub(crate) operators: BTreeMap<Pid, Operator>,
     pub(crate) audit: Audit,
-    queue: BTreeMap<(Micros, u64), Work>,
+    queue: BinaryHeap<Due>,
     scheduled: u64,
     next_pid: Pid,
 }
@@ -151,7 +139,7 @@ impl World {
             drivers: BTreeMap::new(),
             operators: BTreeMap::new(),
             audit: Audit::new(),
-            queue: BTreeMap::new(),
+            queue: BinaryHeap::new(),
             scheduled: 0,
             next_pid: Pid(1),
         };
@@ -164,7 +152,7 @@ impl World {
     /// Does the next thing that is due.
     pub fn step(&mut self) {
         self.moments.clear();
-        let ((at, _), work) = self.queue.pop_first().expect("timers never stop");
+        let Due(Reverse((at, _)), work) = self.queue.pop().expect("timers never stop");
         self.now = at;
         work(self);
     }
@@ -194,7 +182,7 @@ impl World {
     pub fn after(&mut self, delay: Micros, work: impl FnOnce(&mut Self) + 'static) {
         self.scheduled += 1;
         assert!(self.scheduled < STEPS_MAX, "the run does not end: something keeps itself busy");
-        self.queue.insert((self.now + delay, self.scheduled), Box::new(work));
+        self.queue.push(Due(Reverse((self.now + delay, self.scheduled)), Box::new(work)));
     }
 
     /// Has a process do something after a delay.

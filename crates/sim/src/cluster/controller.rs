@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use stencil_controller::state::{Ask, AttemptOp, Op};
 use stencil_controller::{Action, Command, ConnId, Controller, Now, Outgoing, TICK_MS};
 use stencil_protocol::client::Reply;
-use stencil_protocol::status;
 use stencil_protocol::worker::{Order, ToWorker};
+use stencil_protocol::{Term, status};
 
 use crate::network::{ConnectionId, Incoming, Service, decode};
 use crate::{Entry, Host, MS, Micros, Moment, Pid, Role, SECOND, World};
@@ -68,8 +68,18 @@ impl World {
         let (drivers, closed) = Default::default();
         self.controllers.insert(pid, ControllerProcess { logic, started, drivers, closed });
         self.network.listeners.insert(host.address(PORT), pid);
-        self.every(pid, TICK_MS * MS, |world, pid| world.tell_controller(pid, |_| {}));
         pid
+    }
+
+    /// Only a leader has anything to do when time passes.
+    pub(super) fn tick_while_leading(&mut self, pid: Pid, term: Term) {
+        let delay = self.dice.within(TICK_MS * MS * 9 / 10..=TICK_MS * MS);
+        self.later(pid, delay, move |world| {
+            if world.log.term_led_by(pid) == Some(term) {
+                world.tell_controller(pid, |_| {});
+                world.tick_while_leading(pid, term);
+            }
+        });
     }
 
     pub(crate) fn controller_receives(&mut self, pid: Pid, id: ConnectionId, incoming: Incoming) {

@@ -55,7 +55,11 @@ struct Replica {
 impl Log {
     /// Whether this controller believes that it leads.
     pub fn leads(&self, pid: Pid) -> bool {
-        self.replicas.get(&pid).is_some_and(|replica| replica.tenure.is_some())
+        self.term_led_by(pid).is_some()
+    }
+
+    pub fn term_led_by(&self, pid: Pid) -> Option<Term> {
+        Some(self.replicas.get(&pid)?.tenure?.0)
     }
 }
 
@@ -128,6 +132,7 @@ impl World {
         self.trace(pid, format_args!("leads term {term}"));
         self.count("an election");
         self.tell_controller(pid, |logic| logic.on_leading(term));
+        self.tick_while_leading(pid, term);
     }
 
     /// Tells the checker whether any controller can commit. Call it when that may have changed.

@@ -8,6 +8,7 @@ use crate::{Dice, Entry, MS, Micros, Moment, Pid, Role, SECOND, World};
 pub(crate) struct Storm {
     kinds: Vec<&'static Kind>,
     mean_gap: Micros,
+    haste: u64,
     next_at: Micros,
     /// A fault strikes at one awkward moment in this many, if at any.
     ambush_odds: Option<u64>,
@@ -17,7 +18,8 @@ pub(crate) struct Storm {
 }
 
 impl Storm {
-    pub fn new(dice: &mut Dice, has_faults: bool) -> Self {
+    /// Its faults come `haste` times as often as usual, while a job makes progress.
+    pub fn new(dice: &mut Dice, has_faults: bool, haste: u64) -> Self {
         let odds = dice.within(1..=6);
         let faults = FAULTS.iter().filter(|_| has_faults);
         let kinds = faults.chain(OPERATIONS).filter(|_| !has_faults || dice.one_in(odds)).collect();
@@ -26,6 +28,7 @@ impl Storm {
         Self {
             kinds,
             mean_gap: dice.scale(100 * MS..=1500 * MS),
+            haste,
             next_at: 0,
             ambush_odds,
             is_patient,
@@ -36,8 +39,9 @@ impl Storm {
     pub fn rage(&mut self, world: &mut World) {
         for moment in std::mem::take(&mut world.moments) {
             if let Moment::Event(Event { kind: EventKind::Committed, .. }) = moment {
-                self.next_at =
-                    self.next_at.min(world.now + world.dice.within(0..=4 * self.mean_gap));
+                self.next_at = self
+                    .next_at
+                    .min(world.now + world.dice.within(0..=4 * self.mean_gap / self.haste));
             }
             if let Some((name, pid)) = victim(world, &moment)
                 && self.ambush_odds.is_some_and(|odds| world.dice.one_in(odds))
