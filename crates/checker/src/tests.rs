@@ -23,7 +23,7 @@ fn saved(machines_min: u32) -> EventKind {
 }
 
 fn resumed() -> EventKind {
-    EventKind::Resumed { attempt: Attempt(1), reason: String::new() }
+    EventKind::Resumed { attempt: Attempt(1), local: false, reason: String::new() }
 }
 
 fn machines<C: FromIterator<MachineName>>(letters: &str) -> C {

@@ -18,4 +18,4 @@ mod tests;
 pub use action::{Action, ConnId, Now, Outgoing, Ticket};
 pub use controller::{Controller, TICK_MS};
 pub use server::{Config, ServeError, serve};
-pub use state::{Command, State};
+pub use state::{AttemptOp, Command, State};

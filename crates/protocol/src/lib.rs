@@ -8,6 +8,7 @@ mod core_time;
 mod ids;
 pub mod node;
 pub mod peer;
+pub mod replay;
 pub mod status;
 pub mod worker;
 

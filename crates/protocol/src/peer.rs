@@ -1,4 +1,4 @@
-//! Between two workers of one job. There is no resending: a broken link means a rollback.
+//! Between two workers of one job. Only a local recovery resends: a broken link means a rollback.
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{Accumulator, FieldId, PartitionId, Scalar, Side};
@@ -38,4 +38,6 @@ pub enum Content {
     Piece(PartitionId, FieldId, u64),
     /// The rest of a moving partition, which follows. It comes after all the pieces.
     Handover(PartitionId),
+    /// Frames that a lost member was sent, which follow, for its heir or a guest.
+    Resent,
 }

@@ -150,8 +150,9 @@ pub enum EventKind {
     CheckpointSaved { checkpoint: CheckpointId, machines_min: u32, bytes: u64, policy: String },
     /// A checkpoint was given up, or none can be saved. The one before it stays.
     CheckpointFailed { reason: String },
-    /// The job rolled back to this iteration.
-    Resumed { attempt: Attempt, reason: String },
+    /// The job rolled back to this iteration; or only the lost partitions did, if it was `local`,
+    /// and the attempt goes on.
+    Resumed { attempt: Attempt, local: bool, reason: String },
     /// Placement or graph changed, from this iteration on.
     Patched { epoch: Epoch, partitions: u64, reason: String },
     /// The job cannot resume without one of these machines.

@@ -13,6 +13,7 @@ use stencil_model::{
 use stencil_placement::SharePatch;
 use stencil_template::{Fixup, Template, TemplateId};
 
+use crate::replay::{Mend, Mended};
 use crate::*;
 
 /// From the leader. All of it follows from committed log entries, so any leader would say the same.
@@ -32,6 +33,8 @@ pub enum ToWorker {
     Measure(Seat, u32),
     /// Answer with [`FromWorker::Waits`].
     Explain(Seat),
+    /// Take part in local recovery.
+    Mend(Seat, Mend),
 }
 
 /// What a worker needs before its first grant.
@@ -47,6 +50,8 @@ pub struct Join {
     pub templates: Vec<Arc<Template>>,
     /// Where to find the data of the partitions that its first patch brings.
     pub restore: Vec<PackRead>,
+    /// How much of what it sends it is to keep, if the job recovers locally.
+    pub log_bytes_max: Option<u64>,
 }
 
 /// Part of a saved checkpoint to read.
@@ -173,6 +178,8 @@ pub enum FromWorker {
     Loads(Seat, Loads),
     /// What its hindmost partitions wait for.
     Waits(Seat, Vec<Wait>),
+    /// How its part in a local recovery went.
+    Mended(Seat, Mended),
 }
 
 /// Who a worker is, and where it stands.

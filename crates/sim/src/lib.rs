@@ -27,6 +27,6 @@ pub use dice::Dice;
 pub use moment::{Entry, Moment};
 pub use ring::ring;
 pub use run::run;
-pub use setup::Setup;
+pub use setup::{LOCAL_SEEDS, Setup};
 pub use sweep::{Sweep, sweep};
 pub use world::{Host, MS, Micros, Pid, Role, SECOND, World};

@@ -42,13 +42,21 @@ pub fn run(mut setup: Setup) -> Report {
 
     let mut storm = Storm::new(&mut world.dice, has_faults, haste);
     world.is_stormy = has_faults;
+    if has_faults && world.setup.recovery.is_some() && world.dice.one_in(2) {
+        world.pick_off_workers();
+    }
     let duration = world.dice.within(length..=4 * length + 60 * SECOND);
     world.run_until(duration, |world| {
         storm.rage(world);
         world.jobs.iter().all(|(name, job)| job.has_reached_hold || world.audit.is_over(name))
     });
     let mut report = world.conclude();
-    if !has_faults && report.counts.keys().any(|path| path.starts_with("a rollback")) {
+    if !has_faults
+        && report
+            .counts
+            .keys()
+            .any(|path| path.starts_with("a rollback") || path.starts_with("a local"))
+    {
         report.problems.push("a job rolled back though nothing failed".into());
     }
     report
@@ -56,6 +64,7 @@ pub fn run(mut setup: Setup) -> Report {
 
 impl World {
     fn add_random_job(&mut self, name: &str) {
+        let recovery = self.setup.recovery;
         let dice = &mut self.dice;
         let program = Program {
             iterations: dice.scale(8..=100),
@@ -72,6 +81,7 @@ impl World {
             work_lost_max_ms: dice.scale(1000..=20_000),
             templates: !dice.one_in(8),
             balance: !dice.one_in(4),
+            recovery,
             ..job_spec(name)
         };
         let (is_submitted, is_held) = (dice.one_in(3), dice.one_in(3));

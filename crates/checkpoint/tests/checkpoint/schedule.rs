@@ -16,6 +16,7 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
         work_lost_max_ms,
         templates: true,
         balance: false,
+        recovery: None,
         submission: None,
     }
 }

@@ -6,6 +6,7 @@ mod events;
 mod init;
 mod jobs;
 mod logs;
+mod recovery;
 mod replace;
 mod requests;
 mod restarts;

@@ -8,6 +8,7 @@ use std::process::Command;
 use stencil_client::Cluster;
 use stencil_kernels::python::interpreter;
 
+use super::recovery::RecoveryArg;
 use super::restarts::{ResumeArg, resume_from};
 use crate::{Context, Error, Result, Shape, Target};
 
@@ -26,6 +27,8 @@ pub struct Args {
     submitted_from: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    recovery: RecoveryArg,
     #[command(flatten)]
     resume: ResumeArg,
     /// Given to the script
@@ -51,6 +54,7 @@ pub fn run(mut args: Args, _: &Context) -> Result<()> {
     python.args(["-P", "-m", "stencil._run"]).arg(&args.script).args(&args.args);
     python.envs(args.name.map(|name| ("STENCIL_JOB", name)));
     python.envs(args.submitted_from.map(|folder| ("STENCIL_SUBMITTED_FROM", folder)));
+    python.envs(args.recovery.recovery.map(|way| ("STENCIL_RECOVERY", way.to_string())));
     let Target { cluster, reference, shape } = args.target;
     match cluster {
         _ if reference => python.env("STENCIL_REFERENCE", "1"),

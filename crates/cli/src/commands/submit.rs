@@ -6,6 +6,7 @@ use stencil_client::job_spec;
 use stencil_protocol::node::Driver;
 
 use super::events;
+use super::recovery::RecoveryArg;
 use super::requests::KeyArg;
 use super::restarts::ResumeArg;
 use crate::{ClusterArg, Context, Error, Result};
@@ -42,6 +43,8 @@ pub(crate) struct Args {
     #[arg(long)]
     wait: bool,
     #[command(flatten)]
+    recovery: RecoveryArg,
+    #[command(flatten)]
     resume: ResumeArg,
     #[command(flatten)]
     key: KeyArg,
@@ -65,6 +68,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     }
     let mut spec = job_spec(&name);
     (spec.workers, spec.spares) = (args.workers, args.spares);
+    spec.recovery = args.recovery.recovery;
     let cluster = args.cluster.connect()?;
     args.resume.prepare(&cluster, &name, context)?;
     let accepted = format!("Submitted {name}. Follow it with `stencil wait` or `stencil logs`.");

@@ -40,6 +40,7 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         work_lost_max_ms: 60_000,
         templates: true,
         balance: true,
+        recovery: None,
         submission: None,
     }
 }
@@ -131,10 +132,13 @@ impl Cluster {
     }
 
     /// Becomes the driver of a new job, or takes over the live one of that name. See [`job_spec`].
+    /// If `spec` names no way to recover, the variable `STENCIL_RECOVERY` may.
     pub fn open(&self, spec: JobSpec) -> Result<Job> {
         let expected = spec.iterations;
         let submission = spec.submission.clone().or_else(|| submission(&spec.name));
-        let request = Request::Open(Key::Fresh.resolve(), JobSpec { submission, ..spec });
+        let recovery =
+            spec.recovery.or_else(|| std::env::var("STENCIL_RECOVERY").ok()?.parse().ok());
+        let request = Request::Open(Key::Fresh.resolve(), JobSpec { submission, recovery, ..spec });
         let (reply, connection) = self.ask(request.clone(), false, Some(self.patience))?;
         let Reply::Opened(opened) = reply else { return Err(unexpected(&reply)) };
         let job = Job::over(Box::new(Remote::start(self, request, opened, connection)));

@@ -56,6 +56,7 @@ pub(crate) fn spec(name: &str) -> JobSpec {
         work_lost_max_ms: 3_600_000,
         templates: true,
         balance: true,
+        recovery: None,
         submission: None,
     }
 }

@@ -65,7 +65,7 @@ impl InstantWorker {
             }
             ToWorker::Leave(seat) => self.seat = self.seat.filter(|&held| held != seat),
             ToWorker::Explain(seat) => answers.push(FromWorker::Waits(seat, Vec::new())),
-            ToWorker::NotLeader(_) | ToWorker::Measure(..) => {}
+            ToWorker::NotLeader(_) | ToWorker::Measure(..) | ToWorker::Mend(..) => {}
         }
         answers
     }

@@ -33,6 +33,11 @@ impl Watermark {
         self.owed.insert(batch.until, (batch.from, members));
     }
 
+    /// Counts one more member that has to finish a batch.
+    pub fn expect_again(&mut self, batch: &Batch) {
+        self.owed.entry(batch.until).or_insert((batch.from, 0)).1 += 1;
+    }
+
     /// The start of the first batch that some member has not finished.
     pub fn lowest(&self) -> Option<Position> {
         self.owed.first_key_value().map(|(_, &(from, _))| from)
@@ -81,7 +86,9 @@ impl Conductor {
         }
         let from = mark.proposed.max(job.run.committed);
         let until = mark.lowest().unwrap_or(view.seats.dispatched);
-        if until <= from || mark.in_flight.len() >= COMMITS_IN_FLIGHT_MAX {
+        let must_wait = mark.in_flight.len() >= COMMITS_IN_FLIGHT_MAX
+            || !scene.out.is_applied(view.mending.proposal);
+        if until <= from || must_wait {
             return;
         }
         let finished = job.run.batches_after(from).take_while(|batch| batch.until <= until);

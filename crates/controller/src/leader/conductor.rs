@@ -15,6 +15,7 @@ use super::ledger::Ledger;
 use super::pace::Pacer;
 use super::printing::Transcript;
 use super::recovery::Alarm;
+use super::replay::Mending;
 use super::roster::Roster;
 use super::staffing::Staffing;
 use super::{Output, Proposal};
@@ -66,6 +67,7 @@ pub(super) struct View {
     pub watermark: Watermark,
     pub pacer: Pacer,
     pub alarm: Alarm,
+    pub mending: Mending,
     pub balancer: Balancer,
 }
 
@@ -93,6 +95,7 @@ impl Conductor {
         if attempt.is_some() {
             self.seat_members(scene);
             self.send_grants(scene);
+            self.follow_replay(scene);
         } else if scene.job.outcome.is_some() {
             self.stop_hosting(scene);
         }
@@ -101,6 +104,7 @@ impl Conductor {
     /// What lies on the driver's round trip, and so waits for no timer.
     pub fn settle(&mut self, scene: &mut Scene) {
         if self.view.attempt.is_some() {
+            self.review_replay(scene);
             self.commit(scene);
         }
         self.keep_ledger(scene);

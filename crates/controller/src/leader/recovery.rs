@@ -26,6 +26,8 @@ const RETRY_MS: u64 = 100;
 pub(super) struct Alarm {
     /// The first thing that only a rollback can mend.
     reason: Option<String>,
+    /// Whether it is more than broken links.
+    is_grave: bool,
     /// Since when a rollback has been called for.
     since_ms: Option<u64>,
     next_try_ms: u64,
@@ -42,6 +44,19 @@ pub(super) struct Alarm {
 impl Alarm {
     pub fn raise(&mut self, reason: String) {
         self.reason.get_or_insert(reason);
+        self.is_grave = true;
+    }
+
+    /// Whether the loss of these members explains all that has gone wrong.
+    pub fn is_only_about(&self, lost: &BTreeSet<MemberId>) -> bool {
+        !self.is_grave && self.broken.iter().all(|(a, b)| lost.contains(a) || lost.contains(b))
+    }
+
+    /// Starts afresh once these members have heirs, unless something else has gone wrong.
+    pub fn stand_down(&mut self, lost: &BTreeSet<MemberId>) {
+        if self.is_only_about(lost) {
+            *self = Self::default();
+        }
     }
 
     pub fn is_raised(&self) -> bool {
@@ -51,6 +66,10 @@ impl Alarm {
 
 impl Conductor {
     pub fn on_trouble(&mut self, scene: &mut Scene, member: MemberId, trouble: Trouble) {
+        if matches!(trouble, Trouble::LinkBroken(peer) if self.is_about_replaced(scene, member, peer))
+        {
+            return;
+        }
         let (job, alarm) = (scene.job, &mut self.view.alarm);
         let name = |id| job.crew.get(id).map(|member| &member.info.name);
         let Some(worker) = name(member) else { return };
@@ -58,7 +77,7 @@ impl Conductor {
             Trouble::Failed(failure) => drop(scene.out.propose_for_job(job, JobOp::Fail(failure))),
             Trouble::LinkBroken(peer) => {
                 let Some(other) = name(peer) else { return };
-                alarm.raise(format!("the link from {worker} to {other} broke"));
+                alarm.reason.get_or_insert(format!("the link from {worker} to {other} broke"));
                 alarm.broken.insert((member, peer));
                 alarm.accused.insert(peer);
             }
@@ -191,13 +210,19 @@ impl Conductor {
             verdict = Verdict::default();
             rollback = self.plan_rollback(scene, &lost, &verdict.unfit);
         }
-        let Some(rollback) = rollback else {
+        let Some(mut rollback) = rollback else {
             let text =
                 "the job waits for workers, since too few are left to hold it; add a machine";
             self.notices.set(Topic::Workers, self.has_heard_all(scene).then_some(text));
             return false;
         };
         scene.record(incident, verdict);
+        if scene.job.run.replaying.is_some() {
+            rollback.reason += ", during a local recovery";
+        } else if scene.job.run.past.is_some() {
+            let Err(why) = self.mend(scene, &rollback) else { return true };
+            rollback.reason += &format!("; every partition rolls back, since {why}");
+        }
         let rollback = AttemptOp::Rollback(Box::new(rollback));
         self.reshaping = scene.out.propose_for_attempt(scene.job, rollback);
         true

@@ -198,7 +198,9 @@ impl Leader {
             };
             let hasty =
                 matches!(ask, Err(Refusal::Invalid(_))) || matches!(ask, Ok(Ask::Drain(_, true)));
-            if hasty && self.inherited && self.now_ms() < SILENCE_MS {
+            let is_replaying = |id| state.job(id).is_some_and(|job| job.run.replaying.is_some());
+            let must_wait = matches!(ask, Ok(Ask::Move(id, ..)) if is_replaying(id));
+            if must_wait || (hasty && self.inherited && self.now_ms() < SILENCE_MS) {
                 return drop(self.requests.deferred.insert(conn, request));
             }
             self.out.propose(Op::Ask(key, Box::new(ask.unwrap_or_else(Ask::Refuse))));

@@ -24,6 +24,7 @@ impl Leader {
             FromWorker::Fetched(seat, ..)
             | FromWorker::Trouble(seat, _)
             | FromWorker::Loads(seat, _)
+            | FromWorker::Mended(seat, _)
             | FromWorker::Waits(seat, _) => *seat,
         };
         if !self.jobs.get(&seat.job).is_some_and(|job| job.is_seated(seat, conn)) {
@@ -51,6 +52,7 @@ impl Leader {
                     });
                     job.view.balancer.on_loads(seat.member, costs.collect());
                 }
+                FromWorker::Mended(_, answer) => job.on_mended(scene, seat.member, answer),
                 FromWorker::Hello(_) | FromWorker::Waits(..) => {}
             }
         });

@@ -28,8 +28,12 @@ impl Job {
         is_whole: bool,
         cx: &Applying,
     ) {
-        if !self.run.placed || self.run.pending.is_some() {
+        if !self.run.placed || self.run.pending.is_some() || self.run.replaying.is_some() {
             return;
+        }
+        if self.run.past.is_some() {
+            // A replay begins with no halos, so all that it reads must be sent after the cut.
+            self.run.halos = Default::default();
         }
         if is_whole {
             self.manifest.mark_all_written();
@@ -61,6 +65,7 @@ impl Job {
             return;
         }
         self.history.advance_base(cut.mark);
+        self.run.past.iter_mut().for_each(|past| past.forget_before(cut.until));
         (self.not_saved, self.policy) = (None, policy.clone());
         let saved = EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy };
         self.events.push(cx.time_ms, cut.mark.iteration, saved);
@@ -86,8 +91,9 @@ impl Job {
     }
 
     pub(super) fn forget(&mut self) {
-        if self.saved.is_none() && self.run.pending.is_none() {
+        if self.saved.is_none() && self.run.pending.is_none() && self.run.replaying.is_none() {
             self.history.advance_base(self.run.committed_mark);
+            self.run.past = None;
         }
     }
 }

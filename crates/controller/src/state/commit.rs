@@ -42,6 +42,9 @@ impl Job {
                 let seat = self.seat(member);
                 cx.effects.extend(self.crew.remove(member).map(|w| Effect::Released(w, seat)));
             }
+            if let Some(past) = &mut self.run.past {
+                past.push(batch);
+            }
         }
         let mark = self.run.committed_mark;
         // A replay passes old marks again, and none of that is announced.

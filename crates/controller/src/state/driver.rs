@@ -33,6 +33,7 @@ impl Job {
                 work_lost_max_ms: spec.work_lost_max_ms,
                 templates: asked.templates && spec.templates,
                 balance: asked.balance && spec.balance,
+                recovery: asked.recovery.or(spec.recovery),
                 name: spec.name,
                 submission: None,
             };

@@ -178,6 +178,8 @@ impl Job {
             }
             AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, cx),
             AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
+            AttemptOp::Replace(replacement) => self.replace(*replacement, cx),
+            AttemptOp::Replayed => self.run.replaying = None,
         }
     }
 

@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use stencil_model::{Channel, Failure, Place};
 use stencil_placement::{Members, Patches};
 use stencil_protocol::MemberId;
+use stencil_protocol::client::Recovery;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::{Order, Patch, WorkerInfo};
 
 use super::crew::capacity;
+use super::local::Past;
 use super::orders::{Joining, Run};
 use super::{Applying, Batch, Effect, Job, Reshape, Rollback};
 
@@ -50,6 +52,7 @@ impl Job {
             Err(error) => return self.fail(Failure::Unrecoverable(error.to_string()), cx),
         };
         self.run.placed = true;
+        self.run.past = matches!(self.spec.recovery, Some(Recovery::Local(_))).then(Past::default);
         let mut batch = self.open_batch();
         self.welcome(patches.keys().copied().collect(), self.saved.is_some(), &mut batch);
         self.order_patches(patches, Vec::new(), &mut batch);
@@ -60,6 +63,7 @@ impl Job {
     pub(super) fn reshape(&mut self, reshape: Reshape, cx: &Applying) -> bool {
         let Reshape { base, plan, recruits, reason } = reshape;
         let current = self.run.placed
+            && self.run.replaying.is_none()
             && base == self.placement.epoch()
             && plan.join == self.crew.capacities(&recruits)
             && recruits.iter().all(|worker| self.crew.id_of(&worker.name).is_none());
@@ -110,7 +114,7 @@ impl Job {
         recruits.into_iter().for_each(|worker| self.crew.add(worker, self.run.next));
         self.manifest.roll_back();
         self.waiting.clear();
-        let resumed = EventKind::Resumed { attempt: self.attempt, reason };
+        let resumed = EventKind::Resumed { attempt: self.attempt, local: false, reason };
         self.events.push(cx.time_ms, base.iteration, resumed);
         if self.saved.is_some() {
             self.place(cx);

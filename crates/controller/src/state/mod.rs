@@ -9,6 +9,7 @@ mod events;
 mod history;
 mod job;
 mod keys;
+mod local;
 mod membership;
 mod orders;
 mod requests;
@@ -22,11 +23,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use command::{
-    Acknowledgement, Ask, AttemptOp, Command, Fetch, Horizon, JobOp, Op, Reshape, Rollback,
+    Acknowledgement, Ask, AttemptOp, Command, Fetch, Horizon, JobOp, Op, Replacement, Reshape,
+    Rollback,
 };
 pub(crate) use command::{Applying, Effect};
 pub(crate) use job::Job;
 pub(crate) use keys::Answer;
+pub(crate) use local::{Known, Replaying};
 pub(crate) use orders::Batch;
 pub use restarts::Exported;
 use serde::{Deserialize, Serialize};
@@ -93,6 +96,9 @@ impl State {
                 let possible = match &op {
                     AttemptOp::Reshape(reshape) => self.are_free(id, &reshape.recruits),
                     AttemptOp::Rollback(rollback) => self.are_free(id, &rollback.recruits),
+                    AttemptOp::Replace(replacement) => {
+                        replacement.heirs.values().all(|heir| self.is_free(id, &heir.name))
+                    }
                     _ => true,
                 };
                 self.change_job(id, cx, |job, cx| {

@@ -12,6 +12,7 @@ use stencil_template::{Cache, CurrentHalos, Template};
 use super::checkpoints::Cut;
 use super::crew::Member;
 use super::history::Mark;
+use super::local::{Past, Replaying};
 use super::{Fetch, Horizon};
 
 /// The state of one attempt. A rollback replaces all of it.
@@ -33,6 +34,9 @@ pub(crate) struct Run {
     pub patched: Position,
     /// The checkpoint that is being written.
     pub pending: Option<Cut>,
+    /// If the job recovers locally.
+    pub past: Option<Past>,
+    pub replaying: Option<Replaying>,
     /// As last logged.
     pub horizon: Option<Horizon>,
     /// A fetch that waits for the sequencer.

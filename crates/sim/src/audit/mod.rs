@@ -1,13 +1,14 @@
 //! What the simulator sees for itself: the log as it is committed, the disks, and tasks' inputs.
 
 mod disks;
+mod local;
 mod witness;
 
 use std::collections::BTreeMap;
 
 use stencil_checker::{Fact, JobFact};
 use stencil_controller::state::Op;
-use stencil_controller::{Action, Command, ConnId, Controller, Outgoing};
+use stencil_controller::{Action, AttemptOp, Command, ConnId, Controller, Outgoing};
 use stencil_model::Iteration;
 use stencil_protocol::client::{Reply, Request, RetryKey};
 use stencil_protocol::status::{ClusterStatus, Event, EventKind, JobState, JobStatus};
@@ -33,6 +34,8 @@ struct Watched {
     next_event: u64,
     has_ended: bool,
     earliest_tasks: BTreeMap<Attempt, Iteration>,
+    /// Each local recovery's attempt and event, and the earliest task since.
+    replays: Vec<(Attempt, u64, Option<Iteration>)>,
     tasks: u64,
     wrong_tasks: Vec<String>,
 }
@@ -76,6 +79,9 @@ impl Audit {
         let job = &mut self.jobs[seat.job.index()];
         let earliest = job.earliest_tasks.entry(seat.attempt).or_insert(iteration);
         *earliest = iteration.min(*earliest);
+        for (_, _, earliest) in job.replays.iter_mut().filter(|replay| replay.0 == seat.attempt) {
+            *earliest = Some(earliest.map_or(iteration, |earliest| earliest.min(iteration)));
+        }
         job.tasks += 1;
         job.wrong_tasks.extend(self.witness.take_wrong());
     }
@@ -105,6 +111,9 @@ impl World {
     }
 
     pub(crate) fn audit_entry(&mut self, command: Command) {
+        if let Op::Attempt(.., AttemptOp::Replayed) = command.op {
+            self.count("a local recovery ends");
+        }
         if let Op::Ask(key, _) = command.op {
             let before = self.status().jobs;
             self.audit.observer.on_apply(command);
@@ -130,6 +139,8 @@ impl World {
         for (job, status) in std::mem::take(&mut self.audit.jobs).into_iter().zip(&statuses) {
             let ran = job.earliest_tasks.into_iter().map(|(attempt, at)| JobFact::Ran(attempt, at));
             let mut facts: Vec<_> = ran.collect();
+            let replayed = |(_, event, at): (_, _, Option<_>)| Some(JobFact::Replayed(event, at?));
+            facts.extend(job.replays.into_iter().filter_map(replayed));
             facts.push(JobFact::Inputs { checked: job.tasks, wrong: job.wrong_tasks });
             *self.counts.entry("a task's inputs are checked").or_default() += job.tasks;
             let cancels = |asked: &Asked| matches!(&asked.request, Request::Cancel(_, name) if *name == job.name);
@@ -167,12 +178,16 @@ impl World {
         let job = &mut self.audit.jobs[id.index()];
         job.next_event = event.index + 1;
         job.has_ended |= matches!(event.kind, EventKind::Finished | EventKind::Failed { .. });
+        if let EventKind::Resumed { attempt, local: true, .. } = event.kind {
+            job.replays.push((attempt, event.index, None));
+        }
         let label = job_label(&job.name, id);
         self.trace(
             Pid(0),
             format_args!("EVENT of {label} at iteration {}: {:?}", event.iteration, event.kind),
         );
         self.count(describe(&event));
+        local::fallback(&event).into_iter().for_each(|path| self.count(path));
         if let EventKind::CheckpointSaved { checkpoint, .. } = event.kind {
             self.audit.packs.acknowledge(id, checkpoint);
             let copies = self.copies(id, true);
@@ -185,6 +200,10 @@ impl World {
 
 fn describe(event: &Event) -> &'static str {
     match &event.kind {
+        EventKind::Resumed { local: true, reason, .. } if reason.ends_with(" on 1 worker") => {
+            "a local recovery on the heir alone"
+        }
+        EventKind::Resumed { local: true, .. } => "a local recovery spread over workers",
         EventKind::Resumed { reason, .. } if reason.contains("quarantined") => {
             "a rollback with a quarantine"
         }

@@ -206,11 +206,21 @@ impl World {
             }
             Action::HangUp => self.hang_up(pid, REDIAL),
             Action::Send(address, frame) => self.send_frame(pid, address, frame),
+            Action::Redial(address) => {
+                self.worker(pid)
+                    .links
+                    .remove(&address)
+                    .into_iter()
+                    .for_each(|id| self.abort(pid, id));
+            }
             Action::Save(seat, write, data) => {
                 self.worker(pid).save = Some(self.save_shard(pid, seat, &write, data));
             }
             Action::Restore(seat, reads) => {
                 self.count("a worker reads a checkpoint");
+                if self.seat_of(pid).is_some_and(|own| own != seat) {
+                    self.count("a guest reads a checkpoint");
+                }
                 self.moments.push(Moment::Restoring(pid));
                 self.worker(pid).restore = Some(self.restore_packs(pid, seat, reads));
             }

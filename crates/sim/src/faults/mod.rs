@@ -1,5 +1,6 @@
 //! What can be done to a cluster, and the storm that does it at random.
 
+mod losses;
 mod random;
 mod storm;
 

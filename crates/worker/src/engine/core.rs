@@ -10,6 +10,7 @@ use stencil_model::{
     Task, halo,
 };
 use stencil_protocol::peer::{Content, Header};
+use stencil_protocol::replay::NOBODY;
 use stencil_protocol::worker::Trouble;
 use stencil_protocol::{MemberId, Seat};
 
@@ -25,6 +26,7 @@ use super::{frame, handover};
 #[derive(Default)]
 pub struct Core {
     pub(super) context: Option<Arc<Context>>,
+    pub(super) wiring: u64,
     pub(super) id: PartitionId,
     pub(super) partition: Option<Box<Partition>>,
     pub(super) stamp: Stamp,
@@ -48,7 +50,12 @@ pub struct Core {
 impl Core {
     /// The seat whose task this is.
     pub fn seat(&self) -> Option<Seat> {
-        self.context.as_ref().map(|context| context.seat)
+        self.context.as_ref().map(|context| context.host)
+    }
+
+    /// Changes whenever the links that earlier tasks used may have been closed.
+    pub fn wiring(&self) -> u64 {
+        self.wiring
     }
 
     /// The kernel that the task runs, if any, and where.
@@ -190,7 +197,7 @@ impl Core {
             (halos, unused) = unused.split_at_mut(links.len());
             halo::cut(&context.schema, exchange.channel, self.id, &stored, links, halos);
             for ((link, &owner), halo) in links.iter().zip(owners).zip(&*halos) {
-                if owner != context.seat.member {
+                if owner != context.seat.member && owner != NOBODY {
                     let content =
                         Content::Halo { to: link.neighbour, from: halo.from, side: halo.side };
                     post(owner, stamp, content, &halo.data);

@@ -4,10 +4,12 @@ mod context;
 mod core;
 mod frame;
 mod handover;
+mod hosting;
 mod inbox;
 mod load;
 mod partition;
 mod run;
+mod sent_log;
 mod tape;
 mod values;
 mod waiting_room;
@@ -24,6 +26,7 @@ use stencil_protocol::worker::{
 use stencil_protocol::{CheckpointId, PackId, Seat, Term};
 
 pub use self::core::Core;
+use self::hosting::Guest;
 use self::run::Run;
 use self::waiting_room::WaitingRoom;
 
@@ -39,6 +42,8 @@ pub enum Action {
     HangUp,
     /// Send this frame to the worker at this address.
     Send(SocketAddr, Vec<u8>),
+    /// Close the link to this address, if there is one. The next frame opens another.
+    Redial(SocketAddr),
     /// Write a shard, and call [`Engine::on_not_saved`] if that fails.
     Save(Seat, ShardWrite, ShardData),
     /// Read these packs, then call [`Engine::on_restored`].
@@ -63,6 +68,9 @@ pub struct Engine {
     /// Whether the current session has been welcomed. Until then nothing is told or obeyed.
     welcomed: bool,
     run: Option<Box<Run>>,
+    guest: Option<Guest>,
+    /// Rises with each run, and each [`Action::Redial`].
+    wiring: u64,
     waiting_room: WaitingRoom,
     actions: VecDeque<Action>,
 }
@@ -76,6 +84,8 @@ impl Engine {
             term: Term::default(),
             welcomed: false,
             run: None,
+            guest: None,
+            wiring: 0,
             waiting_room: WaitingRoom::default(),
             actions: VecDeque::new(),
         }
@@ -109,6 +119,7 @@ impl Engine {
                 self.in_seat(seat, |run| run.tell_loads(most as usize))
             }
             ToWorker::Explain(seat) => self.in_seat(seat, Run::tell_waits),
+            ToWorker::Mend(seat, mend) => self.on_mend(seat, mend),
         }
     }
 
@@ -117,9 +128,9 @@ impl Engine {
         let Some((header, payload)) = frame::decode(frame) else {
             return tracing::warn!("dropped a frame from a peer that could not be decoded");
         };
-        match &mut self.run {
-            Some(run) if run.seat() == header.to => run.on_peer(header, payload),
-            _ => self.waiting_room.keep(header.to, frame),
+        match self.find_run(|run| run.seat() == header.to) {
+            Some(run) => run.on_peer(header, payload),
+            None => self.waiting_room.keep(header.to, frame),
         }
     }
 
@@ -147,22 +158,25 @@ impl Engine {
 
     /// Gives the most urgent ready task to an idle core, if there is one.
     pub fn start(&mut self, core: &mut Core) -> bool {
-        self.run.as_mut().is_some_and(|run| run.start(core))
+        core.wiring = self.wiring;
+        self.find_run(|run| run.ready() > 0).is_some_and(|run| run.start(core))
     }
 
     /// Takes back a core that has executed its task, which took `elapsed`.
     pub fn finish(&mut self, core: &mut Core, elapsed: Duration) {
-        match &mut self.run {
-            Some(run) if core.seat() == Some(run.seat()) => run.finish(core, elapsed),
+        match self.find_run(|run| run.has_started(core)) {
+            Some(run) => run.finish(core, elapsed),
             // The task slept through a rollback. All that it wrote is in the core.
-            _ => *core = Core::default(),
+            None => *core = Core::default(),
         }
     }
 
     /// The next thing to be done.
     pub fn poll(&mut self) -> Option<Action> {
         loop {
-            let action = self.actions.pop_front().or_else(|| self.run.as_mut()?.poll())?;
+            let action = self.actions.pop_front().or_else(|| self.poll_guest());
+            let action = action.or_else(|| self.run.as_mut()?.poll())?;
+            self.wiring += u64::from(matches!(action, Action::Redial(_)));
             if self.welcomed || !matches!(action, Action::Tell(_)) {
                 return Some(action);
             }
@@ -171,7 +185,8 @@ impl Engine {
 
     /// How many tasks wait for a core.
     pub fn ready(&self) -> usize {
-        self.run.as_ref().map_or(0, |run| run.ready())
+        let guest = self.guest.as_ref().map_or(0, |guest| guest.run.ready());
+        guest + self.run.as_ref().map_or(0, |run| run.ready())
     }
 
     /// The seat, if the worker has one.
@@ -179,10 +194,16 @@ impl Engine {
         self.run.as_ref().map(|run| run.seat())
     }
 
+    /// A guest comes first, since the whole job waits for it.
+    fn find_run(&mut self, is_it: impl Fn(&Run) -> bool) -> Option<&mut Run> {
+        let guest = self.guest.as_mut().map(|guest| &mut *guest.run);
+        guest.filter(|run| is_it(run)).or_else(|| self.run.as_deref_mut().filter(|run| is_it(run)))
+    }
+
     fn in_seat(&mut self, seat: Seat, act: impl FnOnce(&mut Run)) {
-        match &mut self.run {
-            Some(run) if run.seat() == seat => act(run),
-            _ => tracing::debug!(?seat, "ignored a message for another seat"),
+        match self.find_run(|run| run.seat() == seat) {
+            Some(run) => act(run),
+            None => tracing::debug!(?seat, "ignored a message for another seat"),
         }
     }
 
@@ -199,17 +220,25 @@ impl Engine {
             return;
         }
         self.vacate();
-        let mut run = Box::new(Run::new(join, self.info.cores, self.loader.clone()));
+        self.run = Some(self.begin_run(join, seat));
+    }
+
+    fn begin_run(&mut self, join: Join, host: Seat) -> Box<Run> {
+        let seat = join.seat;
+        self.wiring += 1;
+        let mut run =
+            Box::new(Run::new(join, host, self.wiring, self.info.cores, self.loader.clone()));
         for frame in self.waiting_room.admit(seat) {
             if let Some((header, payload)) = frame::decode(&frame) {
                 run.on_peer(header, payload);
             }
         }
-        self.run = Some(run);
+        run
     }
 
     fn vacate(&mut self) {
         let Some(mut run) = self.run.take() else { return };
+        self.guest = None;
         self.actions.extend(std::iter::from_fn(|| run.poll()));
         self.actions.push_back(Action::Vacate { keep_saving: run.has_left() });
     }

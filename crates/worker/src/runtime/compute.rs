@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use parking_lot::MutexGuard;
 use rustc_hash::FxHashMap;
 use stencil_net::Link;
-use stencil_protocol::Seat;
 
 use super::TaskObserver;
 use super::links::Unflushed;
@@ -27,9 +26,9 @@ struct Thread<'a> {
     index: usize,
     observer: Option<&'a dyn TaskObserver>,
     core: Core,
-    /// The links of `seat` that this thread has used; `None` if the seat was gone by then.
+    /// The links that this thread has used under `wiring`; `None` if the seat was gone by then.
     links: FxHashMap<SocketAddr, Option<Arc<Link>>>,
-    seat: Option<Seat>,
+    wiring: u64,
     /// The workers that the current task has sent to.
     fed: Vec<SocketAddr>,
     unflushed: Unflushed,
@@ -43,7 +42,7 @@ pub fn run(shared: &Arc<Shared>, index: usize, observer: Option<&dyn TaskObserve
         observer,
         core: Core::default(),
         links: FxHashMap::default(),
-        seat: None,
+        wiring: 0,
         fed: Vec::new(),
         unflushed: Unflushed::default(),
         polled: Instant::now(),
@@ -109,8 +108,8 @@ impl<'a> Thread<'a> {
     /// Runs the task and queues its halos. Returns when it ended, and how long it took.
     fn execute(&mut self) -> (Instant, Duration) {
         let seat = self.core.seat();
-        if self.seat != seat {
-            self.seat = seat;
+        if self.wiring != self.core.wiring() {
+            self.wiring = self.core.wiring();
             self.links.clear();
         }
         if let (Some(observer), Some(seat), Some((kernel, partition, iteration))) =

@@ -25,6 +25,10 @@ impl Links {
         self.0.values().filter(|link| link.backlog() > 0).cloned().collect()
     }
 
+    pub fn close(&mut self, mesh: &Mesh, address: SocketAddr) {
+        self.0.remove(&address).iter().for_each(|link| mesh.close(link));
+    }
+
     pub fn close_all(&mut self, mesh: &Mesh) {
         std::mem::take(&mut self.0).values().for_each(|link| mesh.close(link));
     }

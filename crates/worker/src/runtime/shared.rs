@@ -98,6 +98,7 @@ impl Shared {
                 Action::Send(address, frame) => {
                     unflushed.push(state.links.get(&self.mesh, address), &[&frame])
                 }
+                Action::Redial(address) => state.links.close(&self.mesh, address),
                 Action::Save(seat, write, data) => state.transfers.save(self, seat, write, data),
                 Action::Restore(seat, reads) => state.transfers.restore(self, seat, reads),
                 Action::Vacate { keep_saving } => {

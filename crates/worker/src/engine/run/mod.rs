@@ -7,13 +7,14 @@ mod explain;
 mod moves;
 mod ready;
 mod reduce;
+mod resend;
 mod retire;
 mod slot;
 mod tasks;
 mod unroll;
 mod walk;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -21,19 +22,20 @@ use rustc_hash::FxHashMap;
 use stencil_model::{Buffer, FieldId, Halo, KernelLoader, PartitionId};
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, Grant, Join, Trouble};
-use stencil_protocol::{PackId, Position, Seat, Tick};
+use stencil_protocol::{MemberId, PackId, Position, Seat, Tick};
 
 use self::ready::ReadyQueue;
 use self::reduce::Reduction;
 use self::retire::Watermark;
 use self::slot::Slot;
 use self::unroll::Unroller;
-use super::Action;
 use super::context::Context;
 use super::inbox::Pool;
 use super::load::Burden;
+use super::sent_log::SentLog;
 use super::tape::{Stamp, Tape};
 use super::values::Values;
+use super::{Action, Core};
 
 pub struct Run {
     context: Arc<Context>,
@@ -53,6 +55,16 @@ pub struct Run {
     watermark: Watermark,
     /// `None` until the checkpoint has been read; then what partitions have not yet claimed of it.
     restored: Option<BTreeMap<PartitionId, Vec<(FieldId, Buffer)>>>,
+    /// If the job recovers locally, and this is no guest.
+    sent: Option<SentLog>,
+    /// The members whose seats have changed hands.
+    heirs: BTreeSet<MemberId>,
+    /// Frames of steps that are not on the tape yet. Only an heir or a guest is sent any.
+    early: BTreeMap<Tick, Vec<u8>>,
+    /// Frames of earlier steps are repeats.
+    wanted_from: Tick,
+    /// Where links have broken.
+    broken: BTreeSet<SocketAddr>,
     troubles: Vec<Trouble>,
     /// Whether a trouble has stopped the run for good.
     halted: bool,
@@ -60,11 +72,17 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(join: Join, cores: u32, loader: Arc<dyn KernelLoader>) -> Self {
-        let Join { seat, position, schema, templates, restore } = join;
+    pub fn new(
+        join: Join,
+        host: Seat,
+        serial: u64,
+        cores: u32,
+        loader: Arc<dyn KernelLoader>,
+    ) -> Self {
+        let Join { seat, position, schema, templates, restore, log_bytes_max } = join;
         let restores = !restore.is_empty();
         Self {
-            context: Arc::new(Context::new(seat, schema, loader)),
+            context: Arc::new(Context::new(seat, host, serial, schema, loader)),
             unroller: Unroller::new(position, templates),
             tape: Tape::default(),
             values: Values::default(),
@@ -77,6 +95,11 @@ impl Run {
             burden: Burden::new(cores),
             watermark: Watermark::new(position),
             restored: (!restores).then(BTreeMap::new),
+            sent: log_bytes_max.map(|bytes| SentLog::new(bytes as usize)),
+            heirs: BTreeSet::new(),
+            early: BTreeMap::new(),
+            wanted_from: Tick::default(),
+            broken: BTreeSet::new(),
             troubles: Vec::new(),
             halted: false,
             actions: restores.then_some(Action::Restore(seat, restore)).into_iter().collect(),
@@ -90,6 +113,16 @@ impl Run {
     /// The end of its grants.
     pub fn granted(&self) -> Position {
         self.unroller.granted
+    }
+
+    /// It has finished every order before this.
+    pub fn done(&self) -> Position {
+        self.watermark.done
+    }
+
+    /// Whether the core's task is one of this run's.
+    pub fn has_started(&self, core: &Core) -> bool {
+        core.context.as_ref().is_some_and(|context| context.serial == self.context.serial)
     }
 
     /// Whether a patch has taken this worker out of a job that goes on.
@@ -115,8 +148,14 @@ impl Run {
     }
 
     /// Takes a frame that is addressed to this seat.
-    pub fn on_peer(&mut self, Header { to, tick, epoch, content }: Header, payload: &[u8]) {
-        if self.halted || tick.position < self.watermark.done {
+    pub fn on_peer(&mut self, header: Header, payload: &[u8]) {
+        self.take_frame(header, payload);
+        self.advance();
+    }
+
+    fn take_frame(&mut self, Header { to, tick, epoch, content }: Header, payload: &[u8]) {
+        let is_over = tick.position < self.watermark.done || tick < self.wanted_from;
+        if self.halted || (is_over && !matches!(content, Content::Resent)) {
             return;
         }
         let stamp = Stamp { attempt: to.attempt, epoch, tick };
@@ -132,8 +171,8 @@ impl Run {
                 self.parcel(id, stamp).add_piece(field, offset, payload)
             }
             Content::Handover(id) => self.on_handover(id, stamp, payload),
+            Content::Resent => self.on_resent(payload),
         }
-        self.advance();
     }
 
     pub fn on_link_broken(&mut self, address: SocketAddr) {
@@ -141,6 +180,17 @@ impl Run {
         let peer = self.context.addresses.iter().rev().find(|&(_, &other)| other == address);
         if let Some((&member, _)) = peer {
             self.complain(Trouble::LinkBroken(member));
+        }
+        self.broken.insert(address);
+    }
+
+    /// Learns where members are. One may listen where an earlier one did, behind a broken link.
+    fn meet(&mut self, members: impl IntoIterator<Item = (MemberId, SocketAddr)>) {
+        for (member, address) in members {
+            if !self.context.addresses.contains_key(&member) {
+                Arc::make_mut(&mut self.context).addresses.insert(member, address);
+                self.actions.extend(self.broken.take(&address).map(Action::Redial));
+            }
         }
     }
 
@@ -175,7 +225,7 @@ impl Run {
             self.retire();
             if self.unroll() {
                 self.woken.append(&mut self.parked);
-            } else if self.woken.is_empty() {
+            } else if !self.admit_early() && self.woken.is_empty() {
                 return;
             }
         }
@@ -185,7 +235,7 @@ impl Run {
         self.actions.push_back(Action::Tell(message));
     }
 
-    fn complain(&mut self, trouble: Trouble) {
+    pub fn complain(&mut self, trouble: Trouble) {
         if !self.troubles.contains(&trouble) {
             tracing::warn!(seat = ?self.seat(), ?trouble);
             self.troubles.push(trouble.clone());

@@ -1,7 +1,6 @@
 //! Patches, and the comings and goings of partitions. Each partition meets a patch at its own pace.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use stencil_model::PartitionId;
 use stencil_placement::SharePatch;
@@ -16,9 +15,7 @@ use crate::engine::tape::{Amendment, Stamp, Work};
 impl Run {
     pub(super) fn unroll_patch(&mut self, Patch { share, addresses, refresh }: Patch) {
         let SharePatch { arrivals, departures, mut reroutes, relinks, branch } = share;
-        if addresses.iter().any(|(member, _)| !self.context.addresses.contains_key(member)) {
-            Arc::make_mut(&mut self.context).addresses.extend(addresses);
-        }
+        self.meet(addresses);
         let population = self.unroller.population as usize + arrivals.len() - departures.len();
 
         reroutes.sort_unstable();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use stencil_model::{Accumulator, Failure, Iteration, KernelError, Launch, Place, Scalar};
 use stencil_placement::Branch;
 use stencil_protocol::peer::{Content, Header};
+use stencil_protocol::replay::NOBODY;
 use stencil_protocol::worker::Trouble;
 use stencil_protocol::{MemberId, Tick};
 
@@ -19,6 +20,8 @@ pub struct Reduction {
     /// From children, which may be ahead of this worker's tape.
     partials: Vec<(MemberId, Stamp, Vec<Accumulator>)>,
     open: Option<Open>,
+    /// The totals, if they came first: a lost member had done this part already.
+    totals: Option<(Stamp, Vec<Scalar>)>,
 }
 
 struct Open {
@@ -120,6 +123,9 @@ impl Run {
     }
 
     pub(super) fn on_totals(&mut self, stamp: Stamp, totals: &[Scalar]) {
+        if self.may_repeat_work() && self.hold_totals(stamp, totals) {
+            return;
+        }
         let Some(open) = self.reductions.remove(&stamp.tick).and_then(|r| r.open) else { return };
         if open.stamp != stamp
             || open.awaits != Awaits::Parent
@@ -130,9 +136,31 @@ impl Run {
         for &child in &open.children {
             self.post(child, stamp, Content::Totals(totals.to_vec()));
         }
+        if self.sent.is_some() {
+            self.post(NOBODY, stamp, Content::Totals(totals.to_vec()));
+        }
         open.results.iter().zip(totals).for_each(|(cell, &total)| cell.set(total));
         self.values.settle();
         self.woken.append(&mut self.parked);
+    }
+
+    /// Whether this is an heir or a guest.
+    fn may_repeat_work(&self) -> bool {
+        self.heirs.contains(&self.seat().member) || self.context.host != self.seat()
+    }
+
+    /// Keeps totals that have come before this worker's partials have left, and says if it did.
+    fn hold_totals(&mut self, stamp @ Stamp { epoch, tick, .. }: Stamp, totals: &[Scalar]) -> bool {
+        if tick >= self.unroller.stamp.tick {
+            let content = Content::Totals(totals.to_vec());
+            let frame = frame::join(&Header { to: self.seat(), tick, epoch, content }, &[]);
+            self.hold_early(tick, &frame);
+            return true;
+        }
+        let is_early =
+            |r: &&mut Reduction| r.open.as_ref().is_some_and(|o| o.awaits != Awaits::Parent);
+        let reduction = self.reductions.get_mut(&tick).filter(is_early);
+        reduction.map(|reduction| reduction.totals = Some((stamp, totals.to_vec()))).is_some()
     }
 
     /// Sends this subtree's result to the parent, once it is whole.
@@ -155,7 +183,9 @@ impl Run {
         open.awaits = Awaits::Parent;
         let accumulators = std::mem::take(&mut open.accumulators);
         if let Some(parent) = open.parent {
-            return self.post(parent, stamp, Content::Partials(self.seat().member, accumulators));
+            let early = reduction.totals.take();
+            self.post(parent, stamp, Content::Partials(self.seat().member, accumulators));
+            return early.into_iter().for_each(|(sent, totals)| self.on_totals(sent, &totals));
         }
         match accumulators.iter().map(Accumulator::finish).collect::<Result<Vec<_>, _>>() {
             Ok(totals) => self.on_totals(stamp, &totals),
@@ -172,9 +202,12 @@ impl Run {
     }
 
     fn post(&mut self, to: MemberId, Stamp { epoch, tick, .. }: Stamp, content: Content) {
-        let mut frame = Vec::new();
-        frame::encode(&Header { to: self.context.seat_of(to), tick, epoch, content }, &mut frame);
-        self.actions.push_back(Action::Send(self.context.addresses[&to], frame));
+        let header = Header { to: self.context.seat_of(to), tick, epoch, content };
+        self.sent.iter_mut().for_each(|sent| sent.keep(&header, &[]));
+        if to != NOBODY {
+            let frame = frame::join(&header, &[]);
+            self.actions.push_back(Action::Send(self.context.addresses[&to], frame));
+        }
     }
 }
 

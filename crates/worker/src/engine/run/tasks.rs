@@ -90,6 +90,7 @@ impl Run {
         partition.luggage.load.add(core.iteration, kernel, elapsed);
         self.burden.add(partition.load());
         self.watermark.busy += elapsed;
+        self.keep_halos(&partition, core);
         self.deliver_local_halos(&partition, core);
         if core.launch.is_some() {
             self.contribute(core.stamp.tick, &core.reductions);

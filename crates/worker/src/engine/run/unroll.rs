@@ -83,6 +83,11 @@ impl Unroller {
         }
     }
 
+    /// The earliest step whose frames a step yet to be unrolled may take.
+    pub fn oldest_open(&self) -> Tick {
+        self.in_flight.iter().map(|(_, sent)| sent.tick).fold(self.stamp.tick, Tick::min)
+    }
+
     pub fn has_left(&self) -> bool {
         self.branch == Branch::Outside
     }

@@ -1,0 +1,56 @@
+//! What the leader and the workers say during a local recovery (`journal/localized-recovery.md`).
+//!
+//! An *heir* takes a lost member's seat. *Guests*, which members *host* on their idle cores, replay
+//! the lost partitions from the saved checkpoint to the committed position, and hand them to it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use stencil_model::PartitionId;
+
+use crate::worker::Join;
+use crate::{MemberId, Position};
+
+/// Where a guest's routes lead, other than to guests. The survivors have had all that it would send.
+pub const NOBODY: MemberId = MemberId(u32::MAX);
+
+/// From the leader, to a member of a job that recovers locally.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mend {
+    /// No replay will begin before this position.
+    Forget(Position),
+    /// Turn to the heirs, and send again what the lost members were sent.
+    Replay(Box<Replay>),
+    /// Run this guest beside your own seat, until it has finished the orders before this position.
+    /// Its grants follow.
+    Host(Box<Join>, Position),
+    /// Answer with [`Mended::Ready`].
+    Confirm,
+}
+
+/// Who replays what.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replay {
+    /// Where the guests begin.
+    pub from: Position,
+    /// Where they end, and the heirs begin.
+    pub until: Position,
+    /// The seats that have changed hands, and where they are now.
+    pub heirs: BTreeMap<MemberId, SocketAddr>,
+    /// Each guest's host, and where that is.
+    pub guests: BTreeMap<MemberId, (MemberId, SocketAddr)>,
+    /// The guest that replays each lost partition.
+    pub partitions: BTreeMap<PartitionId, MemberId>,
+    /// The member that tells the guests the totals of their reductions.
+    pub witness: MemberId,
+}
+
+/// A member's answer to [`Mend::Confirm`], or its refusal of [`Mend::Replay`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mended {
+    /// It has acted on all that it was told.
+    Ready,
+    /// Its log no longer reaches back far enough.
+    Overflowed,
+}
