@@ -13,6 +13,7 @@ use stencil_protocol::worker::{Entry, Order, WorkerInfo};
 use stencil_protocol::{MemberId, Position};
 use stencil_template::Template;
 
+use super::crew::capacity;
 use super::history::History;
 use super::{Applying, Batch, Job, Replacement};
 
@@ -148,6 +149,7 @@ impl Job {
         };
         let (from, until) = (past.from, self.run.committed);
         past.inherited = until;
+        heirs.iter().for_each(|(&id, heir)| self.placement.resize(id, capacity(heir)));
         let addresses = heirs.iter().map(|(&id, heir)| (id, heir.address)).collect();
         let replaced = heirs
             .into_iter()

@@ -151,7 +151,7 @@ impl Run {
 
     /// Keeps totals that have come before this worker's partials have left, and says if it did.
     fn hold_totals(&mut self, stamp @ Stamp { epoch, tick, .. }: Stamp, totals: &[Scalar]) -> bool {
-        if tick >= self.unroller.stamp.tick {
+        if !self.unroller.has_passed(tick) {
             let content = Content::Totals(totals.to_vec());
             let frame = frame::join(&Header { to: self.seat(), tick, epoch, content }, &[]);
             self.hold_early(tick, &frame);

@@ -92,7 +92,7 @@ impl Run {
     pub(super) fn admit_early(&mut self) -> bool {
         let mut any = false;
         while let Some(held) = self.early.first_entry()
-            && *held.key() < self.unroller.stamp.tick
+            && self.unroller.has_passed(*held.key())
         {
             let frames = held.remove();
             for (header, payload) in frame::unbundle(&frames).filter_map(frame::decode) {
