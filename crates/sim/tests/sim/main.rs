@@ -2,6 +2,7 @@
 
 mod costs;
 mod lasting;
+mod local;
 mod regressions;
 mod scenarios;
 mod seeds;

@@ -1,0 +1,112 @@
+//! Local recovery: that it happens, that it spares the survivors, and that it gives way safely.
+
+use stencil_protocol::client::Recovery;
+use stencil_sim::{LOCAL_SEEDS, sweep};
+
+use super::*;
+
+const SEEDS: u64 = 1_000;
+
+/// Rare paths, and how often the seeds must reach each: about a third of what they do.
+const PATHS: &[(&str, u64)] = &[
+    ("a guest reads a checkpoint", 200),
+    ("a local recovery ends", 200),
+    ("a local recovery on the heir alone", 150),
+    ("a local recovery spread over workers", 180),
+    ("a rollback, not local: a failure during the replay", 100),
+    ("a rollback, not local: a log overflowed", 10),
+    ("a rollback, not local: a patch", 600),
+    ("a rollback, not local: a second failure", 50),
+    ("a rollback, not local: no heir", 50),
+    ("a rollback, not local: no survivor", 200),
+    ("a rollback, not local: not just a loss", 50),
+    ("a rollback, not local: the leader changed", 15),
+];
+
+#[test]
+fn every_seed_keeps_every_promise_with_local_recovery() {
+    let threads = std::thread::available_parallelism().unwrap().get();
+    let sweep = sweep(LOCAL_SEEDS..LOCAL_SEEDS + SEEDS, threads, 5);
+    assert!(sweep.failures.is_empty(), "{sweep}\ntrace one: cargo run -p stencil-sim -- SEED");
+    let is_rare = |(path, least): &&(&str, u64)| sweep.counts.get(path) < Some(least);
+    let rare: Vec<_> = PATHS.iter().filter(is_rare).collect();
+    assert!(rare.is_empty(), "{sweep}\nreached too seldom: {rare:#?}");
+}
+
+/// Five machines that run a ring of twenty partitions, and a spare.
+fn local_ring(seed: u64, log_bytes_max: Option<u64>) -> World {
+    let mut world = cluster(seed, 6);
+    let recovery = Some(Recovery::Local(log_bytes_max));
+    world.add_job(JobSpec { recovery, spares: 1, ..spec(NAME) }, ring(20, 3000), false);
+    wait_for_event(&mut world, is_saved);
+    world.run_for(100 * MS);
+    world
+}
+
+/// The worker in the seat with this number.
+fn member(world: &World, id: usize) -> Pid {
+    let has_it = |pid: &Pid| world.seat_of(*pid).is_some_and(|seat| seat.member.index() == id);
+    world.pids(Role::Worker).into_iter().rfind(has_it).expect("a worker has that seat")
+}
+
+/// Waits for the next recovery, and returns whether it is local, and its reason.
+fn next_recovery(world: &mut World) -> (bool, String) {
+    match wait_for_event(world, is_resumed).kind {
+        EventKind::Resumed { local, reason, .. } => (local, reason),
+        _ => unreachable!(),
+    }
+}
+
+#[test]
+fn only_the_lost_partitions_run_again() {
+    let tasks = |counts: Counts| counts["a task's inputs are checked"];
+    let needed = tasks(conclude(local_ring(0, None)));
+    for victim in 0..5 {
+        let mut world = local_ring(0, None);
+        world.kill(member(&world, victim));
+        let resumed = wait_for_event(&mut world, is_resumed);
+        let status = world.status().jobs.remove(0);
+        let counts = conclude(world);
+        assert_eq!(counts.get("a local recovery spread over workers"), Some(&1), "{resumed:?}");
+        assert!(!counts.keys().any(|path| path.starts_with("a rollback")));
+        // A rollback would repeat all of these, and the lost worker had a fifth.
+        let undone = (status.iteration.0 - resumed.iteration.0) * needed / 3000;
+        let repeated = tasks(counts) - needed;
+        assert!(repeated > 0 && repeated < undone / 2, "{repeated} tasks of {undone}");
+    }
+}
+
+#[test]
+fn a_replaced_worker_that_wakes_at_any_moment_does_no_harm() {
+    for seed in 0..12 {
+        let mut world = local_ring(seed, None);
+        let host = world.host_of(member(&world, seed as usize % 5));
+        let pids = world.pids_on(host);
+        pids.iter().for_each(|&pid| world.pause(pid));
+        assert!(next_recovery(&mut world).0);
+        world.run_for(seed * seed * MS);
+        pids.iter().for_each(|&pid| world.resume(pid));
+        assert!(!conclude(world).keys().any(|path| path.starts_with("a rollback")));
+    }
+}
+
+#[test]
+fn it_is_local_again_once_a_checkpoint_is_saved() {
+    let mut world = local_ring(1, None);
+    world.kill(member(&world, 0));
+    assert!(next_recovery(&mut world).0);
+    wait_for_event(&mut world, is_saved);
+    world.kill(member(&world, 0));
+    assert!(next_recovery(&mut world).0);
+    assert_eq!(conclude(world)["a local recovery ends"], 2);
+}
+
+#[test]
+fn a_log_that_overflowed_means_a_rollback() {
+    let mut world = local_ring(2, Some(1000));
+    world.kill(member(&world, 0));
+    assert!(next_recovery(&mut world).0);
+    let (local, reason) = next_recovery(&mut world);
+    assert!(!local && reason.contains("overflowed"), "{reason}");
+    conclude(world);
+}
