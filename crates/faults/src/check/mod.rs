@@ -10,9 +10,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use stencil_checker::{Fact, History, JobFact, Verdict};
-use stencil_client::model::Iteration;
+use stencil_client::protocol::MachineName;
 use stencil_client::protocol::status::{Event, EventKind};
-use stencil_client::protocol::{Attempt, MachineName};
 use stencil_programs::{FirstTask, WRONG_INPUT};
 
 use self::copies::Evidence;
@@ -110,23 +109,24 @@ fn testimony(
         let events: Vec<_> = events.remove(name).unwrap_or_default().into_values().collect();
         let seed = name.rsplit('-').next().and_then(|seed| seed.parse().ok());
         let ours = first_tasks.iter().filter(|task| Some(task.seed) == seed);
-        let ran = ours.filter_map(|task| attempt_of(task, &events, skew_us));
-        let ran: Vec<_> = ran.map(|(attempt, first)| JobFact::Ran(attempt, first)).collect();
+        let ran: Vec<_> = ours.filter_map(|task| recovery_of(task, &events, skew_us)).collect();
         let all = evidence.testify(id, &events).into_iter().chain(ran);
         facts.extend(all.map(|fact| Fact::Job(name.clone(), fact)));
     }
     (facts, evidence.trusted)
 }
 
-/// The attempt that a task ran in, unless that is the first. Where the clocks leave it in doubt,
+/// The recovery that a task ran after, if any. Where the clocks leave it in doubt,
 /// the later one: no checkpoint can be saved in so short a time.
-fn attempt_of(task: &FirstTask, events: &[&Event], skew_us: u64) -> Option<(Attempt, Iteration)> {
+fn recovery_of(task: &FirstTask, events: &[&Event], skew_us: u64) -> Option<JobFact> {
     let before = events.iter().filter(|event| event.time_ms * 1000 <= task.at_us + skew_us);
-    let resumed = before.rev().find_map(|event| match event.kind {
-        EventKind::Resumed { attempt, .. } => Some(attempt),
+    before.rev().find_map(|event| match event.kind {
+        EventKind::Resumed { local: true, .. } => {
+            Some(JobFact::Replayed(event.index, task.iteration))
+        }
+        EventKind::Resumed { attempt, .. } => Some(JobFact::Ran(attempt, task.iteration)),
         _ => None,
-    });
-    Some((resumed?, task.iteration))
+    })
 }
 
 impl Report {
@@ -163,6 +163,7 @@ impl Report {
             Fact::Job(_, JobFact::Reference(_)) => "jobs".into(),
             Fact::Job(_, JobFact::Value(..) | JobFact::Data(..)) => "answers".into(),
             Fact::Job(_, JobFact::Ran(..)) => "first tasks after a rollback".into(),
+            Fact::Job(_, JobFact::Replayed(..)) => "first tasks after a local recovery".into(),
             _ => return,
         };
         self.count(&what, 1);
