@@ -17,3 +17,5 @@ One file for each key design decision: the problem, the options with their numbe
 - [recovery.md](recovery.md): a clock that stops with the leader, no stored verdicts, and whom to quarantine.
 - [finding-the-leader.md](finding-the-leader.md): 1,200 nodes that ask who leads stop the election; let followers tell them.
 - [supervision.md](supervision.md): dead or slow, which task to blame, and leaving no process behind.
+- [long-partitions.md](long-partitions.md): an even load left cores idle; spread costly partitions, and run them first.
+- [patch-cost.md](patch-cost.md): what a patch costs beside a rebuild, and where the time goes.

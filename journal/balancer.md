@@ -61,5 +61,27 @@ recutting once at the start would be the thing to add: at 56 workers it kept the
 - A slow machine that recovered stayed underused, as its partitions just looked cheap. A fall in all of a
   slow member's costs is now put down to speed.
 
-**Left undone.** With 15% noise on 1,200 workers it stops at 1.22. It does not extrapolate a drift, so it
+**Left undone.** With 15% noise it stops near 1.2 on 56 workers or more. It does not extrapolate a drift, so it
 is always half a period behind.
+
+## Live
+
+`bench/patches/balance.py --steps 1200`: ocean, 160 partitions of 1 MiB on 8 workers of 8 slots, 2 ms `wait`
+tasks. **Emulated**, on a 32-core host whose load average was 70 to 250 from other work. Figures are efficiency
+over the best possible, for seeds 1, 2 and 3; every digest matched the reference.
+
+| Case | Balancer off | On | On, in an earlier set of runs |
+|---|---|---|---|
+| Hot spots stand still | 0.67, 0.69, 0.53 | 0.900, 0.896, 0.894 | 0.80, 0.81, 0.80 |
+| They cross the world in 4,750 steps | 0.56, 0.70, 0.58 | 0.860, 0.871, 0.840 | 0.74, 0.78, 0.75 |
+| One worker at a third of the speed | 0.31, 0.63, 0.20 | 0.886, 0.915, 0.892 | 0.81, 0.81, 0.92 |
+| Still, 56 workers, 6 ms tasks | 0.49, 0.49, 0.49 | 0.931, 0.931, 0.852 | |
+
+The two sets used the same binary, so the host decides ten points. The aim of 0.90 with drift or a slow worker
+was **not shown**. Part of the gap is not the balancer's: in one traced run cores were busy 0.965 of the time
+and max/mean was 1.013, yet efficiency was 0.914, as tasks took 5% longer than they declared. Drift costs about
+four more points, since a patch lands some 25 iterations after its measurement, behind the outstanding grants.
+
+An even load was not enough: see [long-partitions.md](long-partitions.md). That change came after the comparison
+above and also made the model's hot regions wider, so today's `study` test prints lower goodput
+(still: 0.975, 0.944 and 0.916 on 8, 56 and 1,200 workers; fast drift: 0.911, 0.792 and 0.601).

@@ -1,0 +1,42 @@
+# What a patch costs
+
+**Problem.** Moving 300 of 24,000 partitions should take under 5 ms of CPU, be ten times cheaper than a rebuild,
+and grow under 1.5x when the job grows tenfold.
+
+**Method.** `stencil bench patch` runs the production controllers and worker engines in one thread, encodes and
+decodes every message, and reads the thread's CPU clock from the request to the commit. It counts choosing the
+moves and all three controllers. It leaves out sockets, TLS, the log's disk, and packing the data. A *rebuild* is a
+rollback; *install* is the job's start, with first placement. Each run gives the median of nine patches.
+
+**Real**, from `bench/patches/cost.py`, best to worst of three runs. The host's load average was 40 to 180 on 32 cores.
+
+| | 24,000 on 1,200 workers | 240,000 on 12,000 |
+|---|---|---|
+| Move 1 | 0.11 to 0.16 ms | 0.14 to 0.19 ms |
+| Move 30 | 1.3 to 2.5 ms | 1.4 to 2.2 ms |
+| Move 300 | 9.3 to 16.8 ms, 39 kB | 17.1 to 38.8 ms, 41 to 44 kB |
+| Move 3,000 | 103 to 241 ms | 176 to 214 ms |
+| Rebuild | 219 to 417 ms | 2.6 to 3.6 s |
+| Install | 194 to 314 ms | 2.3 to 3.2 s |
+
+![CPU against partitions moved](../docs/images/patch-cost.svg)
+
+A patch of 300 is over 20 times cheaper than a rebuild, and its bytes grow 1.1x. **Two aims are missed:** it takes
+twice the 5 ms (in the best run: leader 2.9, followers 2.2, workers 4.2), and its CPU grows 1.7 to 2.3x. One move costs about the same
+at both sizes, so no work for every worker is left. The larger job touched about 40% more workers, and is colder in the
+cache. Install is under 250 ms only when the host is calmer; 40% of it is the followers repeating first placement.
+
+**Found on the way.**
+
+- Every settled request made the leader review its idle workers. With that, its part was 4.9 ms at 1,200 workers
+  and 11.5 at 12,000. Moves no longer do.
+- Choosing 300 moves took 4.1 ms, mostly in working out a tile's neighbours side by side and in a map for each
+  partition. One pass over the axes and a reused list made it 1.2 ms.
+- A third of the profile is `malloc`, in a heap that 1,200 engines share. With mimalloc as the allocator the patch
+  took 5.1 to 5.8 ms, and 7.4 ms in the larger job, but install took 290 ms (205 without huge pages, when the
+  patch took 6.5). It was not adopted, because its effect on workers that hold gigabytes has not been measured.
+
+**Live** (`bench/patches/live.py --seconds 10`; emulated, 320 partitions on 16 workers, busy host). The time lost to moving
+1.25% of the partitions was below the noise: -0.7, -0.3 and -0.6 iterations a patch. After 1,000 patches an iteration took
+22.7, 26.1 and 22.2 ms, against 24.3, 21.9 and 24.3 before. Controller bytes rose 2%, workers' memory 3% and
+controllers' 4 to 5%. That was not compared with a run of the same length without patches.
