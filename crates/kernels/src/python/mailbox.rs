@@ -65,14 +65,12 @@ impl Mailbox {
     /// Waits a fraction of a second for this side's turn, and says whether it came.
     pub fn wait(&self) -> bool {
         let (header, start) = (self.header(), Instant::now());
-        static WAY: std::sync::LazyLock<String> =
-            std::sync::LazyLock::new(|| std::env::var("STENCIL_HANDOFF").unwrap_or_default());
-        while *WAY != "sleep" && start.elapsed() < SPIN {
+        while start.elapsed() < SPIN {
             if self.is_my_turn() {
                 return true;
             }
             // The other side may be waiting for this very core.
-            if *WAY == "spin" { std::hint::spin_loop() } else { std::thread::yield_now() }
+            std::thread::yield_now();
         }
         let sleeping = &header.sleeping[self.turn as usize % 2];
         sleeping.store(1, SeqCst);
