@@ -103,8 +103,10 @@ impl Leader {
         }
         let needed = self.now_ms() > super::roster::SILENCE_MS
             && self.roster.all_usable().all(|w| state.excluded.contains_key(&w.name.machine));
+        // An end that is too far off was set by a clock that was ahead of this one.
+        let to_come = self.out.wall_ms + 1..self.out.wall_ms + 2 * QUARANTINE_MS;
         for (machine, exclusion) in &state.excluded {
-            if matches!(exclusion, Exclusion::Quarantined { until_ms, .. } if needed || *until_ms <= self.out.wall_ms)
+            if matches!(exclusion, Exclusion::Quarantined { until_ms, .. } if needed || !to_come.contains(until_ms))
             {
                 self.health.cut_off.remove(machine);
                 self.health.pardoning = self.out.propose(Op::Pardon(machine.clone()));

@@ -133,6 +133,12 @@ impl World {
         self.cut(&others, hosts, false, duration);
     }
 
+    /// Makes a controller's wall clock wrong by this much.
+    pub fn set_clock(&mut self, host: Host, skew_ms: i64) {
+        self.note_fault(format!("skew the clock of h{host} by {skew_ms} ms"));
+        self.log.skews_ms.insert(host, skew_ms);
+    }
+
     /// Ends every fault that can be ended.
     pub fn heal(&mut self) {
         self.note_fault("heal everything".into());

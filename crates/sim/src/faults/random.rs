@@ -164,8 +164,7 @@ impl World {
 
     fn skew(&mut self, host: Host) {
         let skew_ms = self.dice.scale(100..=100_000_000) as i64 * self.dice.choose(&[-1, 1]);
-        self.note_fault(format!("skew the clock of h{host} by {skew_ms} ms"));
-        self.log.skews_ms.insert(host, skew_ms);
+        self.set_clock(host, skew_ms);
     }
 
     /// Flips a bit in one pack, on one machine or on several.

@@ -83,3 +83,19 @@ fn a_checkpoint_that_is_destroyed_under_a_live_job_is_written_again() {
     wait_for_event(&mut world, is_resumed);
     assert_eq!(conclude(world)["a job finishes"], 1);
 }
+
+#[test]
+fn a_quarantine_ends_though_the_clock_that_set_it_was_a_day_ahead() {
+    let mut world = held_ring();
+    let (leader, flapping) = (leader_host(&world), world.machine_hosts()[0]);
+    world.set_clock(leader, 86_400_000);
+    for _ in 0..3 {
+        world.power_cycle(flapping, 5 * SECOND);
+        world.run_for(10 * SECOND);
+    }
+    assert_eq!(world.status().excluded.len(), 1);
+    world.set_clock(leader, 0);
+    world.run_for(300 * SECOND);
+    assert_eq!(world.status().excluded, []);
+    conclude(world);
+}
