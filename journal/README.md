@@ -19,3 +19,4 @@ One file for each key design decision: the problem, the options with their numbe
 - [supervision.md](supervision.md): dead or slow, which task to blame, and leaving no process behind.
 - [long-partitions.md](long-partitions.md): an even load left cores idle; spread costly partitions, and run them first.
 - [patch-cost.md](patch-cost.md): what a patch costs beside a rebuild, and where the time goes.
+- [simulator.md](simulator.md): an abstract log and one queue of closures; storms must wait for progress; the bugs that seeds found.

@@ -99,3 +99,20 @@ fn a_quarantine_ends_though_the_clock_that_set_it_was_a_day_ahead() {
     assert_eq!(world.status().excluded, []);
     conclude(world);
 }
+
+#[test]
+fn a_worker_rejoins_after_the_links_to_it_broke_while_it_was_out() {
+    let mut world = running_ring(0, 200);
+    world.hold(NAME, true);
+    wait_for_task(&mut world, 100);
+    let host = world.machine_hosts()[0];
+    world.request(|key| Request::Drain(key, host.machine_name(), true));
+    world.run_for(5 * SECOND);
+    world.isolate(&[host], 6 * SECOND);
+    world.run_for(12 * SECOND);
+    assert!(world.counts.contains_key("a worker reports a broken link"));
+    world.request(|key| Request::Drain(key, host.machine_name(), false));
+    world.run_for(5 * SECOND);
+    let counts = conclude(world);
+    assert_eq!((counts["a patch for new workers"], counts["a job finishes"]), (1, 1));
+}

@@ -1,0 +1,63 @@
+# The simulator, and what it found
+
+**The problem.** The promises are about what happens when faults meet: a leader dies while a patch
+is on its way to a worker that is being paused. Real processes give a few such meetings a minute,
+and none that can be played again. How to run it is in `docs/testing.md`.
+
+## Choices
+
+- **An abstract log, not openraft under a simulated runtime.** The controller sees only what Raft
+  guarantees, so the simulator can be as harsh as that allows: any prefix of a dead leader's
+  proposals survives, and a deposed leader may believe for 12 s that it leads. A seed needs no
+  runtime and no process of its own. The price is that Raft itself is tested elsewhere. The other
+  way was not built.
+- **One queue of closures, each tied to a process.** Pausing holds a process's closures and killing
+  drops them, so both work at every point of every protocol with no code of their own.
+- **Drivers are scripts.** A driver blocks, and would need a thread. But given the reference's
+  answers it makes the same calls, so those are recorded once and played through the real session.
+- **Inputs are checked from outside.** A wrapper hashes all that a task can see, and the hash must be
+  one that the reference run had. Copies are counted by decoding what a loss of power would leave.
+- **Planted bugs are text edits to a copy of the tree.** Switches would leave them in the production
+  code. The script stops, and says so, when the code under an edit has changed.
+
+## Wrong guesses
+
+- **More faults are not harder.** At first they came at a steady rate, and mostly hit a cluster that
+  was already down: 400 seeds had 148 rollbacks to a checkpoint and 463 to the start, and found
+  nothing. Most storms now wait for progress and last longer: 4,000 seeds had 7,263 and 6,100, and
+  five failed.
+- **Healing everything hides bugs.** Bug 6 needs a cut that stays. Those are scenarios of their own.
+- **"The seed passes now" means nothing.** Any change to the system changes what a seed does. So each
+  bug is a scenario, and each scenario was seen to fail without its fix.
+- One sweep hung in the simulator itself, whose storms could replace machines without end. There is
+  now a cap on those, and one on the steps of a run.
+
+## Bugs found
+
+None gave a wrong bit. All but 6 are in `crates/sim/tests/sim/regressions.rs`; 6 is in `lasting.rs`.
+
+| | What happened | Cause | Fix |
+|---|---|---|---|
+| 1 | A cancelled job came back, and ran to its end or held its workers for ever | Its submitted driver, slow to start or started by a deposed leader, opened the job by name, which makes a new one | Such a driver names its job and machine, and the state machine checks both |
+| 2 | A submitted job stopped for ever | The leader stopped a driver that a node listed, and went on counting it as running. When the job came back to that machine, none was started | Stopped drivers leave the list |
+| 3 | A driver run again just after its finish was told that it had diverged | The last fetch has no record | It waits, and hears that the job has ended |
+| 4 | A live job whose saved pack lost all its copies was never safe again | An idle job wrote no checkpoint, and a busy one would inherit the lost pack of an unchanged field | The leader looks once a second, and then orders a whole checkpoint |
+| 5 | Killing a submitted driver ten times failed its job | Kills from outside counted as crashes | Only a driver's own crashes count |
+| 6 | With the network split 2 and 3, all reaching the controllers, the job did not finish in 400 s; it takes 60 | Each rollback left out one machine and forgot its links, so the choice wandered: at one point four of five were out | Links are remembered, a vertex cover of them is left out, and a machine that was wrongly chosen is let back |
+| 7 | A queued job waited for hours | A quarantine's end was set by a wall clock that was ahead | An end that is too far off counts as past |
+| 8 | A job hung with every worker alive | A drained worker's links broke, which rightly went unheeded. It joined again at the same address, and frames went down the broken links | A new member at a broken address is dialled afresh |
+
+Bug 8 took about 5,000 seeds a time to show. Nothing in the system would have ended that hang: there is
+no watchdog on a job that makes no progress while all its workers live.
+
+## Planted bugs
+
+How many seeds it took until twelve had failed, on twelve threads, so with a few more in flight.
+
+| Bug | Seeds | Failed | Reported as |
+|---|---|---|---|
+| No stamp check | 384 | 12 | Tasks read wrong inputs |
+| Acknowledge at two copies, and still say three | 27 | 21 | A pack was synced on two machines |
+| No sync | 25 | 23 | A pack was synced on none |
+| Resume from the older checkpoint | 27 | 22 | Resumed from iteration 2, but had saved 4 |
+| Announce a replayed iteration | 36 | 20 | Announced iteration 1 after 2 |
