@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 /// Halos may wait for this share of their partition's slack. The rest is for the network.
 const SLACK_DIVISOR: u32 = 3;
-/// They may always wait this long, since between short tasks a system call costs more than waiting.
+/// Between short tasks a system call costs more than a wait, so on one core halos may always wait
+/// this long. On many, the call holds up just one of them and the wait all, so they share it.
 const PATIENCE_MIN: Duration = Duration::from_micros(50);
 /// However long tasks are, waiting beyond this saves nothing worth having.
 const PATIENCE_MAX: Duration = Duration::from_millis(2);
@@ -44,7 +45,8 @@ impl Coalescer {
         to: impl Iterator<Item = SocketAddr>,
     ) {
         self.running[core].1.clear();
-        let due = now + (PATIENCE_MIN + slack / SLACK_DIVISOR).min(PATIENCE_MAX);
+        let least = PATIENCE_MIN / self.running.len() as u32;
+        let due = now + (least + slack / SLACK_DIVISOR).min(PATIENCE_MAX);
         for address in to {
             match self.held.iter_mut().find(|(held, _)| *held == address) {
                 Some((_, earlier)) => *earlier = due.min(*earlier),

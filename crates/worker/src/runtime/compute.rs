@@ -10,13 +10,13 @@ use stencil_net::Link;
 
 use super::TaskObserver;
 use super::links::Unflushed;
+use super::mail::Mail;
 use super::shared::{Shared, State};
+use super::vigil::Vigil;
 use crate::Core;
 
-/// An idle core stays awake this long, which is about what waking it again would cost.
-const SPIN: Duration = Duration::from_micros(60);
 /// Between short tasks, a busy core looks at the network no more often than this.
-const POLL_INTERVAL: Duration = Duration::from_micros(25);
+const POLL_INTERVAL: Duration = Duration::from_micros(10);
 
 /// A core with more than this queued on a link waits, so a moving partition is never held twice.
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
@@ -33,6 +33,7 @@ struct Thread<'a> {
     fed: Vec<SocketAddr>,
     unflushed: Unflushed,
     polled: Instant,
+    vigil: Vigil,
 }
 
 pub fn run(shared: &Arc<Shared>, index: usize, observer: Option<&dyn TaskObserver>) -> ! {
@@ -46,13 +47,14 @@ pub fn run(shared: &Arc<Shared>, index: usize, observer: Option<&dyn TaskObserve
         fed: Vec::new(),
         unflushed: Unflushed::default(),
         polled: Instant::now(),
+        vigil: Vigil::new(),
     };
     let mut state = shared.lock();
     loop {
         thread.take_task(state);
         let (ended, elapsed) = thread.execute();
         let slack = thread.core.slack(elapsed);
-        state = shared.lock();
+        state = shared.lock_with(thread.look_for_mail(ended));
         state.coalescer.on_ended(index, ended, slack, thread.fed.drain(..));
         state.engine.finish(&mut thread.core, elapsed);
     }
@@ -61,7 +63,7 @@ pub fn run(shared: &Arc<Shared>, index: usize, observer: Option<&dyn TaskObserve
 impl<'a> Thread<'a> {
     /// Waits until the core has a task.
     fn take_task(&mut self, mut state: MutexGuard<'a, State>) {
-        let mut has_spun = false;
+        let mut is_awake = true;
         loop {
             let started = state.engine.start(&mut self.core);
             self.shared.dispatch(&mut state, &mut self.unflushed);
@@ -75,34 +77,48 @@ impl<'a> Thread<'a> {
                 self.shared.unlock_and_wake(state);
                 return self.unflushed.flush();
             }
-            if !has_spun || !self.unflushed.is_empty() {
+            if is_awake || !self.unflushed.is_empty() {
                 state.spinning += 1;
-                MutexGuard::unlocked(&mut state, || has_spun = !self.spin());
+                drop(state);
+                let mail;
+                (is_awake, mail) = self.spin(now);
+                state = self.shared.lock_with(mail);
                 state.spinning -= 1;
             } else if state.listening {
                 self.shared.sleep(&mut state);
+                is_awake = true;
             } else {
                 state.listening = true;
-                MutexGuard::unlocked(&mut state, || self.shared.listen(&mut self.unflushed));
-                state.listening = false;
+                drop(state);
+                state = self.shared.lock_with(self.shared.collect(true));
+                (state.listening, is_awake) = (false, true);
             }
         }
     }
 
-    /// Watches the engine and the network for a moment. Returns whether a task became ready.
-    fn spin(&mut self) -> bool {
-        let began = Instant::now();
-        loop {
-            self.unflushed.flush();
-            if self.shared.has_ready_task() {
-                return true;
+    /// Watches the engine and the network for a while. Returns whether that found anything.
+    fn spin(&mut self, mut now: Instant) -> (bool, Option<MutexGuard<'a, Mail>>) {
+        self.unflushed.flush();
+        self.vigil.begin(now);
+        while !self.shared.claim_task() {
+            if !self.vigil.goes_on(now) {
+                return (false, None);
             }
-            self.polled = Instant::now();
-            if self.polled - began > SPIN {
-                return false;
+            if let Some(mail) = self.shared.collect(false) {
+                return (true, Some(mail));
             }
-            self.shared.poll(&mut self.unflushed);
+            now = Instant::now();
+            self.polled = now;
         }
+        (true, None)
+    }
+
+    fn look_for_mail(&mut self, now: Instant) -> Option<MutexGuard<'a, Mail>> {
+        if now - self.polled < POLL_INTERVAL {
+            return None;
+        }
+        self.polled = now;
+        self.shared.collect(false)
     }
 
     /// Runs the task and queues its halos. Returns when it ended, and how long it took.
@@ -132,10 +148,6 @@ impl<'a> Thread<'a> {
         let ended = Instant::now();
         if let Some(observer) = self.observer {
             observer.end(self.index);
-        }
-        if ended - self.polled >= POLL_INTERVAL {
-            self.polled = ended;
-            self.shared.poll(&mut self.unflushed);
         }
         (ended, ended - began)
     }

@@ -7,11 +7,13 @@ mod coalesce;
 mod compute;
 mod hunger;
 mod links;
+mod mail;
 mod overstay;
 mod pin;
 mod session;
 mod shared;
 mod transfers;
+mod vigil;
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;

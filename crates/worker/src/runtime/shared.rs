@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use crossbeam_utils::CachePadded;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use stencil_net::{Event, Link, Mesh};
+use stencil_net::{Link, Mesh};
 use stencil_protocol::Seat;
 use stencil_protocol::worker::FromWorker;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::coalesce::Coalescer;
 use super::links::{Links, Unflushed};
+use super::mail::Mail;
 use super::transfers::Transfers;
 use crate::{Action, Engine};
 
@@ -24,10 +26,13 @@ pub struct Shared {
     /// Where idle cores sleep, all but the one that waits on the network.
     idle: Condvar,
     /// A copy of [`Engine::ready`], for idle cores to watch without the lock.
-    ready: AtomicUsize,
-    pub mesh: Mesh,
+    ready: CachePadded<AtomicUsize>,
+    mail: CachePadded<Mutex<Mail>>,
+    mesh: Mesh,
 }
 
+/// Aligned so that it shares no cache line with its lock, which waiting cores read constantly.
+#[repr(align(128))]
 pub struct State {
     pub engine: Engine,
     /// The current session. It needs no bound, since the worker only ever answers the leader.
@@ -64,7 +69,8 @@ impl Shared {
         Arc::new(Self {
             state: Mutex::new(state),
             idle: Condvar::new(),
-            ready: AtomicUsize::new(0),
+            ready: CachePadded::default(),
+            mail: CachePadded::default(),
             mesh,
         })
     }
@@ -128,8 +134,10 @@ impl Shared {
         self.idle.wait(state);
     }
 
-    pub fn has_ready_task(&self) -> bool {
-        self.ready.load(Ordering::Relaxed) > 0
+    /// Whether there is a ready task that no other idle core is on its way to.
+    pub fn claim_task(&self) -> bool {
+        let one_fewer = |ready: usize| ready.checked_sub(1);
+        self.ready.fetch_update(Ordering::Relaxed, Ordering::Relaxed, one_fewer).is_ok()
     }
 
     /// The link to `address`, unless `seat` has been given up.
@@ -138,31 +146,26 @@ impl Shared {
         (state.engine.seat() == seat).then(|| state.links.get(&self.mesh, address).clone())
     }
 
-    /// Gives the engine what the network has brought, unless another thread is doing that.
-    /// The caller must wake cores for the tasks that this makes ready.
-    pub fn poll(self: &Arc<Self>, unflushed: &mut Unflushed) {
-        self.mesh.try_poll(Some(Duration::ZERO), &mut |event| self.on_event(event, unflushed));
+    /// Reads what the network has brought, unless another thread is doing that. The mail must be
+    /// delivered before the guard is dropped, or a link's frames could overtake each other.
+    pub fn collect(&self, wait: bool) -> Option<MutexGuard<'_, Mail>> {
+        let mut mail = if wait { self.mail.lock() } else { self.mail.try_lock()? };
+        self.mesh.poll((!wait).then_some(Duration::ZERO), &mut |event| mail.add(event));
+        (!mail.is_empty()).then_some(mail)
     }
 
-    /// Like [`Self::poll`], but first waits for the network or for a wake-up.
-    pub fn listen(self: &Arc<Self>, unflushed: &mut Unflushed) {
-        self.mesh.poll(None, &mut |event| self.on_event(event, unflushed));
+    /// Takes the lock, and gives the engine this mail.
+    pub fn lock_with(&self, mail: Option<MutexGuard<'_, Mail>>) -> MutexGuard<'_, State> {
+        let mut state = self.lock();
+        if let Some(mut mail) = mail {
+            mail.deliver(&mut state.engine);
+        }
+        state
     }
 
     /// Does what the cores do between tasks, in case they are all inside long ones.
     pub fn tend_network(self: &Arc<Self>) {
-        let mut unflushed = Unflushed::default();
-        self.poll(&mut unflushed);
-        unflushed.flush();
+        drop(self.lock_with(self.collect(false)));
         self.with(|state| state.links.backlogged()).iter().for_each(|link| link.flush());
-    }
-
-    fn on_event(self: &Arc<Self>, event: Event<'_>, unflushed: &mut Unflushed) {
-        let mut state = self.lock();
-        match event {
-            Event::Frame(frame) => state.engine.on_peer(frame),
-            Event::Broken(address) => state.engine.on_link_broken(address),
-        }
-        self.dispatch(&mut state, unflushed);
     }
 }
