@@ -6,7 +6,8 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use clap::Parser;
-use stencil_faults::{check, disks, record};
+use stencil_cli::Program;
+use stencil_faults::{AS_STENCIL, check, disks, kernels, record};
 
 /// Audits a running cluster against Stencil's promises. See docs/promises.md.
 #[derive(Parser)]
@@ -49,6 +50,11 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
+    if std::env::args().nth(1).as_deref() == Some(AS_STENCIL) {
+        let this = Program::new([std::env::current_exe()?, AS_STENCIL.into()]);
+        let args = std::env::args_os().skip(1);
+        return Ok(stencil_cli::main_as(this, args, kernels::registry()).into());
+    }
     match Command::parse() {
         Command::Record { cluster, out, seconds, load } => {
             let recording = record::Recording::start(&cluster, &out, load)?;

@@ -64,6 +64,9 @@ fn drive(
     let mut told = |answer| recorder.about(&plan.spec.name, answer);
     plan.work.drive(job, true, &mut told, &mut |job| {
         let (next, monitor) = (job.iteration().0, job.monitor());
+        while recorder.is_held.load(SeqCst) {
+            sleep(GLANCE);
+        }
         let mut seen = monitor.progress();
         while next > seen.iterations.0 + LEAD_MAX && !seen.ended && !recorder.is_out_of_time() {
             seen = monitor.wait_for_change(&seen, GLANCE);

@@ -9,7 +9,7 @@ mod requests;
 mod work;
 
 use std::path::Path;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -64,6 +64,7 @@ struct Recorder {
     load: Load,
     log: Log,
     clients: AtomicU32,
+    is_held: AtomicBool,
     /// Set once no more work is to be made.
     deadline: Arc<OnceLock<Instant>>,
 }
@@ -83,7 +84,14 @@ impl Recording {
         let ocean = load.ocean_workers.unwrap_or((all / 5).max(2));
         let long_plan = work::long(&load, long);
         let long_job = long_plan.spec.name.clone();
-        let recorder = Arc::new(Recorder { cluster, load, log, clients: 0.into(), deadline });
+        let recorder = Arc::new(Recorder {
+            cluster,
+            load,
+            log,
+            clients: 0.into(),
+            is_held: false.into(),
+            deadline,
+        });
         let mut recording = Self { recorder, long_job: long_job.clone(), threads: Vec::new() };
         if long > 0 {
             recording.spawn(move |recorder| {
@@ -116,6 +124,11 @@ impl Recording {
     /// Adds something that only the caller knows.
     pub fn note(&self, fact: Fact) {
         self.recorder.note(fact);
+    }
+
+    /// Has the drivers stop between iterations, or go on.
+    pub fn hold(&self, is_held: bool) {
+        self.recorder.is_held.store(is_held, Ordering::SeqCst);
     }
 
     /// Makes no more work, and waits for what there is to end.

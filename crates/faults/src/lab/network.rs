@@ -1,0 +1,104 @@
+//! One address for each host, and cuts between them.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::os::fd::AsFd;
+
+use rustix::thread::move_into_link_name_space;
+
+use super::sandbox::{is_inside, shell};
+
+/// Stands for the lab's own process, and so for its clients.
+pub const CLIENTS: &str = "clients";
+pub(super) const CONTROLLER_PORT: u16 = 7000;
+/// The store's, and then the workers'.
+pub(super) const NODE_PORTS: &str = "7100-7199";
+const WORKER_PORTS: &str = "7101-7199";
+
+/// What a cut loses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// Every packet, both ways.
+    All,
+    /// Every packet from the first side to the second.
+    OneWay,
+    /// The links between the two sides' workers.
+    Workers,
+    /// The links that the first side's workers make to the second's.
+    WorkersOneWay,
+}
+
+pub(super) struct Network {
+    addresses: BTreeMap<String, Ipv4Addr>,
+}
+
+impl Network {
+    /// In a sandbox each host has a namespace, on one bridge. Outside they share loopback.
+    pub fn new(hosts: &[String]) -> Self {
+        let [a, b, c] =
+            if is_inside() { [10, 7, 0] } else { [127, rand::random::<u8>() | 1, rand::random()] };
+        let names = [CLIENTS.to_owned()].into_iter().chain(hosts.iter().cloned());
+        let addresses: BTreeMap<_, _> = names.zip((1..).map(|d| [a, b, c, d].into())).collect();
+        if is_inside() {
+            let mut script = format!(
+                "mount -t tmpfs none /run; ip link set lo up; ip link add name hub type bridge
+                 ip addr add {}/24 dev hub; ip link set dev hub up; ip netns attach {CLIENTS} $$\n",
+                addresses[CLIENTS]
+            );
+            for host in hosts {
+                script += &format!(
+                    "ip netns add {host}; ip link add name to-{host} type veth peer name eth0 netns {host}
+                     ip link set dev to-{host} master hub up; ip -n {host} link set lo up
+                     ip -n {host} addr add {}/24 dev eth0; ip -n {host} link set eth0 up\n",
+                    addresses[host]
+                );
+            }
+            shell(&script);
+        }
+        Self { addresses }
+    }
+
+    pub fn address(&self, host: &str) -> Ipv4Addr {
+        self.addresses[host]
+    }
+
+    /// Everyone but these, the clients included.
+    pub fn others(&self, side: &[&str]) -> Vec<&str> {
+        self.addresses.keys().map(String::as_str).filter(|host| !side.contains(host)).collect()
+    }
+
+    /// Drops packets as they arrive, so that senders are told nothing. Returns the script that heals.
+    pub fn cut(&self, first: &[&str], second: &[&str], loss: Loss) -> String {
+        let mut ways = vec![(first, second)];
+        ways.extend(matches!(loss, Loss::All | Loss::Workers).then_some((second, first)));
+        let ports = match loss {
+            Loss::All | Loss::OneWay => String::new(),
+            Loss::Workers | Loss::WorkersOneWay => format!("tcp dport {WORKER_PORTS}"),
+        };
+        let (mut cut, mut heal) = (String::new(), String::new());
+        for (senders, receivers) in ways {
+            let senders: Vec<_> = senders.iter().map(|s| self.address(s).to_string()).collect();
+            let rule = format!("ip saddr {{ {} }} {ports} drop", senders.join(", "));
+            for host in receivers {
+                let nft = format!("nsenter --net=/run/netns/{host} nft");
+                let table = format!("table inet cut{}", rand::random::<u64>());
+                let chain = format!("chain lose {{ type filter hook input priority 0; {rule}; }}");
+                cut += &format!("{nft} '{table} {{ {chain}; }}' & all=\"$all $!\"\n");
+                heal += &format!("{nft} delete {table} & all=\"$all $!\"\n");
+            }
+        }
+        let join = "for one in $all; do wait $one; done";
+        shell(&(cut + join));
+        heal + join
+    }
+}
+
+/// Runs `work` on a thread that is on `host`'s network, as are the threads and processes it starts.
+pub fn on_host<T: Send>(host: &str, work: impl FnOnce() -> T + Send) -> T {
+    let enter = || {
+        let space = std::fs::File::open(format!("/run/netns/{host}")).expect("it is a host");
+        move_into_link_name_space(space.as_fd(), None).expect("a sandbox allows it");
+        work()
+    };
+    std::thread::scope(|scope| scope.spawn(enter).join().expect("the work panicked"))
+}

@@ -1,0 +1,99 @@
+//! Controllers that die, pause or forget.
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+use stencil_faults::lab::eventually;
+
+use crate::audit::Audit;
+
+pub fn leaders_are_killed_and_paused() {
+    let audit = Audit::usual();
+    for _ in 0..2 {
+        let leader = audit.leader();
+        audit.kill(&[&leader]);
+        audit.await_checkpoint();
+        audit.restart(&leader);
+        audit.await_whole();
+
+        let leader = audit.leader();
+        audit.signal(&leader, &audit.pids(&leader), Signal::STOP);
+        audit.await_checkpoint();
+        audit.signal(&leader, &audit.pids(&leader), Signal::CONT);
+        audit.await_whole();
+    }
+    assert!(audit.conclude().counts["events: LeaderChanged"] >= 4);
+}
+
+/// A worker dies too, so that the next leader must know which checkpoint is the saved one.
+pub fn leaders_are_killed_as_they_acknowledge() {
+    let audit = Audit::usual();
+    for (round, is_after) in [false, true, false, true].into_iter().enumerate() {
+        let (leader, job, member) = (audit.leader(), audit.long().id.0, audit.member(round));
+        let pids = audit.pids(&leader);
+        let saved = audit.await_acknowledgement();
+        if !is_after {
+            eventually("the next checkpoint reaches the disks", || {
+                let newest = audit.packs(job).pop().filter(|pack| pack.checkpoint > saved)?;
+                (audit.holders(newest).len() >= 2).then_some(())
+            });
+        }
+        audit.signal(&leader, &pids, Signal::STOP);
+        audit.kill(&[&leader]);
+        audit.signal_worker(&member, Signal::KILL);
+        audit.await_checkpoint();
+        audit.restart(&leader);
+        audit.await_whole();
+    }
+    audit.conclude();
+}
+
+/// The leader itself stays up, and does not know at first.
+pub fn nothing_is_accepted_without_a_quorum() {
+    let audit = Audit::usual();
+    let leader = audit.leader();
+    let followers: Vec<_> = audit.hosts().take(3).filter(|host| *host != leader).collect();
+    audit.kill(&followers);
+    audit.note("leaderless");
+    let mut submit = audit.command("submit --name late -- sleep 600");
+    let output = submit.output().unwrap();
+    assert!(matches!(output.status.code(), Some(3 | 4)), "{output:?}");
+    std::thread::sleep(Duration::from_secs(1));
+    audit.note("led");
+    followers.iter().for_each(|host| audit.restart(host));
+    audit.await_checkpoint();
+    let jobs = audit.await_status("a leader answers", |status| Some(status.jobs));
+    assert!(output.status.code() == Some(4) || jobs.iter().all(|job| job.name != "late"));
+    audit.conclude();
+}
+
+/// Each is then needed for a quorum, which shows that it has caught up.
+pub fn disks_come_back_empty_or_old() {
+    let audit = Audit::usual();
+    for is_old in [false, true] {
+        let victim = audit.leader();
+        audit.signal(&victim, &audit.pids(&victim), Signal::STOP);
+        audit.back_up(&victim);
+        audit.signal(&victim, &audit.pids(&victim), Signal::CONT);
+        audit.await_checkpoint();
+        audit.kill(&[&victim]);
+        if is_old {
+            audit.restore(&victim)
+        } else {
+            audit.wipe(&victim)
+        }
+        audit.restart(&victim);
+        audit.await_checkpoint();
+        audit.await_whole();
+
+        let leader = audit.leader();
+        let mut others = audit.hosts().take(3).filter(|host| *host != victim);
+        let other = if leader == victim { others.next().unwrap() } else { &leader };
+        audit.kill(&[other]);
+        audit.lose_member(0);
+        audit.await_checkpoint();
+        audit.restart(other);
+        audit.await_whole();
+    }
+    audit.conclude();
+}

@@ -1,0 +1,103 @@
+//! Random faults, several at once. A seed decides which and when, though not what they run into.
+//!
+//! `STENCIL_SOAK_SEED` and `STENCIL_SOAK_FAULTS` give other runs.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::rngs::Xoshiro256PlusPlus as Random;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rustix::process::Signal;
+use stencil_faults::disks::listed;
+use stencil_faults::lab::{Loss, Shape, is_inside};
+
+use crate::audit::Audit;
+
+/// Only these ever lose data: two of three copies, and a minority of controllers.
+const FORGETFUL: [&str; 3] = ["m0", "m3", "c1"];
+const AT_ONCE: u64 = 3;
+
+pub fn three_controllers() {
+    soak(3);
+}
+
+pub fn five_controllers() {
+    soak(5);
+}
+
+fn setting(name: &str, usual: u64) -> u64 {
+    std::env::var(name).map_or(usual, |text| text.parse().expect("it is a number"))
+}
+
+fn soak(controllers: u32) {
+    let (seed, faults) = (setting("STENCIL_SOAK_SEED", 1), setting("STENCIL_SOAK_FAULTS", 48));
+    let audit = Audit::saved(Shape { controllers, ..Shape::new(7, 2) }, &format!("--seed {seed}"));
+    let hosts: Vec<_> = audit.hosts().map(Mutex::new).collect();
+    std::thread::scope(|scope| {
+        for lane in 0..AT_ONCE {
+            let mut random =
+                Random::seed_from_u64((seed * AT_ONCE + lane) * 8 + u64::from(controllers));
+            let (audit, hosts) = (&audit, &hosts);
+            scope.spawn(move || {
+                for _ in 0..faults / AT_ONCE {
+                    sleep(Duration::from_millis(random.random_range(0..4000)));
+                    strike(audit, &hosts.choose(&mut random).unwrap().lock(), &mut random);
+                }
+            });
+        }
+    });
+    audit.await_whole();
+    audit.await_checkpoint();
+    eprintln!("seed {seed}");
+    audit.conclude();
+}
+
+/// Does one fault to a host, and undoes it.
+fn strike(audit: &Audit, host: &str, random: &mut Random) {
+    let spell =
+        Duration::from_millis(*[0, 50, 300, 1000, 2900, 3300, 5000].choose(random).unwrap());
+    let (kind, choice) = (random.random_range(0..10), random.random::<u64>());
+    let pids = audit.pids(host);
+    let one = [pids[choice as usize % pids.len()]];
+    let pause = |pids: &[u32]| {
+        audit.signal(&format!("{pids:?} on {host}"), pids, Signal::STOP);
+        sleep(spell);
+        audit.signal(&format!("{pids:?} on {host}"), pids, Signal::CONT);
+    };
+    let outage = |meanwhile: &dyn Fn()| {
+        audit.kill(&[host]);
+        meanwhile();
+        sleep(spell);
+        audit.restart(host);
+    };
+    let (forgets, packs) = (FORGETFUL.contains(&host), Vec::from_iter(listed(&audit.data(host))));
+    match kind {
+        0 if forgets => outage(&|| audit.wipe(host)),
+        1 if forgets => {
+            outage(&|| audit.back_up(host));
+            sleep(spell);
+            outage(&|| audit.restore(host));
+        }
+        2 if forgets && !packs.is_empty() => audit.corrupt(host, &packs, choice),
+        3 if forgets && !packs.is_empty() => audit.delete(host, &packs),
+        0 | 1 => outage(&|| ()),
+        2 | 3 if one != pids[..1] => {
+            audit.signal(&format!("a child of {host}"), &one, Signal::KILL)
+        }
+        4 | 5 if kind == 4 || !is_inside() => pause(&one),
+        5.. if is_inside() && kind < 9 => {
+            let mut others = audit.others(&[host]);
+            others.retain(|_| choice % 2 == 0 || random.random());
+            let losses = [Loss::All, Loss::All, Loss::OneWay, Loss::Workers, Loss::WorkersOneWay];
+            let loss = *losses.choose(random).unwrap();
+            if !others.is_empty() {
+                let cut = audit.cut(&others, &[host], loss);
+                sleep(spell * 3 / 2);
+                audit.heal(cut);
+            }
+        }
+        _ => pause(&pids),
+    }
+}
