@@ -10,6 +10,7 @@ pub mod disks;
 pub mod kernels;
 pub mod lab;
 pub mod log;
+pub mod measure;
 pub mod record;
 
 /// After this first argument, `stencil-audit` is the `stencil` command, with more [`kernels`].

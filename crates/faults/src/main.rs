@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use clap::Parser;
 use stencil_cli::Program;
-use stencil_faults::{AS_STENCIL, check, disks, kernels, record};
+use stencil_faults::measure::{Benchmark, measure};
+use stencil_faults::{AS_STENCIL, check, disks, kernels, lab, record};
 
 /// Audits a running cluster against Stencil's promises. See docs/promises.md.
 #[derive(Parser)]
@@ -47,6 +48,16 @@ enum Command {
         #[arg(long, default_value_t = 100)]
         skew_ms: u64,
     },
+    /// Time a fault on a cluster of its own, on this host
+    Measure {
+        benchmark: Benchmark,
+        /// The state of each partition
+        #[arg(long, default_value_t = 8192)]
+        partition_bytes: u64,
+        /// For the cluster's disks. Its subfolder `lab` is emptied
+        #[arg(long, value_name = "DIR")]
+        scratch: PathBuf,
+    },
 }
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -68,6 +79,18 @@ fn main() -> anyhow::Result<ExitCode> {
             let report = check::check(&folders, skew_ms * 1000)?;
             println!("{report}");
             return Ok(ExitCode::from(u8::from(!report.verdict.is_ok())));
+        }
+        Command::Measure { benchmark, partition_bytes, scratch } if lab::is_inside() => {
+            println!("{}", measure(benchmark, partition_bytes, &scratch.join("lab"))?);
+        }
+        Command::Measure { .. } => {
+            let sandbox = lab::Sandbox::find();
+            anyhow::ensure!(
+                sandbox.has_namespaces(),
+                "this needs nftables, iproute2 and namespaces"
+            );
+            let status = sandbox.command().args(std::env::args_os().skip(1)).status()?;
+            return Ok(ExitCode::from(u8::from(!status.success())));
         }
     }
     Ok(ExitCode::SUCCESS)

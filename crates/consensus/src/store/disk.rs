@@ -56,7 +56,11 @@ pub(super) enum Job {
     Close(oneshot::Sender<()>),
 }
 
-pub(super) struct Disk(Database);
+pub(super) struct Disk {
+    database: Database,
+    #[cfg(test)]
+    delay: std::time::Duration,
+}
 
 impl Disk {
     pub fn open(dir: &Path) -> Result<(Self, Contents), OpenError> {
@@ -64,7 +68,7 @@ impl Disk {
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
             .create(dir.join(FILE));
-        let disk = Self(opened.map_err(|error| match error {
+        let database = opened.map_err(|error| match error {
             redb::DatabaseError::DatabaseAlreadyOpen => OpenError::InUse(dir.into()),
             redb::DatabaseError::Storage(redb::StorageError::Io(error))
                 if error.kind() != io::ErrorKind::InvalidData =>
@@ -72,14 +76,19 @@ impl Disk {
                 io_error(dir, error)
             }
             other => damaged(dir, other),
-        })?);
+        })?;
+        let disk = Self {
+            database,
+            #[cfg(test)]
+            delay: crate::tests::sync_delay(dir),
+        };
         let contents = disk.read().map_err(|error| damaged(dir, error))?;
         std::fs::File::open(dir).and_then(|dir| dir.sync_all()).map_err(|e| io_error(dir, e))?;
         Ok((disk, contents))
     }
 
     fn read(&self) -> Result<Contents, Failure> {
-        let transaction = self.0.begin_read()?;
+        let transaction = self.database.begin_read()?;
         let state = match transaction.open_table(STATE) {
             Err(redb::TableError::TableDoesNotExist(_)) => return Ok(Contents::default()),
             table => table?,
@@ -126,7 +135,9 @@ impl Disk {
 
     /// One sync, not redb's optional two: its checksums detect a torn commit and roll it back.
     fn commit(&self, changes: Vec<Change>) -> Result<(), Failure> {
-        let transaction = self.0.begin_write()?;
+        #[cfg(test)]
+        std::thread::sleep(self.delay);
+        let transaction = self.database.begin_write()?;
         let mut entries = transaction.open_table(ENTRIES)?;
         let mut state = transaction.open_table(STATE)?;
         for change in changes {

@@ -138,3 +138,17 @@ async fn a_leader_that_cannot_write_stops_alone() {
     cluster.start(broken).await;
     cluster.converge().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_whose_syncs_take_seconds_still_elect_a_leader() {
+    let mut cluster = Cluster::running(3).await;
+    let last = cluster.commit(5, 0).await;
+    cluster.stop_all().await;
+    for seat in &cluster.seats {
+        std::fs::write(seat.config.dir.join(super::SLOW_DISK), "").unwrap();
+    }
+    cluster.start_all().await;
+    cluster.converge().await;
+    cluster.stop(cluster.leader().await).await;
+    assert!(cluster.has(cluster.leader().await, last));
+}

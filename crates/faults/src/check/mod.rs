@@ -3,6 +3,8 @@
 mod copies;
 mod faults;
 mod machines;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

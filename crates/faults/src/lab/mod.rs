@@ -36,6 +36,8 @@ pub struct Shape {
     pub machines: u32,
     pub workers: u32,
     pub cores: u32,
+    /// Further machines, which have no workers.
+    pub stores: u32,
     /// Whether each host has a disk small enough to fill.
     pub small_disks: bool,
 }
@@ -43,7 +45,7 @@ pub struct Shape {
 impl Shape {
     /// Three controllers, and this many machines of this many one-core workers.
     pub fn new(machines: u32, workers: u32) -> Self {
-        Self { controllers: 3, machines, workers, cores: 1, small_disks: false }
+        Self { controllers: 3, machines, workers, cores: 1, stores: 0, small_disks: false }
     }
 }
 
@@ -85,7 +87,8 @@ impl Lab {
         let _ = std::fs::remove_dir_all(folder);
         std::fs::create_dir_all(folder.join("audit")).unwrap();
         let names = |letter, count| (0..count).map(|n| format!("{letter}{n}")).collect::<Vec<_>>();
-        let (controllers, machines) = (names('c', shape.controllers), names('m', shape.machines));
+        let (controllers, machines) =
+            (names('c', shape.controllers), names('m', shape.machines + shape.stores));
         let network = Network::new(&[&controllers[..], &machines].concat());
         let address = |host: &String| format!("{}:{CONTROLLER_PORT}", network.address(host));
         let addresses = controllers.iter().map(address).collect::<Vec<_>>().join(",");
@@ -246,6 +249,8 @@ impl Lab {
 
     fn spawn(&self, host: &str) {
         let (address, Shape { workers, cores, .. }) = (self.network.address(host), self.shape);
+        let is_store = self.machines[self.shape.machines as usize..].iter().any(|m| m == host);
+        let workers = if is_store { 0 } else { workers };
         let role = match host.starts_with('c') {
             true => format!("controller --listen {address}:{CONTROLLER_PORT}"),
             false => format!(

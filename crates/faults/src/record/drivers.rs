@@ -15,7 +15,7 @@ use super::Recorder;
 use super::work::Plan;
 
 /// How many iterations a driver issues beyond those committed, so that a long job can end soon.
-const LEAD_MAX: u64 = 100;
+pub const LEAD_MAX: u64 = 16;
 const GLANCE: Duration = Duration::from_millis(20);
 
 /// How many iterations the job's drivers have decided to run.

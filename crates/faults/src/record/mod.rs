@@ -19,6 +19,7 @@ use stencil_checker::{Client, Fact, JobFact};
 use stencil_client::Cluster;
 use stencil_client::protocol::status::Role;
 
+pub use self::drivers::LEAD_MAX;
 use crate::log::Log;
 
 /// What to put on the cluster.

@@ -36,7 +36,7 @@ pub(super) fn long(load: &Load, workers: u32) -> Plan {
     let program = (load.seed * SEEDS..).map(program).find(is_busy).expect("seeds never run out");
     let spec =
         JobSpec { spares: load.spares, ..spec(load, format!("long-{}", program.seed), workers) };
-    Plan { spec, work: Work::Random(program), deaths: vec![150, 600] }
+    Plan { spec, work: Work::Random(program), deaths: vec![40, 300] }
 }
 
 pub(super) fn short(load: &Load, workers: u32, number: u64) -> Plan {
@@ -70,7 +70,7 @@ fn is_busy(program: &Program) -> bool {
     trial.drive(&mut job, &mut drop).expect("the reference runs every program");
     let partitions = job.structure().partitions().len() as u64;
     partitions * 3 >= u64::from(program.partitions_max) * 2
-        && (80..400).contains(&(audit.checked() / partitions))
+        && (30..120).contains(&(audit.checked() / partitions))
 }
 
 impl Work {

@@ -14,7 +14,7 @@ use stencil_client::protocol::status::{EventKind, JobStatus};
 use stencil_faults::check::{Report, check};
 use stencil_faults::disks::{self, Pack};
 use stencil_faults::lab::{Lab, Shape, eventually};
-use stencil_faults::record::{Load, Recording};
+use stencil_faults::record::{LEAD_MAX, Load, Recording};
 
 /// One host has one clock. This allows for the leader reading it a little before it acts.
 const SKEW_US: u64 = 100_000;
@@ -39,7 +39,8 @@ impl Deref for Audit {
 
 fn folder() -> PathBuf {
     let name = std::env::var(crate::SCENARIO).unwrap().replace("::", "-");
-    Path::new(env!("CARGO_TARGET_TMPDIR")).join("faults").join(name)
+    let seed = std::env::var("STENCIL_SOAK_SEED").unwrap_or_default();
+    Path::new(env!("CARGO_TARGET_TMPDIR")).join("faults").join(name + &seed)
 }
 
 pub fn load(options: &str) -> Load {
@@ -101,14 +102,14 @@ impl Audit {
     #[track_caller]
     pub fn await_progress(&self) {
         // More than a driver's lead, so it was issued after now.
-        let far = self.long().iteration.0 + 120;
+        let far = self.long().iteration.0 + LEAD_MAX + 1;
         self.await_long("goes on", |job| job.iteration.0 > far);
     }
 
     /// Waits until the long job has saved work that it has yet to do.
     #[track_caller]
     pub fn await_checkpoint(&self) {
-        let far = self.long().iteration.0 + 120;
+        let far = self.long().iteration.0 + LEAD_MAX + 1;
         self.await_long("saves a checkpoint", |job| job.checkpoint.is_some_and(|at| at.0 > far));
     }
 

@@ -102,7 +102,7 @@ pub fn two_holders_are_destroyed_at_the_acknowledgement() {
 /// With three machines there is no other place for the third copy.
 pub fn a_full_disk_fails_the_checkpoint_and_keeps_the_one_before() {
     let audit = Audit::saved(Shape { small_disks: true, ..Shape::new(3, 3) }, "--long-workers 4");
-    let is_loud = |event: &EventKind| matches!(event, EventKind::CheckpointFailed { reason } if reason.contains("m1") && reason.contains("space"));
+    let is_loud = |event: &EventKind| matches!(event, EventKind::CheckpointFailed { reason } if reason.contains("m1") && reason.contains("disk is full"));
     std::thread::scope(|scope| {
         let test = scope.spawn(|| {
             eventually("a checkpoint fails", || audit.events().iter().any(is_loud).then_some(()));

@@ -16,8 +16,11 @@ const OCEAN: &str = "bench ocean --grid 4x3 --steps 1200 --task-us 500 --kernel 
                      --state-mib 0.1 --json";
 const OPTIONS: &str = "--name sea --use-workers 3 --checkpoint-every 0.3";
 
-fn audit() -> Audit {
-    let audit = Audit::saved(Shape::new(5, 2), "--long-workers 3 --ocean-workers 0");
+fn audit(small_disks: bool) -> Audit {
+    let audit = Audit::saved(
+        Shape { small_disks, ..Shape::new(5, 2) },
+        "--long-workers 3 --ocean-workers 0",
+    );
     let output =
         audit.command(&format!("{OCEAN} --reference")).env_remove("STENCIL_CLUSTER").output();
     let data =
@@ -48,7 +51,7 @@ fn conclude(audit: Audit, printed: &str) {
 }
 
 pub fn a_driver_is_killed_and_paused() {
-    let audit = audit();
+    let audit = audit(false);
     let start = || -> Child {
         let mut command = audit.command(&format!("{OCEAN} {OPTIONS}"));
         let child = command.stdout(Stdio::piped()).spawn().unwrap();
@@ -79,10 +82,8 @@ pub fn a_driver_is_killed_and_paused() {
 }
 
 pub fn a_submitted_driver_and_its_machine_are_killed() {
-    let audit = audit();
-    let submit =
-        audit.command(&format!("submit --workers 3 -- stencil {OCEAN} {OPTIONS}")).output();
-    assert!(submit.as_ref().unwrap().status.success(), "{submit:?}");
+    let audit = audit(false);
+    submit(&audit);
     let driver = || {
         await_steps(&audit, 50);
         eventually("a machine runs the driver", || {
@@ -104,6 +105,31 @@ pub fn a_submitted_driver_and_its_machine_are_killed() {
     let hosts: Vec<_> = audit.hosts().collect();
     audit.kill(&hosts);
     hosts.iter().for_each(|host| audit.restart(host));
+    conclude_submitted(audit);
+}
+
+/// Only the last machine has room for the driver's files.
+pub fn a_submitted_driver_finds_a_disk_with_room() {
+    let audit = audit(true);
+    let full = &audit.machines[..4];
+    full.iter().for_each(|machine| audit.fill(machine));
+    submit(&audit);
+    eventually("the job starts", || {
+        full.iter().for_each(|machine| audit.fill(machine));
+        let job = audit.await_job(JOB, "is live", |job| !matches!(job.state, JobState::Ended(_)));
+        (job.iteration.0 > 0).then_some(())
+    });
+    full.iter().for_each(|machine| audit.unfill(machine));
+    conclude_submitted(audit);
+}
+
+fn submit(audit: &Audit) {
+    let submit =
+        audit.command(&format!("submit --workers 3 -- stencil {OCEAN} {OPTIONS}")).output();
+    assert!(submit.as_ref().unwrap().status.success(), "{submit:?}");
+}
+
+fn conclude_submitted(audit: Audit) {
     audit.await_job(JOB, "ends", |job| matches!(job.state, JobState::Ended(_)));
     let printed = eventually("the driver's result is in the logs", || {
         let lines = audit.cluster.logs(JOB, 0).unwrap().into_iter().map(|entry| entry.text + "\n");

@@ -36,6 +36,7 @@ const NEED_NAMESPACES: &[Scenario] = scenarios![
     cuts::a_controller_with_an_old_disk_does_not_outvote_the_truth,
     disks::a_full_disk_fails_the_checkpoint_and_keeps_the_one_before,
     disks::the_leaders_disk_fills_up,
+    drivers::a_submitted_driver_finds_a_disk_with_room,
 ];
 
 const OTHERS: &[Scenario] = scenarios![
