@@ -98,6 +98,8 @@ pub enum DriverEnd {
     Crashed(String),
     /// By itself, with this code and the end of its output.
     Exited(i32, String),
+    /// It never began, for this machine's lack of room. Another machine may do.
+    NoRoom,
 }
 
 /// From the leader.

@@ -1,5 +1,7 @@
 //! Keeps a submitted job's driver running on some machine.
 
+use std::collections::BTreeMap;
+
 use stencil_model::Failure;
 use stencil_protocol::MachineName;
 use stencil_protocol::client::Outcome;
@@ -22,6 +24,9 @@ pub(super) struct Hosting {
     futile_runs: u32,
     /// How many statements were logged when the last run ended.
     logged: u64,
+    /// When each machine last had no room for the driver. They are tried last, and in turn.
+    crowded: BTreeMap<MachineName, u64>,
+    must_move: bool,
 }
 
 impl Conductor {
@@ -34,18 +39,19 @@ impl Conductor {
         {
             return;
         }
-        let Some(host) = submitted.host.as_ref().filter(|host| !scene.roster.is_silent(host, now))
-        else {
+        let stays = |host: &&MachineName| !hosting.must_move && !scene.roster.is_silent(host, now);
+        let Some(host) = submitted.host.as_ref().filter(stays) else {
             let connected = scene.roster.nodes.iter().filter(|(_, node)| node.conn.is_some());
             let best = connected.min_by_key(|(name, node)| {
                 (
+                    hosting.crowded.get(name).copied(),
                     scene.state.excluded.contains_key(name),
                     node.drivers.len(),
                     now - node.heard_ms > 500,
                 )
             });
             if let Some((machine, _)) = best {
-                hosting.displaced = false;
+                (hosting.displaced, hosting.must_move) = (false, false);
                 hosting.proposal =
                     scene.out.propose_for_job(job, JobOp::HostDriver(machine.clone()));
             }
@@ -83,6 +89,11 @@ impl Conductor {
             }
             DriverEnd::Crashed(how) if hosting.futile_runs >= FUTILE_RUNS_MAX => {
                 format!("it crashed {FUTILE_RUNS_MAX} times without getting further ({how})")
+            }
+            DriverEnd::NoRoom => {
+                hosting.must_move = true;
+                hosting.crowded.insert(machine.clone(), scene.now_ms);
+                return;
             }
             _ => return,
         };

@@ -31,9 +31,10 @@ pub(super) async fn run(shared: Arc<Shared>, job: JobId, name: String, driver: D
         let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
         match error.kind() {
             // The machine's passing trouble is not the job's fault.
-            ErrorKind::StorageFull | ErrorKind::OutOfMemory | ErrorKind::WouldBlock => {
-                DriverEnd::Killed
-            }
+            ErrorKind::StorageFull
+            | ErrorKind::QuotaExceeded
+            | ErrorKind::OutOfMemory
+            | ErrorKind::WouldBlock => DriverEnd::NoRoom,
             _ => DriverEnd::Exited(BAD_INPUT, why),
         }
     });
