@@ -1,7 +1,7 @@
 STENCIL := target/release/stencil
 PYTHON_SOURCES := python examples bench/python
 
-.PHONY: demo test lint test-rust test-planted test-slurm toolchain test-python python gfortran
+.PHONY: demo test lint test-rust test-planted test-slurm toolchain test-python python gfortran network-tools
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
@@ -14,7 +14,7 @@ lint: toolchain
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
-test-rust: toolchain
+test-rust: toolchain network-tools
 	cargo test --workspace --locked
 
 test-python: python
@@ -33,6 +33,12 @@ python: toolchain gfortran .venv/ready
 	.venv/bin/pip install -q "pip>=25.1"
 	.venv/bin/pip install -q --group dev
 	touch $@
+
+# The fault tests cut networks with these. Without them, those tests are skipped with a warning.
+network-tools:
+	@PATH="$$PATH:/usr/sbin:/sbin"; { command -v nft && command -v ip; } >/dev/null || \
+		{ apt-get update -q && apt-get install -qy nftables iproute2; } || \
+		echo "WARNING: install nftables and iproute2, or network cuts go untested"
 
 gfortran:
 	@command -v gfortran >/dev/null || { apt-get update -q && apt-get install -qy gfortran; } || \

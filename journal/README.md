@@ -20,3 +20,4 @@ One file for each key design decision: the problem, the options with their numbe
 - [long-partitions.md](long-partitions.md): an even load left cores idle; spread costly partitions, and run them first.
 - [patch-cost.md](patch-cost.md): what a patch costs beside a rebuild, and where the time goes.
 - [simulator.md](simulator.md): an abstract log and one queue of closures; storms must wait for progress; the bugs that seeds found.
+- [fault-tests.md](fault-tests.md): auditing real processes from outside; the bugs that it found, and what faults cost.

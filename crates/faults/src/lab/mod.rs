@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use stencil_client::protocol::status::{JobStatus, Role};
+use stencil_client::protocol::status::{JobState, JobStatus, Role};
 use stencil_client::{Cluster, Status};
 
 pub use self::network::{CLIENTS, Loss, on_host};
@@ -217,8 +217,8 @@ impl Lab {
     ) -> JobStatus {
         self.await_status(&format!("{name} {what}"), |status| {
             let job = status.jobs.into_iter().rfind(|job| job.name == name)?;
-            let is_over = matches!(job.state, stencil_client::protocol::status::JobState::Ended(_));
-            assert!(wanted(&job) || !is_over, "it ended before it {what}: {job:?}");
+
+            assert!(wanted(&job) || !is_over(&job), "it ended before it {what}: {job:?}");
             wanted(&job).then_some(job)
         })
     }
@@ -286,6 +286,10 @@ fn stencil(mut command: Command, folder: &Path, words: &str) -> Command {
     command
 }
 
+fn is_over(job: &JobStatus) -> bool {
+    matches!(job.state, JobState::Ended(_))
+}
+
 impl Drop for Lab {
     fn drop(&mut self) {
         if std::thread::panicking() {
@@ -293,7 +297,7 @@ impl Drop for Lab {
             let Status { leader, jobs, excluded, silent, waiting, .. } =
                 cluster.status().unwrap_or_default();
             eprintln!("leader {leader:?}, excluded {excluded:?}, silent {silent:?}, {waiting:?}");
-            for job in jobs.iter().filter(|job| !job.workers.is_empty()) {
+            for job in jobs.iter().filter(|job| !is_over(job)) {
                 eprintln!("{job:?}: {:?}", cluster.why(&job.name));
             }
             eprintln!("The logs are in {}", self.folder.display());

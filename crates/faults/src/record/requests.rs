@@ -32,7 +32,7 @@ pub(super) fn make_moves(recorder: &Recorder, job: &str) -> Vec<Move> {
         let (label, count) = (format!("move {number} of {job}"), 1 + number % 5);
         let request =
             |cluster: &Cluster, key| cluster.move_partitions(job, Moves::Count(count), key);
-        Move { answer: settle(recorder, &label, number % 3 == 0, request), label, count }
+        Move { answer: settle(recorder, &label, number.is_multiple_of(3), request), label, count }
     };
     numbers.map(make).collect()
 }

@@ -147,3 +147,17 @@ pub fn the_leaders_disk_fills_up() {
     audit.await_checkpoint();
     audit.conclude();
 }
+
+/// The third machine has no worker, so the job runs on while it is paused.
+pub fn two_copies_are_not_acknowledged_while_the_third_is_late() {
+    let shape = Shape { stores: 1, ..Shape::new(2, 2) };
+    let audit = Audit::saved(shape, &format!("{LONG_JOB_ONLY} --long-workers 4"));
+    for seconds in [2, 8] {
+        audit.signal("m2", &audit.pids("m2"), Signal::STOP);
+        std::thread::sleep(std::time::Duration::from_secs(seconds));
+        audit.await_progress();
+        audit.signal("m2", &audit.pids("m2"), Signal::CONT);
+        audit.await_checkpoint();
+    }
+    audit.conclude();
+}

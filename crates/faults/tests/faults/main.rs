@@ -57,6 +57,7 @@ const OTHERS: &[Scenario] = scenarios![
     disks::nodes_come_back_empty_or_old,
     disks::corrupt_and_deleted_copies_are_rebuilt,
     disks::corrupt_copies_are_never_loaded,
+    disks::two_copies_are_not_acknowledged_while_the_third_is_late,
     disks::two_holders_are_destroyed_at_the_acknowledgement,
     drivers::a_driver_is_killed_and_paused,
     drivers::a_submitted_driver_and_its_machine_are_killed,

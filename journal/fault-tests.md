@@ -1,0 +1,3 @@
+# Fault tests on real processes
+
+See [the promises](../docs/promises.md).
