@@ -96,12 +96,11 @@ fn await_checkpoints(lab: &Lab, count: u32) -> JobStatus {
 
 fn recovery(lab: &Lab, benchmark: Benchmark) -> Value {
     let worker = lab.pids_with("m1", "worker");
-    // It is never healed.
-    let _cut = (benchmark == Benchmark::SilentMachine)
-        .then(|| lab.cut(&["m1"], &lab.others(&["m1"]), Loss::All));
+    // The time that a cut takes to make counts against the system.
     let struck_us = now_us();
-    if benchmark == Benchmark::KilledWorker {
-        lab.signal("a worker", &worker, Signal::KILL);
+    match benchmark {
+        Benchmark::KilledWorker => lab.signal("a worker", &worker, Signal::KILL),
+        _ => drop(lab.cut(&["m1"], &lab.others(&["m1"]), Loss::All)),
     }
     let first_task = |machine: &String| {
         let printed = std::fs::read_to_string(lab.data(machine).join("logs/worker-0.out")).ok()?;

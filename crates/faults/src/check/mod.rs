@@ -152,6 +152,9 @@ impl Report {
                     if counted.insert((job, event.index)) =>
                 {
                     self.count(&format!("events: {}", first_word(&event.kind)), 1);
+                    if matches!(event.kind, EventKind::Resumed { local: true, .. }) {
+                        self.count("local recoveries", 1);
+                    }
                 }
                 _ => self.count_fact(fact),
             }

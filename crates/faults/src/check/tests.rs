@@ -42,7 +42,7 @@ fn history() -> Vec<(u64, Fact)> {
         let (checkpoint, policy) = (CheckpointId(id), String::new());
         EventKind::CheckpointSaved { checkpoint, machines_min: 3, bytes: 1, policy }
     };
-    let resumed = EventKind::Resumed { attempt: Attempt(1), reason: String::new() };
+    let resumed = EventKind::Resumed { attempt: Attempt(1), local: false, reason: String::new() };
     let events = [(10, 100, saved(1)), (20, 200, saved(2)), (30, 200, resumed)];
     let events = events.map(|(at, iteration, kind)| {
         let event = Event { index: at, time_ms: at * 1000, iteration: Iteration(iteration), kind };

@@ -42,6 +42,7 @@ const NEED_NAMESPACES: &[Scenario] = scenarios![
 const OTHERS: &[Scenario] = scenarios![
     soak::three_controllers,
     soak::five_controllers,
+    soak::local_recovery,
     machines::workers_are_killed,
     machines::nodes_and_machines_are_killed,
     machines::paused_processes_wake_after_recovery,

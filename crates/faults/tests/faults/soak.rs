@@ -101,3 +101,25 @@ fn strike(audit: &Audit, host: &str, random: &mut Random) {
         _ => pause(&pids),
     }
 }
+
+/// Workers die all the time, some while others' partitions are being replayed.
+pub fn local_recovery() {
+    let (seed, faults) = (setting("STENCIL_SOAK_SEED", 1), setting("STENCIL_SOAK_FAULTS", 48));
+    let audit = Audit::saved(Shape::new(7, 2), &format!("--seed {seed} --recovery local"));
+    let mut random = Random::seed_from_u64(seed);
+    for _ in 0..faults {
+        sleep(Duration::from_millis(*[50, 200, 500, 1000, 1500].choose(&mut random).unwrap()));
+        let host = audit.machines.choose(&mut random).unwrap();
+        let choice = random.random_range(0..12);
+        let worker = format!("{host}/{}", choice % 2);
+        match choice {
+            0 => strike(&audit, &audit.leader(), &mut random),
+            1 | 2 => strike(&audit, host, &mut random),
+            _ => audit.signal(&worker, &audit.pids_with(host, &worker), Signal::KILL),
+        }
+    }
+    audit.await_whole();
+    audit.await_checkpoint();
+    eprintln!("seed {seed}");
+    assert!(audit.conclude().counts.contains_key("local recoveries"));
+}
