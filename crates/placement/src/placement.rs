@@ -182,6 +182,11 @@ impl Placement {
         }
     }
 
+    /// A member's place in the reduction tree.
+    pub fn branch(&self, id: MemberId) -> crate::Branch {
+        self.tree.branch(id)
+    }
+
     /// Notes that a worker of another size has taken a member's place. Nothing moves.
     pub fn resize(&mut self, id: MemberId, capacity: Capacity) {
         let Some(member) = self.members.get_mut(&id) else { return };

@@ -44,6 +44,18 @@ pub struct Replay {
     pub partitions: BTreeMap<PartitionId, MemberId>,
     /// The member that tells the guests the totals of their reductions.
     pub witness: MemberId,
+    /// What survivors tell the first guest, so that it can work those totals out again. A kernel
+    /// that is not deterministic then shows, as it would after a rollback.
+    pub parts: BTreeMap<MemberId, Part>,
+}
+
+/// A survivor's part in each reduction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    /// That of its own partitions, since a lost member is below it in the tree.
+    Own,
+    /// All that it passed up.
+    Subtree,
 }
 
 /// A member's answer to [`Mend::Confirm`], or its refusal of [`Mend::Replay`].

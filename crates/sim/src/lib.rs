@@ -25,7 +25,7 @@ pub use clients::USERS;
 pub use conclude::{Counts, Report};
 pub use dice::Dice;
 pub use moment::{Entry, Moment};
-pub use ring::ring;
+pub use ring::{fickle_ring, ring};
 pub use run::run;
 pub use setup::{LOCAL_SEEDS, Setup};
 pub use sweep::{Sweep, sweep};

@@ -1,6 +1,7 @@
 //! A plain program for scenarios that name an iteration: a ring with one exchange in each.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use stencil_client::Launch;
 use stencil_model::{Dtype, Grid, Reduce, Registry, Task};
@@ -8,6 +9,7 @@ use stencil_programs::Call;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const KERNEL: &str = "hash neighbours";
+const FICKLE: &str = "count calls";
 
 pub(crate) fn register(registry: &mut Registry) {
     registry.add(KERNEL, |task: &mut Task<'_>| {
@@ -17,16 +19,31 @@ pub(crate) fn register(registry: &mut Registry) {
         task.reductions.iter_mut().for_each(|sum| sum.add((next >> 40) as f64));
         Ok(())
     });
+    let calls = AtomicU32::new(0);
+    registry.add(FICKLE, move |task: &mut Task<'_>| {
+        let calls = f64::from(calls.fetch_add(1, Ordering::Relaxed));
+        task.reductions.iter_mut().for_each(|sum| sum.add(calls));
+        Ok(())
+    });
 }
 
 /// The calls of a ring of this many partitions, with a sum in every sixteenth iteration.
 pub fn ring(partitions: u32, iterations: u64) -> Vec<Call> {
+    ring_of(KERNEL, partitions, iterations)
+}
+
+/// The same, with a kernel called `count calls` that is not deterministic.
+pub fn fickle_ring(partitions: u32, iterations: u64) -> Vec<Call> {
+    ring_of(FICKLE, partitions, iterations)
+}
+
+fn ring_of(kernel: &str, partitions: u32, iterations: u64) -> Vec<Call> {
     let mut kernels = Registry::default();
     register(&mut kernels);
     let calls = stencil_programs::record(Arc::new(kernels), |mut job| {
         let ring = job.grid(Grid { periodic: vec![true], ..Grid::new(&[partitions]) })?;
         let state = job.array("state", Dtype::U64, &[1])?;
-        let step = Launch::new(job.builtin(KERNEL)?).writes(state).halos(state, ring);
+        let step = Launch::new(job.builtin(kernel)?).writes(state).halos(state, ring);
         let summed = step.clone().reduce(Reduce::Sum);
         for iteration in 0..iterations {
             job.launch(if iteration % 16 == 0 { &summed } else { &step })?;

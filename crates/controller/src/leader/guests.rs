@@ -73,7 +73,7 @@ impl<'a> Script<'a> {
 
     /// All of a guest's grants.
     pub fn for_guest(&self, guest: MemberId) -> Vec<Grant> {
-        let branch = Some(Branch::Inside { parent: Some(NOBODY), children: Vec::new() });
+        let branch = Some(self.branch(guest));
         let (mut coming, mut going) =
             (SharePatch { branch, ..SharePatch::default() }, SharePatch::default());
         for (&heir, share) in &self.shares {
@@ -97,6 +97,20 @@ impl<'a> Script<'a> {
             last.entries.push(departure);
         }
         grants
+    }
+
+    /// The first guest adds up every part of a reduction, to check the totals that it is told.
+    fn branch(&self, guest: MemberId) -> Branch {
+        let mut guests = self.plan.guests.keys().copied();
+        match guests.next() {
+            Some(first) if first != guest => {
+                Branch::Inside { parent: Some(first), children: vec![] }
+            }
+            _ => {
+                let children = guests.chain(self.plan.parts.keys().copied()).collect();
+                Branch::Inside { parent: Some(NOBODY), children }
+            }
+        }
     }
 
     /// Of the lost members' own orders, only uploads leave a trace in their partitions.

@@ -1,13 +1,14 @@
 //! What a local recovery needs of the past, and when it is possible
 //! (`journal/localized-recovery.md`).
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{Arg, Schema};
+use stencil_placement::Branch;
 use stencil_protocol::client::Recovery;
-use stencil_protocol::replay::Replay;
+use stencil_protocol::replay::{Part, Replay};
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::{Entry, Order, WorkerInfo};
 use stencil_protocol::{MemberId, Position};
@@ -118,7 +119,7 @@ impl Job {
         }
         let touches = |batch: &Arc<Batch>| {
             let mut entries = lost.iter().filter_map(|id| batch.private.get(id)).flatten();
-            !batch.leavers.is_empty() || entries.any(changes_partitions)
+            entries.any(changes_partitions) || batch.private.values().flatten().any(changes_tree)
         };
         if run.patched > run.committed || past.batches.iter().any(touches) {
             return Err("partitions have moved or changed since the checkpoint");
@@ -126,9 +127,8 @@ impl Job {
         if run.committed_mark.bytes - self.history.base.bytes > HISTORY_BYTES_MAX {
             return Err("too much was uploaded since the checkpoint");
         }
-        let mut survivors = self.crew.iter().filter(|(id, _)| !lost.contains(id));
-        let witness = survivors.find(|(_, member)| member.joined <= past.from);
-        witness.map(|(id, _)| id).ok_or("no worker is left that saw it all")
+        let mut members = self.crew.iter().map(|(id, _)| id);
+        members.find(|id| !lost.contains(id)).ok_or("no worker is left that saw it all")
     }
 
     /// Seats the heirs at the committed position. Does nothing if the plan is stale.
@@ -155,8 +155,9 @@ impl Job {
             .into_iter()
             .filter_map(|(id, heir)| Some((id, self.crew.replace(id, heir, until)?)));
         let replaced = replaced.collect();
-        let (hosts, partitions) = Default::default();
-        let mut plan = Replay { from, until, heirs: addresses, guests: hosts, partitions, witness };
+        let (parts, (hosts, partitions)) = (self.parts(&lost), Default::default());
+        let mut plan =
+            Replay { from, until, heirs: addresses, guests: hosts, partitions, witness, parts };
         for (host, partitions) in guests {
             let guest = self.crew.take_id();
             plan.guests.extend(self.crew.get(host).map(|m| (guest, (host, m.info.address))));
@@ -173,6 +174,24 @@ impl Job {
         self.run.replaying = Some(Replaying { plan, replaced });
     }
 
+    /// The fewest parts that, with the lost members' own, make up a whole reduction.
+    fn parts(&self, lost: &BTreeSet<MemberId>) -> BTreeMap<MemberId, Part> {
+        let mut parts = BTreeMap::new();
+        for mut next in lost.iter().copied().map(Some) {
+            while let Some(member) = next
+                && let Branch::Inside { parent, children } = self.placement.branch(member)
+            {
+                children
+                    .into_iter()
+                    .for_each(|child| _ = parts.entry(child).or_insert(Part::Subtree));
+                parts.insert(member, Part::Own);
+                next = parent;
+            }
+        }
+        parts.retain(|member, _| !lost.contains(member));
+        parts
+    }
+
     /// Fits the uncommitted orders to the heirs, and gives up the checkpoint being written.
     fn prepare_orders(&mut self, heirs: &BTreeSet<MemberId>) {
         if let Some(cut) = self.run.pending.take() {
@@ -187,7 +206,12 @@ impl Job {
     }
 }
 
-/// A patch that only tells of neighbours' moves, or of the tree, does not matter to a guest.
+/// Any member's joining or leaving does.
+fn changes_tree(entry: &Entry) -> bool {
+    matches!(&entry.order, Order::Patch(patch) if patch.share.branch.is_some())
+}
+
+/// A patch that only tells of neighbours' moves does not matter to a guest.
 fn changes_partitions(entry: &Entry) -> bool {
     let Order::Patch(patch) = &entry.order else { return false };
     let share = &patch.share;

@@ -1,7 +1,7 @@
 //! Local recovery: that it happens, that it spares the survivors, and that it gives way safely.
 
 use stencil_protocol::client::Recovery;
-use stencil_sim::{LOCAL_SEEDS, sweep};
+use stencil_sim::{LOCAL_SEEDS, fickle_ring, sweep};
 
 use super::*;
 
@@ -109,4 +109,37 @@ fn a_log_that_overflowed_means_a_rollback() {
     let (local, reason) = next_recovery(&mut world);
     assert!(!local && reason.contains("overflowed"), "{reason}");
     conclude(world);
+}
+
+#[test]
+fn a_replay_shows_a_kernel_that_is_not_deterministic() {
+    for victim in [0, 3] {
+        let mut world = cluster(3, 6);
+        let spec = JobSpec { recovery: Some(Recovery::Local(None)), spares: 1, ..spec(NAME) };
+        world.add_job(spec, fickle_ring(20, 3000), false);
+        wait_for_event(&mut world, is_saved);
+        world.run_for(100 * MS);
+        world.kill(member(&world, victim));
+        assert!(next_recovery(&mut world).0);
+        let failed = wait_for_event(&mut world, |kind| matches!(kind, EventKind::Failed { .. }));
+        let text = format!("{failed:?}");
+        assert!(text.contains("count calls") && text.contains("deterministic"), "{text}");
+        assert_eq!(world.status().jobs[0].attempt.0, 0);
+    }
+}
+
+/// With more than 17 members, the tree has three levels, and member 1 is on the middle one.
+#[test]
+fn members_may_be_lost_together_anywhere_in_a_deep_tree() {
+    for victims in [&[0][..], &[1], &[19], &[0, 18], &[1, 17, 5], &[0, 1, 20]] {
+        let mut world = cluster(4, 21);
+        let spec = JobSpec { recovery: Some(Recovery::Local(None)), ..spec(NAME) };
+        world.add_job(spec, ring(63, 1500), false);
+        wait_for_event(&mut world, is_saved);
+        world.run_for(100 * MS);
+        victims.iter().for_each(|&victim| world.kill(member(&world, victim)));
+        let counts = conclude(world);
+        assert_eq!(counts.get("a local recovery ends"), Some(&1), "{victims:?}");
+        assert!(!counts.keys().any(|path| path.starts_with("a rollback")), "{victims:?}");
+    }
 }

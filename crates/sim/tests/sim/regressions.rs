@@ -21,6 +21,20 @@ fn held_ring() -> World {
 }
 
 #[test]
+fn a_new_member_is_reached_at_the_address_of_one_that_left_and_died() {
+    let mut world = cluster((0..).find(|&seed| Setup::new(seed).reuses_ports).unwrap(), 4);
+    world.add_job(spec(NAME), ring(12, 4_000), false);
+    let leaver = wait_for_task(&mut world, 10);
+    let machine = world.host_of(leaver).machine_name();
+    world.request(|key| Request::Drain(key, machine.clone(), true));
+    assert!(world.run_until(10 * SECOND, |world| world.seat_of(leaver).is_none()));
+    world.kill(leaver);
+    world.request(|key| Request::Drain(key, machine, false));
+    assert!(world.run_until(10 * SECOND, |world| world.status().jobs[0].workers.len() == 4));
+    conclude(world);
+}
+
+#[test]
 fn a_slow_driver_does_not_revive_its_cancelled_job() {
     let mut world = cluster(0, 3);
     world.add_job(spec(NAME), ring(4, 100), true);

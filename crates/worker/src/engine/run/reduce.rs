@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stencil_model::{Accumulator, Failure, Iteration, KernelError, Launch, Place, Scalar};
+use stencil_model::{Accumulator, Failure, Iteration, KernelError, Launch, Place, Scalar, Schema};
 use stencil_placement::Branch;
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::replay::NOBODY;
@@ -40,6 +40,17 @@ enum Awaits {
     Tasks,
     Children,
     Parent,
+}
+
+impl Open {
+    fn place(&self, schema: &Schema) -> Place {
+        let kernel = schema.kernel(self.launch.kernel).name.clone();
+        Place { kernel, partition: None, iteration: self.iteration }
+    }
+
+    fn adds_up_to(&self, totals: &[Scalar]) -> bool {
+        self.accumulators.iter().map(|sum| sum.finish().ok()).eq(totals.iter().copied().map(Some))
+    }
 }
 
 impl Reduction {
@@ -100,6 +111,7 @@ impl Run {
     pub(super) fn on_all_contributed(&mut self, tick: Tick) {
         if let Some(open) = self.open_mut(tick) {
             open.awaits = Awaits::Children;
+            self.keep_own_part(tick);
             self.pass_up(tick);
         }
     }
@@ -133,7 +145,12 @@ impl Run {
         {
             return self.inconsistent(format!("unexpected totals came for {stamp:?}"));
         }
-        for &child in &open.children {
+        if open.parent == Some(NOBODY) && !open.adds_up_to(totals) {
+            let place = open.place(&self.context.schema);
+            return self.halt(Trouble::Failed(Failure::NotDeterministic { place }));
+        }
+        // Every guest is told the totals by a survivor.
+        for &child in if self.is_guest() { &[][..] } else { &open.children } {
             self.post(child, stamp, Content::Totals(totals.to_vec()));
         }
         if self.sent.is_some() {
@@ -146,7 +163,11 @@ impl Run {
 
     /// Whether this is an heir or a guest.
     fn may_repeat_work(&self) -> bool {
-        self.heirs.contains(&self.seat().member) || self.context.host != self.seat()
+        self.heirs.contains(&self.seat().member) || self.is_guest()
+    }
+
+    fn is_guest(&self) -> bool {
+        self.context.host != self.seat()
     }
 
     /// Keeps totals that have come before this worker's partials have left, and says if it did.
@@ -161,6 +182,16 @@ impl Run {
             |r: &&mut Reduction| r.open.as_ref().is_some_and(|o| o.awaits != Awaits::Parent);
         let reduction = self.reductions.get_mut(&tick).filter(is_early);
         reduction.map(|reduction| reduction.totals = Some((stamp, totals.to_vec()))).is_some()
+    }
+
+    /// Logs this worker's own part, unless that is all that it will pass up.
+    fn keep_own_part(&mut self, tick: Tick) {
+        if self.sent.is_some()
+            && let Some(open) = self.open_mut(tick).filter(|open| !open.children.is_empty())
+        {
+            let (stamp, own) = (open.stamp, open.accumulators.clone());
+            self.post(NOBODY, stamp, Content::Partials(self.seat().member, own));
+        }
     }
 
     /// Sends this subtree's result to the parent, once it is whole.
@@ -181,17 +212,18 @@ impl Run {
             merge(&mut open.accumulators, partials);
         }
         open.awaits = Awaits::Parent;
-        let accumulators = std::mem::take(&mut open.accumulators);
         if let Some(parent) = open.parent {
             let early = reduction.totals.take();
-            self.post(parent, stamp, Content::Partials(self.seat().member, accumulators));
+            if parent != NOBODY {
+                let accumulators = std::mem::take(&mut open.accumulators);
+                self.post(parent, stamp, Content::Partials(self.seat().member, accumulators));
+            }
             return early.into_iter().for_each(|(sent, totals)| self.on_totals(sent, &totals));
         }
-        match accumulators.iter().map(Accumulator::finish).collect::<Result<Vec<_>, _>>() {
+        match open.accumulators.iter().map(Accumulator::finish).collect::<Result<Vec<_>, _>>() {
             Ok(totals) => self.on_totals(stamp, &totals),
             Err(KernelError(message)) => {
-                let kernel = self.context.schema.kernel(open.launch.kernel).name.clone();
-                let place = Place { kernel, partition: None, iteration: open.iteration };
+                let place = open.place(&self.context.schema);
                 self.halt(Trouble::Failed(Failure::Kernel { place, message }));
             }
         }

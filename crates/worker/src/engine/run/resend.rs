@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::replay::{Mended, NOBODY, Replay};
+use stencil_protocol::replay::{Mended, NOBODY, Part, Replay};
 use stencil_protocol::worker::{FromWorker, Trouble};
 use stencil_protocol::{MemberId, Position, Tick};
 
@@ -114,20 +114,29 @@ impl Run {
 
     /// `None` if the log has lost some of what is needed.
     fn bundles(&self, replay: &Replay) -> Option<Vec<Action>> {
-        let is_witness = replay.witness == self.seat().member;
+        let here = self.seat().member;
+        let (is_witness, part) = (replay.witness == here, replay.parts.get(&here).copied());
         let mut bundles = Bundles { run: self, open: BTreeMap::new(), sends: Vec::new() };
         for frame in self.sent.as_ref()?.since(replay.from)? {
             let (Header { to, tick, content, .. }, _) = frame::decode(frame)?;
-            let mut to_guest =
-                |guest: &MemberId| bundles.add(*guest, replay.guests[guest].1, frame);
-            match (content, replay.heirs.get(&to.member)) {
+            let (heir, was_sent) = (replay.heirs.get(&to.member), to.member != NOBODY);
+            if tick.position >= replay.until {
+                heir.into_iter().for_each(|&address| bundles.add(to.member, address, frame));
+                continue;
+            }
+            let to_guest = |guest: &MemberId| bundles.add(*guest, replay.guests[guest].1, frame);
+            match content {
                 _ if tick.position < replay.from => {}
-                (_, Some(&heir)) if tick.position >= replay.until => {
-                    bundles.add(to.member, heir, frame)
+                Content::Halo { to, .. } if heir.is_some() => {
+                    replay.partitions.get(&to).into_iter().for_each(to_guest)
                 }
-                (Content::Halo { to, .. }, Some(_)) => to_guest(replay.partitions.get(&to)?),
-                _ if to.member == NOBODY && is_witness && tick.position < replay.until => {
+                Content::Totals(_) if is_witness && !was_sent => {
                     replay.guests.keys().for_each(to_guest)
+                }
+                Content::Partials(..)
+                    if part == Some(if was_sent { Part::Subtree } else { Part::Own }) =>
+                {
+                    replay.guests.keys().take(1).for_each(to_guest)
                 }
                 _ => {}
             }
