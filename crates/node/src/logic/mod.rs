@@ -231,8 +231,11 @@ impl Node {
 
     /// This job's driver is gone.
     pub fn on_driver_ended(&mut self, job: JobId, end: DriverEnd) {
-        if let Some(end) = self.drivers.on_ended(job, end) {
-            self.report(FromNode::DriverEnded(job, end));
+        let Some(end) = self.drivers.on_ended(job, end) else { return };
+        match self.search.leader() {
+            // It may be deposed, and its successor may hold a hello that lists this driver.
+            Some(_) => self.broadcast(&FromNode::DriverEnded(job, end)),
+            None => self.report(FromNode::DriverEnded(job, end)),
         }
     }
 

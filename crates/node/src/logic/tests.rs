@@ -235,3 +235,14 @@ fn a_node_that_is_turned_away_asks_only_once_a_second() {
     assert_eq!(count(&rig.pass_with(900, hint), is_redial), 0);
     assert_eq!(count(&rig.pass(200), is_redial), 1);
 }
+
+#[test]
+fn a_new_leader_hears_of_a_driver_that_ended_since_its_hello() {
+    let driver = Driver { files: vec![], command: vec![] };
+    let mut rig = Rig::led();
+    rig.hear(0, ToNode::StartDriver(JobId(1), "j".into(), driver));
+    assert!(rig.pass(1100).contains(&Action::Greet(CallId(1))));
+    rig.node.on_driver_ended(JobId(1), DriverEnd::Killed);
+    let report = FromNode::DriverEnded(JobId(1), DriverEnd::Killed);
+    assert!(rig.drain().contains(&Action::Send(CallId(1), report)));
+}
