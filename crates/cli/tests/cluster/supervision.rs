@@ -33,6 +33,21 @@ fn killed_and_stopped_workers_are_replaced_and_the_answer_is_right() {
 }
 
 #[test]
+fn a_killed_or_stopped_worker_is_replayed_locally_and_the_answer_is_right() {
+    for fault in [Signal::KILL, Signal::STOP] {
+        let cluster = small_cluster();
+        let lab = Lab(cluster.folder());
+        let options = "--name j --checkpoint-every 1 --no-balance --recovery local";
+        let job = lab.start(&format!("{LONG_JOB} {options}"));
+        lab.await_event("j", "checkpoint_saved");
+        signal(lab.pids("worker")[1], fault);
+        assert_eq!(job.digest(), reference(LONG_JOB));
+        let resumed = lab.events("j", "resumed");
+        assert!(resumed.len() == 1 && resumed[0]["local"] == true, "{resumed:?}");
+    }
+}
+
+#[test]
 fn a_pause_of_one_second_in_any_process_rolls_nothing_back() {
     let cluster = small_cluster();
     let lab = Lab(cluster.folder());

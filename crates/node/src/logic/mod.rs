@@ -232,10 +232,12 @@ impl Node {
     /// This job's driver is gone.
     pub fn on_driver_ended(&mut self, job: JobId, end: DriverEnd) {
         let Some(end) = self.drivers.on_ended(job, end) else { return };
-        match self.search.leader() {
-            // It may be deposed, and its successor may hold a hello that lists this driver.
-            Some(_) => self.broadcast(&FromNode::DriverEnded(job, end)),
-            None => self.report(FromNode::DriverEnded(job, end)),
+        self.report(FromNode::DriverEnded(job, end));
+        // The leader may be deposed, and its successor may hold a hello that lists this driver.
+        // Hearing this late does no harm: a driver that runs is not started twice.
+        let is_contested = self.search.leader().is_some() && self.search.greeted().count() > 1;
+        if is_contested && self.unsent.len() < UNSENT_MAX {
+            self.unsent.push_back(FromNode::DriverEnded(job, DriverEnd::Killed));
         }
     }
 

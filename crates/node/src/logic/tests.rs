@@ -244,5 +244,5 @@ fn a_new_leader_hears_of_a_driver_that_ended_since_its_hello() {
     assert!(rig.pass(1100).contains(&Action::Greet(CallId(1))));
     rig.node.on_driver_ended(JobId(1), DriverEnd::Killed);
     let report = FromNode::DriverEnded(JobId(1), DriverEnd::Killed);
-    assert!(rig.drain().contains(&Action::Send(CallId(1), report)));
+    assert!(rig.hear(1, ToNode::Welcome(Term(6))).contains(&Action::Send(CallId(1), report)));
 }
