@@ -11,6 +11,7 @@ use stencil_model::{
 
 use crate::node::Driver;
 use crate::status::{ClusterStatus, Event, Printed, Traffic};
+use crate::watch::{Known, Survey, Trace, Window};
 use crate::*;
 
 /// How many statements a driver may have sent beyond those that are committed.
@@ -137,6 +138,11 @@ pub enum Request {
     /// Give the seat of the controller at the first address to the one at the second. It needs the
     /// cluster's own credentials. Answered by `Accepted`.
     ReplaceController(String, String),
+    /// The named job in detail, less what is known. Answered by `Survey`.
+    Survey(String, Option<Known>),
+    /// Record the named job's tasks, on these workers or else on all. Answered by `Tracing`, and
+    /// then by a `Traced` for each worker that lives to the window's end.
+    Trace(String, Window, Vec<WorkerName>),
 }
 
 /// When to export a job.
@@ -176,6 +182,12 @@ pub enum Reply {
     Why(String),
     /// A job's output, in order.
     Logs(Vec<Printed>),
+    /// A job in detail.
+    Survey(Box<Survey>),
+    /// These workers have been told to record their tasks.
+    Tracing(Vec<WorkerName>),
+    /// What one of them recorded.
+    Traced(WorkerName, Box<Trace>),
 }
 
 /// Why a request was refused.

@@ -10,6 +10,7 @@ pub mod node;
 pub mod peer;
 pub mod replay;
 pub mod status;
+pub mod watch;
 pub mod worker;
 
 pub use core_time::CoreTime;

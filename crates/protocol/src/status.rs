@@ -83,6 +83,9 @@ pub struct JobStatus {
     pub epoch: Epoch,
     /// The iteration of its newest saved checkpoint.
     pub checkpoint: Option<Iteration>,
+    /// When that was taken, or else when the job started, in milliseconds since 1970. A failure
+    /// undoes the work since then.
+    pub unsaved_since_ms: u64,
     /// How often it checkpoints and why, or why it cannot.
     pub checkpoint_policy: String,
     /// Its traffic under this leader.

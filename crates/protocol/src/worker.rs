@@ -14,6 +14,7 @@ use stencil_placement::SharePatch;
 use stencil_template::{Fixup, Template, TemplateId};
 
 use crate::replay::{Mend, Mended};
+use crate::watch::{Trace, Window};
 use crate::*;
 
 /// From the leader. All of it follows from committed log entries, so any leader would say the same.
@@ -33,6 +34,8 @@ pub enum ToWorker {
     Measure(Seat, u32),
     /// Answer with [`FromWorker::Waits`].
     Explain(Seat),
+    /// Record this job's tasks, under this number, and at most this many; 0 stops the recording.
+    Trace(JobId, u64, Window, u32),
     /// Take part in local recovery.
     Mend(Seat, Mend),
 }
@@ -178,6 +181,8 @@ pub enum FromWorker {
     Loads(Seat, Loads),
     /// What its hindmost partitions wait for.
     Waits(Seat, Vec<Wait>),
+    /// The trace with this number.
+    Traced(u64, Box<Trace>),
     /// How its part in a local recovery went.
     Mended(Seat, Mended),
 }

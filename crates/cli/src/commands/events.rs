@@ -92,7 +92,12 @@ fn to_json(event: &Event) -> Value {
 }
 
 fn to_text(event: &Event) -> String {
-    let what = match &event.kind {
+    let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(event.time_ms));
+    format!("{time}  iteration {:<7} {}", event.iteration, describe(&event.kind))
+}
+
+pub(super) fn describe(kind: &EventKind) -> String {
+    match kind {
         EventKind::Started { workers } => format!("started on {}", count(*workers, "worker")),
         EventKind::Committed => "committed".to_owned(),
         EventKind::CheckpointSaved { machines_min, bytes, policy, .. } => {
@@ -110,9 +115,7 @@ fn to_text(event: &Event) -> String {
         EventKind::Imported { folder } => format!("read from {folder}"),
         EventKind::Finished => "finished".to_owned(),
         EventKind::Failed { reason } => format!("failed: {reason}"),
-    };
-    let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(event.time_ms));
-    format!("{time}  iteration {:<7} {what}", event.iteration)
+    }
 }
 
 pub(super) fn needs(machines: &[MachineName]) -> String {

@@ -2,6 +2,7 @@
 
 mod bench;
 mod completions;
+mod dashboard;
 mod events;
 mod init;
 mod jobs;
@@ -13,6 +14,7 @@ mod restarts;
 mod run;
 mod status;
 mod submit;
+mod trace;
 mod up;
 
 use std::path::PathBuf;
@@ -58,6 +60,10 @@ pub(crate) enum Command {
     Why(JobArg),
     /// Show what a job printed, or the logs of the cluster's processes
     Logs(logs::Args),
+    /// Serve a read-only web page, and Prometheus metrics, for a cluster
+    Dashboard(dashboard::Args),
+    /// Record a job's tasks for a while, in a file that Perfetto opens
+    Trace(trace::Args),
     /// End a job, or free a failed one's checkpoint
     Cancel(requests::ForJob),
     /// Take up a failed job again, from its last checkpoint
@@ -120,6 +126,8 @@ impl Command {
             Self::Events(args) => events::run(args, context),
             Self::Why(job) => events::why(job, context),
             Self::Logs(args) => logs::run(args, context),
+            Self::Dashboard(args) => dashboard::run(args, context),
+            Self::Trace(args) => trace::run(args, context),
             Self::Retry(args) => requests::retry(args, context),
             Self::Cancel(args) => requests::cancel(args, context),
             Self::Move(args) => requests::move_partitions(args, context),

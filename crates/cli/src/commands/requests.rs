@@ -101,7 +101,7 @@ pub(crate) fn move_partitions(args: Move, context: &Context) -> Result<()> {
 }
 
 /// A machine alone means its first worker.
-fn worker_name(text: &str) -> std::result::Result<WorkerName, &'static str> {
+pub(super) fn worker_name(text: &str) -> std::result::Result<WorkerName, &'static str> {
     let (machine, index) = text.split_once('/').unwrap_or((text, "0"));
     let index =
         index.parse().map_err(|_| "give a name that `stencil status` lists, such as m2/0")?;

@@ -9,6 +9,7 @@ mod submit;
 mod supervision;
 #[path = "../support/mod.rs"]
 mod support;
+mod watching;
 
 /// Takes a moment.
 const SHORT_JOB: &str = "bench ring --grid 4x4 --steps 20 --task-us 10";

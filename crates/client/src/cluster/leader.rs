@@ -235,5 +235,6 @@ fn retry_key(request: &Request) -> Option<RetryKey> {
         }
         Export(key, ..) | Resume(key, ..) | Retry(key, ..) => Some(*key),
         Status | Events { .. } | Why(_) | Logs(..) | ReplaceController(..) => None,
+        Survey(..) | Trace(..) => None,
     }
 }

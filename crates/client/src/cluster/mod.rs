@@ -5,6 +5,7 @@ mod leader;
 mod link;
 mod remote;
 mod status;
+mod watch;
 
 use std::path::Path;
 use std::sync::{Arc, mpsc};

@@ -65,7 +65,10 @@ impl InstantWorker {
             }
             ToWorker::Leave(seat) => self.seat = self.seat.filter(|&held| held != seat),
             ToWorker::Explain(seat) => answers.push(FromWorker::Waits(seat, Vec::new())),
-            ToWorker::NotLeader(_) | ToWorker::Measure(..) | ToWorker::Mend(..) => {}
+            ToWorker::NotLeader(_)
+            | ToWorker::Measure(..)
+            | ToWorker::Mend(..)
+            | ToWorker::Trace(..) => {}
         }
         answers
     }

@@ -18,6 +18,7 @@ use super::recovery::Alarm;
 use super::replay::Mending;
 use super::roster::Roster;
 use super::staffing::Staffing;
+use super::survey::Gauge;
 use super::{Output, Proposal};
 use crate::State;
 use crate::state::Job;
@@ -49,6 +50,7 @@ pub(super) struct Conductor {
     pub hosting: Hosting,
     pub checkpoints: Checkpoints,
     pub ledger: Ledger,
+    pub gauge: Gauge,
     pub messages: u64,
     pub bytes: u64,
     /// How many attempts in a row have committed nothing.

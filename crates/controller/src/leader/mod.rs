@@ -26,6 +26,8 @@ mod roster;
 mod sessions;
 mod staffing;
 mod status;
+mod survey;
+mod traces;
 mod why;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -63,6 +65,7 @@ pub(crate) struct Leader {
     staffing: staffing::Staffing,
     requests: requests::Requests,
     restarts: restarts::Restarts,
+    traces: traces::Traces,
     jobs: BTreeMap<JobId, Conductor>,
     drivers: BTreeMap<ConnId, JobId>,
     /// The jobs that have had news since the last poll.
@@ -87,6 +90,7 @@ impl Leader {
             staffing: Default::default(),
             requests: Default::default(),
             restarts: Default::default(),
+            traces: Default::default(),
             jobs: state.live.keys().map(|&id| (id, Conductor::inherited())).collect(),
             drivers: BTreeMap::new(),
             stirred: BTreeSet::new(),
@@ -198,6 +202,7 @@ impl Leader {
             self.conduct(state, id, Conductor::review);
         }
         self.answer_inquiries(state);
+        self.review_traces();
         self.serve_deferred(state);
     }
 

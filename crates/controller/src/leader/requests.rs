@@ -28,6 +28,10 @@ pub(super) struct Requests {
 }
 
 impl Requests {
+    pub fn is_awaited(&self, conn: ConnId) -> bool {
+        self.busy.contains(&conn)
+    }
+
     pub fn forget(&mut self, conn: ConnId) {
         self.busy.remove(&conn);
         self.confirming.remove(&conn);
@@ -122,6 +126,15 @@ impl Leader {
                 Some(job) => self.inquire(state, conn, job),
                 None => self.answer(conn, unknown(name)),
             },
+            Request::Survey(name, known) => {
+                let Some(job) = state.named(&name) else { return self.answer(conn, unknown(name)) };
+                let survey = self.survey(state, job, known);
+                self.answer(conn, Reply::Survey(Box::new(survey)));
+            }
+            Request::Trace(name, window, only) => match state.live_job(&name) {
+                Ok(job) => self.trace(conn, job, window, &only),
+                Err(refusal) => self.answer(conn, Reply::Refused(refusal)),
+            },
             Request::ReplaceController(..) => {
                 let why = "replacing a controller takes the file cluster.access".into();
                 self.answer(conn, Reply::Refused(Refusal::Invalid(why)));
@@ -195,6 +208,7 @@ impl Leader {
                 Request::Drain(_, machine, drained) => self.judge_drain(state, machine, drained),
                 Request::Status | Request::Events { .. } | Request::Why(_) => return,
                 Request::Logs(..) | Request::ReplaceController(..) => return,
+                Request::Survey(..) | Request::Trace(..) => return,
             };
             let hasty =
                 matches!(ask, Err(Refusal::Invalid(_))) || matches!(ask, Ok(Ask::Drain(_, true)));

@@ -15,11 +15,14 @@ use crate::{ConnId, State};
 const MEASURE_MAX: u64 = 1 << 44;
 
 impl Leader {
-    pub fn on_worker(&mut self, state: &State, conn: ConnId, message: FromWorker) {
+    pub fn on_worker(&mut self, state: &State, conn: ConnId, mut message: FromWorker) {
         self.unsettled = true;
-        let seat = match &message {
+        let seat = match &mut message {
             FromWorker::Hello(hello) => return self.greet_worker(state, conn, hello),
             _ if !self.roster.has_worker_on(conn) => return self.out.close(conn),
+            FromWorker::Traced(number, trace) => {
+                return self.on_traced(conn, *number, std::mem::take(trace));
+            }
             FromWorker::Report(report) => report.seat,
             FromWorker::Fetched(seat, ..)
             | FromWorker::Trouble(seat, _)
@@ -45,6 +48,7 @@ impl Leader {
                 }
                 FromWorker::Trouble(_, trouble) => job.on_trouble(scene, seat.member, trouble),
                 FromWorker::Loads(_, loads) => {
+                    job.gauge.on_loads(seat.member, &loads, scene.now_ms);
                     let costs = loads.partitions.iter().map(|load| Cost {
                         partition: load.partition,
                         iteration_ns: load.iteration_ns.min(MEASURE_MAX),
@@ -53,7 +57,7 @@ impl Leader {
                     job.view.balancer.on_loads(seat.member, costs.collect());
                 }
                 FromWorker::Mended(_, answer) => job.on_mended(scene, seat.member, answer),
-                FromWorker::Hello(_) | FromWorker::Waits(..) => {}
+                FromWorker::Hello(_) | FromWorker::Waits(..) | FromWorker::Traced(..) => {}
             }
         });
     }

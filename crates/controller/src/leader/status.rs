@@ -68,7 +68,7 @@ impl Leader {
         status
     }
 
-    fn complete(&self, state: &State, status: &mut JobStatus) {
+    pub(super) fn complete(&self, state: &State, status: &mut JobStatus) {
         let (Some(job), Some(conductor)) = (state.job(status.id), self.jobs.get(&status.id)) else {
             return;
         };

@@ -133,6 +133,7 @@ impl Job {
             attempt: self.attempt,
             epoch: self.placement.epoch(),
             checkpoint: self.saved.as_ref().map(|cut| cut.mark.iteration),
+            unsaved_since_ms: self.saved.as_ref().map_or(self.started_ms, |cut| cut.began_ms),
             checkpoint_policy: self.not_saved.as_ref().unwrap_or(&self.policy).clone(),
             traffic: self.traffic,
         }

@@ -114,7 +114,7 @@ impl Engine {
             ToWorker::Join(join) => self.on_join(*join),
             ToWorker::Grant(grant) => self.in_seat(grant.seat, |run| run.on_grant(grant)),
             ToWorker::Leave(seat) if self.seat() == Some(seat) => self.vacate(),
-            ToWorker::Leave(_) => {}
+            ToWorker::Leave(_) | ToWorker::Trace(..) => {}
             ToWorker::Measure(seat, most) => {
                 self.in_seat(seat, |run| run.tell_loads(most as usize))
             }

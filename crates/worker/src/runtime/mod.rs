@@ -12,6 +12,7 @@ mod overstay;
 mod pin;
 mod session;
 mod shared;
+mod tracer;
 mod transfers;
 mod vigil;
 
@@ -97,8 +98,9 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         Transfers::new(access.clone())?,
     );
     let observer = Arc::new(overstay::Cores::new(cores, observer));
+    let tracer = Arc::new(tracer::Tracer::new(observer.clone()));
     for index in 0..cores as usize {
-        let (shared, observer) = (shared.clone(), observer.clone());
+        let (shared, observer) = (shared.clone(), tracer.clone());
         let cpu = config.cpus.get(index).copied();
         spawn(format!("core-{index}"), move || {
             cpu.into_iter().for_each(pin::pin);
@@ -115,7 +117,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
             overstaying = observer.evict(seated, overstaying);
         }
     })?;
-    session::follow_leader(&shared, &access, config.leader).await;
+    session::follow_leader(&shared, &tracer, &access, config.leader).await;
     Ok(())
 }
 

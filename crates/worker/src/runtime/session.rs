@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stencil_net::{Access, Error, Frame, Receiver, Sender, Service};
-use stencil_protocol::worker::FromWorker;
+use stencil_protocol::worker::{FromWorker, ToWorker};
 use tokio::sync::{mpsc, watch};
 
 use super::hunger::Hunger;
 use super::shared::Shared;
+use super::tracer::Tracer;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const PRINTED_WAIT_MAX_MS: u32 = 50;
@@ -17,27 +18,40 @@ const PRINTED_WAIT_MAX_MS: u32 = 50;
 /// Returns when `leader` is closed.
 pub async fn follow_leader(
     shared: &Arc<Shared>,
+    tracer: &Tracer,
     access: &Access,
     mut leader: watch::Receiver<Option<String>>,
 ) {
     loop {
+        // Whoever wanted a trace has lost the way to it.
+        tracer.stop();
         let address = leader.borrow_and_update().clone();
         tokio::select! {
             changed = leader.changed() => if changed.is_err() { return },
-            () = keep_session(shared, access, address) => {}
+            () = keep_session(shared, tracer, access, address) => {}
         }
     }
 }
 
-async fn keep_session(shared: &Arc<Shared>, access: &Access, address: Option<String>) {
+async fn keep_session(
+    shared: &Arc<Shared>,
+    tracer: &Tracer,
+    access: &Access,
+    address: Option<String>,
+) {
     let Some(address) = address else { return std::future::pending().await };
-    if let Err(error) = session(shared, access, &address).await {
+    if let Err(error) = session(shared, tracer, access, &address).await {
         tracing::debug!(address, %error, "the session with a controller ended");
     }
     tokio::time::sleep(RETRY_DELAY).await;
 }
 
-async fn session(shared: &Arc<Shared>, access: &Access, address: &str) -> Result<(), Error> {
+async fn session(
+    shared: &Arc<Shared>,
+    tracer: &Tracer,
+    access: &Access,
+    address: &str,
+) -> Result<(), Error> {
     let (sender, receiver) = stencil_net::connect(address, access, Service::Worker).await?.split();
     let (to_leader, outgoing) = mpsc::unbounded_channel();
     shared.with(|state| {
@@ -47,7 +61,8 @@ async fn session(shared: &Arc<Shared>, access: &Access, address: &str) -> Result
     let hunger = Mutex::default();
     tokio::select! {
         ended = write(sender, outgoing, &hunger) => ended,
-        ended = read(receiver, shared, &hunger) => ended,
+        ended = read(receiver, shared, tracer, &hunger) => ended,
+        () = tracer.deliver(shared) => Ok(()),
     }
 }
 
@@ -83,11 +98,15 @@ async fn let_printed_text_go_first() {
 async fn read(
     mut receiver: Receiver,
     shared: &Arc<Shared>,
+    tracer: &Tracer,
     hunger: &Mutex<Hunger>,
 ) -> Result<(), Error> {
     loop {
         let message = receiver.recv().await?;
         hunger.lock().on_received(&message);
+        if let ToWorker::Trace(job, number, window, spans_max) = message {
+            tracer.start(job, number, window, spans_max);
+        }
         shared.with(|state| state.engine.on_leader(message));
     }
 }

@@ -73,7 +73,6 @@ impl Ledger {
     }
 
     /// The share of a member's time that went to tasks lately.
-    #[expect(dead_code)]
     pub fn busy(&self, member: MemberId) -> f32 {
         self.accounts.get(&member).map_or(0.0, |account| account.busy)
     }

@@ -1,0 +1,41 @@
+//! Close looks at a job.
+
+use stencil_protocol::WorkerName;
+use stencil_protocol::client::{Reply, Request};
+use stencil_protocol::watch::{Known, Survey, Trace, Window};
+
+use super::{Cluster, unexpected};
+use crate::Result;
+
+impl Cluster {
+    /// The job `name` in detail, less what is `known` from the last survey.
+    pub fn survey(&self, name: &str, known: Option<Known>) -> Result<Survey> {
+        match self.ask(Request::Survey(name.to_owned(), known), false, Some(self.patience))?.0 {
+            Reply::Survey(survey) => Ok(*survey),
+            reply => Err(unexpected(&reply)),
+        }
+    }
+
+    /// Records the tasks that the job `name` runs in `window`, on the workers in `only` or else on
+    /// all, and shows each worker's to `on_trace`. Returns the workers that never answered, because
+    /// they or the leader failed meanwhile.
+    pub fn trace(
+        &self,
+        name: &str,
+        window: Window,
+        only: Vec<WorkerName>,
+        mut on_trace: impl FnMut(&WorkerName, Trace),
+    ) -> Result<Vec<WorkerName>> {
+        let request = Request::Trace(name.to_owned(), window, only);
+        let (reply, mut connection) = self.ask(request, false, Some(self.patience))?;
+        let Reply::Tracing(mut awaited) = reply else { return Err(unexpected(&reply)) };
+        while !awaited.is_empty() {
+            let reply;
+            (reply, connection) = self.block_on(async { (connection.recv().await, connection) })?;
+            let Ok(Reply::Traced(worker, trace)) = reply else { break };
+            awaited.retain(|other| *other != worker);
+            on_trace(&worker, *trace);
+        }
+        Ok(awaited)
+    }
+}

@@ -1,0 +1,116 @@
+// The parts of the page that are text.
+
+import { $, clock, count, duration, element, number, percent, rounded, say } from "./tools.js";
+
+const LOSSES = [
+  ["network", "network", "Network", "halos and reductions"],
+  ["imbalance", "imbalance", "Imbalance", "idle while the busiest worker works"],
+  ["control", "control", "No grant", "waiting for the driver or the controller"],
+  ["checkpoints_and_moves", "checkpoint", "Checkpoints, moves", "the slowdown while one is in flight"],
+  ["recovery", "recovery", "Recovery", "stalls after failures, and replay"],
+  ["spares", "spares", "Spares", "workers held in reserve"],
+];
+const EVENTS_SHOWN = 100;
+const SPEED_WINDOW_MS = 10000;
+
+const sum = (parts) => Object.values(parts).reduce((a, b) => a + b, 0);
+const share = (parts, key) => parts[key] / (sum(parts) || 1);
+const isOver = (job) => ["finished", "failed", "cancelled"].includes(job.state);
+
+function dot(colour) {
+  const made = element("i", "dot");
+  made.style.background = `var(--${colour})`;
+  return made;
+}
+
+/** Replaces children only if they differ, so that a selection or a click survives. */
+function fill(parent, children) {
+  const isSame = (child, i) => child.isEqualNode(parent.children[i]);
+  if (children.length !== parent.children.length || !children.every(isSame)) {
+    parent.replaceChildren(...children);
+  }
+}
+
+/** Iterations a second over the last commits, or over the whole job once it has ended. */
+function speed(job) {
+  const last = job.progress.at(-1);
+  if (!last) return 0;
+  const recent = job.progress.findLast(([time]) => time <= last[0] - SPEED_WINDOW_MS);
+  const first = isOver(job) || !recent ? job.progress[0] : recent;
+  return (1000 * (last[1] - first[1])) / (last[0] - first[0] || 1);
+}
+
+/** Whether the job has been silent for much longer than is usual for it. */
+export function isStalled(job) {
+  if (job.state !== "running") return !["finished", "cancelled"].includes(job.state);
+  const [before, last] = [job.progress.at(-2), job.progress.at(-1)];
+  return !!last && job.now - last[0] > Math.max(4000, before ? 3 * (last[0] - before[0]) : 0);
+}
+
+export function showCluster(cluster, chosen) {
+  const latest = new Map(cluster.jobs.map((job) => [job.name, job.state]));
+  const links = [...latest].reverse().map(([name, state]) => {
+    const link = element("a", "", name, element("small", state, state));
+    link.href = `#${new URLSearchParams({ job: name })}`;
+    if (name === chosen) link.setAttribute("aria-current", "page");
+    return link;
+  });
+  fill($("jobs"), links);
+  $("empty").hidden = chosen !== undefined || !!cluster.error;
+  if (cluster.error) return say("alert", `This may be out of date: ${cluster.error}`);
+  if (!cluster.leader) return say("alert", "No controller leads, so this may be out of date.");
+  say("alert");
+  const facts = [
+    count(cluster.machines, "machine"),
+    count(cluster.workers, "worker"),
+    count(cluster.cores, "core"),
+    cluster.excluded.length && `${count(cluster.excluded.length, "machine")} kept idle`,
+    `${cluster.controllers} of ${count(cluster.controllers + cluster.silent.length, "controller")}`,
+    `leader on ${cluster.leader}`,
+  ];
+  say("cluster", facts.filter(Boolean).join(" · "));
+}
+
+export function showFigures(job) {
+  const rate = job.state === "running" && isStalled(job) ? 0 : speed(job);
+  const hasEta = job.state === "running" && job.iterations > job.iteration && rate > 0;
+  document.title = `${job.name} · Stencil`;
+  say("iteration", number(job.iteration));
+  say("expected", job.iterations ? `of ${count(job.iterations, "iteration")}` : "iterations");
+  $("done").value = job.iterations ? job.iteration / job.iterations : 0;
+  say("left", hasEta ? `about ${duration((1000 * (job.iterations - job.iteration)) / rate)} left` : job.state);
+  say("speed", rounded(rate));
+  const spares = job.spares ? `, and ${count(job.spares, "spare")}` : "";
+  say("size", `${count(job.partitions, "partition")} on ${count(job.workers, "worker")}${spares}`);
+  say("goodput", sum(job.total) ? percent(share(job.total, "tasks")) : "–");
+  const lately = sum(job.recent) && !isOver(job) ? `${percent(share(job.recent, "tasks"))} now; ` : "";
+  say("held", `${lately}${rounded(sum(job.total) / 3.6e9)} core-hours held`);
+  say("age", isOver(job) || job.state === "queued" ? "–" : duration(job.now - job.unsaved_since));
+  say("saved", job.checkpoint === null ? "none saved yet" : `iteration ${number(job.checkpoint)}`);
+  say("policy", job.policy);
+}
+
+export function showLostTime(job) {
+  const most = Math.max(0.01, ...LOSSES.map(([key]) => share(job.total, key)));
+  const rows = LOSSES.map(([key, colour, title, meaning]) => {
+    const bar = element("div", "bar");
+    bar.style.width = `${(100 * share(job.total, key)) / most}%`;
+    bar.style.background = `var(--${colour})`;
+    return element("tr", "",
+      element("td", "", dot(colour), title),
+      element("td", "dim", meaning),
+      element("td", "", bar),
+      element("td", "number", percent(share(job.total, key))),
+      element("td", "number dim", isOver(job) ? "–" : percent(share(job.recent, key))));
+  });
+  fill($("lost").tBodies[0], rows);
+}
+
+export function showEvents(job) {
+  const rows = job.events.slice(-EVENTS_SHOWN).reverse().map((event) =>
+    element("tr", "",
+      element("td", "dim", dot(event.kind), clock(event.time)),
+      element("td", "number dim", number(event.iteration)),
+      element("td", "", event.text)));
+  fill($("events"), rows);
+}

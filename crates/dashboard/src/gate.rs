@@ -1,0 +1,104 @@
+//! Decides who may look.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+
+/// Names come from users, so the page may run and fetch nothing but its own.
+const POLICY: &str = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'";
+
+pub(crate) struct Gate {
+    /// Hashes compare in constant time.
+    token: Option<blake3::Hash>,
+    /// Cookies ignore ports, so its name holds ours.
+    cookie: String,
+}
+
+impl Gate {
+    pub fn new(token: Option<&str>, port: u16) -> Self {
+        let token = token.map(|token| blake3::hash(token.as_bytes()));
+        Self { token, cookie: format!("stencil{port}=") }
+    }
+
+    /// The answer to a request that is not to be served as it is.
+    fn stop(&self, request: &Request) -> Option<Response> {
+        let header = |name| request.headers().get(name).and_then(|v| v.to_str().ok()).unwrap_or("");
+        let Some(token) = self.token else {
+            // Or else any site could reach us through a name of its own for 127.0.0.1.
+            let why = "Open this as localhost, or give `stencil dashboard` a --token-file.\n";
+            let is_local = is_loopback(header(header::HOST));
+            return (!is_local).then(|| (StatusCode::FORBIDDEN, why).into_response());
+        };
+        let is_right = |given: &&str| blake3::hash(given.as_bytes()) == token;
+        let query = request.uri().query().unwrap_or("").split('&');
+        if let Some(given) = query.filter_map(|pair| pair.strip_prefix("token=")).find(is_right) {
+            let cookie = format!("{}{given}; HttpOnly; SameSite=Lax; Path=/", self.cookie);
+            let headers = [(header::SET_COOKIE, cookie), (header::LOCATION, ".".to_owned())];
+            return Some((StatusCode::SEE_OTHER, headers).into_response());
+        }
+        let cookies = header(header::COOKIE).split("; ");
+        let bearer = header(header::AUTHORIZATION).strip_prefix("Bearer ");
+        let mut given = cookies.filter_map(|pair| pair.strip_prefix(&self.cookie)).chain(bearer);
+        let why = "Add ?token=... to the address, or send it as a bearer token.\n";
+        given.find(is_right).is_none().then(|| (StatusCode::UNAUTHORIZED, why).into_response())
+    }
+}
+
+pub(crate) async fn guard(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Response {
+    let mut response = match gate.stop(&request) {
+        Some(response) => response,
+        None => next.run(request).await,
+    };
+    let headers: [(HeaderName, _); 3] = [
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-store"),
+    ];
+    response.headers_mut().extend(headers.map(|(name, v)| (name, HeaderValue::from_static(v))));
+    response
+}
+
+fn is_loopback(host: &str) -> bool {
+    let name = match host.strip_prefix('[') {
+        Some(bracketed) => bracketed.split(']').next(),
+        None => host.split(':').next(),
+    };
+    name.is_some_and(|name| {
+        name == "localhost" || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn verdict(token: Option<&str>, uri: &str, name: HeaderName, value: &str) -> u16 {
+        let request = Request::get(uri).header(name, value).body(().into()).unwrap();
+        Gate::new(token, 80).stop(&request).map_or(200, |response| response.status().as_u16())
+    }
+
+    #[test]
+    fn without_a_token_only_the_loopback_may_be_named() {
+        let of = |host| verdict(None, "/", header::HOST, host);
+        assert_eq!(["localhost:1", "127.0.0.1", "[::1]:80"].map(of), [200; 3]);
+        assert_eq!(
+            ["localhost.evil.org", "127.0.0.1.evil.org:80", "10.0.0.1", ""].map(of),
+            [403; 4]
+        );
+    }
+
+    #[test]
+    fn a_token_is_needed_whole() {
+        let of = |uri, name, value| verdict(Some("secret"), uri, name, value);
+        assert_eq!(of("/?token=secret", header::HOST, "a"), 303);
+        assert_eq!(of("/metrics", header::AUTHORIZATION, "Bearer secret"), 200);
+        assert_eq!(of("/", header::COOKIE, "a=b; stencil80=secret"), 200);
+        assert_eq!(of("/?token=secre", header::HOST, "localhost"), 401);
+        assert_eq!(of("/?token=", header::AUTHORIZATION, "Bearer "), 401);
+        assert_eq!(of("/", header::COOKIE, "stencil80=secrets"), 401);
+    }
+}

@@ -1,0 +1,129 @@
+//! The status in Prometheus's format. No series is for a worker or a partition, so their number
+//! grows only with the jobs.
+
+use std::collections::BTreeMap;
+use std::fmt::Error;
+use std::time::SystemTime;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use stencil_client::Status;
+use stencil_client::protocol::status::{JobState, JobStatus, Role};
+
+use crate::view;
+
+type Labels = Vec<(&'static str, String)>;
+type OfJob = fn(&JobStatus) -> Option<u64>;
+
+/// Prometheus keeps the label `job` for itself, so ours is `name`.
+const OF_JOBS: [(&str, &str, MetricType, OfJob); 9] = [
+    ("job_iterations", "Committed iterations", Counter, |job| Some(job.iteration.0)),
+    ("job_iterations_expected", "As the driver said", Gauge, |job| Some(job.iterations?.0)),
+    ("job_checkpoint_iteration", "Of the newest saved one", Gauge, |job| Some(job.checkpoint?.0)),
+    ("job_partitions", "Partitions", Gauge, |job| Some(job.partitions)),
+    ("job_workers", "Workers that run it", Gauge, |job| Some(job.workers.len() as u64)),
+    ("job_spares", "Workers that it holds idle", Gauge, |job| Some(job.spares.into())),
+    ("job_rollbacks", "Rollbacks of the whole job", Counter, |job| Some(job.attempt.0.into())),
+    ("job_controller_messages", "To and from workers", Counter, |job| Some(job.traffic.messages)),
+    ("job_controller_bytes", "To and from workers", Counter, |job| Some(job.traffic.bytes)),
+];
+
+#[derive(Debug)]
+struct Scrape(Status);
+
+/// An unreachable cluster has the default status.
+pub(crate) fn render(status: Status) -> Result<String, Error> {
+    let (mut registry, mut out) = (Registry::with_prefix("stencil"), String::new());
+    registry.register_collector(Box::new(Scrape(status)));
+    text::encode(&mut out, &registry).map(|()| out)
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> Result<(), Error> {
+        self.of_cluster(&mut encoder)?;
+        self.of_jobs(&mut encoder)
+    }
+}
+
+impl Scrape {
+    fn of_cluster(&self, out: &mut DescriptorEncoder) -> Result<(), Error> {
+        let status = &self.0;
+        let of = |role| status.processes.iter().filter(move |process| process.role == role);
+        let idle = of(Role::Worker).filter(|worker| worker.job.is_none());
+        for (name, help, value) in [
+            ("has_leader", "Whether a controller leads", status.leader.iter().len()),
+            ("controllers", "Controllers that answer", of(Role::Controller).count()),
+            ("controllers_silent", "Controllers that do not", status.silent.len()),
+            ("machines", "Connected machines", of(Role::Node).count()),
+            ("machines_excluded", "Drained or quarantined", status.excluded.len()),
+            ("workers", "Connected workers", of(Role::Worker).count()),
+            ("workers_idle", "Workers that no job holds", idle.count()),
+            ("cores", "Of connected workers", view::cores(of(Role::Worker)) as usize),
+        ] {
+            family(out, name, help, Gauge, [(Labels::new(), value as f64)])?;
+        }
+        let cpu = status.leader_cpu.map(|cpu| (Labels::new(), cpu.as_secs_f64()));
+        family(out, "leader_cpu_seconds", "Of the leader's process", Counter, cpu)
+    }
+
+    fn of_jobs(&self, out: &mut DescriptorEncoder) -> Result<(), Error> {
+        // Of jobs that share a name, the last.
+        let jobs: BTreeMap<_, _> = self.0.jobs.iter().map(|job| (&job.name, job)).collect();
+        let labels = |job: &JobStatus, more: Option<(&'static str, &str)>| -> Labels {
+            let name = job.name.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
+            [("name", name)]
+                .into_iter()
+                .chain(more.map(|(key, value)| (key, value.into())))
+                .collect()
+        };
+        for (name, help, kind, value) in OF_JOBS {
+            let series =
+                jobs.values().filter_map(|job| Some((labels(job, None), value(job)? as f64)));
+            family(out, name, help, kind, series)?;
+        }
+        let states =
+            jobs.values().map(|j| (labels(j, Some(("state", view::state(&j.state)))), 1.0));
+        family(out, "job_state", "One, for the state that it is in", Gauge, states)?;
+
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        let running = jobs.values().filter(|job| job.state == JobState::Running);
+        let ages =
+            running.map(|j| (labels(j, None), (now - j.unsaved_since_ms as f64 / 1e3).max(0.0)));
+        family(
+            out,
+            "job_checkpoint_age_seconds",
+            "The work that a failure would undo",
+            Gauge,
+            ages,
+        )?;
+
+        let times = jobs.values().flat_map(|job| {
+            let parts = job.traffic.core_time.parts();
+            parts.map(|(part, us)| (labels(job, Some(("use", part))), us as f64 / 1e6))
+        });
+        // The last second is an estimate, so a use can fall a little, which a counter may not.
+        family(out, "job_core_seconds", "Core-time held so far, by use", Gauge, times)
+    }
+}
+
+fn family(
+    out: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    kind: MetricType,
+    series: impl IntoIterator<Item = (Labels, f64)>,
+) -> Result<(), Error> {
+    let mut family = out.encode_descriptor(name, help, None, kind)?;
+    for (labels, value) in series {
+        let encoder = family.encode_family(&labels)?;
+        match kind {
+            Counter => ConstCounter::new(value).encode(encoder)?,
+            _ => ConstGauge::new(value).encode(encoder)?,
+        }
+    }
+    Ok(())
+}
