@@ -1,14 +1,14 @@
 STENCIL := target/release/stencil
-PYTHON_SOURCES := python examples bench/python
+PYTHON_SOURCES := python crates/dashboard/tests examples bench/python
 
-.PHONY: demo test lint test-rust test-planted test-slurm toolchain test-python python gfortran network-tools
+.PHONY: demo test lint test-rust test-planted test-slurm toolchain test-python test-dashboard chromium fuzz python gfortran network-tools
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
 	cargo build --release --locked -p stencil-cli
 	$(STENCIL) bench ocean --grid 16x12 --steps $$((8 * $$(nproc))) --checkpoint-every 2 --check
 
-test: lint test-rust test-python test-planted
+test: lint test-rust test-python test-dashboard test-planted
 
 lint: toolchain
 	cargo fmt --all --check
@@ -23,6 +23,10 @@ test-python: python
 	.venv/bin/ruff check $(PYTHON_SOURCES)
 	.venv/bin/mypy
 	.venv/bin/pytest -q --maxfail 3
+
+test-dashboard: toolchain chromium .venv/ready
+	cargo build --locked -p stencil-cli
+	.venv/bin/pytest -q crates/dashboard/tests
 
 # Installs the package in .venv, so that edits to its Python half need no rebuild.
 python: toolchain gfortran .venv/ready
@@ -43,6 +47,10 @@ network-tools:
 gfortran:
 	@command -v gfortran >/dev/null || { apt-get update -q && apt-get install -qy gfortran; } || \
 		{ echo "Install gfortran first"; exit 1; }
+
+chromium:
+	@command -v chromium >/dev/null || command -v chromium-browser >/dev/null || \
+		{ apt-get update -q && apt-get install -qy chromium; } || { echo "Install Chromium first"; exit 1; }
 
 # Plants five bugs in a copy of the tree, and shows that the simulator finds each.
 test-planted: toolchain

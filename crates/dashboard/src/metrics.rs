@@ -74,8 +74,7 @@ impl Scrape {
         // Of jobs that share a name, the last.
         let jobs: BTreeMap<_, _> = self.0.jobs.iter().map(|job| (&job.name, job)).collect();
         let labels = |job: &JobStatus, more: Option<(&'static str, &str)>| -> Labels {
-            let name = job.name.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
-            [("name", name)]
+            [("name", job.name.clone())]
                 .into_iter()
                 .chain(more.map(|(key, value)| (key, value.into())))
                 .collect()

@@ -98,7 +98,7 @@ def test_it_shows_a_job_through_a_move_a_crash_a_failover_and_a_stall(cluster, p
         expect(page.locator("#empty")).to_be_visible()
         with cluster.ocean() as driver:
             expect(page.locator("nav a")).to_have_text(NAME + "running")
-            expect(page.locator("#layout")).to_have_text("68 partitions in a grid of 12 × 8")
+            expect(page.locator("#layout")).to_have_text("68 partitions in a grid of 12 \u00d7 8")
             expect(page.locator("#saved")).to_contain_text("iteration")
             expect(page.locator("#scale")).to_be_visible()
             expect(page.locator("#goodput")).to_have_text(re.compile(r"^[1-9]\d?\.\d%"))
@@ -149,7 +149,9 @@ def test_it_draws_1200_workers_and_24000_partitions(cluster, page, grid):
             page.mouse.move(box["x"] + box["width"] / 2 + step, box["y"] + box["height"] / 2 + step)
             if page.locator("#tip").is_visible():
                 break
-        tip = re.fullmatch(r"partition (\S+) on worker (\S+)\n.*", page.locator("#tip").inner_text())
+        tip = re.fullmatch(
+            r"partition (\S+) on worker (\S+)\n.*", page.locator("#tip").inner_text()
+        )
         assert tip[2] == shares[int(tip[1].replace(",", "")) // 20][0]
         page.unroute_all(behavior="wait")
 

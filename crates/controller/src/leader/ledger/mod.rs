@@ -27,8 +27,8 @@ pub(super) struct Ledger {
     pub recent: CoreTime,
     calm: Option<Calm>,
     open: Stretch,
-    /// Where the open stretch ends, once it is long enough.
-    end: Option<Position>,
+    /// Where the open stretch ends, once it is long enough, and how many blocks come before that.
+    end: Option<(Position, u64)>,
     /// What members have held since the last commit. A rollback makes it a stall.
     uncommitted: u64,
     /// Under an earlier leader, and not logged. It is taken to be like the next stretch.
@@ -36,7 +36,7 @@ pub(super) struct Ledger {
     accounts: BTreeMap<MemberId, Account>,
     /// The attempt that the accounts belong to.
     attempt: Option<Attempt>,
-    /// Whether its members began under another leader, and so report task time from before.
+    /// Whether this is a new leader's first stretch, whose members report task time from before.
     is_inherited: bool,
     /// As of the last look.
     seen: Option<Seen>,
@@ -69,7 +69,8 @@ struct Seen {
 impl Ledger {
     /// Everything so far, with an estimate for the open stretch.
     pub fn total(&self) -> CoreTime {
-        self.closed + self.open.split(&self.efforts(), self.calm)
+        let unseen = self.closed.scaled(self.unseen as f64 / self.closed.total().max(1) as f64);
+        self.closed + unseen + self.open.split(&self.efforts(), self.calm)
     }
 
     /// The share of a member's time that went to tasks lately.
@@ -83,8 +84,9 @@ impl Ledger {
             busy_reported_us: if self.is_inherited { report.busy_us } else { 0 },
             ..Account::default()
         });
+        // A count that falls is a replacement's, in the same seat.
         let before = std::mem::replace(&mut account.busy_reported_us, report.busy_us);
-        let is_beyond = self.end.is_some_and(|end| report.done > end);
+        let is_beyond = self.end.is_some_and(|(end, _)| report.done > end);
         let effort = if is_beyond { &mut account.beyond } else { &mut account.within };
         effort.busy_us = effort.busy_us.saturating_add(report.busy_us.saturating_sub(before));
         effort.ungranted_us = effort.ungranted_us.saturating_add(report.ungranted_us);
@@ -113,13 +115,19 @@ impl Ledger {
     }
 
     fn close(&mut self) {
+        if std::mem::take(&mut self.is_inherited) {
+            // Each member's first report only set its count, so just the stall is known.
+            let Stretch { wall_us, held, spares, unowed, .. } = self.open;
+            self.unseen = self.unseen.saturating_add(held.saturating_sub(unowed));
+            self.open = Stretch { wall_us, held: unowed, unowed, spares, ..Stretch::default() };
+            self.accounts.values_mut().for_each(|account| account.within = Effort::default());
+        }
         let time = self.open.split(&self.efforts(), self.calm);
         self.calm = self.open.as_calm(time, self.calm);
         (self.closed, self.recent, self.end) = (self.closed + time, time, None);
         if self.open.blocks > 0 {
             let unseen = std::mem::take(&mut self.unseen) as f64;
-            let like = if self.closed.tasks > time.tasks { self.closed } else { time };
-            self.closed = self.closed + like.scaled(unseen / like.total().max(1) as f64);
+            self.closed = self.closed + time.scaled(unseen / time.total().max(1) as f64);
         }
         let wall_us = std::mem::take(&mut self.open).wall_us.max(1) as f32;
         for account in self.accounts.values_mut() {
@@ -138,7 +146,6 @@ impl Ledger {
         }
         self.close();
         self.accounts.clear();
-        self.is_inherited = false;
         self.open.is_troubled = is_rollback;
     }
 }
@@ -183,11 +190,15 @@ impl Conductor {
         ledger.open.is_saving |= run.pending.is_some();
 
         if ledger.open.wall_us >= STRETCH_US && ledger.open.blocks > 0 {
-            let end = *ledger.end.get_or_insert(view.seats.dispatched);
+            let (end, blocks) =
+                *ledger.end.get_or_insert((view.seats.dispatched, run.sequenced.blocks));
             if run.committed < end {
                 return;
             }
+            let beyond = now.blocks.saturating_sub(blocks).min(ledger.open.blocks);
+            ledger.open.blocks -= beyond;
             ledger.close();
+            ledger.open.blocks = beyond;
             ledger.accounts.retain(|&member, _| job.crew.get(member).is_some());
             if scene.now_ms >= ledger.logged_ms + LOG_EVERY_MS {
                 ledger.logged_ms = scene.now_ms;

@@ -91,7 +91,7 @@ impl Stretch {
             let idle = time.network.saturating_sub(usual);
             // Copying on write lengthens tasks. A greater change is more likely the job's own.
             let expected = (calm.busy_per_block * self.blocks as f64) as u64;
-            let longer = time.tasks.saturating_sub(expected).min(time.tasks / 5);
+            let longer = time.tasks.saturating_sub(expected).min(time.tasks / 10);
             (time.network, time.tasks) = (time.network - idle, time.tasks - longer);
             time.checkpoints_and_moves = idle + longer;
         }
