@@ -62,6 +62,7 @@ def seconds(job, work):
 def report(args, **figures):
     """Prints one line of results, with how busy this host was."""
     size = {} if args.cluster else {"machines": args.machines, "cores": args.cores}
+    size["cpus"] = len(os.sched_getaffinity(0))
     where = {"local": not args.cluster, **size, "host_load": round(os.getloadavg()[0], 1)}
     rounded = {k: float(f"{v:.5g}") if isinstance(v, float) else v for k, v in figures.items()}
     line = json.dumps({**rounded, **where})

@@ -2,16 +2,22 @@
 
 Each takes one written tile, one read tile and a float. A kernel that is busy for a while finds the
 worker's thread asleep when it returns, so that case is measured too.
+
+`wall_us` needs a quiet host. `cpu_us` is the processor time of the workers and their Python
+processes, spinning included, which other load changes much less. Under `taskset` with as many CPUs
+as cores, the node pins its threads as it does on a machine of its own.
 """
 
+import json
 import time
+from pathlib import Path
 
 import support
 
 import stencil
 from stencil import write
 
-TILES_PER_CORE = 16
+TILES_PER_CORE = 64
 
 
 def numpy_kernel(out, u, busy_s):
@@ -21,33 +27,42 @@ def numpy_kernel(out, u, busy_s):
             pass
 
 
-def overhead_us(folder, kernel, cores, busy_us):
-    tiles = TILES_PER_CORE * cores
-    steps = int(2e6 / TILES_PER_CORE / (busy_us + 20))
+def cpu_seconds(pids):
+    """Of these processes and their children."""
+    threads = [thread for pid in pids for thread in Path(f"/proc/{pid}/task").iterdir()]
+    children = [pid for thread in threads for pid in (thread / "children").read_text().split()]
+    own = sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads) / 1e9
+    return own + (cpu_seconds(children) if children else 0)
+
+
+def measure(folder, kernel, cores, busy_us):
+    processes = json.loads(support.command("status", "--cluster", folder, "--json"))["processes"]
+    workers = [each["pid"] for each in processes if each["role"] == "worker"]
+    tiles, steps = TILES_PER_CORE * cores, int(1e6 / TILES_PER_CORE / (busy_us + 10))
     with stencil.Job(cluster=folder) as job:
         grid = job.grid((64 * tiles, 64), (tiles, 1))
         out, u = grid.field("out"), grid.field("u")
 
-        def run(count):
-            for _ in job.steps(count):
+        def run():
+            for _ in job.steps(steps):
                 job.launch(kernel, write(out), u, busy_us / 1e6)
 
-        run(steps // 2)
-        return support.seconds(job, lambda: run(steps)) / (steps * TILES_PER_CORE) * 1e6 - busy_us
+        support.seconds(job, run)
+        before = cpu_seconds(workers)
+        core_seconds = {"wall_us": support.seconds(job, run) * cores}
+        core_seconds["cpu_us"] = cpu_seconds(workers) - before
+        return {name: s / (steps * tiles) * 1e6 - busy_us for name, s in core_seconds.items()}
 
 
 def main():
     args = support.options(__doc__, machines=1, cores=8).parse_args()
-    kernels, cores = support.kernels(), args.machines * args.cores
+    cores = args.machines * args.cores
+    cases = [("c", support.kernels().nothing, 0)]
+    cases += [("numpy", numpy_kernel, busy_us) for busy_us in (0, 50, 500)]
     with support.cluster(args) as folder:
-        for _ in range(args.repeats):
-            support.report(
-                args,
-                c_us=overhead_us(folder, kernels.nothing, cores, 0),
-                numpy_us=overhead_us(folder, numpy_kernel, cores, 0),
-                numpy_at_50_us=overhead_us(folder, numpy_kernel, cores, 50),
-                numpy_at_500_us=overhead_us(folder, numpy_kernel, cores, 500),
-            )
+        for name, kernel, busy_us in cases * args.repeats:
+            figures = measure(folder, kernel, cores, busy_us)
+            support.report(args, kernel=name, busy_us=busy_us, **figures)
 
 
 if __name__ == "__main__":
