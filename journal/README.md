@@ -21,3 +21,6 @@ One file for each key design decision: the problem, the options with their numbe
 - [patch-cost.md](patch-cost.md): what a patch costs beside a rebuild, and where the time goes.
 - [simulator.md](simulator.md): an abstract log and one queue of closures; storms must wait for progress; the bugs that seeds found.
 - [fault-tests.md](fault-tests.md): auditing real processes from outside; the bugs that it found, and what faults cost.
+- [python-kernels.md](python-kernels.md): a process for each core on shared memory; yielding beats spinning and sleeping.
+- [native-kernels.md](native-kernels.md): calls that do not return on a mistake, so C and Fortran need no error handling.
+- [zarr-output.md](zarr-output.md): stage, settle, then publish; writes that need only be repeatable.

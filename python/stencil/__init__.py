@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from stencil.errors import Refused as Refused
     from stencil.fields import Field as Field
     from stencil.fields import LocalField as LocalField
+    from stencil.fields import Messages as Messages
     from stencil.fields import TiledField as TiledField
     from stencil.job import Job as Job
     from stencil.launches import halo as halo
@@ -45,7 +46,7 @@ else:
     # must not pay for NumPy.
     _EXPORTS = {
         "errors": ["BadInput", "Error", "JobFailed", "OutcomeUnknown", "Refused"],
-        "fields": ["Field", "LocalField", "TiledField"],
+        "fields": ["Field", "LocalField", "Messages", "TiledField"],
         "job": ["Job"],
         "launches": ["halo", "write"],
         "library": ["Library", "build", "include_folder"],

@@ -2,6 +2,9 @@
 
 import os
 import signal
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 from support import HERE, finish, run, start, wait_for
@@ -47,6 +50,11 @@ def test_what_kernels_print_reaches_the_user(script, where):
 def test_exit_codes(script, where, line, code, phrase):
     _, errors = run("run", script(line), *where, "--", "--years", "3", code=code)
     assert phrase in errors and "_run.py" not in errors
+
+
+def test_the_installed_command(script):
+    installed = Path(sys.executable).with_name("stencil")
+    subprocess.run([installed, "run", script("job.launch(print)"), "--reference"], check=True)
 
 
 def test_a_python_without_the_package(script):

@@ -16,7 +16,7 @@ use stencil_model::{
 };
 
 pub use signature::{Argument, Signature};
-pub use view::dtype_name;
+pub use view::{DTYPES, dtype_name};
 
 /// What the process that runs the kernels can do about trouble.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

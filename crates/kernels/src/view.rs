@@ -5,6 +5,10 @@ use stencil_model::{Dtype, FieldId, KernelError, Layout, Task};
 /// The most axes that a kernel's argument can have.
 pub const AXES_MAX: usize = 8;
 
+/// Every type, in the order of its discriminant and of `stencil_dtype`.
+pub const DTYPES: [Dtype; 7] =
+    [Dtype::U8, Dtype::I32, Dtype::U32, Dtype::I64, Dtype::U64, Dtype::F32, Dtype::F64];
+
 type PerAxis = [usize; AXES_MAX];
 
 /// What NumPy calls `dtype`.

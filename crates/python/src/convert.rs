@@ -6,16 +6,13 @@ use std::sync::Arc;
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
 use stencil_client::{self as client, Interrupt};
+use stencil_kernels::DTYPES;
 use stencil_model::{Arithmetic, Dtype, PartitionId, Reduce};
 
 pyo3::import_exception!(stencil.errors, JobFailed);
 pyo3::import_exception!(stencil.errors, BadInput);
 pyo3::import_exception!(stencil.errors, Refused);
 pyo3::import_exception!(stencil.errors, OutcomeUnknown);
-
-/// In the order of their discriminants.
-pub const DTYPES: [Dtype; 7] =
-    [Dtype::U8, Dtype::I32, Dtype::U32, Dtype::I64, Dtype::U64, Dtype::F32, Dtype::F64];
 
 macro_rules! handles {
     ($($name:ident($inner:ty)),*) => {$(

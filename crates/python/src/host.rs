@@ -7,10 +7,9 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyFloat, PyTuple};
 use pyo3::{IntoPyObjectExt, intern};
+use stencil_kernels::DTYPES;
 use stencil_kernels::python::{Array, Given, Mailbox, Neighbour, Output, Reply, Request};
 use stencil_model::{Accumulator, Reduce};
-
-use crate::convert::DTYPES;
 
 type Object<'py> = Bound<'py, PyAny>;
 

@@ -7,18 +7,15 @@
 use std::ffi::{CStr, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use stencil_model::{Dtype, KernelError, Layout, Link, Task, TopologyId, messages};
+use stencil_model::{KernelError, Layout, Link, Task, TopologyId, messages};
 
 use crate::signature::{Argument, Signature, readers};
-use crate::view::{AXES_MAX, View, dtype_name};
+use crate::view::{AXES_MAX, DTYPES, View, dtype_name};
 
 /// `STENCIL_INTERFACE_VERSION`.
 pub const INTERFACE_VERSION: c_int = 1;
 /// `STENCIL_OK`. It is not zero, which is what a function that gave up half way tends to return.
 const OK: c_int = 0x600D;
-/// In the order of `stencil_dtype`.
-const DTYPES: [Dtype; 7] =
-    [Dtype::U8, Dtype::I32, Dtype::U32, Dtype::I64, Dtype::U64, Dtype::F32, Dtype::F64];
 
 pub type Entry = unsafe extern "C-unwind" fn(&mut Call<'_, '_>) -> c_int;
 
