@@ -37,7 +37,8 @@ Wall microseconds a task beyond the kernel, unpinned, two runs each. Commit 85e1
 | Spin for 100 us, then sleep | 58, 88 | 149, 239 | 185, 232 |
 | **Yield for 100 us, then sleep** | 8, 17 | 10, 23 | 36, 51 |
 
-Three more runs of the last, later: 15-28, 15-45 and 61-247. Plain spinning, the first guess, is the worst:
+Three more runs of the last, later: 15-28, 15-45 and 61-247; and one at a load of 176: 22, 123 and 351.
+Plain spinning, the first guess, is the worst:
 the other side often waits for the very core that spins. Where threads are pinned, a host inherits its
 thread's core, and yielding is only a microsecond or two better than sleeping.
 
@@ -66,7 +67,7 @@ file names altogether, which ruined tracebacks, so names and source lines travel
 ## The driver
 
 A prepared launch is a dictionary look-up and one native call. A driver issued 49,000 to 69,000 four-launch
-iterations a second, at 4, 240 and 24,000 partitions alike. The whole system committed 47,000, 29,000 and
+iterations a second, at 4, 240 and 24,000 partitions alike (28,000 and 48,000 at a load of 178). The whole system committed 47,000, 29,000 and
 667 a second on six cores, although the launches covered only four partitions: every partition walks past
 every step. That limit is the workers'.
 
