@@ -20,6 +20,8 @@ const STALL_MAX: Duration = Duration::from_secs(8);
 const SYNC_MAX: Duration = Duration::from_secs(300);
 /// The longest rest between chunks, so that a holder never takes a slow pace for silence.
 const REST_MAX: Duration = Duration::from_millis(100);
+/// A halo waits behind whatever is sent in one go.
+const BURST_BYTES: usize = 56 << 10;
 
 /// No holder took a shard. It says why, for each.
 #[derive(Debug, thiserror::Error)]
@@ -53,16 +55,19 @@ pub async fn write_shard(
     for (field, partitions) in fields {
         let mut encoder = Encoder::new(id(field), partitions);
         while let Some(chunk) = encoder.next_chunk() {
-            // Time lost in a stall is made up, but only so much of it in one burst.
-            due = due.max(Instant::now().checked_sub(REST_MAX).unwrap_or(due));
-            if due > Instant::now() {
-                sleep_until(due).await;
+            for burst in chunk.chunks(BURST_BYTES) {
+                // Time lost in a stall is made up, but only so much of it in one burst.
+                due = due.max(Instant::now().checked_sub(REST_MAX).unwrap_or(due));
+                if due > Instant::now() {
+                    sleep_until(due).await;
+                }
+                due +=
+                    pace.mul_f64(burst.len() as f64 / total.max(burst.len()) as f64).min(REST_MAX);
+                let sends =
+                    holders.open.iter_mut().map(|(_, to)| within(STALL_MAX, to.send_bytes(burst)));
+                let outcomes = join_all(sends).await;
+                holders.keep_successful(outcomes)?;
             }
-            due += pace.mul_f64(chunk.len() as f64 / total.max(chunk.len()) as f64).min(REST_MAX);
-            let sends =
-                holders.open.iter_mut().map(|(_, to)| within(STALL_MAX, to.send_bytes(chunk)));
-            let outcomes = join_all(sends).await;
-            holders.keep_successful(outcomes)?;
         }
     }
     let verdicts = holders.open.iter_mut().map(|(_, from)| hear_verdict(from, SYNC_MAX));
