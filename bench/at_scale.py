@@ -1,0 +1,124 @@
+#!/usr/bin/env python3
+"""Runs the main job on a cluster of separate machines, and prints one JSON line for each run.
+
+Every figure gives each worker 20 partitions of 2 ms tasks, with checkpoints and TLS on:
+
+  ring, ocean   real compute, 16 MiB a partition
+  shape         the ring with `wait` kernels, for many workers on few machines (emulated)
+
+Faults are yours to inject while it runs; `disruptions` says what each cost. The reference run is
+slow, so `verify FILE` does it afterwards, when the machines have been given back.
+"""
+
+import argparse
+import json
+import math
+import statistics
+import subprocess
+import threading
+import time
+
+PARTITIONS_EACH = 20
+SEA_SHARE = 0.7
+
+
+def ask(*command):
+    output = subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE).stdout
+    return [json.loads(line) for line in output.splitlines()]
+
+
+def workload(args, seed):
+    """The options that decide the digest."""
+    if args.figure == "ocean":
+        tiles = args.workers * PARTITIONS_EACH / SEA_SHARE
+        width = round(1.25 * math.sqrt(tiles))
+        shape = ["ocean", "--grid", f"{width}x{round(tiles / width)}", "--seed", seed]
+    else:
+        rows = max(n for n in range(1, math.isqrt(args.workers) + 1) if args.workers % n == 0)
+        shape = ["ring", "--grid", f"{5 * args.workers // rows}x{4 * rows}"]
+    return [*shape, "--steps", args.steps, "--state-mib", args.state_mib]
+
+
+def disruptions(events):
+    """The seconds lost around each patch, recovery and failover, against the median pace."""
+    commits = [(e["time_ms"] / 1000, e["iteration"]) for e in events if e["event"] == "committed"]
+    paces = [(b[0] - a[0]) / (b[1] - a[1]) for a, b in zip(commits, commits[1:])]
+    pace = statistics.median(paces)
+    for event in events:
+        if event["event"] == "patched":
+            # A patch is logged some way ahead of the iteration at which it takes effect.
+            before = sum(iteration <= event["iteration"] for _, iteration in commits)
+        elif event["event"] in ("resumed", "leader_changed"):
+            before = sum(at < event["time_ms"] / 1000 for at, _ in commits)
+        else:
+            continue
+        first, last = commits[max(before - 1, 0)], commits[min(before + 1, len(commits) - 1)]
+        lost = last[0] - first[0] - pace * (last[1] - first[1])
+        kept = {key: event[key] for key in ("event", "iteration", "partitions", "reason") if key in event}
+        yield {**kept, "lost_s": round(lost, 2)}
+
+
+def run(args, seed):
+    name = f"{args.figure}-{seed}-{int(time.time())}"
+    where = ["--cluster", args.cluster, "--json"]
+    options = workload(args, seed)
+    extra = ["--use-workers", args.workers, *args.options.split()]
+    if args.figure == "shape":
+        extra += ["--kernel", "wait"]
+    if args.move_after:
+        move = [args.stencil, "move", name, "--count", 300, *where]
+        threading.Timer(args.move_after, ask, move).start()
+    [result] = ask(args.stencil, "bench", *options, *extra, "--name", name, *where)
+    events = ask(args.stencil, "events", name, *where)
+    result |= {
+        "figure": args.figure,
+        "note": args.note,
+        "workers": args.workers,
+        "workload": options,
+        "options": args.options,
+        "checkpoints_saved": sum(event["event"] == "checkpoint_saved" for event in events),
+        "disruptions": list(disruptions(events)),
+    }
+    print(json.dumps(result), flush=True)
+
+
+def verify(args):
+    with open(args.file) as lines:
+        results = [json.loads(line) for line in lines]
+    digests = {}
+    for result in results:
+        if result["matches_reference"] is None:
+            key = tuple(result["workload"])
+            if key not in digests:
+                digests[key] = ask(args.stencil, "bench", *key, "--reference", "--json")[0]["digest"]
+            result["matches_reference"] = result["digest"] == digests[key]
+    with open(args.file, "w") as lines:
+        lines.writelines(json.dumps(result) + "\n" for result in results)
+    if not all(result["matches_reference"] for result in results):
+        raise SystemExit("a digest differs from the reference")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("stencil", help="the stencil binary")
+    figures = parser.add_subparsers(dest="figure", required=True)
+    figures.add_parser("verify").add_argument("file", help="lines that this script printed")
+    for figure in ("ring", "ocean", "shape"):
+        options = figures.add_parser(figure)
+        options.add_argument("--cluster", required=True)
+        options.add_argument("--workers", type=int, required=True)
+        options.add_argument("--steps", type=int, default=2500)
+        options.add_argument("--state-mib", type=float, default=0 if figure == "shape" else 16)
+        options.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3], help="one run each")
+        options.add_argument("--move-after", type=float, help="seconds; then move 300 partitions")
+        options.add_argument("--options", default="", help="more for `stencil bench`")
+        options.add_argument("--note", default="", help="kept with the result")
+    args = parser.parse_args()
+    if args.figure == "verify":
+        return verify(args)
+    for seed in args.seeds:
+        run(args, seed)
+
+
+if __name__ == "__main__":
+    main()
