@@ -1,6 +1,7 @@
 //! Local recovery: that it happens, that it spares the survivors, and that it gives way safely.
 
-use stencil_protocol::client::Recovery;
+use stencil_checkpoint::pack;
+use stencil_protocol::client::{Moves, Recovery, Request};
 use stencil_sim::{LOCAL_SEEDS, fickle_ring, sweep};
 
 use super::*;
@@ -142,4 +143,39 @@ fn members_may_be_lost_together_anywhere_in_a_deep_tree() {
         assert_eq!(counts.get("a local recovery ends"), Some(&1), "{victims:?}");
         assert!(!counts.keys().any(|path| path.starts_with("a rollback")), "{victims:?}");
     }
+}
+
+#[test]
+fn totals_reach_an_heir_before_the_leader_has_told_it_its_part() {
+    let mut world = local_ring(0, None);
+    let (slow, victim) = (member(&world, 2), member(&world, 4));
+    // The root then has every part of a sum but the slow worker's.
+    wait(&mut world, |moment| {
+        matches!(*moment, Moment::Task(worker, at) if worker == slow && at.0 % 16 == 0)
+            .then_some(())
+    });
+    world.pause(slow);
+    world.run_for(50 * MS);
+    world.kill(victim);
+    let seated = |world: &World| {
+        world.pids(Role::Worker).into_iter().filter_map(|pid| world.seat_of(pid)).count()
+    };
+    assert!(world.run_until(2 * SECOND, |world| seated(world) == 5));
+    world.cut(&[leader_host(&world)], &[world.host_of(member(&world, 4))], false, 500 * MS);
+    world.run_for(20 * MS);
+    world.resume(slow);
+    world.run_for(SECOND);
+    assert!(!conclude(world).keys().any(|path| path.starts_with("a rollback")));
+}
+
+#[test]
+fn a_move_is_refused_while_a_replay_waits_for_machines() {
+    let mut world = local_ring(0, None);
+    world.kill(member(&world, 1));
+    assert!(next_recovery(&mut world).0);
+    for (pack, holders) in world.holders(JOB) {
+        holders.into_iter().for_each(|host| world.corrupt(host, &pack::file_name(pack)));
+    }
+    world.request(|key| Request::Move(key, NAME.into(), Moves::Count(2)));
+    assert_eq!(conclude(world)["a job waits for good, since every copy was destroyed"], 1);
 }

@@ -135,7 +135,9 @@ impl Run {
     }
 
     pub(super) fn on_totals(&mut self, stamp: Stamp, totals: &[Scalar]) {
-        if self.may_repeat_work() && self.hold_totals(stamp, totals) {
+        // An heir may hear from its parent before the leader has told it that it is one.
+        let may_be_early = self.may_repeat_work() || !self.unroller.has_passed(stamp.tick);
+        if may_be_early && self.hold_totals(stamp, totals) {
             return;
         }
         let Some(open) = self.reductions.remove(&stamp.tick).and_then(|r| r.open) else { return };
