@@ -29,6 +29,7 @@ def arguments():
     parser.add_argument("--grid", default="20x16", help="about 20 partitions a worker")
     parser.add_argument("--steps", type=int, default=3600, help="enough to outlast the losses")
     parser.add_argument("--ages", type=float, nargs="*", default=[10, 40])
+    parser.add_argument("--local", default="local", help="`local:N` caps each log at N MiB")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--folder", help="where the clusters keep their data")
     parser.add_argument("more", nargs="*", help="after --, more options for the benchmark")
@@ -147,7 +148,7 @@ def main():
     bench += args.more
     digest = stencil(args, *bench, "--reference")[0]["digest"]
     for number in range(args.runs):
-        for recovery in ["rollback", "local"]:
+        for recovery in ["rollback", args.local]:
             run(args, bench, recovery, number, digest)
 
 

@@ -79,6 +79,8 @@ pub struct JobStatus {
     pub spares: u32,
     /// The current attempt.
     pub attempt: Attempt,
+    /// How many local recoveries it has begun. They start no new attempt.
+    pub local_recoveries: u32,
     /// The current epoch.
     pub epoch: Epoch,
     /// The iteration of its newest saved checkpoint.
@@ -90,6 +92,13 @@ pub struct JobStatus {
     pub checkpoint_policy: String,
     /// Its traffic under this leader.
     pub traffic: Traffic,
+}
+
+impl JobStatus {
+    /// How often it has gone back to a checkpoint, as a whole or in part.
+    pub fn recoveries(&self) -> u32 {
+        self.attempt.0 + self.local_recoveries
+    }
 }
 
 /// What a job is doing.

@@ -38,6 +38,7 @@ pub(crate) struct Job {
     pub crew: Crew,
     pub placement: Placement,
     pub attempt: Attempt,
+    pub local_recoveries: u32,
     pub run: Run,
     pub manifest: Manifest,
     /// The newest saved checkpoint.
@@ -83,6 +84,7 @@ impl Job {
             crew: Crew::default(),
             placement: Placement::default(),
             attempt: Attempt::default(),
+            local_recoveries: 0,
             run: Run::default(),
             manifest: Manifest::new(id, time_ms),
             saved: None,
@@ -131,6 +133,7 @@ impl Job {
             workers: self.crew.iter().map(|(id, m)| (m.info.name.clone(), held(id))).collect(),
             spares: self.crew.spares().len() as u32,
             attempt: self.attempt,
+            local_recoveries: self.local_recoveries,
             epoch: self.placement.epoch(),
             checkpoint: self.saved.as_ref().map(|cut| cut.mark.iteration),
             unsaved_since_ms: self.saved.as_ref().map_or(self.started_ms, |cut| cut.began_ms),

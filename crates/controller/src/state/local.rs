@@ -171,6 +171,7 @@ impl Job {
         let resumed = EventKind::Resumed { attempt: self.attempt, local: true, reason };
         self.events.push(cx.time_ms, self.history.base.iteration, resumed);
         self.waiting.clear();
+        self.local_recoveries += 1;
         self.run.replaying = Some(Replaying { plan, replaced });
     }
 

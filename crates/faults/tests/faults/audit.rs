@@ -113,12 +113,12 @@ impl Audit {
         self.await_long("saves a checkpoint", |job| job.checkpoint.is_some_and(|at| at.0 > far));
     }
 
-    /// Does `harm`, and waits until the long job has rolled back.
+    /// Does `harm`, and waits until the long job has rolled back, or has done so in part.
     #[track_caller]
     pub fn roll_back<T>(&self, harm: impl FnOnce() -> T) -> T {
-        let before = self.long().attempt;
+        let before = self.long().recoveries();
         let done = harm();
-        self.await_long("rolls back", |job| job.attempt > before);
+        self.await_long("rolls back", |job| job.recoveries() > before);
         done
     }
 
