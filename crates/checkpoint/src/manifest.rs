@@ -35,8 +35,10 @@ pub struct Manifest {
 pub(crate) struct Cut {
     /// In ascending order.
     shards: Vec<(PartitionId, ShardId)>,
-    /// For each shard, the machines that were given it, starting with its copyset.
+    /// For each shard, its copyset.
     holders: Vec<Vec<MachineName>>,
+    /// For each pack that was copied to other machines, its copyset and then those.
+    repaired: BTreeMap<(ShardId, FieldId), Vec<MachineName>>,
 }
 
 impl Cut {
@@ -70,6 +72,7 @@ impl Manifest {
         *self = Self { job: self.job, next: self.next.max(other.next), ..other.clone() };
         self.roll_back();
         self.cuts.values_mut().flat_map(|cut| &mut cut.holders).for_each(Vec::clear);
+        self.cuts.values_mut().for_each(|cut| cut.repaired.clear());
     }
 
     /// The job.
@@ -169,10 +172,11 @@ impl Manifest {
     /// Packs that are not in use here are ignored.
     pub fn add_holders(&mut self, copies: &[(PackId, MachineName)]) {
         for (pack, machine) in copies.iter().filter(|(pack, _)| pack.job == self.job) {
-            let cut = self.cuts.get_mut(&pack.checkpoint);
-            if let Some(holders) = cut.and_then(|cut| cut.holders.get_mut(pack.shard.index()))
-                && !holders.contains(machine)
-            {
+            let Some(cut) = self.cuts.get_mut(&pack.checkpoint) else { continue };
+            let Some(copyset) = cut.holders.get(pack.shard.index()) else { continue };
+            let holders =
+                cut.repaired.entry((pack.shard, pack.field)).or_insert_with(|| copyset.clone());
+            if !holders.contains(machine) {
                 holders.push(machine.clone());
             }
         }
@@ -237,7 +241,8 @@ impl Manifest {
     pub(crate) fn holders(&self, pack: PackId) -> &[MachineName] {
         let cut =
             self.cuts.get(&pack.checkpoint).filter(|_| self.uses(pack.field, pack.checkpoint));
-        cut.and_then(|cut| cut.holders.get(pack.shard.index())).map_or(&[], Vec::as_slice)
+        let repaired = cut.and_then(|cut| cut.repaired.get(&(pack.shard, pack.field)));
+        repaired.or_else(|| cut?.holders.get(pack.shard.index())).map_or(&[], Vec::as_slice)
     }
 
     fn drop_unused_cuts(&mut self) {

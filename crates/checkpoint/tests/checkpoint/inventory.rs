@@ -270,6 +270,16 @@ fn a_new_leader_names_the_machines_that_it_needs_repairs_included() {
     assert_eq!(world.inventory.needed(&world.manifest), []);
 }
 
+#[test]
+fn a_machine_that_got_another_pack_of_the_shard_is_not_named() {
+    let mut world = World::new(8);
+    world.save(&[0]);
+    let other = stencil_protocol::PackId { field: stencil_model::FieldId(1), ..world.first_pack() };
+    world.manifest.add_holders(&[(other, machine(99))]);
+    let needed = Inventory::new(0).needed(&world.manifest);
+    assert!(!needed.is_empty() && !needed.contains(&machine(99)));
+}
+
 proptest! {
     /// Any earlier state may act as a deposed leader, which even sees today's disks.
     #[test]

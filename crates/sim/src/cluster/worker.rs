@@ -165,12 +165,15 @@ impl World {
         if !is_current {
             self.count("a task ends after its seat is gone");
         }
+        // However late they are, the frames of one link keep their order.
+        let mut late = BTreeMap::<_, Vec<_>>::new();
         for (address, frame) in frames {
             match is_current {
                 true => self.send_frame(pid, address, frame),
-                false => self.deliver_late(address, vec![frame]),
+                false => late.entry(address).or_default().push(frame),
             }
         }
+        late.into_iter().for_each(|(address, frames)| self.deliver_late(address, frames));
         let worker = self.worker(pid);
         worker.engine.finish(&mut core, Duration::from_micros(time));
         worker.idle.push(core);

@@ -161,6 +161,7 @@ fn totals_reach_an_heir_before_the_leader_has_told_it_its_part() {
         world.pids(Role::Worker).into_iter().filter_map(|pid| world.seat_of(pid)).count()
     };
     assert!(world.run_until(2 * SECOND, |world| seated(world) == 5));
+    wait(&mut world, |moment| matches!(moment, Moment::Control(_)).then_some(()));
     world.cut(&[leader_host(&world)], &[world.host_of(member(&world, 4))], false, 500 * MS);
     world.run_for(20 * MS);
     world.resume(slow);
