@@ -254,7 +254,10 @@ impl Conductor {
             !unfit.contains_key(machine) && !scene.state.excluded.contains_key(machine)
         };
         let spares = job.crew.spares().filter_map(|name| roster.usable(name));
-        let mut others = spares.chain(roster.idle(scene.state)).filter(is_fit);
+        // Only a commit or this rollback frees those, so nothing else would offer them.
+        let leavers = job.crew.iter().filter(|(_, member)| member.left.is_some());
+        let leavers = leavers.filter_map(|(_, member)| roster.usable(&member.info.name));
+        let mut others = spares.chain(roster.idle(scene.state)).chain(leavers).filter(is_fit);
         let (mut gone, mut recruits, mut memory) = (BTreeSet::new(), Vec::new(), 0_u64);
         for (id, worker) in job.crew.staying() {
             let is_kept = !lost.contains_key(&id)

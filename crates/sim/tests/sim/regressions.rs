@@ -130,3 +130,15 @@ fn a_worker_rejoins_after_the_links_to_it_broke_while_it_was_out() {
     let counts = conclude(world);
     assert_eq!((counts["a patch for new workers"], counts["a job finishes"]), (1, 1));
 }
+
+#[test]
+fn a_worker_that_was_leaving_takes_over_from_the_last_that_was_staying() {
+    let mut world = cluster(0, 2);
+    world.add_job(spec(NAME), ring(4, 3_000), false);
+    wait_for_task(&mut world, 100);
+    let [leaving, staying] = world.machine_hosts()[..] else { unreachable!() };
+    world.scrap(staying);
+    world.request(|key| Request::Drain(key, leaving.machine_name(), true));
+    wait_for_event(&mut world, |kind| matches!(kind, EventKind::Patched { .. }));
+    assert_eq!(conclude(world)["a job finishes"], 1);
+}
