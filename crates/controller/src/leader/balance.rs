@@ -17,6 +17,7 @@ impl Conductor {
             iterations,
             iterations_left: job.spec.iterations.map(|all| all.0.saturating_sub(iterations)),
             settled: self.is_steady(scene) && run.patched <= run.committed,
+            saving: run.pending.is_some(),
         };
         match self.view.balancer.poll(scene.now_ms, pace, &job.placement, &run.structure) {
             None => {}

@@ -5,26 +5,34 @@
 //! moves that even them out, and advises those if they save more time than they take. After a patch
 //! it measures once more, since a partition's change of cost tells how fast its machines are. Each
 //! effort that comes to nothing doubles the rest before the next.
+//!
+//! It is wary, since real machines are noisy. It sits out their slow *spells* and the job's
+//! checkpoints, counts what longer *borders* cost, and asks for more when its *record* is poor.
 
+mod borders;
 mod chains;
+mod episodes;
 mod model;
+mod record;
 mod search;
 mod speeds;
+mod spells;
 mod survey;
 mod watch;
 
 use std::collections::BTreeSet;
 
+use episodes::Episodes;
 use model::Model;
+use record::Record;
 use speeds::Speeds;
+use spells::Baseline;
 use stencil_model::{PartitionId, Structure};
 use survey::Survey;
 use watch::{Reading, Watch};
 
 use crate::{Epoch, MemberId, Placement, Rearrangement};
 
-/// The smallest share of the run time that is worth a patch.
-const GAIN_MIN: f64 = 0.01;
 /// What one member sends or receives of moving partitions: the slower end of what clouds give.
 const TRANSFER_BYTES_PER_MS: f64 = 150e3;
 /// How long a first patch is expected to pay, if the driver has not said how long it will run.
@@ -33,6 +41,12 @@ const RUN_ASSUMED_MS: f64 = 60e3;
 const CREDIT_MS: f64 = 2e3;
 const REST_FIRST_MS: u64 = 500;
 const REST_MAX_MS: u64 = 600_000;
+/// While a slow spell is being waited out, it may hide something else, or turn out to last.
+const REST_WAITING_MAX_MS: u64 = 8_000;
+/// A checkpoint slows members unevenly, but not by this much.
+const PEAK_GROSS: f64 = 1.35;
+/// If checkpoints have left no calm for this long, then they are the job's normal state.
+const CALM_WAIT_MAX_MS: u64 = 30_000;
 const ANSWER_WAIT_MS: u64 = 5_000;
 
 /// What one partition costs on the member that holds it.
@@ -55,6 +69,8 @@ pub struct Pace {
     pub iterations_left: Option<u64>,
     /// Whether every patch so far is committed, and none is on its way to the log.
     pub settled: bool,
+    /// Whether a checkpoint is on its way to the stores.
+    pub saving: bool,
 }
 
 /// What the balancer wants done.
@@ -78,13 +94,25 @@ pub enum Advice {
 #[derive(Default)]
 pub struct Balancer {
     watch: Watch,
-    speeds: Speeds,
+    lore: Lore,
     stage: Stage,
     epoch: Epoch,
-    /// The latest patch, until its effect has been seen.
-    trial: Option<Trial>,
-    patched_at_ms: Option<u64>,
     rest: Rest,
+    /// When a checkpoint was last in flight.
+    saving_at_ms: Option<u64>,
+    /// When the first reading since the last calm one was made.
+    disturbed_since_ms: Option<u64>,
+}
+
+/// What it has learnt about the job and its machines.
+#[derive(Default)]
+struct Lore {
+    speeds: Speeds,
+    baseline: Baseline,
+    episodes: Episodes,
+    record: Record,
+    /// Whether the latest survey found a slow spell that may yet pass.
+    is_waiting: bool,
 }
 
 #[derive(Default)]
@@ -93,13 +121,6 @@ enum Stage {
     Watching,
     Measuring(Survey),
     Searching(Reading, Box<Model>),
-}
-
-/// What a patch should bring about.
-struct Trial {
-    members: BTreeSet<MemberId>,
-    /// A peak above this means that it did not work.
-    peak_max: f64,
 }
 
 /// A pause after efforts that came to nothing.
@@ -112,8 +133,9 @@ struct Rest {
 }
 
 impl Rest {
-    fn extend(&mut self, now_ms: u64, peak: f64) {
-        let length_ms = (self.length_ms * 2).clamp(REST_FIRST_MS, REST_MAX_MS);
+    fn extend(&mut self, now_ms: u64, peak: f64, is_waiting: bool) {
+        let longest_ms = if is_waiting { REST_WAITING_MAX_MS } else { REST_MAX_MS };
+        let length_ms = (self.length_ms * 2).clamp(REST_FIRST_MS, longest_ms);
         let peak = if now_ms < self.until_ms { peak.max(self.peak) } else { peak };
         *self = Self { length_ms, until_ms: now_ms + length_ms, peak };
     }
@@ -145,6 +167,9 @@ impl Balancer {
         placement: &Placement,
         structure: &Structure,
     ) -> Option<Advice> {
+        if pace.saving {
+            self.saving_at_ms = Some(now_ms);
+        }
         if !pace.settled || placement.epoch() != self.epoch || placement.members.len() < 2 {
             (self.epoch, self.stage) = (placement.epoch(), Stage::Watching);
             self.watch.forget();
@@ -153,11 +178,15 @@ impl Balancer {
         match std::mem::take(&mut self.stage) {
             Stage::Watching => {
                 let reading = self.watch.read(now_ms, pace.iterations, placement)?;
+                if self.is_disturbed(now_ms, &reading) {
+                    return None;
+                }
+                self.lore.episodes.on_window(now_ms, &reading.loads, reading.excess_min());
                 self.measure(now_ms, reading, placement, structure)
             }
             Stage::Measuring(survey) if survey.is_complete() => {
-                let (reading, model) = survey.model(now_ms, &mut self.speeds, placement, structure);
-                self.search(now_ms, pace, reading, Box::new(model))
+                let (reading, model) = survey.model(now_ms, &mut self.lore, placement, structure);
+                self.search(now_ms, pace, reading, Box::new(model), placement)
             }
             Stage::Measuring(survey) => {
                 if now_ms < survey.asked_at_ms + ANSWER_WAIT_MS {
@@ -165,8 +194,21 @@ impl Balancer {
                 }
                 None
             }
-            Stage::Searching(reading, model) => self.search(now_ms, pace, reading, model),
+            Stage::Searching(reading, model) => {
+                self.search(now_ms, pace, reading, model, placement)
+            }
         }
+    }
+
+    /// Whether a checkpoint may be what made this reading uneven.
+    fn is_disturbed(&mut self, now_ms: u64, reading: &Reading) -> bool {
+        if self.saving_at_ms.is_none_or(|at_ms| at_ms < reading.since_ms) {
+            self.disturbed_since_ms = None;
+            return false;
+        }
+        let since_ms = *self.disturbed_since_ms.get_or_insert(now_ms);
+        let is_urgent = reading.peak > PEAK_GROSS && !self.lore.is_waiting;
+        !is_urgent && now_ms < since_ms + CALM_WAIT_MAX_MS
     }
 
     fn measure(
@@ -176,16 +218,22 @@ impl Balancer {
         placement: &Placement,
         structure: &Structure,
     ) -> Option<Advice> {
-        let mut members = match self.trial.take() {
+        let is_waiting = self.lore.is_waiting;
+        let Lore { record, episodes, .. } = &mut self.lore;
+        let has_lasted = episodes.oldest_ms(now_ms) >= record.persistence_ms(now_ms);
+        let mut members = match record.judge(now_ms, &reading) {
             Some(trial) => {
                 if reading.peak > trial.peak_max {
-                    self.rest.extend(now_ms, reading.peak);
+                    self.rest.extend(now_ms, reading.peak, is_waiting);
                 } else {
                     self.rest = Rest::default();
                 }
                 trial.members
             }
-            None if reading.is_uneven() && self.rest.is_over(now_ms, reading.peak) => {
+            None if reading.is_uneven()
+                && has_lasted
+                && self.rest.is_over(now_ms, reading.peak) =>
+            {
                 BTreeSet::new()
             }
             None => return None,
@@ -202,9 +250,10 @@ impl Balancer {
         pace: Pace,
         reading: Reading,
         mut model: Box<Model>,
+        placement: &Placement,
     ) -> Option<Advice> {
         let left_ms = pace.iterations_left.map(|left| left as f64 * reading.iteration_ms);
-        let pays_ms = match self.patched_at_ms {
+        let pays_ms = match self.lore.record.patched_at_ms {
             None => left_ms.unwrap_or(RUN_ASSUMED_MS),
             Some(at) => left_ms.unwrap_or(f64::MAX).min((now_ms - at) as f64 + CREDIT_MS),
         };
@@ -212,24 +261,25 @@ impl Balancer {
             self.stage = Stage::Searching(reading, model);
             return None;
         }
-        let gain = 1.0 - model.iteration_ns() / model.iteration_before_ns;
+        let gain = model.gain();
         let stall_ms = model.transfer_bytes() as f64 / TRANSFER_BYTES_PER_MS + reading.iteration_ms;
-        let worthwhile = gain > GAIN_MIN + 2.0 * reading.noise && gain * pays_ms > stall_ms;
+        let worthwhile =
+            gain > self.lore.record.gain_min(now_ms, &reading) && gain * pays_ms > stall_ms;
         if !worthwhile || !self.rest.is_over(now_ms, reading.peak) {
-            self.rest.extend(now_ms, reading.peak);
+            self.rest.extend(now_ms, reading.peak, self.lore.is_waiting);
             return None;
         }
-        let (plan, members) = model.plan();
+        let plan = model.plan();
         let reason = format!(
             "balancing: the busiest worker had {:.0}% more to do than the mean{}; {} moves should \
              save {:.1}% of each iteration, for a stall of {stall_ms:.0} ms",
             (reading.peak - 1.0) * 100.0,
-            self.speeds.remark(),
+            self.lore.speeds.remark(),
             plan.moves.len(),
             gain * 100.0,
         );
-        self.trial = Some(Trial { members, peak_max: reading.peak * (1.0 - gain / 4.0) });
-        self.patched_at_ms = Some(now_ms);
+        self.lore.speeds.has_recovery = false;
+        self.lore.record.on_patch(now_ms, &reading, gain, &plan, placement);
         self.watch.forget();
         Some(Advice::Rearrange { base: self.epoch, plan, reason })
     }

@@ -1,6 +1,6 @@
 //! The surveyed members and their partitions, in a form that is cheap to rearrange.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::chains::Chains;
 use super::search::Trail;
@@ -18,6 +18,8 @@ pub(super) struct Item {
     pub bytes: u64,
     /// The bin that really holds it.
     pub home: usize,
+    /// The bin that held it before the balancer first moved it.
+    pub origin: Option<usize>,
 }
 
 /// A member.
@@ -33,6 +35,8 @@ pub(super) struct Bin {
     /// The bytes that it would send, and receive.
     pub transfers: [u64; 2],
     pub vertices: Vec<usize>,
+    /// How many links it has to each other bin.
+    pub peers: BTreeMap<usize, i32>,
 }
 
 impl Bin {
@@ -46,6 +50,7 @@ impl Bin {
             long: 0,
             transfers: [0; 2],
             vertices: Vec::new(),
+            peers: BTreeMap::new(),
         }
     }
 
@@ -65,6 +70,9 @@ pub(super) struct Model {
     pub by_load: BTreeSet<(u64, usize)>,
     /// The load that the search tries to bring every bin under.
     pub ceiling: f64,
+    pub mean_load: f64,
+    /// The price of the cut links and peers that the moves so far have added.
+    pub border_added: f64,
     pub chains: Chains,
     pub iteration_before_ns: f64,
     pub trail: Trail,
@@ -80,6 +88,8 @@ impl Model {
             owners: items.iter().map(|item| item.home).collect(),
             by_load: (0..bins.len()).map(|bin| (0, bin)).collect(),
             ceiling: (mean * (1.0 + TOLERANCE)).max(chains.floor),
+            mean_load: mean,
+            border_added: 0.0,
             chains,
             iteration_before_ns: 0.0,
             trail: Trail::default(),
@@ -87,7 +97,14 @@ impl Model {
             items,
             bins,
         };
-        (0..model.items.len()).for_each(|vertex| model.put(vertex, model.owners[vertex]));
+        for vertex in 0..model.items.len() {
+            let bin = model.owners[vertex];
+            model.put(vertex, bin);
+            let peers = model.graph.neighbours(vertex).map(|other| model.owners[other]);
+            for peer in peers.filter(|&peer| peer != bin) {
+                *model.bins[bin].peers.entry(peer).or_default() += 1;
+            }
+        }
         model.iteration_before_ns = model.iteration_ns();
         model.spread_chains();
         model.trail.transfer_bytes = model.transfer_bytes();
@@ -99,19 +116,25 @@ impl Model {
         self.bins.iter().flat_map(|bin| bin.transfers).max().unwrap_or(0)
     }
 
-    /// The moves, and the members that they involve.
-    pub fn plan(&self) -> (Rearrangement, BTreeSet<MemberId>) {
-        let (mut moves, mut members) = (Vec::new(), BTreeSet::new());
-        for vertex in self.moved() {
-            let to = self.bins[self.owners[vertex]].member;
-            moves.push(Move { partition: self.graph.partitions[vertex], to });
-            members.extend([self.bins[self.items[vertex].home].member, to]);
-        }
-        (Rearrangement { moves, measured: true, ..Rearrangement::default() }, members)
+    pub fn plan(&self) -> Rearrangement {
+        let step = |vertex: usize| Move {
+            partition: self.graph.partitions[vertex],
+            to: self.bins[self.owners[vertex]].member,
+        };
+        let moves = self.moved().map(step).collect();
+        Rearrangement { moves, measured: true, ..Rearrangement::default() }
+    }
+
+    /// The share of each iteration that the moves should save.
+    pub fn gain(&self) -> f64 {
+        1.0 - self.iteration_ns() / self.iteration_before_ns - self.border_cost()
     }
 
     pub fn shift(&mut self, vertex: usize, to: usize) {
         let (item, from) = (self.items[vertex], self.owners[vertex]);
+        self.border_added += self.border_price(vertex, to);
+        self.count_links(vertex, from, -1);
+        self.count_links(vertex, to, 1);
         if from != item.home {
             self.bins[item.home].transfers[0] -= item.bytes;
             self.bins[from].transfers[1] -= item.bytes;

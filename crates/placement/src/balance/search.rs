@@ -3,9 +3,10 @@
 //! A trade gives a partition away, or swaps it for a cheaper one, which gets below the size of one
 //! partition. The partner is a neighbour or one of the idlest members anywhere: going straight there
 //! moves far less than passing load on from neighbour to neighbour. The price of a trade is the
-//! moves and cut links that it adds, so what goes to one partner tends to be one piece.
+//! moves, cut links and peers that it adds, so what goes to one partner tends to be one piece.
+//! Once the load is even, the borders of the members involved are tidied.
 
-use super::model::Model;
+use super::model::{Item, Model};
 
 /// How many of the idlest members are tried as partners, besides neighbours.
 const FAR_PARTNERS: usize = 4;
@@ -15,9 +16,12 @@ const SWAP_CHOICES: usize = 32;
 const SWAP_DIFFERENCE_MIN: f64 = 0.12;
 /// How many trades one call may weigh, so that the leader stays responsive: some milliseconds' worth.
 const EFFORT_MAX: usize = 3_000_000;
-/// The price of moving a partition, where cutting all of its links costs 4.
-const MOVE_PRICE: f64 = 1.0;
-const BASE_PRICE: f64 = 3.0;
+/// Added to the price of every trade, so that one large trade beats several small ones.
+const BASE_PRICE: f64 = 6.0;
+/// How much more load than the aim is put up with, for the sake of the first placement.
+const RETURN_TOLERANCE: f64 = 1.03;
+/// The most trades that tidying makes for each bin.
+const TIDYINGS_MAX: usize = 4;
 
 /// One half of a trade.
 #[derive(Clone, Copy)]
@@ -40,9 +44,14 @@ struct Trade {
 pub(super) struct Trail {
     /// The most that one bin has had to transfer.
     pub transfer_bytes: u64,
+    /// Whether a reason for earlier moves is known to have gone.
+    pub wants_returns: bool,
+    has_tried_returns: bool,
     best_ns: Option<f64>,
     /// The shifts that lead back there, the first one last.
     undo: Vec<(usize, usize)>,
+    /// Once the load is even: the highest load, and the bins that are yet to be tidied.
+    untidy: Option<(f64, Vec<usize>)>,
 }
 
 impl Model {
@@ -50,6 +59,23 @@ impl Model {
     /// counts as `ns_per_byte` in every iteration.
     pub fn search(&mut self, ns_per_byte: f64) -> bool {
         let mut effort = 0;
+        if self.trail.untidy.is_none() && !self.even_out(ns_per_byte, &mut effort) {
+            return false;
+        }
+        let (load_max, mut bins) = self.trail.untidy.take().unwrap_or_else(|| {
+            let involved = (0..self.bins.len()).filter(|&bin| self.bins[bin].transfers != [0; 2]);
+            let rounds = involved.collect::<Vec<_>>().repeat(TIDYINGS_MAX);
+            (self.bins.iter().map(|bin| bin.load).fold(0.0, f64::max), rounds)
+        });
+        while effort <= EFFORT_MAX {
+            let Some(bin) = bins.pop() else { return true };
+            self.tidy(bin, load_max, &mut effort);
+        }
+        self.trail.untidy = Some((load_max, bins));
+        false
+    }
+
+    fn even_out(&mut self, ns_per_byte: f64, effort: &mut usize) -> bool {
         while let Some(&(_, giver)) = self.by_load.last() {
             let total_ns = self.bins[giver].load + self.trail.transfer_bytes as f64 * ns_per_byte;
             if self.trail.best_ns.is_none_or(|best_ns| total_ns < best_ns) {
@@ -59,10 +85,14 @@ impl Model {
             if self.bins[giver].load <= self.ceiling * 1.002 {
                 break;
             }
-            if effort > EFFORT_MAX {
+            if *effort > EFFORT_MAX {
                 return false;
             }
-            match self.best_trade(giver, &mut effort) {
+            if !std::mem::replace(&mut self.trail.has_tried_returns, true) {
+                self.try_returns();
+                continue;
+            }
+            match self.best_trade(giver, effort) {
                 Some(Trade { partner, give, take, .. }) => {
                     self.step(give, partner);
                     take.into_iter().for_each(|take| self.step(take, giver));
@@ -71,10 +101,41 @@ impl Model {
                 None => self.ceiling = self.ceiling.midpoint(self.bins[giver].load),
             }
         }
+        self.go_back();
+        true
+    }
+
+    fn go_back(&mut self) {
         while let Some((vertex, to)) = self.trail.undo.pop() {
             self.shift(vertex, to);
         }
-        true
+        self.trail.transfer_bytes = self.transfer_bytes();
+    }
+
+    /// Undoes earlier moves, if that is wanted or is nearly all that it takes. Otherwise it would
+    /// only add to the stall.
+    fn try_returns(&mut self) {
+        while self.return_some() {}
+        let is_even = self.bins.iter().all(|bin| bin.load <= self.ceiling * RETURN_TOLERANCE);
+        if !is_even && !self.trail.wants_returns {
+            self.go_back();
+        }
+    }
+
+    /// Undoes earlier moves wherever there is room. Returns whether it found any.
+    fn return_some(&mut self) -> bool {
+        let steps = self.trail.undo.len();
+        for vertex in 0..self.items.len() {
+            let (Item { origin, ns, .. }, owner) = (self.items[vertex], self.owners[vertex]);
+            let Some(origin) = origin.filter(|&origin| origin != owner) else { continue };
+            let (from, to) = (&self.bins[owner], &self.bins[origin]);
+            let level = self.ceiling.min(from.load - from.burden(ns) / 2.0);
+            let has_room = to.load + to.burden(ns) / 2.0 <= level;
+            if has_room && self.suits(origin, vertex, None) {
+                self.step(vertex, origin);
+            }
+        }
+        self.trail.undo.len() > steps
     }
 
     fn step(&mut self, vertex: usize, to: usize) {
@@ -89,7 +150,7 @@ impl Model {
         let mut best: Option<Trade> = None;
         for partner in self.partners(giver) {
             let (gives, takes) = (self.legs(giver, partner), self.legs(partner, giver));
-            *effort += 8 * (gives.len() + takes.len());
+            *effort += 16 * (gives.len() + takes.len());
             for &give in gives.iter().take(SWAP_CHOICES) {
                 for take in takes.iter().copied().take(SWAP_CHOICES).map(Some).chain([None]) {
                     *effort += 1;
@@ -121,18 +182,11 @@ impl Model {
 
     /// What could go from one bin to another. The first [`SWAP_CHOICES`] are the cheapest.
     pub fn legs(&self, from: usize, to: usize) -> Vec<Leg> {
-        let leg = |&vertex: &usize| {
-            let toward =
-                |bin: usize| f64::from(u8::from(bin == from)) - f64::from(u8::from(bin == to));
-            let (mut cut, mut links) = (0.0, 0.0);
-            for other in self.graph.neighbours(vertex) {
-                (cut, links) = (cut + toward(self.owners[other]), links + 1.0);
-            }
-            let item = self.items[vertex];
-            let price = MOVE_PRICE * toward(item.home) + 4.0 * cut / f64::max(links, 4.0);
-            Leg { vertex, ns: item.ns, price }
+        let leg = |&vertex: &usize| Leg {
+            vertex,
+            ns: self.items[vertex].ns,
+            price: self.price(vertex, to),
         };
-
         let mut legs: Vec<_> = self.bins[from].vertices.iter().map(leg).collect();
         if legs.len() > SWAP_CHOICES {
             legs.sort_by(|a, b| (a.price, -a.ns).partial_cmp(&(b.price, -b.ns)).expect("finite"));

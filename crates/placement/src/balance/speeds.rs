@@ -24,6 +24,8 @@ pub(super) struct Speeds {
     beliefs: BTreeMap<MemberId, Belief>,
     /// Where each partition was at the last survey, and what it cost there.
     last_seen: BTreeMap<PartitionId, (MemberId, f64)>,
+    /// Whether a slow member has got faster since the last patch.
+    pub has_recovery: bool,
 }
 
 struct Belief {
@@ -35,6 +37,12 @@ impl Speeds {
     /// How many times longer than usual a task takes on `member`.
     pub fn slowness(&self, member: MemberId) -> f64 {
         self.beliefs.get(&member).map_or(1.0, |belief| belief.slowness)
+    }
+
+    /// Takes it that `member` has become slower by this factor, for good.
+    pub fn on_slowing(&mut self, now_ms: u64, member: MemberId, slowing: f64) {
+        let slowness = self.slowness(member) * slowing;
+        self.beliefs.insert(member, Belief { slowness, since_ms: now_ms });
     }
 
     /// A clause about the slowest member, if any is slow.
@@ -84,6 +92,7 @@ impl Speeds {
             if let Some(ratio) = own.map(|own| own / trend).filter(|&ratio| ratio < RECOVERY_RATIO)
             {
                 belief.slowness = (belief.slowness * ratio).max(1.0);
+                self.has_recovery = true;
             }
         }
         let mut ratios = BTreeMap::<_, Vec<_>>::new();

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_model::Structure;
+use stencil_model::{PartitionId, Structure};
 
 use super::model::{Bin, Item, Model};
-use super::{Cost, Reading, Speeds};
+use super::{Cost, Lore, Reading, Record};
 use crate::graph::{Graph, neighbours};
 use crate::{MemberId, Placement};
 
@@ -66,42 +66,72 @@ impl Survey {
         self.awaited.is_empty()
     }
 
-    /// Learns speeds from the answers, and sets up the search.
+    /// Learns from the answers, and sets up the search.
     pub fn model(
         self,
         now_ms: u64,
-        speeds: &mut Speeds,
+        lore: &mut Lore,
         placement: &Placement,
         structure: &Structure,
     ) -> (Reading, Model) {
         let members: Vec<_> = self.answers.keys().copied().collect();
+        let (items, mean_ns) = self.items(&members, &lore.record, placement);
+        let graph = Graph::new(structure, items.keys().copied().collect());
+        let mut items: Vec<_> = items.into_values().collect();
+
+        let slowness: Vec<_> = members.iter().map(|&m| lore.speeds.slowness(m)).collect();
+        let mut spells = lore.baseline.slowings(&graph, &items, &slowness);
+        for (&member, slowing) in members.iter().zip(&mut spells) {
+            if *slowing > 1.0 && !lore.episodes.may_pass(now_ms, member, *slowing) {
+                lore.speeds.on_slowing(now_ms, member, std::mem::replace(slowing, 1.0));
+            }
+        }
+        let worst = spells.iter().map(|slowing| 1.0 - 1.0 / slowing).fold(0.0, f64::max);
+        lore.is_waiting = worst > 0.0;
+        lore.record.on_spell(now_ms, worst);
+        let work_ns = |items: &[Item]| items.iter().map(|item| item.ns).sum::<f64>();
+        let mean_share = mean_ns / work_ns(&items).max(1.0);
+        items.iter_mut().for_each(|item| item.ns /= spells[item.home]);
+        let mean_ns = mean_share * work_ns(&items);
+
+        let speeds = &mut lore.speeds;
+        speeds.learn(now_ms, &graph, &items, &members, placement);
+        items.iter_mut().for_each(|item| item.ns /= speeds.slowness(members[item.home]));
+        lore.baseline.update(&graph, &items, |partition| placement.owner(partition).is_some());
+        let bins = members.iter().map(|&m| Bin::new(m, placement.capacity(m), speeds.slowness(m)));
+        let is_everyone = members.len() == placement.members.len();
+        let mut model =
+            Model::new(graph, items, bins.collect(), if is_everyone { 0.0 } else { mean_ns });
+        model.trail.wants_returns = speeds.has_recovery;
+        (self.reading, model)
+    }
+
+    /// The partitions with their times as measured, and the whole job's mean load.
+    fn items(
+        &self,
+        members: &[MemberId],
+        record: &Record,
+        placement: &Placement,
+    ) -> (BTreeMap<PartitionId, Item>, f64) {
         let (mut items, mut totals_ns) = (BTreeMap::new(), vec![0.0; members.len()]);
         for (home, (&member, costs)) in self.answers.iter().enumerate() {
             for cost in costs.iter().filter(|c| placement.owner(c.partition) == Some(member)) {
                 let (ns, bytes) = (cost.iteration_ns.max(1) as f64, cost.state_bytes);
-                items.insert(cost.partition, Item { ns, bytes, home });
+                let origin = record.origin(cost.partition);
+                let origin = origin.and_then(|origin| members.binary_search(&origin).ok());
+                items.insert(cost.partition, Item { ns, bytes, home, origin });
                 totals_ns[home] += ns;
             }
         }
-        let graph = Graph::new(structure, items.keys().copied().collect());
-        let mut items: Vec<_> = items.into_values().collect();
-        speeds.learn(now_ms, &graph, &items, &members, placement);
-
         // Reports and answers measure a member's total at different times, so a blend is steadier.
         let trust =
             self.reading.iterations as f64 / (self.reading.iterations as f64 + ANSWER_ITERATIONS);
         let reported = |m: MemberId| self.reading.loads[&m] * placement.capacity(m).weight() as f64;
         let all_reported: f64 = members.iter().map(|&member| reported(member)).sum();
         let mean_ns = totals_ns.iter().sum::<f64>() / all_reported.max(f64::MIN_POSITIVE);
-        for Item { ns, home, .. } in &mut items {
-            let steadied =
-                1.0 - trust + trust * reported(members[*home]) * mean_ns / totals_ns[*home];
-            *ns *= steadied / speeds.slowness(members[*home]);
+        for Item { ns, home, .. } in items.values_mut() {
+            *ns *= 1.0 - trust + trust * reported(members[*home]) * mean_ns / totals_ns[*home];
         }
-        let bins = members.iter().map(|&m| Bin::new(m, placement.capacity(m), speeds.slowness(m)));
-        let is_everyone = members.len() == placement.members.len();
-        let model =
-            Model::new(graph, items, bins.collect(), if is_everyone { 0.0 } else { mean_ns });
-        (self.reading, model)
+        (items, mean_ns)
     }
 }

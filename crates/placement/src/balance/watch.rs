@@ -22,6 +22,7 @@ pub(super) struct Watch {
     window: Option<Window>,
     /// The loads in the window before.
     previous: BTreeMap<MemberId, f64>,
+    previous_opened_ms: u64,
     /// A moving average, since a few members give a poor estimate.
     noise: Option<f64>,
 }
@@ -53,12 +54,18 @@ pub(super) struct Reading {
     pub iteration_ms: f64,
     /// How many iterations the later window covered.
     pub iterations: u64,
+    /// When the earlier window opened.
+    pub since_ms: u64,
 }
 
 impl Reading {
+    /// How far above the mean a load must be to stand out.
+    pub fn excess_min(&self) -> f64 {
+        EXCESS_ALLOWED + 2.0 * self.noise
+    }
+
     pub fn is_uneven(&self) -> bool {
-        self.peak > 1.0 + EXCESS_ALLOWED + 2.0 * self.noise
-            && self.peak * self.utilisation > 1.0 - IDLE_MAX
+        self.peak > 1.0 + self.excess_min() && self.peak * self.utilisation > 1.0 - IDLE_MAX
     }
 }
 
@@ -84,6 +91,7 @@ impl Watch {
         if elapsed_ms < window.length_ms || done < WINDOW_ITERATIONS_MIN {
             return None;
         }
+        let since_ms = std::mem::replace(&mut self.previous_opened_ms, window.opened_ms);
         let closed = self.loads(window, placement);
         self.open(
             now_ms,
@@ -98,7 +106,7 @@ impl Watch {
         let noise = *self.noise.insert(self.noise.map_or(noise, |old| 0.75 * old + 0.25 * noise));
         let peak = pairs().map(|(a, b)| a.min(*b)).fold(1.0, f64::max);
         let iteration_ms = elapsed_ms as f64 / done as f64;
-        Some(Reading { loads, peak, noise, utilisation, iteration_ms, iterations: done })
+        Some(Reading { loads, peak, noise, utilisation, iteration_ms, iterations: done, since_ms })
     }
 
     fn open(&mut self, opened_ms: u64, iterations: u64, length_ms: u64, placement: &Placement) {

@@ -23,6 +23,12 @@ pub struct Run {
     /// The most that a measurement is off by, as a share.
     pub noise: f64,
     pub slowness: BTreeMap<MemberId, f64>,
+    /// The share of the time in which each machine loses 10 to 40% of its CPU, for 5 to 60 s.
+    pub spell_share: f64,
+    /// Checkpoints take this share of every 10 s, and slow members by up to a fifth.
+    pub saving_share: f64,
+    /// The share of a member's time that each of its cut links takes.
+    pub link_cost: f64,
     pub partition_bytes: u64,
     pub iterations_left: Option<u64>,
     pub balancer: Option<Balancer>,
@@ -56,6 +62,9 @@ impl Run {
             drift: 0.0,
             noise: 0.02,
             slowness: BTreeMap::new(),
+            spell_share: 0.0,
+            saving_share: 0.0,
+            link_cost: 0.0,
             partition_bytes: 16 << 20,
             iterations_left: None,
             balancer: Some(Balancer::default()),
@@ -95,7 +104,19 @@ impl Run {
     }
 
     fn slowness(&self, member: MemberId) -> f64 {
-        self.slowness.get(&member).copied().unwrap_or(1.0)
+        let lasting = self.slowness.get(&member).copied().unwrap_or(1.0);
+        let saving =
+            if self.is_saving() { 0.2 * chance(member, self.now_ms / 1e4, 0) } else { 0.0 };
+        let at_ms = self.now_ms + 60e3 * chance(member, 0.0, 1);
+        let draw = |what| chance(member, at_ms / 60e3, what);
+        let is_spell =
+            draw(2) < self.spell_share * 60.0 / 32.5 && at_ms % 60e3 < 5e3 + 55e3 * draw(3);
+        let stolen = if is_spell { 0.1 + 0.3 * draw(4) } else { 0.0 };
+        lasting * (1.0 + saving) / (1.0 - stolen)
+    }
+
+    fn is_saving(&self) -> bool {
+        (self.now_ms / 1e4).fract() > 1.0 - self.saving_share
     }
 
     fn blur(&mut self) -> f64 {
@@ -110,7 +131,9 @@ impl Run {
             let costs = self.job.placement.partitions(member).iter().map(|&p| self.cost_ms(p));
             let (sum, most) = costs.fold((0.0, 0.0), |(sum, most), ms| (sum + ms, ms.max(most)));
             let slowness = self.slowness(member);
-            longest_ms = longest_ms.max(slowness * most.max(sum / 8.0));
+            let links = if self.link_cost > 0.0 { self.job.border(member) } else { 0 };
+            let sending = 1.0 + self.link_cost * links as f64;
+            longest_ms = longest_ms.max(slowness * most.max(sum * sending / 8.0));
             (work_ms, power) = (work_ms + sum, power + 8.0 / slowness);
             let busy_us = sum * slowness * self.blur() * 1e3 * GRANT_ITERATIONS as f64;
             *self.busy_us.entry(member).or_default() += busy_us;
@@ -129,7 +152,7 @@ impl Run {
     fn consult(&mut self) {
         let Some(mut balancer) = self.balancer.take() else { return };
         let (iterations, iterations_left) = (self.iterations, self.iterations_left);
-        let pace = Pace { iterations, iterations_left, settled: true };
+        let pace = Pace { iterations, iterations_left, settled: true, saving: self.is_saving() };
         match balancer.poll(self.now_ms as u64, pace, &self.job.placement, &self.job.structure) {
             None => {}
             Some(Advice::Measure(members)) => {
@@ -158,6 +181,13 @@ impl Run {
         };
         partitions.map(cost).collect()
     }
+}
+
+/// A fixed draw from 0 to 1 for a member, in a whole period.
+fn chance(member: MemberId, period: f64, what: u64) -> f64 {
+    let mix = |x: u64| (x ^ x >> 31).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    let key = (u64::from(member.0) << 32 | (period as u64) << 8 | what) + 1;
+    (mix(mix(mix(key))) >> 40) as f64 / f64::from(1 << 24)
 }
 
 /// How far `partition` is from a point of the unit square, whose columns wrap around.
