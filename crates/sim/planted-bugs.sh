@@ -9,8 +9,8 @@ copy=$CARGO_TARGET_DIR/planted
 
 no_stamp_check() {
     expected='read wrong inputs'
-    plant worker/src/engine/mod.rs 'if run.seat() == header.to' \
-        'if run.seat().job == header.to.job && run.seat().attempt >= header.to.attempt'
+    plant worker/src/engine/mod.rs 'run.seat() == header.to' \
+        'run.seat().job == header.to.job && run.seat().attempt >= header.to.attempt'
     plant worker/src/engine/run/mod.rs 'Stamp { attempt: to.attempt, epoch,' \
         'Stamp { attempt: self.seat().attempt, epoch: Default::default(),'
     plant worker/src/engine/run/unroll.rs 'attempt, epoch, tick: Tick {' \
