@@ -24,3 +24,4 @@ One file for each key design decision: the problem, the options with their numbe
 - [python-kernels.md](python-kernels.md): a process for each core on shared memory; yielding beats spinning and sleeping.
 - [native-kernels.md](native-kernels.md): calls that do not return on a mistake, so C and Fortran need no error handling.
 - [zarr-output.md](zarr-output.md): stage, settle, then publish; writes that need only be repeatable.
+- [latency.md](latency.md): halos between machines: merging packets within slack, task order, pinning, and the bound that latency sets.
