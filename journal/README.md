@@ -2,16 +2,16 @@
 
 One file for each key design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 
-- [authentication](authentication.md): two certificates, no host names, no clock; default curves made handshakes five times slower.
-- [halo-transport](halo-transport.md): what a halo frame costs against bare TCP, and why each direction has its own connection.
+- [authentication.md](authentication.md): two certificates, no host names, no clock; default curves made handshakes five times slower.
+- [halo-transport.md](halo-transport.md): what a halo frame costs against bare TCP, and why each direction has its own connection.
 - [tape.md](tape.md): a worker's share is a tape and a cursor for each partition, not a task graph.
 - [exact-sums.md](exact-sums.md): the integer accumulator, and an oracle that was wrong.
 - [first-placement.md](first-placement.md): strips and bisection beat a Hilbert curve; try several orders and keep the best.
 - [balancer.md](balancer.md): direct trades with the idlest workers beat diffusion and recutting a curve.
 - [replicated-log.md](replicated-log.md): a term of our own, one sync a commit, and elections that stalled on slow disks.
 - [old-disks.md](old-disks.md): why every restarted controller is treated as an old copy, and when that makes a cluster wait.
-- [checkpoint-io](checkpoint-io.md): direct I/O against the page cache; the lowest priority starves checkpoints.
-- [checkpoint-copies](checkpoint-copies.md): copysets on a ring, deletion that is safe from a deposed leader, and restart files.
+- [checkpoint-io.md](checkpoint-io.md): direct I/O against the page cache; the lowest priority starves checkpoints.
+- [checkpoint-copies.md](checkpoint-copies.md): copysets on a ring, deletion that is safe from a deposed leader, and restart files.
 - [client.md](client.md): a statement stream that never depends on timing; dial every controller but ask one; reading a lagged reduction costs messages, not time.
 - [grants.md](grants.md): grants are sized by count and run ahead by time; what the controller costs at 1,200 and 12,000 workers.
 - [recovery.md](recovery.md): a clock that stops with the leader, no stored verdicts, and whom to quarantine.

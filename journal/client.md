@@ -16,7 +16,7 @@ Three shortcuts look harmless, and were rejected on paper for that reason:
 | Share one arg between equal literals | A step whose `dt` happens to equal another parameter gets another body, and misses its template |
 
 So every use of a scalar takes the next arg. An iteration of four launches costs the driver 1.8 us, checked,
-queued and encoded, with 40, 24,000 or 2,400,000 partitions (real, one run each; `examples/issue_cost.rs`).
+queued and encoded, with 40, 24,000 or 2,400,000 partitions (real, one run each; `crates/client/examples/issue_cost.rs`).
 
 **Loop-carried scalars.** The statements have registers that can be set again, but a `Value` that changed
 under its holder would be a trap. So values are snapshots, and a `Variable` gets a register only when a loop
