@@ -52,6 +52,10 @@ chromium:
 	@command -v chromium >/dev/null || command -v chromium-browser >/dev/null || \
 		{ apt-get update -q && apt-get install -qy chromium; } || { echo "Install Chromium first"; exit 1; }
 
+# Needs a nightly toolchain and cargo-fuzz. `test` runs the same targets on fewer inputs.
+fuzz: toolchain
+	fuzz/run.sh 600
+
 # Plants five bugs in a copy of the tree, and shows that the simulator finds each.
 test-planted: toolchain
 	crates/sim/planted-bugs.sh

@@ -12,6 +12,8 @@
 mod copysets;
 mod disk;
 pub mod export;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod inventory;
 mod manifest;
 pub mod pack;

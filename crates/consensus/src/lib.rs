@@ -13,6 +13,8 @@
 mod admission;
 mod config;
 mod error;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod log;
 mod machine;
 mod member;

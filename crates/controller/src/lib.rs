@@ -12,10 +12,13 @@ mod controller;
 mod leader;
 mod server;
 pub mod state;
-#[cfg(test)]
+#[cfg(any(test, fuzzing))]
+#[cfg_attr(fuzzing, allow(unused))]
 mod tests;
 
 pub use action::{Action, ConnId, Now, Outgoing, Ticket};
 pub use controller::{Controller, TICK_MS};
 pub use server::{Config, ServeError, serve};
 pub use state::{AttemptOp, Command, State};
+#[cfg(fuzzing)]
+pub use tests::fuzzing;

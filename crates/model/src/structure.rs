@@ -112,6 +112,29 @@ impl Structure {
         }
     }
 
+    /// Whether checked changes could have made it. One that was decoded from outside may be anything.
+    pub fn is_sound(&self) -> bool {
+        let Schema { fields, topologies, kernels, code } = self.schema.clone();
+        let declarations = (topologies.into_iter().map(Declaration::Topology))
+            .chain(fields.into_iter().map(Declaration::Field))
+            .chain(code.into_values().map(Declaration::Code))
+            .chain(kernels.into_iter().map(Declaration::Kernel));
+        let sent = self.graph_links.iter().filter(|(_, link)| link.sends);
+        let add_edges =
+            sent.map(|(&(from, topology, to), _)| Edge { topology, from, to }).collect();
+        let edit =
+            Edit { add: self.partitions.iter().copied().collect(), add_edges, ..Edit::default() };
+        let sets = self.sets.iter().cloned().map(Change::Set);
+        let mut rebuilt = Self::default();
+        for change in declarations.map(Change::Declare).chain(sets).chain([Change::Edit(edit)]) {
+            if rebuilt.check_change(&change).is_err() {
+                return false;
+            }
+            rebuilt.apply(&change);
+        }
+        rebuilt == *self
+    }
+
     fn remove(&mut self, partition: PartitionId) {
         for topology in self.topologies() {
             for Link { neighbour, .. } in self.links(partition, topology) {
@@ -134,5 +157,42 @@ impl Structure {
         if *link == idle {
             self.graph_links.remove(&key);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn edits_leave_it_sound_and_a_dangling_link_does_not() {
+        let edge = |(from, to)| Edge {
+            topology: TopologyId(0),
+            from: PartitionId(from),
+            to: PartitionId(to),
+        };
+        let add_edges = [(0, 1), (1, 0), (1, 1), (1, 2), (3, 2), (0, 3)].map(edge).into();
+        let mut structure = Structure::default();
+        for change in [
+            Change::Declare(Declaration::Topology(Topology::Graph)),
+            Change::Declare(Declaration::Code("code".into())),
+            Change::Edit(Edit {
+                add: (0..4).map(PartitionId).collect(),
+                add_edges,
+                ..Edit::default()
+            }),
+            Change::Set([PartitionId(2)].into()),
+            Change::Edit(Edit {
+                remove: vec![PartitionId(2)],
+                remove_edges: vec![edge((0, 1))],
+                ..Edit::default()
+            }),
+        ] {
+            structure.check_change(&change).unwrap();
+            structure.apply(&change);
+            assert!(structure.is_sound());
+        }
+        structure.partitions.remove(&PartitionId(3));
+        assert!(!structure.is_sound());
     }
 }

@@ -20,6 +20,8 @@ mod access;
 mod connection;
 mod error;
 mod frame;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod greeting;
 mod halves;
 mod handshake;

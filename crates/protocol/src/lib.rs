@@ -5,6 +5,8 @@
 
 pub mod client;
 mod core_time;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod ids;
 pub mod node;
 pub mod peer;

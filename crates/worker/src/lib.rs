@@ -6,5 +6,7 @@
 mod engine;
 mod runtime;
 
+#[cfg(any(test, fuzzing))]
+pub use engine::fuzzing;
 pub use engine::{Action, Core, Engine, ShardData};
 pub use runtime::{Config, StartError, TaskObserver, serve};

@@ -26,7 +26,7 @@ use crate::StoreError;
 const NICENESS: i32 = 5;
 
 #[derive(Debug, Serialize, Deserialize)]
-enum Request {
+pub(crate) enum Request {
     /// These packs follow. The store gives its [`Verdict`] once they are synced.
     Put(Vec<PackId>),
     /// The store gives its [`Verdict`], and then a pack of these partitions, or else of all. It

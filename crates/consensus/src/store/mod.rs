@@ -3,7 +3,7 @@
 mod disk;
 mod folder;
 mod log;
-mod snapshots;
+pub(crate) mod snapshots;
 
 use std::path::Path;
 use std::sync::Arc;

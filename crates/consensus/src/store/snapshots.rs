@@ -67,13 +67,13 @@ impl Snapshots {
     }
 }
 
-fn checksum(parts: &[&[u8]]) -> [u8; 8] {
+pub(crate) fn checksum(parts: &[&[u8]]) -> [u8; 8] {
     let mut hash = Xxh3::new();
     parts.iter().for_each(|part| hash.update(part));
     hash.digest().to_le_bytes()
 }
 
-fn decode(file: Bytes) -> Option<Snapshot> {
+pub(crate) fn decode(file: Bytes) -> Option<Snapshot> {
     let (body, sum) = file.split_last_chunk()?;
     if *sum != checksum(&[body]) {
         return None;

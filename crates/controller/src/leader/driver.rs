@@ -202,7 +202,8 @@ impl Conductor {
             }
             FromDriver::Fail(why) => {
                 self.log_statements(scene);
-                scene.out.propose_for_job(scene.job, JobOp::Fail(Failure::Driver(why)));
+                let failure = Failure::Driver(super::limits::shorten(why));
+                scene.out.propose_for_job(scene.job, JobOp::Fail(failure));
             }
             FromDriver::Count => {
                 let traffic = self.traffic(scene.job, scene.out);

@@ -14,6 +14,7 @@ mod guests;
 mod health;
 mod hosting;
 mod ledger;
+mod limits;
 mod links;
 mod output;
 mod pace;

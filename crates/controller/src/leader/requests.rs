@@ -47,6 +47,9 @@ impl Leader {
             self.requests.forget(conn);
             return self.out.close(conn);
         }
+        if let Err(refusal) = super::limits::check(&request) {
+            return self.answer(conn, Reply::Refused(refusal));
+        }
         self.requests.confirming.insert(conn, request);
         self.out.actions.push_back(Action::Confirm(self.out.term, Ticket(conn.0)));
     }

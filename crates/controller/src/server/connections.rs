@@ -1,17 +1,22 @@
 //! The connections of clients, workers and nodes.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use stencil_net::{Connection, Error, Frame, Outbox, Receiver, Role, Service};
 use stencil_protocol::client::Request;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::turn::Input;
 use crate::ConnId;
 
 /// A peer that is this far behind is cut off. A fetched field may be in a driver's all at once.
 const BACKLOG_BYTES_MAX: usize = 4 << 30;
+/// Twice the jobs that may be live. Any more could use up the files that workers need.
+const CLIENTS_MAX: usize = 8192;
+/// Clients' frames wait in their sockets while the controller has this much of them yet to take.
+const UNTAKEN_BYTES_MAX: usize = 256 << 20;
 /// How long a peer is given to read the last words before its connection is reset.
 const LINGER: Duration = Duration::from_secs(5);
 
@@ -40,26 +45,34 @@ pub(super) struct Connections {
     open: HashMap<ConnId, Open>,
     next: ConnId,
     inputs: mpsc::Sender<Input>,
+    places: Arc<Semaphore>,
+    room: Arc<Semaphore>,
 }
 
 impl Connections {
     pub fn new(inputs: mpsc::Sender<Input>) -> Self {
-        Self { open: HashMap::new(), next: ConnId(0), inputs }
+        let [places, room] = [CLIENTS_MAX, UNTAKEN_BYTES_MAX].map(Semaphore::new).map(Arc::new);
+        Self { open: HashMap::new(), next: ConnId(0), inputs, places, room }
     }
 
     pub fn add(&mut self, connection: Connection) {
         let (conn, service, peer) = (self.next, connection.service(), connection.peer_addr());
         self.next = conn.next();
         let role = connection.role();
+        let place = (role == Role::Client).then(|| self.places.clone().try_acquire_owned());
+        let Ok(place) = place.transpose() else {
+            return tracing::warn!(%peer, "turned a client away, since {CLIENTS_MAX} are connected");
+        };
         let (sender, mut receiver) = connection.split();
         let (mode, mut modes) = watch::channel(Mode::default());
         self.open.insert(conn, Open { outbox: Outbox::spawn(sender, BACKLOG_BYTES_MAX), mode });
-        let inputs = self.inputs.clone();
+        let (inputs, room) = (self.inputs.clone(), self.room.clone());
         tokio::spawn(async move {
+            let _place = place;
             let mut dropped = modes.clone();
             let hung_up = tokio::select! {
                 biased;
-                outcome = read(conn, service, role, &mut receiver, &mut modes, &inputs) => {
+                outcome = read(conn, service, role, &mut receiver, &mut modes, &inputs, &room) => {
                     match outcome {
                         Ok(()) | Err(Error::Closed | Error::Io(_)) => {}
                         Err(error) => tracing::warn!(%peer, %error, "dropping a connection"),
@@ -103,6 +116,7 @@ async fn read(
     receiver: &mut Receiver,
     modes: &mut watch::Receiver<Mode>,
     inputs: &mpsc::Sender<Input>,
+    room: &Arc<Semaphore>,
 ) -> Result<(), Error> {
     loop {
         let input = match service {
@@ -111,13 +125,15 @@ async fn read(
             Service::Driver => {
                 modes.wait_for(|mode| !mode.throttled).await.ok();
                 let frame = receiver.recv_bytes().await?;
+                let bytes = frame.len().min(UNTAKEN_BYTES_MAX) as u32;
+                let Ok(held) = room.clone().acquire_many_owned(bytes).await else { return Ok(()) };
                 match modes.borrow().is_driver {
-                    true => Input::Driver(conn, Frame::decode(&frame)?),
+                    true => Input::Driver(conn, Frame::decode(&frame)?, held),
                     false => match Frame::decode(&frame)? {
                         Request::ReplaceController(old, new) if role == Role::Cluster => {
                             Input::Replace(conn, old, new)
                         }
-                        request => Input::Request(conn, Box::new(request)),
+                        request => Input::Request(conn, Box::new(request), held),
                     },
                 }
             }

@@ -6,6 +6,7 @@ use stencil_protocol::Term;
 use stencil_protocol::client::{FromDriver, Reply, Request, ToDriver};
 use stencil_protocol::node::FromNode;
 use stencil_protocol::worker::FromWorker;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::ServeError;
 use super::connections::Order;
@@ -14,8 +15,9 @@ use crate::{Action, ConnId, Controller, Now, Outgoing, Ticket};
 pub(super) enum Input {
     Log(Update),
     Confirmed(Term, Ticket, bool),
-    Request(ConnId, Box<Request>),
-    Driver(ConnId, FromDriver),
+    /// With the room that it takes up.
+    Request(ConnId, Box<Request>, OwnedSemaphorePermit),
+    Driver(ConnId, FromDriver, OwnedSemaphorePermit),
     Worker(ConnId, FromWorker),
     Node(ConnId, FromNode),
     Closed(ConnId),
@@ -42,8 +44,8 @@ pub(super) fn take(
         match input {
             Input::Log(update) => apply(controller, update)?,
             Input::Confirmed(term, ticket, held) => controller.on_confirmed(term, ticket, held),
-            Input::Request(conn, request) => controller.on_request(conn, *request),
-            Input::Driver(conn, message) => controller.on_driver(conn, message),
+            Input::Request(conn, request, _room) => controller.on_request(conn, *request),
+            Input::Driver(conn, message, _room) => controller.on_driver(conn, message),
             Input::Worker(conn, message) => controller.on_worker(conn, message),
             Input::Node(conn, message) => controller.on_node(conn, message),
             Input::Closed(conn) => controller.on_closed(conn),

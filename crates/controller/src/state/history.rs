@@ -95,7 +95,11 @@ impl History {
     /// `None` if the summary does not add up.
     pub fn from_summary(summary: Summary) -> Option<Self> {
         let Summary { mark, structure, unchanged_from, values, hashes, fetched } = summary;
-        if (values.len(), hashes.len()) != (mark.value.index(), mark.statement.index()) {
+        let counts_fit = mark.iteration.0 <= mark.blocks
+            && mark.blocks <= mark.statement.0
+            && mark.bytes < u64::MAX / 2
+            && (values.len(), hashes.len()) == (mark.value.index(), mark.statement.index());
+        if !counts_fit || !structure.is_sound() {
             return None;
         }
         let mut history = Self { base: mark, head: mark, unchanged_from, ..Self::default() };

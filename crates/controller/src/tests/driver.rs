@@ -27,6 +27,10 @@ pub struct Driver {
 impl Driver {
     /// Opens a job, and declares a grid of this many rows of four tiles.
     pub fn open(world: &mut World, spec: JobSpec, rows: u32) -> Self {
+        Self::start(world, spec, rows, false)
+    }
+
+    pub fn start(world: &mut World, spec: JobSpec, rows: u32, is_deaf: bool) -> Self {
         let mut driver = Self {
             conn: ConnId(0),
             key: RetryKey(world.fresh().into()),
@@ -40,7 +44,7 @@ impl Driver {
             notices: Vec::new(),
             refusal: None,
             outcome: None,
-            is_deaf: false,
+            is_deaf,
         };
         driver.connect(world);
         driver

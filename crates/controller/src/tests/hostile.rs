@@ -107,3 +107,13 @@ fn no_message_that_can_be_decoded_causes_a_panic() {
         world.fail_over();
     }
 }
+
+#[test]
+fn huge_texts_are_not_remembered() {
+    let (mut world, mut driver) = running(3, |_| {});
+    let huge = "é".repeat(1 << 20);
+    assert!(world.order(|key| Request::Cancel(key, huge.clone())).is_err());
+    assert!(world.order(|key| Request::Move(key, huge.clone(), Moves::Count(1))).is_err());
+    driver.say(&mut world, FromDriver::Fail(huge));
+    assert!(postcard::to_stdvec(&world.controller.snapshot()).unwrap().len() < 1 << 20);
+}

@@ -2,6 +2,7 @@
 
 mod driver;
 mod faults;
+pub mod fuzzing;
 mod hostile;
 mod jobs;
 mod machine;

@@ -116,6 +116,14 @@ impl World {
         }
     }
 
+    /// Has both replicas apply a command as if an earlier leader had logged it.
+    pub fn apply_unproposed(&mut self, command: Command) {
+        self.follower.on_apply(command.clone());
+        self.controller.on_following(None);
+        self.controller.on_apply(command);
+        self.fail_over();
+    }
+
     pub fn send(&mut self, request: Request) -> ConnId {
         let conn = ConnId(self.fresh());
         self.clients.insert(conn, Default::default());

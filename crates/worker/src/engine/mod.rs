@@ -3,6 +3,8 @@
 mod context;
 mod core;
 mod frame;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod handover;
 mod hosting;
 mod inbox;

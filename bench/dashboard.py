@@ -1,0 +1,72 @@
+#!/usr/bin/env python3
+"""Measures what a watched dashboard costs a job, in pairs of runs on one cluster.
+
+    bench/dashboard.py STENCIL CLUSTER PAIRS BENCH_OPTIONS...
+
+A watcher asks what the page asks, as often. It prints one line of JSON for each run.
+"""
+
+import contextlib
+import json
+import subprocess
+import sys
+import threading
+import urllib.request
+
+
+def watch(url, name, stop, sizes):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    def get(path):
+        with opener.open(f"{url}api/{path}?name={name}") as response:
+            body = response.read()
+        sizes.append(len(body))
+        return json.loads(body)
+
+    version = None
+    while not stop.wait(1):
+        if any(job["name"] == name for job in get("cluster")["jobs"]):
+            if get("job").get("map") != version:
+                version = get("map")["version"]
+
+
+@contextlib.contextmanager
+def watcher(url, name, sizes):
+    stop = threading.Event()
+    thread = threading.Thread(target=watch, args=(url, name, stop, sizes))
+    thread.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        thread.join()
+
+
+def main(stencil, cluster, pairs, *options):
+    common = ["--cluster", cluster, "--json"]
+    serve = [stencil, "dashboard", "--listen", "127.0.0.1:0", *common]
+    with subprocess.Popen(serve, stdout=subprocess.PIPE) as dashboard:
+        try:
+            url = json.loads(dashboard.stdout.readline())["url"]
+            for run in range(2 * int(pairs)):
+                # Off, on, on, off: a drift in the host's load then cancels.
+                watched, name, sizes = run % 4 in (1, 2), f"run{run}", []
+                with watcher(url, name, sizes) if watched else contextlib.nullcontext():
+                    command = [stencil, "bench", *options, "--name", name, *common]
+                    report = json.loads(subprocess.check_output(command))
+                kept = [
+                    "label",
+                    "partitions",
+                    "cores",
+                    "timed_wall_s",
+                    "tasks_per_s",
+                    "leader_cpu_s",
+                ]
+                row = {"watched": watched, **{key: report[key] for key in kept}}
+                print(json.dumps(row | {"page_bytes": sum(sizes)}), flush=True)
+        finally:
+            dashboard.kill()
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

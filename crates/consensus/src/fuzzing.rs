@@ -1,0 +1,41 @@
+//! Fuzz targets. None may panic, whatever its input.
+
+use openraft::raft::{SnapshotResponse, StreamAppendResult, VoteResponse};
+use serde::de::DeserializeOwned;
+
+use crate::admission::Report;
+use crate::rpc::{Joined, Request};
+use crate::store::{Identity, snapshots};
+use crate::types::{Entry, LogId, Types, Vote};
+
+const DECODERS: [fn(&[u8]); 11] = [
+    decode::<Request>,
+    decode::<Report>,
+    decode::<Joined>,
+    decode::<StreamAppendResult<Types>>,
+    decode::<VoteResponse<Types>>,
+    decode::<SnapshotResponse<Types>>,
+    decode::<Entry>,
+    decode::<Identity>,
+    decode::<LogId>,
+    decode::<Vote>,
+    |body| drop(snapshots::decode([body, &snapshots::checksum(&[body])].concat().into())),
+];
+
+/// What members send or store, of the kind that the first byte gives.
+pub fn raft(input: &[u8]) {
+    if let Some((&kind, bytes)) = input.split_first() {
+        DECODERS[usize::from(kind) % DECODERS.len()](bytes);
+    }
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) {
+    drop(postcard::from_bytes::<T>(bytes));
+}
+
+#[test]
+fn damaged_records_cause_no_panic() {
+    let kinds = (0..DECODERS.len() as u8).flat_map(|kind| (0..4).map(move |tag| [kind, tag]));
+    let seeds = kinds.flat_map(|head| [0, 1].map(|fill| [&head[..], &[fill; 64]].concat()));
+    stencil_mangle::check("raft", raft, &seeds.collect::<Vec<_>>(), 20_000);
+}

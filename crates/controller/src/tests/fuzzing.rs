@@ -1,0 +1,196 @@
+//! Fuzz targets. None may panic, whatever its input: a command that made the state machine panic
+//! would stop every controller, and again at each restart.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stencil_model::Statement;
+use stencil_protocol::client::{FromDriver, JobSpec, Request, RetryKey};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Driver, World, spec};
+use crate::{Command, State};
+
+const STEPS_MAX: usize = 24;
+const MACHINES: usize = 4;
+
+/// Something that a client does, or that befalls the cluster meanwhile.
+#[derive(Serialize, Deserialize)]
+enum Step {
+    Ask(Box<Request>),
+    /// The next statements of the job that is open.
+    Issue(Vec<Statement>),
+    Say(FromDriver),
+    /// Sound iterations.
+    Iterate(u8),
+    /// Resume from an export whose marker is this, with a forged checksum.
+    Resume(Bytes),
+    KillWorker(u8),
+    FailOver,
+}
+
+/// A job's spec, and what is then done with a client's credentials. Two replicas must agree.
+pub fn client(input: &[u8]) {
+    let Ok((opened, steps)) = postcard::from_bytes::<(JobSpec, Vec<Step>)>(input) else { return };
+    let mut world = World::new(MACHINES);
+    let mut driver = Driver::start(&mut world, opened, 2, true);
+    for step in steps.into_iter().take(STEPS_MAX) {
+        take(step, &mut world, &mut driver);
+        world.run(60);
+    }
+    world.send(Request::Status);
+    world.fail_over();
+}
+
+/// A log entry or a snapshot. Controllers trust each other, so these are only decoded.
+pub fn log(input: &[u8]) {
+    drop(postcard::from_bytes::<Command>(input));
+    drop(postcard::from_bytes::<State>(input));
+}
+
+fn take(step: Step, world: &mut World, driver: &mut Driver) {
+    match step {
+        Step::Ask(request) => drop(world.send(*request)),
+        Step::Issue(statements) => driver.issue(world, statements),
+        Step::Say(message) => driver.say(world, message),
+        Step::Iterate(count) => driver.iterate(world, u64::from(count % 16)),
+        Step::Resume(body) => {
+            let marker = [&body[..], &xxh3_64(&body).to_le_bytes()].concat().into();
+            let key = RetryKey(world.fresh().into());
+            world.send(Request::Resume(key, spec("resumed"), "/export".into(), marker));
+            world.import_everything();
+            *driver = Driver::start(world, spec("resumed"), 2, true);
+        }
+        Step::KillWorker(machine) => world.kill_worker(usize::from(machine) % MACHINES, Vec::new()),
+        Step::FailOver => {
+            world.fail_over();
+            driver.progress.accepted = driver.next();
+            driver.connect(world);
+        }
+    }
+}
+
+impl World {
+    /// Pretends that the nodes have read every export that a job waits for.
+    fn import_everything(&mut self) {
+        let state = self.controller.snapshot();
+        for job in state.live.values().filter(|job| job.restarts.is_importing) {
+            for pack in job.manifest.saved_packs().take(64) {
+                (0..3).for_each(|machine| self.store_pack(machine, pack));
+            }
+            let op = crate::state::Op::Job(job.id, crate::state::JobOp::Imported(Vec::new()));
+            self.apply_unproposed(Command { time_ms: self.now_ms, op });
+        }
+    }
+}
+
+#[cfg(test)]
+mod seeded {
+    use stencil_model::*;
+    use stencil_protocol::client::{Exporting, Moves};
+    use stencil_protocol::watch::Window;
+
+    use super::super::fixtures;
+    use super::*;
+
+    fn hasty() -> JobSpec {
+        JobSpec { checkpoint_every_ms: Some(100), ..spec("job") }
+    }
+
+    /// A graph, a tiled field and a set.
+    fn everything() -> Vec<Statement> {
+        let all = statements();
+        [&all[0][..], &all[2][..1], &all[4][..1]].concat()
+    }
+
+    fn saved_state() -> State {
+        let mut world = World::new(MACHINES);
+        let mut driver = Driver::open(&mut world, hasty(), 2);
+        driver.issue(&mut world, everything());
+        driver.run(&mut world, 40);
+        world.run(500);
+        world.controller.snapshot()
+    }
+
+    fn requests() -> Vec<Request> {
+        let name = || "job".to_owned();
+        let driver = stencil_protocol::node::Driver { files: Vec::new(), command: vec![name()] };
+        vec![
+            Request::Move(RetryKey(101), name(), Moves::Count(2)),
+            Request::Move(RetryKey(102), name(), Moves::Named(vec![PartitionId(1)], None)),
+            Request::Drain(RetryKey(103), fixtures::machine_name(1), true),
+            Request::Export(RetryKey(104), name(), "/export".into(), Exporting::Every(50)),
+            Request::Submit(RetryKey(105), spec("other"), driver),
+            Request::Open(RetryKey(106), hasty()),
+            Request::Cancel(RetryKey(107), name()),
+            Request::Retry(RetryKey(108), name()),
+            Request::Events { name: name(), from: 1, follow: true },
+            Request::Survey(name(), None),
+            Request::Trace(name(), Window::default(), Vec::new()),
+            Request::Why(name()),
+            Request::Logs(name(), 0),
+        ]
+    }
+
+    fn statements() -> Vec<Vec<Statement>> {
+        let declare = |declaration| Statement::Change(Change::Declare(declaration));
+        let field = |layout| declare(Declaration::Field(Field { name: "v".into(), layout }));
+        let edit = |edit| Statement::Change(Change::Edit(edit));
+        let edge = Edge { topology: TopologyId(1), from: PartitionId(1), to: PartitionId(9) };
+        let grow = Edit { add: vec![PartitionId(9)], add_edges: vec![edge], ..Edit::default() };
+        let upload = Statement::Upload(FieldId(1), vec![(PartitionId(1), vec![0; 4].into())]);
+        let tiled = Layout::Tiled { dtype: Dtype::U8, grid: TopologyId(0), shape: vec![4, 8] };
+        let mut looping = fixtures::iteration(0);
+        if let Statement::Block(block) = &mut looping {
+            let done = Operand::Register(Register(0));
+            block.body.ops.insert(0, Op::Repeat);
+            block.body.ops.push(Op::Until(Until { done, rounds_max: 3 }));
+        }
+        vec![
+            vec![declare(Declaration::Topology(Topology::Graph)), edit(grow)],
+            vec![edit(Edit { remove: vec![PartitionId(2)], ..Edit::default() })],
+            vec![field(tiled), upload.clone()],
+            vec![field(Layout::Array { dtype: Dtype::U8, shape: vec![4] }), upload],
+            vec![Statement::Change(Change::Set([PartitionId(1)].into())), fixtures::iteration(0)],
+            vec![looping],
+            fixtures::preamble(3, 3).into_iter().take(1).collect(),
+            vec![Statement::Finish],
+        ]
+    }
+
+    #[test]
+    fn no_client_can_cause_a_panic() {
+        let others = [
+            Step::Say(FromDriver::Fetch(StatementId(9), FieldId(0), Some(vec![PartitionId(1)]))),
+            Step::Say(FromDriver::Watch(ValueId(1))),
+            Step::Say(FromDriver::Fail("why".into())),
+        ];
+        let asks = requests().into_iter().map(|request| Step::Ask(Box::new(request)));
+        let steps = asks.chain(statements().into_iter().map(Step::Issue)).chain(others);
+        let seed = |step| {
+            let after = [Step::Iterate(3), Step::KillWorker(1), Step::FailOver, Step::Iterate(3)];
+            let steps: Vec<_> = [Step::Iterate(5), step].into_iter().chain(after).collect();
+            postcard::to_stdvec(&(hasty(), steps)).unwrap()
+        };
+        stencil_mangle::check("client", client, &steps.map(seed).collect::<Vec<_>>(), 10_000);
+    }
+
+    #[test]
+    fn no_forged_export_can_cause_a_panic() {
+        let marker = saved_state().live.values().next().unwrap().marker().unwrap().encode();
+        let mut steps =
+            vec![Step::Resume(marker.slice(..marker.len() - 8)), Step::Issue(everything())];
+        steps.extend([Step::Iterate(9), Step::Issue(statements().swap_remove(1))]);
+        steps.extend([Step::KillWorker(1), Step::Iterate(3), Step::Iterate(3)]);
+        steps.insert(0, Step::Ask(Box::new(Request::Cancel(RetryKey(100), "job".into()))));
+        let seed = postcard::to_stdvec(&(hasty(), steps)).unwrap();
+        stencil_mangle::check("client", client, &[seed], 10_000);
+    }
+
+    #[test]
+    fn a_damaged_log_causes_no_panic() {
+        let op = crate::state::JobOp::Issue(RetryKey(1), StatementId(0), statements().concat());
+        let command = Command { time_ms: 1, op: crate::state::Op::Job(<_>::default(), op) };
+        let seeds = [postcard::to_stdvec(&saved_state()), postcard::to_stdvec(&command)];
+        stencil_mangle::check("log", log, &seeds.map(Result::unwrap), 3000);
+    }
+}
