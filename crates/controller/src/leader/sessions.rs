@@ -54,7 +54,10 @@ impl Leader {
                         iteration_ns: load.iteration_ns.min(MEASURE_MAX),
                         state_bytes: load.state_bytes.min(MEASURE_MAX),
                     });
-                    job.view.balancer.on_loads(seat.member, costs.collect());
+                    if let Some(member) = scene.job.crew.get(seat.member) {
+                        let machine = &member.info.name.machine.0;
+                        job.view.balancer.on_loads(seat.member, machine, costs.collect());
+                    }
                 }
                 FromWorker::Mended(_, answer) => job.on_mended(scene, seat.member, answer),
                 FromWorker::Hello(_) | FromWorker::Waits(..) | FromWorker::Traced(..) => {}

@@ -15,6 +15,8 @@ const RETURN_BONUS: f64 = 1.0;
 const PEER_PRICE: f64 = 4.0;
 /// The price of a cut link. A partition's links count as four, if it has more.
 const LINK_PRICE: f64 = 2.0;
+/// Links and peers within one machine need no network.
+const SAME_MACHINE_SHARE: f64 = 0.25;
 /// A link whose mean task takes over this share of an iteration has little time to be late,
 const TIGHT_SHARE: f64 = 0.4;
 /// and its price rises by this much for each further share.
@@ -57,21 +59,29 @@ impl Model {
         let owners = || self.graph.neighbours(vertex).map(|other| self.owners[other]);
         let links_to = |bin| owners().filter(|&owner| owner == bin).count() as i32;
         let links = |a: usize, b| self.bins[a].peers.get(&b).copied().unwrap_or(0);
-        let (mut cut, mut peers) = (0.0, 0);
+        let (mut cut, mut peers) = (0.0, 0.0);
         for (index, other) in self.graph.neighbours(vertex).enumerate() {
-            match self.owners[other] {
-                owner if owner == from => cut += self.link_price(vertex, other),
-                owner if owner == to => cut -= self.link_price(vertex, other),
-                third if owners().take(index).all(|earlier| earlier != third) => {
-                    peers += i32::from(links(to, third) == 0);
-                    peers -= i32::from(links(from, third) == links_to(third));
-                }
-                _ => {}
+            let owner = self.owners[other];
+            let (before, after) = (self.distance(from, owner), self.distance(to, owner));
+            cut += (after - before) * self.link_price(vertex, other);
+            if owner != from && owner != to && owners().take(index).all(|seen| seen != owner) {
+                peers += if links(to, owner) == 0 { after } else { 0.0 };
+                peers -= if links(from, owner) == links_to(owner) { before } else { 0.0 };
             }
         }
         let between = links(from, to);
-        peers += i32::from(between + links_to(from) > links_to(to)) - i32::from(between > 0);
-        4.0 * cut / owners().count().max(4) as f64 + PEER_PRICE * f64::from(peers)
+        let met = i32::from(between + links_to(from) > links_to(to)) - i32::from(between > 0);
+        peers += f64::from(met) * self.distance(from, to);
+        4.0 * cut / owners().count().max(4) as f64 + PEER_PRICE * peers
+    }
+
+    /// The share of the full price that a link between these bins has.
+    fn distance(&self, a: usize, b: usize) -> f64 {
+        match self.bins[a].machine == self.bins[b].machine {
+            true if a == b => 0.0,
+            true => SAME_MACHINE_SHARE,
+            false => 1.0,
+        }
     }
 
     fn link_price(&self, a: usize, b: usize) -> f64 {

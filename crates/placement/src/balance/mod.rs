@@ -7,17 +7,20 @@
 //! effort that comes to nothing doubles the rest before the next.
 //!
 //! It is wary, since real machines are noisy. It sits out their slow *spells* and the job's
-//! checkpoints, counts what longer *borders* cost, and asks for more when its *record* is poor.
+//! checkpoints, and counts what longer *borders* cost. Each patch is on *trial*, and is undone if
+//! the job runs slower for it. The poorer its *record*, the more a patch must promise.
 
 mod borders;
 mod chains;
 mod episodes;
 mod model;
 mod record;
+mod rest;
 mod search;
 mod speeds;
 mod spells;
 mod survey;
+mod trial;
 mod watch;
 
 use std::collections::BTreeSet;
@@ -25,10 +28,12 @@ use std::collections::BTreeSet;
 use episodes::Episodes;
 use model::Model;
 use record::Record;
+use rest::Rest;
 use speeds::Speeds;
 use spells::Baseline;
 use stencil_model::{PartitionId, Structure};
 use survey::Survey;
+use trial::{Trial, Verdict};
 use watch::{Reading, Watch};
 
 use crate::{Epoch, MemberId, Placement, Rearrangement};
@@ -39,10 +44,6 @@ const TRANSFER_BYTES_PER_MS: f64 = 150e3;
 const RUN_ASSUMED_MS: f64 = 60e3;
 /// A later patch is expected to pay for as long as the one before it did, and this much more.
 const CREDIT_MS: f64 = 2e3;
-const REST_FIRST_MS: u64 = 500;
-const REST_MAX_MS: u64 = 600_000;
-/// While a slow spell is being waited out, it may hide something else, or turn out to last.
-const REST_WAITING_MAX_MS: u64 = 8_000;
 /// A checkpoint slows members unevenly, but not by this much.
 const PEAK_GROSS: f64 = 1.35;
 /// If checkpoints have left no calm for this long, then they are the job's normal state.
@@ -98,6 +99,10 @@ pub struct Balancer {
     stage: Stage,
     epoch: Epoch,
     rest: Rest,
+    /// The latest patch, until its effect has been seen.
+    trial: Option<Trial>,
+    /// Whether that patch undid the one before.
+    is_undoing: bool,
     /// When a checkpoint was last in flight.
     saving_at_ms: Option<u64>,
     /// When the first reading since the last calm one was made.
@@ -123,38 +128,16 @@ enum Stage {
     Searching(Reading, Box<Model>),
 }
 
-/// A pause after efforts that came to nothing.
-#[derive(Default)]
-struct Rest {
-    length_ms: u64,
-    until_ms: u64,
-    /// The peak that could not be mended. A much higher one ends the pause.
-    peak: f64,
-}
-
-impl Rest {
-    fn extend(&mut self, now_ms: u64, peak: f64, is_waiting: bool) {
-        let longest_ms = if is_waiting { REST_WAITING_MAX_MS } else { REST_MAX_MS };
-        let length_ms = (self.length_ms * 2).clamp(REST_FIRST_MS, longest_ms);
-        let peak = if now_ms < self.until_ms { peak.max(self.peak) } else { peak };
-        *self = Self { length_ms, until_ms: now_ms + length_ms, peak };
-    }
-
-    fn is_over(&self, now_ms: u64, peak: f64) -> bool {
-        now_ms >= self.until_ms || peak > self.peak + 0.05 + (self.peak - 1.0) / 2.0
-    }
-}
-
 impl Balancer {
     /// Takes a member's total task time so far.
     pub fn on_report(&mut self, now_ms: u64, member: MemberId, busy_us: u64) {
         self.watch.on_report(now_ms, member, busy_us);
     }
 
-    /// Takes a member's answer to [`Advice::Measure`].
-    pub fn on_loads(&mut self, member: MemberId, costs: Vec<Cost>) {
+    /// Takes a member's answer to [`Advice::Measure`], with the name of its machine.
+    pub fn on_loads(&mut self, member: MemberId, machine: &str, costs: Vec<Cost>) {
         if let Stage::Measuring(survey) = &mut self.stage {
-            survey.on_loads(member, costs);
+            survey.on_loads(member, machine, costs);
         }
     }
 
@@ -182,7 +165,7 @@ impl Balancer {
                     return None;
                 }
                 self.lore.episodes.on_window(now_ms, &reading.loads, reading.excess_min());
-                self.measure(now_ms, reading, placement, structure)
+                self.consider(now_ms, reading, placement, structure)
             }
             Stage::Measuring(survey) if survey.is_complete() => {
                 let (reading, model) = survey.model(now_ms, &mut self.lore, placement, structure);
@@ -207,41 +190,92 @@ impl Balancer {
             return false;
         }
         let since_ms = *self.disturbed_since_ms.get_or_insert(now_ms);
-        let is_urgent = reading.peak > PEAK_GROSS && !self.lore.is_waiting;
+        let is_urgent = reading.peak > PEAK_GROSS && !self.lore.is_waiting && self.trial.is_none();
         !is_urgent && now_ms < since_ms + CALM_WAIT_MAX_MS
     }
 
-    fn measure(
+    fn may_act(&self, now_ms: u64, reading: &Reading) -> bool {
+        self.lore.record.allows(now_ms, self.lore.episodes.oldest_ms(now_ms))
+            && self.rest.is_over(now_ms, reading.peak)
+    }
+
+    fn consider(
         &mut self,
         now_ms: u64,
         reading: Reading,
         placement: &Placement,
         structure: &Structure,
     ) -> Option<Advice> {
-        let is_waiting = self.lore.is_waiting;
-        let Lore { record, episodes, .. } = &mut self.lore;
-        let has_lasted = episodes.oldest_ms(now_ms) >= record.persistence_ms(now_ms);
-        let mut members = match record.judge(now_ms, &reading) {
-            Some(trial) => {
-                if reading.peak > trial.peak_max {
-                    self.rest.extend(now_ms, reading.peak, is_waiting);
-                } else {
-                    self.rest = Rest::default();
-                }
-                trial.members
-            }
-            None if reading.is_uneven()
-                && has_lasted
-                && self.rest.is_over(now_ms, reading.peak) =>
-            {
-                BTreeSet::new()
-            }
-            None => return None,
+        let Some(trial) = &mut self.trial else {
+            let is_due = reading.is_uneven() && self.may_act(now_ms, &reading);
+            return is_due
+                .then(|| self.measure(now_ms, reading, BTreeSet::new(), placement, structure));
         };
+        let verdict = trial.judge(now_ms, &reading)?;
+        let trial = self.trial.take()?;
+        if std::mem::take(&mut self.is_undoing) {
+            if verdict != Verdict::Helped {
+                self.lore.record.pardon();
+            }
+            return None;
+        }
+        self.lore.record.on_verdict(now_ms, verdict);
+        if verdict == Verdict::Harmed && trial.epoch == self.epoch {
+            return Some(self.undo(now_ms, &reading, trial, placement));
+        }
+        if reading.peak > trial.peak_max {
+            self.rest.extend(now_ms, reading.peak, self.lore.is_waiting);
+        } else {
+            self.rest = Rest::default();
+        }
+        Some(self.measure(now_ms, reading, trial.members, placement, structure))
+    }
+
+    fn undo(
+        &mut self,
+        now_ms: u64,
+        reading: &Reading,
+        trial: Trial,
+        placement: &Placement,
+    ) -> Advice {
+        let (before_ms, after_ms) = (trial.iteration_before_ms, reading.iteration_ms);
+        let reason = format!(
+            "balancing: undoing the last {} moves, since an iteration took {before_ms:.1} ms \
+             before them and {after_ms:.1} ms after",
+            trial.back.moves.len(),
+        );
+        self.lore.record.bar(now_ms);
+        self.is_undoing = true;
+        self.patch(now_ms, reading, (trial.back, 1.0 - before_ms / after_ms), reason, placement)
+    }
+
+    fn patch(
+        &mut self,
+        now_ms: u64,
+        reading: &Reading,
+        (plan, gain): (Rearrangement, f64),
+        reason: String,
+        placement: &Placement,
+    ) -> Advice {
+        self.trial = Some(Trial::new(reading, gain, &plan, placement));
+        self.lore.speeds.has_recovery = false;
+        self.lore.record.on_patch(now_ms, &plan, placement);
+        self.watch.forget();
+        Advice::Rearrange { base: self.epoch, plan, reason }
+    }
+
+    fn measure(
+        &mut self,
+        now_ms: u64,
+        reading: Reading,
+        mut members: BTreeSet<MemberId>,
+        placement: &Placement,
+        structure: &Structure,
+    ) -> Advice {
         members.extend(survey::choose(&reading, placement, structure));
         members.retain(|&member| placement.contains(member));
         self.stage = Stage::Measuring(Survey::new(now_ms, reading, &members));
-        Some(Advice::Measure(members.into_iter().collect()))
+        Advice::Measure(members.into_iter().collect())
     }
 
     fn search(
@@ -265,7 +299,7 @@ impl Balancer {
         let stall_ms = model.transfer_bytes() as f64 / TRANSFER_BYTES_PER_MS + reading.iteration_ms;
         let worthwhile =
             gain > self.lore.record.gain_min(now_ms, &reading) && gain * pays_ms > stall_ms;
-        if !worthwhile || !self.rest.is_over(now_ms, reading.peak) {
+        if !worthwhile || !self.may_act(now_ms, &reading) {
             self.rest.extend(now_ms, reading.peak, self.lore.is_waiting);
             return None;
         }
@@ -278,10 +312,7 @@ impl Balancer {
             plan.moves.len(),
             gain * 100.0,
         );
-        self.lore.speeds.has_recovery = false;
-        self.lore.record.on_patch(now_ms, &reading, gain, &plan, placement);
-        self.watch.forget();
-        Some(Advice::Rearrange { base: self.epoch, plan, reason })
+        Some(self.patch(now_ms, &reading, (plan, gain), reason, placement))
     }
 }
 

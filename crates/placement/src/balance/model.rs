@@ -25,6 +25,8 @@ pub(super) struct Item {
 /// A member.
 pub(super) struct Bin {
     pub member: MemberId,
+    /// The first bin on its machine.
+    pub machine: usize,
     pub capacity: Capacity,
     pub slowness: f64,
     /// The time that its cores need for an iteration.
@@ -40,9 +42,10 @@ pub(super) struct Bin {
 }
 
 impl Bin {
-    pub fn new(member: MemberId, capacity: Capacity, slowness: f64) -> Self {
+    pub fn new(member: MemberId, machine: usize, capacity: Capacity, slowness: f64) -> Self {
         Self {
             member,
+            machine,
             capacity,
             slowness,
             load: 0.0,
@@ -67,6 +70,8 @@ pub(super) struct Model {
     /// By vertex.
     pub owners: Vec<usize>,
     pub bins: Vec<Bin>,
+    /// The bins on each machine, under the number of the first.
+    pub housemates: Vec<Vec<usize>>,
     pub by_load: BTreeSet<(u64, usize)>,
     /// The load that the search tries to bring every bin under.
     pub ceiling: f64,
@@ -84,7 +89,10 @@ impl Model {
         let power: f64 = bins.iter().map(|bin| 1.0 / bin.burden(1.0)).sum();
         let mean = (items.iter().map(|item| item.ns).sum::<f64>() / power).max(floor_ns);
         let chains = Chains::new(&items, &bins, mean);
+        let mut housemates = vec![Vec::new(); bins.len()];
+        (0..bins.len()).for_each(|bin| housemates[bins[bin].machine].push(bin));
         let mut model = Self {
+            housemates,
             owners: items.iter().map(|item| item.home).collect(),
             by_load: (0..bins.len()).map(|bin| (0, bin)).collect(),
             ceiling: (mean * (1.0 + TOLERANCE)).max(chains.floor),

@@ -165,7 +165,8 @@ impl Model {
         best
     }
 
-    /// Those with room, among the neighbours of `giver` and the idlest that could take something.
+    /// Those with room, among the neighbours of `giver`, the idlest on its machine, and the
+    /// idlest anywhere that could take something.
     pub fn partners(&self, giver: usize) -> Vec<usize> {
         let vertices = &self.bins[giver].vertices;
         let has_room = |&bin: &usize| self.bins[bin].load < self.ceiling;
@@ -173,8 +174,10 @@ impl Model {
         let idlest = self.by_load.iter().map(|&(_, bin)| bin).take_while(has_room).filter(can_help);
         let nearby =
             vertices.iter().flat_map(|&v| self.graph.neighbours(v)).map(|v| self.owners[v]);
+        let housemates = self.housemates[self.bins[giver].machine].iter().copied();
+        let housemate = housemates.min_by_key(|&bin| self.bins[bin].load as u64);
         let mut partners: Vec<_> =
-            nearby.filter(has_room).chain(idlest.take(FAR_PARTNERS)).collect();
+            nearby.chain(housemate).filter(has_room).chain(idlest.take(FAR_PARTNERS)).collect();
         partners.sort_unstable();
         partners.dedup();
         partners

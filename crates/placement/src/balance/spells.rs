@@ -25,7 +25,7 @@ const ROUNDS: usize = 3;
 #[derive(Default)]
 pub(super) struct Baseline(BTreeMap<PartitionId, f64>);
 
-/// One member's changes since the baseline, as logarithms.
+/// One member's or machine's changes since the baseline, as logarithms.
 #[derive(Clone, Default)]
 struct Changes {
     /// Of each partition.
@@ -43,31 +43,59 @@ impl Baseline {
     }
 
     /// How many times slower each bin has become, given its believed `slowness`. Mostly 1.
-    pub fn slowings(&self, graph: &Graph, items: &[Item], slowness: &[f64]) -> Vec<f64> {
+    /// Bins on one machine have the same number in `machines`.
+    pub fn slowings(
+        &self,
+        graph: &Graph,
+        items: &[Item],
+        slowness: &[f64],
+        machines: &[usize],
+    ) -> Vec<f64> {
         let now = |vertex: usize| items[vertex].ns / slowness[items[vertex].home];
         let typical = quantile((0..items.len()).map(now).collect(), 0.5).unwrap_or(1.0);
         let rise = |(vertex, id)| (now(vertex) / self.0.get(id).unwrap_or(&typical)).ln();
-        let rises: Vec<_> = graph.partitions.iter().enumerate().map(rise).collect();
+        let mut rises: Vec<_> = graph.partitions.iter().enumerate().map(rise).collect();
         let trend = quantile(rises.clone(), 0.4).unwrap_or(0.0);
-        let mut found = vec![0.0; slowness.len()];
-        for _ in 0..ROUNDS {
-            let mut changes = vec![Changes::default(); slowness.len()];
-            for (vertex, item) in items.iter().enumerate() {
-                let own = &mut changes[item.home];
-                own.rises.push(rises[vertex] - trend);
-                for other in graph.neighbours(vertex) {
-                    let (step, home) = (rises[vertex] - rises[other], items[other].home);
-                    if home == item.home {
-                        own.within.push(step.abs());
-                    } else {
-                        own.across.push(step + found[home]);
-                    }
+        rises.iter_mut().for_each(|rise| *rise -= trend);
+
+        let bins = machines.len();
+        let by_machine = shared_rises(graph, &rises, bins, |vertex| machines[items[vertex].home]);
+        for (rise, item) in rises.iter_mut().zip(items) {
+            *rise -= by_machine[machines[item.home]];
+        }
+        let by_bin = shared_rises(graph, &rises, bins, |vertex| items[vertex].home);
+        (0..bins).map(|bin| (by_machine[machines[bin]] + by_bin[bin]).exp()).collect()
+    }
+}
+
+/// For each of `groups` groups of vertices, the rise that is its own.
+fn shared_rises(
+    graph: &Graph,
+    rises: &[f64],
+    groups: usize,
+    group: impl Fn(usize) -> usize,
+) -> Vec<f64> {
+    let mut found = vec![0.0; groups];
+    for _ in 0..ROUNDS {
+        let mut changes = vec![Changes::default(); groups];
+        for (vertex, &rise) in rises.iter().enumerate() {
+            let own = &mut changes[group(vertex)];
+            own.rises.push(rise);
+            for other in graph.neighbours(vertex) {
+                if group(other) == group(vertex) {
+                    own.within.push((rise - rises[other]).abs());
+                } else {
+                    own.across.push(rise - rises[other] + found[group(other)]);
                 }
             }
-            found = changes.into_iter().map(|own| own.shared_rise().unwrap_or(0.0)).collect();
         }
-        found.into_iter().map(f64::exp).collect()
+        let latest: Vec<_> =
+            changes.into_iter().map(|own| own.shared_rise().unwrap_or(0.0)).collect();
+        if std::mem::replace(&mut found, latest) == found {
+            break;
+        }
     }
+    found
 }
 
 impl Changes {

@@ -49,16 +49,19 @@ pub(super) struct Survey {
     reading: Reading,
     awaited: BTreeSet<MemberId>,
     answers: BTreeMap<MemberId, Vec<Cost>>,
+    machines: BTreeMap<MemberId, String>,
 }
 
 impl Survey {
     pub fn new(asked_at_ms: u64, reading: Reading, members: &BTreeSet<MemberId>) -> Self {
-        Self { asked_at_ms, reading, awaited: members.clone(), answers: BTreeMap::new() }
+        let (answers, machines) = Default::default();
+        Self { asked_at_ms, reading, awaited: members.clone(), answers, machines }
     }
 
-    pub fn on_loads(&mut self, member: MemberId, costs: Vec<Cost>) {
+    pub fn on_loads(&mut self, member: MemberId, machine: &str, costs: Vec<Cost>) {
         if self.awaited.remove(&member) {
             self.answers.insert(member, costs);
+            self.machines.insert(member, machine.into());
         }
     }
 
@@ -79,8 +82,9 @@ impl Survey {
         let graph = Graph::new(structure, items.keys().copied().collect());
         let mut items: Vec<_> = items.into_values().collect();
 
+        let machines = self.machines();
         let slowness: Vec<_> = members.iter().map(|&m| lore.speeds.slowness(m)).collect();
-        let mut spells = lore.baseline.slowings(&graph, &items, &slowness);
+        let mut spells = lore.baseline.slowings(&graph, &items, &slowness, &machines);
         for (&member, slowing) in members.iter().zip(&mut spells) {
             if *slowing > 1.0 && !lore.episodes.may_pass(now_ms, member, *slowing) {
                 lore.speeds.on_slowing(now_ms, member, std::mem::replace(slowing, 1.0));
@@ -98,12 +102,22 @@ impl Survey {
         speeds.learn(now_ms, &graph, &items, &members, placement);
         items.iter_mut().for_each(|item| item.ns /= speeds.slowness(members[item.home]));
         lore.baseline.update(&graph, &items, |partition| placement.owner(partition).is_some());
-        let bins = members.iter().map(|&m| Bin::new(m, placement.capacity(m), speeds.slowness(m)));
+        let bins = members
+            .iter()
+            .zip(machines)
+            .map(|(&m, machine)| Bin::new(m, machine, placement.capacity(m), speeds.slowness(m)));
         let is_everyone = members.len() == placement.members.len();
         let mut model =
             Model::new(graph, items, bins.collect(), if is_everyone { 0.0 } else { mean_ns });
         model.trail.wants_returns = speeds.has_recovery;
         (self.reading, model)
+    }
+
+    /// For each bin, the first bin on its machine.
+    fn machines(&self) -> Vec<usize> {
+        let mut firsts = BTreeMap::new();
+        let first = |(bin, name)| *firsts.entry(name).or_insert(bin);
+        self.machines.values().enumerate().map(first).collect()
     }
 
     /// The partitions with their times as measured, and the whole job's mean load.

@@ -22,7 +22,8 @@ pub(super) struct Watch {
     window: Option<Window>,
     /// The loads in the window before.
     previous: BTreeMap<MemberId, f64>,
-    previous_opened_ms: u64,
+    /// When that window opened, and at which iteration.
+    previous_opened: (u64, u64),
     /// A moving average, since a few members give a poor estimate.
     noise: Option<f64>,
 }
@@ -91,7 +92,8 @@ impl Watch {
         if elapsed_ms < window.length_ms || done < WINDOW_ITERATIONS_MIN {
             return None;
         }
-        let since_ms = std::mem::replace(&mut self.previous_opened_ms, window.opened_ms);
+        let (since_ms, since_iterations) =
+            std::mem::replace(&mut self.previous_opened, (window.opened_ms, window.iterations));
         let closed = self.loads(window, placement);
         self.open(
             now_ms,
@@ -105,7 +107,8 @@ impl Watch {
         let noise = quantile(pairs().map(|(a, b)| (a - b).abs()).collect(), 0.5)?;
         let noise = *self.noise.insert(self.noise.map_or(noise, |old| 0.75 * old + 0.25 * noise));
         let peak = pairs().map(|(a, b)| a.min(*b)).fold(1.0, f64::max);
-        let iteration_ms = elapsed_ms as f64 / done as f64;
+        let iteration_ms = now_ms.saturating_sub(since_ms) as f64
+            / iterations.saturating_sub(since_iterations) as f64;
         Some(Reading { loads, peak, noise, utilisation, iteration_ms, iterations: done, since_ms })
     }
 

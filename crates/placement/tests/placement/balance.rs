@@ -108,8 +108,9 @@ fn ring(workers: u32) -> Run {
 
 #[test]
 fn passing_spells_and_checkpoints_leave_an_even_job_alone() {
-    for workers in [8, 56] {
+    for (workers, machine_size) in [(8, 1), (56, 1), (80, 10)] {
         let mut run = on_shared_machines(ring(workers));
+        run.machine_size = machine_size;
         let cut = run.job.cut();
         assert!(run.until(400).patches <= 2, "{} on {workers}", run.patches);
         assert!(run.job.cut() * 100 <= cut * 105);
@@ -126,6 +127,29 @@ fn a_spell_that_lasts_is_acted_on_and_undone_when_it_ends() {
     run.slowness.clear();
     run.until(200);
     assert_eq!((run.job.cut(), run.job.placement.partitions(MemberId(3))), (cut, &first));
+}
+
+#[test]
+fn a_patch_that_slows_the_job_is_undone_and_not_tried_again_soon() {
+    let mut run = Run::ocean(16);
+    let owners = |run: &Run| -> Vec<_> {
+        run.job.structure.partitions().iter().map(|&p| run.job.placement.owner(p)).collect()
+    };
+    let (first, cut) = (owners(&run), run.job.cut());
+    run.congestion = Some(cut);
+    assert_eq!(run.until(100).patches, 2);
+    assert_eq!(owners(&run), first);
+    assert!(run.until(500).patches <= 4);
+}
+
+#[test]
+fn a_patch_is_made_again_if_something_else_had_slowed_the_job() {
+    let mut run = Run::ocean(16);
+    while run.patches == 0 {
+        run.advance();
+    }
+    run.slowness = (0..16).map(|member| (MemberId(member), 3.0)).collect();
+    assert!(run.until(30).imbalance < 1.05, "{}", run.imbalance);
 }
 
 /// Prints the tables in the journal.
@@ -171,6 +195,7 @@ fn prepare(case: &str, workers: u32) -> Run {
             "drift" => run.drift = 0.005,
             "slow" => run.slowness = slow(3, 3.0),
             "noisy" => run.noise = 0.15,
+            "big" => run.machine_size = 8,
             "shared" => run = on_shared_machines(run),
             _ => {}
         }

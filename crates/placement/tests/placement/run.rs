@@ -29,6 +29,10 @@ pub struct Run {
     pub saving_share: f64,
     /// The share of a member's time that each of its cut links takes.
     pub link_cost: f64,
+    /// With more cut links than this, the network triples the time of an iteration.
+    pub congestion: Option<usize>,
+    /// How many members share a machine, and its spells.
+    pub machine_size: u32,
     pub partition_bytes: u64,
     pub iterations_left: Option<u64>,
     pub balancer: Option<Balancer>,
@@ -65,6 +69,8 @@ impl Run {
             spell_share: 0.0,
             saving_share: 0.0,
             link_cost: 0.0,
+            congestion: None,
+            machine_size: 1,
             partition_bytes: 16 << 20,
             iterations_left: None,
             balancer: Some(Balancer::default()),
@@ -82,10 +88,14 @@ impl Run {
 
     pub fn until(&mut self, seconds: u32) -> &Self {
         while self.now_ms < f64::from(seconds) * 1e3 {
-            self.grant();
-            self.consult();
+            self.advance();
         }
         self
+    }
+
+    pub fn advance(&mut self) {
+        self.grant();
+        self.consult();
     }
 
     /// The share of the best possible throughput so far.
@@ -105,6 +115,7 @@ impl Run {
 
     fn slowness(&self, member: MemberId) -> f64 {
         let lasting = self.slowness.get(&member).copied().unwrap_or(1.0);
+        let member = MemberId(member.0 / self.machine_size);
         let saving =
             if self.is_saving() { 0.2 * chance(member, self.now_ms / 1e4, 0) } else { 0.0 };
         let at_ms = self.now_ms + 60e3 * chance(member, 0.0, 1);
@@ -138,6 +149,9 @@ impl Run {
             let busy_us = sum * slowness * self.blur() * 1e3 * GRANT_ITERATIONS as f64;
             *self.busy_us.entry(member).or_default() += busy_us;
         }
+        if self.congestion.is_some_and(|cut_max| self.job.cut() > cut_max) {
+            longest_ms *= 3.0;
+        }
         self.imbalance = longest_ms / (work_ms / power);
         self.now_ms += longest_ms * GRANT_ITERATIONS as f64;
         self.ideal_ms += work_ms / power * GRANT_ITERATIONS as f64;
@@ -157,9 +171,13 @@ impl Run {
             None => {}
             Some(Advice::Measure(members)) => {
                 self.questions += members.len();
-                members
-                    .into_iter()
-                    .for_each(|member| balancer.on_loads(member, self.costs(member)));
+                members.into_iter().for_each(|member| {
+                    balancer.on_loads(
+                        member,
+                        &(member.0 / self.machine_size).to_string(),
+                        self.costs(member),
+                    )
+                });
             }
             Some(Advice::Rearrange { plan, .. }) => {
                 let patches = self.job.apply(&plan);
