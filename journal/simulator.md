@@ -28,13 +28,16 @@ and none that can be played again. How to run it is in `docs/testing.md`.
   five failed.
 - **Healing everything hides bugs.** Bug 6 needs a cut that stays. Those are scenarios of their own.
 - **"The seed passes now" means nothing.** Any change to the system changes what a seed does. So each
-  bug is a scenario, and each scenario was seen to fail without its fix.
+  bug gets a test of its own, and each such scenario was seen to fail without its fix.
+- One failure was the simulator's own: it delivered a stale task's frames on one link in any order,
+  which no link does. The worker noticed and stopped. They are as late as before, but in order.
 - One sweep hung in the simulator itself, whose storms could replace machines without end. There is
   now a cap on those, and one on the steps of a run.
 
 ## Bugs found
 
-None gave a wrong bit. All but 6 are in `crates/sim/tests/sim/regressions.rs`; 6 is in `lasting.rs`.
+None gave a wrong bit. Their scenarios are in `crates/sim/tests/sim/`: `regressions.rs`, `lasting.rs`
+(6) and `local.rs` (10, 11). Bugs 9 and 12 have unit tests instead, in the node and the inventory.
 
 | | What happened | Cause | Fix |
 |---|---|---|---|
@@ -46,6 +49,11 @@ None gave a wrong bit. All but 6 are in `crates/sim/tests/sim/regressions.rs`; 6
 | 6 | With the network split 2 and 3, all reaching the controllers, the job did not finish in 400 s; it takes 60 | Each rollback left out one machine and forgot its links, so the choice wandered: at one point four of five were out | Links are remembered, a vertex cover of them is left out, and a machine that was wrongly chosen is let back |
 | 7 | A queued job waited for hours | A quarantine's end was set by a wall clock that was ahead | An end that is too far off counts as past |
 | 8 | A job hung with every worker alive | A drained worker's links broke, which rightly went unheeded. It joined again at the same address, and frames went down the broken links | A new member at a broken address is dialled afresh |
+| 9 | A submitted job stopped for ever | Its driver's end was told to a deposed leader, while the next held a hello that listed it | Every greeted controller is told |
+| 10 | A local recovery hung, in about one seed in a thousand | A sum reached the heir before the leader had told it that it was one, and was dropped | Totals for a step that is not yet on the tape are kept |
+| 11 | A move was never answered | It waited for a local replay, which waited for destroyed copies | It is refused then |
+| 12 | A job waited for a machine that never had the missing pack | Repairs were recorded by shard | They are recorded by pack |
+| 13 | A job waited for workers while it held a healthy one | That one was leaving, by a patch to a worker that had died | Leavers can take over in a rollback |
 
 Bug 8 took about 5,000 seeds a time to show. Nothing in the system would have ended that hang: there is
 no watchdog on a job that makes no progress while all its workers live.
@@ -61,3 +69,20 @@ How many seeds it took until twelve had failed, on twelve threads, so with a few
 | No sync | 25 | 23 | A pack was synced on none |
 | Resume from the older checkpoint | 27 | 22 | Resumed from iteration 2, but had saved 4 |
 | Announce a replayed iteration | 36 | 20 | Announced iteration 1 after 2 |
+
+## Sweeps
+
+Each row is a later commit, and new seeds. The host was busy: twelve threads ran 25 to 100 seeds a
+second. Stretches that were interrupted are not counted; those showed bugs 5 and 13.
+
+| Seeds | From | Failed | Bugs |
+|---|---|---|---|
+| 4,000 | 0 | 5 | 1 to 4 |
+| 15,000 | 100,000 | 9 | 7, 8 |
+| 15,000 | 200,000 | 0 | |
+| 5,000, local recovery | 1,500,000 | 8 | 10, 11 |
+| 20,000 | 300,000 | 2 | 12, and the simulator's own |
+| 5,000, and 5,000 with local recovery | 400,000; 1,600,000 | 0 | |
+| 12,500, after the last fix (d53629a) | 500,000; from the 10,001st, local recovery at 1,700,000 | 0 | |
+
+New bugs were still turning up at about one in 10,000 seeds, so expect more.
