@@ -6,10 +6,28 @@ use bytes::Bytes;
 use stencil_model::*;
 use stencil_protocol::client::JobSpec;
 use stencil_protocol::node::{Hello, WorkerProcess};
+use stencil_protocol::status::{Process, Role};
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{Incarnation, MachineName, WorkerName};
 
+use crate::Controller;
+
 const STAGES: u32 = 4;
+
+/// A controller that has no process, folder or address.
+pub fn controller() -> Controller {
+    Controller::new(Process {
+        role: Role::Controller,
+        machine: MachineName("controller".into()),
+        pid: 0,
+        data_dir: String::new(),
+        leader: false,
+        address: String::new(),
+        index: None,
+        cores: None,
+        job: None,
+    })
+}
 
 pub(crate) fn machine_name(machine: u32) -> MachineName {
     MachineName(format!("m{machine}"))

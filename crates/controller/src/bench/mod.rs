@@ -16,6 +16,7 @@ use stencil_protocol::status::Traffic;
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
+pub use self::fixtures::controller;
 pub use self::peers::peers;
 use crate::Config;
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use stencil_protocol::client::{Refusal, Reply, Request, RetryKey};
 use stencil_protocol::node::{FromNode, ToNode};
-use stencil_protocol::status::{Event, EventKind, JobStatus, Process, Role};
+use stencil_protocol::status::{Event, EventKind, JobStatus};
 use stencil_protocol::worker::{FromWorker, Order, ShardWrite, ToWorker};
 use stencil_protocol::{JobId, PackId, Term};
 
@@ -31,20 +31,6 @@ pub struct World {
     serial: u64,
 }
 
-fn blank() -> Controller {
-    Controller::new(Process {
-        role: Role::Controller,
-        machine: fixtures::machine_name(0),
-        pid: 0,
-        data_dir: String::new(),
-        leader: false,
-        address: String::new(),
-        index: None,
-        cores: None,
-        job: None,
-    })
-}
-
 fn encoded(controller: &Controller) -> Vec<u8> {
     postcard::to_stdvec(&controller.snapshot()).unwrap()
 }
@@ -53,8 +39,8 @@ impl World {
     /// With one worker on each machine.
     pub fn new(machines: usize) -> Self {
         let mut world = Self {
-            controller: blank(),
-            follower: blank(),
+            controller: fixtures::controller(),
+            follower: fixtures::controller(),
             term: Term(0),
             now_ms: 0,
             unapplied: VecDeque::new(),
@@ -86,7 +72,7 @@ impl World {
     pub fn fail_over(&mut self) {
         let snapshot = encoded(&self.follower);
         assert!(snapshot == encoded(&self.controller), "two controllers disagree");
-        (self.controller, self.term) = (blank(), self.term.next());
+        (self.controller, self.term) = (fixtures::controller(), self.term.next());
         self.controller.on_restore(postcard::from_bytes(&snapshot).unwrap());
         self.tick();
         self.controller.on_leading(self.term);

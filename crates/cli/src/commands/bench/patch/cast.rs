@@ -3,27 +3,11 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::Range;
 
-use stencil_controller::Controller;
 use stencil_protocol::node::{FromNode, Hello, WorkerProcess};
-use stencil_protocol::status::{Process, Role};
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{Incarnation, MachineName, WorkerName};
 
 pub const WORKERS_PER_MACHINE: u32 = 8;
-
-pub fn controller() -> Controller {
-    Controller::new(Process {
-        role: Role::Controller,
-        machine: MachineName("controller".into()),
-        pid: 0,
-        data_dir: String::new(),
-        leader: false,
-        address: String::new(),
-        index: None,
-        cores: None,
-        job: None,
-    })
-}
 
 /// The worker with this number, which its address holds.
 pub fn worker(number: u32) -> WorkerInfo {

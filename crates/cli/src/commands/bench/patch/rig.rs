@@ -9,6 +9,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use stencil_controller::bench::controller;
 use stencil_controller::{Action, ConnId, Controller, Now, Outgoing, TICK_MS};
 use stencil_model::{Iteration, Statement, StatementId, ValueId};
 use stencil_protocol::Term;
@@ -17,7 +18,7 @@ use stencil_protocol::node::FromNode;
 use stencil_protocol::worker::{FromWorker, Trouble};
 use stencil_worker::{Core, Engine};
 
-use super::cast::{WORKERS_PER_MACHINE, controller, index, node, worker};
+use super::cast::{WORKERS_PER_MACHINE, index, node, worker};
 use crate::{Error, Result};
 
 const JOB: &str = "patch";
