@@ -1,7 +1,7 @@
 STENCIL := target/release/stencil
 PYTHON_SOURCES := python crates/dashboard/tests examples bench/python
 
-.PHONY: demo test lint test-rust test-planted test-slurm toolchain test-python test-dashboard chromium fuzz python gfortran network-tools
+.PHONY: demo test debug-build lint test-rust test-planted test-slurm toolchain test-python test-dashboard chromium fuzz python gfortran network-tools
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
@@ -12,21 +12,23 @@ test: lint test-rust test-python test-dashboard test-planted
 
 lint: toolchain
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo clippy --workspace --all-targets --all-features --locked -- -D warnings
 
 test-rust: toolchain network-tools
-	cargo test --workspace --locked
+	cargo test --workspace --locked --no-fail-fast
 
 test-python: python
-	cargo clippy -p stencil-python --features extension --locked -- -D warnings
 	.venv/bin/ruff format --check $(PYTHON_SOURCES)
 	.venv/bin/ruff check $(PYTHON_SOURCES)
 	.venv/bin/mypy
 	.venv/bin/pytest -q --maxfail 3
 
-test-dashboard: toolchain chromium .venv/ready
-	cargo build --locked -p stencil-cli
+test-dashboard: debug-build chromium .venv/ready
 	.venv/bin/pytest -q crates/dashboard/tests
+
+# Makes target/debug/stencil as `test-rust` does. Any other selection of crates would compile it again.
+debug-build: toolchain
+	cargo test --workspace --locked --no-run --quiet
 
 # Installs the package in .venv, so that edits to its Python half need no rebuild.
 python: toolchain gfortran .venv/ready
@@ -61,8 +63,7 @@ test-planted: toolchain
 	crates/sim/planted-bugs.sh
 
 # Needs root, and installs Debian's Slurm. So it is not part of `test`.
-test-slurm: toolchain
-	cargo build --locked -p stencil-cli
+test-slurm: debug-build
 	deploy/slurm/test.sh target/debug/stencil
 
 toolchain:

@@ -73,7 +73,7 @@ printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/crates/s
 for bug; do
     planted=()
     "$bug"
-    cargo build --manifest-path "$copy/Cargo.toml" --bin planted-sim -p stencil-sim 2>"$copy/log" ||
+    cargo build --manifest-path "$copy/Cargo.toml" --workspace --bin planted-sim 2>"$copy/log" ||
         { cat "$copy/log" >&2; exit 2; }
     "$CARGO_TARGET_DIR/debug/planted-sim" 0 --count 2000 --failures-max 12 >"$copy/log" 2>&1 || true
     if ! found=$(grep -m 1 -F "$expected" "$copy/log"); then
