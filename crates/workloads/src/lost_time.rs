@@ -28,7 +28,11 @@ pub struct LostTime {
 
 impl LostTime {
     pub(crate) fn new(time: CoreTime, declared_us: f64) -> Self {
-        let share = |us: f64| us / time.total().max(1) as f64;
+        // The reference run holds no cores.
+        if time.total() == 0 {
+            return Self::default();
+        }
+        let share = |us: f64| us / time.total() as f64;
         Self {
             core_s: time.total() as f64 / 1e6,
             declared: share(declared_us),
