@@ -25,3 +25,4 @@ One file for each key design decision: the problem, the options with their numbe
 - [native-kernels.md](native-kernels.md): calls that do not return on a mistake, so C and Fortran need no error handling.
 - [zarr-output.md](zarr-output.md): stage, settle, then publish; writes that need only be repeatable.
 - [latency.md](latency.md): halos between machines: merging packets within slack, task order, pinning, and the bound that latency sets.
+- [localized-recovery.md](localized-recovery.md): replaying only the lost partitions saves a quarter to a half of the loss; its log is why it is not the default.

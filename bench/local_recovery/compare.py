@@ -3,7 +3,7 @@
 
 Each run is one job that loses a whole machine at each of `--ages` seconds after a checkpoint, and
 must then give the reference digest. Bytes are counted on the loopback device, so give it one of its
-own:  unshare -rn sh -c 'ip link set lo up; bench/recovery/compare.py --bench ring'
+own:  unshare -rn sh -c 'ip link set lo up; bench/local_recovery/compare.py --bench ring'
 """
 
 import argparse
