@@ -26,3 +26,6 @@ One file for each key design decision: the problem, the options with their numbe
 - [zarr-output.md](zarr-output.md): stage, settle, then publish; writes that need only be repeatable.
 - [latency.md](latency.md): halos between machines: merging packets within slack, task order, pinning, and the bound that latency sets.
 - [localized-recovery.md](localized-recovery.md): replaying only the lost partitions saves a quarter to a half of the loss; its log is why it is not the default.
+- [lost-time.md](lost-time.md): the leader accounts for every core-second by subtraction; two baselines that misled.
+- [dashboard.md](dashboard.md): a client that asks only while somebody looks, and what that costs.
+- [fuzzing.md](fuzzing.md): hostile messages that decode; a forged export panicked the controllers.
