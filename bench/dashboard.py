@@ -25,9 +25,9 @@ def watch(url, name, stop, sizes):
 
     version = None
     while not stop.wait(1):
-        if any(job["name"] == name for job in get("cluster")["jobs"]):
-            if get("job").get("map") != version:
-                version = get("map")["version"]
+        is_listed = any(job["name"] == name for job in get("cluster")["jobs"])
+        if is_listed and get("job").get("map") != version:
+            version = get("map")["version"]
 
 
 @contextlib.contextmanager
