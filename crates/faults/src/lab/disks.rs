@@ -39,6 +39,7 @@ impl Lab {
         self.note(&format!("damage {host} by wiping it"));
         self.assert_no_panic(host);
         fs::remove_dir_all(self.data(host)).unwrap();
+        fs::create_dir(self.data(host)).unwrap();
     }
 
     /// Copies the disk of a host that is down or paused.

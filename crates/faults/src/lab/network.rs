@@ -13,6 +13,7 @@ pub const CLIENTS: &str = "clients";
 pub(super) const CONTROLLER_PORT: u16 = 7000;
 /// The store's, and then the workers'.
 pub(super) const NODE_PORTS: &str = "7100-7199";
+const STORE_PORT: u16 = 7100;
 const WORKER_PORTS: &str = "7101-7199";
 
 /// What a cut loses.
@@ -26,6 +27,8 @@ pub enum Loss {
     Workers,
     /// The links that the first side's workers make to the second's.
     WorkersOneWay,
+    /// Each side's connections to the other's stores.
+    Stores,
 }
 
 pub(super) struct Network {
@@ -70,10 +73,13 @@ impl Network {
     /// Drops packets as they arrive, so that senders are told nothing. Returns the script that heals.
     pub fn cut(&self, first: &[&str], second: &[&str], loss: Loss) -> String {
         let mut ways = vec![(first, second)];
-        ways.extend(matches!(loss, Loss::All | Loss::Workers).then_some((second, first)));
+        ways.extend(
+            matches!(loss, Loss::All | Loss::Workers | Loss::Stores).then_some((second, first)),
+        );
         let ports = match loss {
             Loss::All | Loss::OneWay => String::new(),
             Loss::Workers | Loss::WorkersOneWay => format!("tcp dport {WORKER_PORTS}"),
+            Loss::Stores => format!("tcp dport {STORE_PORT}"),
         };
         let (mut cut, mut heal) = (String::new(), String::new());
         for (senders, receivers) in ways {

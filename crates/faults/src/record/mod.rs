@@ -25,6 +25,7 @@ use crate::log::Log;
 
 /// What to put on the cluster.
 #[derive(Clone, Debug, clap::Parser)]
+#[command(args_override_self = true)]
 pub struct Load {
     /// Decides the programs and names the jobs. Use another for each recording of one cluster
     #[arg(long, default_value_t = 1)]

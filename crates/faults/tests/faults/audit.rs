@@ -45,7 +45,8 @@ fn folder() -> PathBuf {
 
 pub fn load(options: &str) -> Load {
     let usual = "load --checkpoint-every-ms 300 --state-mib 0.1";
-    Load::parse_from(usual.split(' ').chain(options.split_whitespace()))
+    let more = std::env::var("STENCIL_FAULT_LOAD").unwrap_or_default();
+    Load::parse_from([usual, options, &more].into_iter().flat_map(str::split_whitespace))
 }
 
 impl Audit {

@@ -3,9 +3,16 @@
 use std::time::Duration;
 
 use rustix::process::Signal;
-use stencil_faults::lab::eventually;
+use stencil_checker::{Answers, JobFact, digest};
+use stencil_client::job_spec;
+use stencil_client::model::{Dtype, Grid, PartitionId};
+use stencil_client::protocol::client::JobSpec;
+use stencil_faults::lab::{Shape, eventually};
 
 use crate::audit::Audit;
+
+const BULKY: &str = "bulky";
+const PIECE_BYTES: usize = 10 << 20;
 
 pub fn leaders_are_killed_and_paused() {
     let audit = Audit::usual();
@@ -95,5 +102,39 @@ pub fn disks_come_back_empty_or_old() {
         audit.restart(other);
         audit.await_whole();
     }
+    audit.conclude();
+}
+
+/// Uploads swell the log until it is compacted, so members must start from snapshots.
+pub fn disks_are_wiped_after_the_log_was_compacted() {
+    let audit = Audit::saved(Shape::new(5, 2), "--long-workers 4 --ocean-workers 0");
+    let spec = JobSpec { workers: Some(2), checkpoint_every_ms: Some(300), ..job_spec(BULKY) };
+    let mut job = audit.cluster.open(spec).unwrap();
+    job.grid(Grid::new(&[2])).unwrap();
+    let field = job.array("forcing", Dtype::U8, &[PIECE_BYTES as u64]).unwrap();
+    let pieces =
+        |round: u8| [0, 1].map(|id| (PartitionId(id), vec![round + id as u8; PIECE_BYTES]));
+    // The log is kept back to the snapshot before the last, so it takes two to cut it.
+    for round in 0..10 {
+        job.upload(field, pieces(round)).unwrap();
+        job.end_iteration().unwrap();
+        job.wait().unwrap();
+    }
+    let right = pieces(9).map(|(partition, bytes)| (partition, bytes.into())).into();
+    let data = [("forcing".into(), digest(&right))].into();
+    audit.about(BULKY, JobFact::Reference(Answers { data, ..Answers::default() }));
+    let hosts: Vec<_> = audit.hosts().collect();
+    for host in &hosts[..3] {
+        audit.kill(&[host]);
+        audit.wipe(host);
+        audit.restart(host);
+        audit.await_whole();
+        audit.await_progress();
+    }
+    audit.kill(&hosts);
+    hosts.iter().for_each(|host| audit.restart(host));
+    audit.about(BULKY, JobFact::Data("forcing".into(), digest(&job.fetch(field).unwrap())));
+    job.finish().unwrap();
+    audit.await_checkpoint();
     audit.conclude();
 }

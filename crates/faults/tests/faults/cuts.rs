@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stencil_checker::{Fact, JobFact};
 use stencil_client::protocol::status::JobState;
-use stencil_faults::lab::{Loss, Shape, on_host};
+use stencil_faults::lab::{Loss, Shape, eventually, on_host};
 use stencil_faults::record::Recording;
 
 use crate::audit::{Audit, LONG_JOB_ONLY, load};
@@ -145,5 +145,40 @@ pub fn a_controller_with_an_old_disk_does_not_outvote_the_truth() {
     audit.note("led");
     audit.heal(isolation);
     audit.await_checkpoint();
+    audit.conclude();
+}
+
+/// Its node still talks to the leader, so three machines are up.
+pub fn two_copies_are_not_acknowledged_while_the_third_store_is_out_of_reach() {
+    let shape = Shape { stores: 1, ..Shape::new(2, 2) };
+    let audit = Audit::saved(shape, &format!("{LONG_JOB_ONLY} --long-workers 4"));
+    let (job, cut) = (audit.long().id.0, audit.cut(&["m2"], &["m0", "m1"], Loss::Stores));
+    let newest = audit.packs(job).pop().unwrap().checkpoint;
+    eventually("the other two have a later checkpoint, or the one in progress", || {
+        std::thread::sleep(Duration::from_secs(2));
+        let pack = audit.packs(job).pop().filter(|pack| pack.checkpoint >= newest)?;
+        (audit.holders(pack) == ["m0", "m1"]).then_some(())
+    });
+    std::thread::sleep(Duration::from_secs(2));
+    audit.await_progress();
+    audit.heal(cut);
+    audit.await_checkpoint();
+    audit.conclude();
+}
+
+/// Its workers reach everything else, so only their restores fail. The job must go on without them.
+pub fn a_worker_cannot_reach_the_stores_that_it_must_restore_from() {
+    let audit = Audit::saved(Shape::new(6, 1), &format!("{LONG_JOB_ONLY} --long-workers 5"));
+    let (members, lost) = (audit.long().workers, audit.member(0).machine.0);
+    let is_idle = |m: &&String| members.iter().all(|member| member.0.machine.0 != **m);
+    let heir = audit.machines.iter().find(is_idle).unwrap();
+    let cut = audit.cut(&[heir], &audit.others(&[heir]), Loss::Stores);
+    audit.roll_back(|| {
+        audit.kill(&[heir, &lost]);
+        audit.wipe(heir);
+        audit.restart(heir);
+    });
+    audit.await_checkpoint();
+    audit.heal(cut);
     audit.conclude();
 }

@@ -30,6 +30,8 @@ macro_rules! scenarios {
 const NEED_NAMESPACES: &[Scenario] = scenarios![
     cuts::a_machine_is_cut_off_both_ways_and_each_way,
     cuts::workers_cannot_reach_each_other,
+    cuts::two_copies_are_not_acknowledged_while_the_third_store_is_out_of_reach,
+    cuts::a_worker_cannot_reach_the_stores_that_it_must_restore_from,
     cuts::the_leader_is_isolated_with_its_client,
     cuts::the_leader_is_partly_cut_off,
     cuts::every_holder_is_cut_off_while_an_older_checkpoint_is_not,
@@ -55,6 +57,7 @@ const OTHERS: &[Scenario] = scenarios![
     controllers::leaders_are_killed_as_they_acknowledge,
     controllers::nothing_is_accepted_without_a_quorum,
     controllers::disks_come_back_empty_or_old,
+    controllers::disks_are_wiped_after_the_log_was_compacted,
     disks::nodes_come_back_empty_or_old,
     disks::corrupt_and_deleted_copies_are_rebuilt,
     disks::corrupt_copies_are_never_loaded,
