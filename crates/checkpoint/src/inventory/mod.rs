@@ -158,6 +158,23 @@ impl Inventory {
         Some(Safety { machines_min: fewest.unwrap_or(COPIES) as u32, bytes })
     }
 
+    /// The machine that alone keeps the pending checkpoint from being saved: others' packs are safe,
+    /// and the rest are on it or nowhere. `writer` is one that no store took from. It costs O(packs).
+    pub fn stranded<'a>(
+        &'a self,
+        manifest: &Manifest,
+        writer: Option<&'a MachineName>,
+    ) -> Option<&'a MachineName> {
+        let sources = manifest.pending_sources()?;
+        let packs = sources.into_iter().flat_map(|(field, id)| manifest.packs(field, id));
+        let (safe, short): (Vec<_>, Vec<_>) =
+            packs.partition(|&pack| self.holders(pack).count() >= COPIES);
+        let mut holders = short.into_iter().flat_map(|pack| self.holders(pack));
+        let machine = writer.or_else(|| holders.next())?;
+        let others_saved = safe.iter().any(|pack| Some(pack.checkpoint) == manifest.pending());
+        (others_saved && holders.all(|holder| holder == machine)).then_some(machine)
+    }
+
     /// The copies that repairs have made since the last call, for [`Manifest::add_holders`].
     pub fn take_repaired(&mut self) -> Vec<(PackId, MachineName)> {
         std::mem::take(&mut self.repaired).into_iter().collect()

@@ -315,3 +315,18 @@ proptest! {
         prop_assert_eq!(on_disk, world.manifest.saved_packs().collect());
     }
 }
+
+#[test]
+fn a_machine_is_stranded_only_if_all_that_is_lacking_is_on_it_alone() {
+    let mut world = World::new(5);
+    world.begin(&[0, 1]);
+    assert_eq!(world.inventory.stranded(&world.manifest, None), None);
+    assert_eq!(world.inventory.stranded(&world.manifest, Some(&machine(2))), None);
+    let (own, others): (Vec<_>, Vec<_>) = world.unsent.iter().partition(|(_, p)| p.shard.0 == 2);
+    own.iter().filter(|(holder, _)| *holder == 2).for_each(|&(_, pack)| world.store(2, pack));
+    assert_eq!(world.inventory.stranded(&world.manifest, None), None);
+    others.into_iter().for_each(|(holder, pack)| world.store(holder, pack));
+    assert_eq!(world.inventory.stranded(&world.manifest, None), Some(&machine(2)));
+    world.store(0, own[0].1);
+    assert_eq!(world.inventory.stranded(&world.manifest, None), None);
+}

@@ -1,7 +1,9 @@
 //! Decides when a checkpoint begins, and when it is saved or given up.
 
+use std::collections::BTreeSet;
+
 use stencil_checkpoint::{Load, Schedule};
-use stencil_protocol::CheckpointId;
+use stencil_protocol::{CheckpointId, MachineName};
 
 use super::{Conductor, Proposal, Scene};
 use crate::state::{Acknowledgement, AttemptOp, JobOp};
@@ -21,6 +23,8 @@ pub(super) struct Checkpoints {
     /// Only one proposal about checkpoints is in flight.
     proposal: Proposal,
     began_ms: u64,
+    /// The machines that have each kept one from being saved, since one last was.
+    stranded: BTreeSet<MachineName>,
     /// Whether no connected machine has some part of the saved one. The next then inherits nothing.
     is_lost: bool,
     next_census_ms: u64,
@@ -63,13 +67,27 @@ impl Conductor {
     }
 
     /// Does nothing unless this checkpoint is pending. The one before it stays.
-    pub fn give_up_checkpoint(&mut self, scene: &mut Scene, id: CheckpointId, reason: String) {
+    /// `writer` is the machine of a worker that no store took a copy from.
+    pub fn give_up_checkpoint(
+        &mut self,
+        scene: &mut Scene,
+        id: CheckpointId,
+        writer: Option<&MachineName>,
+        reason: String,
+    ) {
         let (job, checkpoints) = (scene.job, &mut self.checkpoints);
         if job.manifest.pending() == Some(id) && scene.out.is_applied(checkpoints.proposal) {
             let reason = format!("checkpoint {id} was not saved: {reason}");
             checkpoints.proposal =
                 scene.out.propose_for_job(job, JobOp::NotSaved(Some(id), reason));
             checkpoints.schedule.iter_mut().for_each(|schedule| schedule.on_failed(scene.now_ms));
+            // Once may be chance, and only a machine with work is in the way.
+            if let Some(machine) = scene.inventory.stranded(&job.manifest, writer).cloned()
+                && job.crew.members_on(&machine).next().is_some()
+                && !checkpoints.stranded.insert(machine.clone())
+            {
+                scene.leave_out_stranded(machine);
+            }
         }
     }
 
@@ -125,6 +143,7 @@ impl Conductor {
         let Some(schedule) = &mut self.checkpoints.schedule else { return };
         if committed && let Some(safety) = scene.inventory.safety(&job.manifest) {
             schedule.on_saved(now);
+            self.checkpoints.stranded.clear();
             let (machines_min, bytes) = (safety.machines_min, safety.bytes);
             let policy = schedule.policy().reason;
             let saved = Box::new(Acknowledgement { checkpoint, machines_min, bytes, policy });
@@ -132,7 +151,7 @@ impl Conductor {
                 scene.out.propose_for_attempt(job, AttemptOp::Acknowledge(saved));
         } else if schedule.is_overdue(now) {
             let reason = "its copies did not reach three machines in time".into();
-            self.give_up_checkpoint(scene, checkpoint, reason);
+            self.give_up_checkpoint(scene, checkpoint, None, reason);
         }
     }
 

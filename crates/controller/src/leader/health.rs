@@ -93,6 +93,16 @@ impl Scene<'_> {
             self.out.propose(Op::Quarantine(machine, self.out.wall_ms + QUARANTINE_MS, reason));
         }
     }
+
+    /// No checkpoint can be saved while this machine has work, so that is moved off it, unless too
+    /// few would be left.
+    pub fn leave_out_stranded(&mut self, machine: MachineName) {
+        let excluded = &self.state.excluded;
+        if !excluded.contains_key(&machine) && self.roster.node_conns().len() > excluded.len() + 3 {
+            let reason = "its checkpoints reach no other machine's store".into();
+            self.out.propose(Op::Quarantine(machine, self.out.wall_ms + QUARANTINE_MS, reason));
+        }
+    }
 }
 
 impl Leader {

@@ -86,9 +86,12 @@ impl Conductor {
                 alarm.failed.insert(member);
             }
             Trouble::Inconsistent(what) => alarm.raise(format!("{worker} stopped, since {what}")),
-            Trouble::NotSaved(id, why) => {
-                self.give_up_checkpoint(scene, id, format!("{worker}: {why}"))
-            }
+            Trouble::NotSaved(id, why) => self.give_up_checkpoint(
+                scene,
+                id,
+                Some(&worker.machine),
+                format!("{worker}: {why}"),
+            ),
         }
     }
 

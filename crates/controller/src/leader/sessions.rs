@@ -89,7 +89,7 @@ impl Leader {
             FromNode::NotStored(pack, why) => {
                 let reason = format!("{machine} could not store its copy: {why}");
                 self.conduct(state, pack.job, |job, scene| {
-                    job.give_up_checkpoint(scene, pack.checkpoint, reason);
+                    job.give_up_checkpoint(scene, pack.checkpoint, None, reason);
                 });
             }
             FromNode::ErrandDone(id, outcome) => self.restarts.on_done(&machine, &id, &outcome),
