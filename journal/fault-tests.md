@@ -1,3 +1,66 @@
 # Fault tests on real processes
 
-See [the promises](../docs/promises.md).
+The simulator replaces sockets, threads, disks and Raft with stand-ins. These tests have the real
+ones, and were written by someone who wrote none of the system. [The promises](../docs/promises.md)
+says what each holds.
+
+## Decisions
+
+- **Observers only write files.** Clients, disks and faults each have a log, merged afterwards by
+  time. So one audit serves one host and separate machines. The price is an allowance for clocks.
+- **Copies are watched, not listed.** A copy can live for milliseconds, so the watcher uses inotify
+  and dates a copy by its rename. Of 150,918 copies, 40 were gone before it could read them.
+- **Each scenario is the first process of its own namespaces.** Named namespaces need unique names
+  and a cleanup that a killed test never runs. These have no names, and the kernel removes them.
+- **Scenarios wait for states, never for speed.** They first waited for 120 iterations after each
+  fault, which took a minute at a load average of 250. Now they wait for the first iteration that the
+  driver cannot yet have issued.
+
+## Bugs found
+
+1. **A submitted driver never started if its machine's disk was full.** The node called that a kill,
+   and the leader tried the same machine every 300 ms for ever, while `status` said queued. The node now
+   says that it has no room, and the leader tries the others in turn.
+   Test: `a_submitted_driver_finds_a_disk_with_room`.
+2. **One machine that reached no store stopped all checkpoints for good.** Its halos still flowed, so
+   the job ran on: 14,000 iterations past its last checkpoint when the test gave up. Now a machine that
+   alone spoils two checkpoints is left without work. Our first mend looked only at timeouts, but
+   once the machine is off the ring its worker fails first. The second let a checkpoint begin before
+   the work had moved, which cost another timeout.
+   Test: `a_worker_cannot_reach_the_stores_that_it_must_restore_from`.
+3. **`status` had no remark about a controller that could not vote yet.** The reason was set only after
+   its first round of questions, and was cleared halfway through a swap. The guide says to replace
+   controllers one at a time until there is no remark. At a load average of 500 a test did just that,
+   wiped the second too early, and lost the quorum for good.
+   Tests: `a_member_that_cannot_vote_yet_says_so_from_the_start`,
+   `disks_are_wiped_after_the_log_was_compacted`.
+
+No run gave a wrong answer or lost a saved checkpoint. Two failures were the tests' own: one looked
+for "space" where the message says "the disk is full", and the soak tried to back up a folder that it
+had just wiped (five controllers, seed 6, which passes with that mended).
+
+## Soaks
+
+Real processes on one host, with a load average of 100 to 370. Seeds 1 to 6 of each of the three soaks
+with 100 faults, and seed 7 of two with 60 faults and 12 MiB partitions: 20 runs, no violation.
+
+| Done | Seen |
+|---|---|
+| 902 kills, 424 pauses, 572 cuts, 121 damaged disks | 667 recoveries, 71 of them local; 306 leader changes |
+| 357 jobs, 101 drivers that died | 10,025 answers; 5,123 checkpoints; 6,312 patches |
+| 20,706 answers to keyed requests | 17,291 accepted, 1,972 refused, 1,443 unknown |
+
+## Can the tests fail?
+
+Four bugs were planted by hand, once each.
+
+| Bug | Result |
+|---|---|
+| Resume from the older checkpoint | 174 violations |
+| Announce a replayed iteration | 9 violations |
+| Forget some retry keys | Recorded within a second; we did not wait for the verdict |
+| Acknowledge at two copies | **Missed** by pausing the third holder: a worker dials all its holders before it writes to any, so there were never two copies. Cutting off only that store gives 12 violations, and is now a scenario |
+
+The mend for elections on slow disks had no test. `members_whose_syncs_take_seconds_still_elect_a_leader`
+fails without the longer wait for a first reply. It passed, once each, without either of the mend's
+other two parts, so nothing holds those.

@@ -221,13 +221,13 @@ impl Member {
         });
         let (address, term) = (self.config.address.clone(), self.tenure.last_begun());
         let waiting = self.waiting.lock().clone();
+        // Halfway through a swap, the member that it replaces still counts toward a quorum.
+        let is_seated = self.is_full_voter() && membership.get_joint_config().len() == 1;
         let (role, leader) = match self.current_sighting() {
             _ if self.tenure.raft_term(term).is_some() => (Role::Leader, Some(address.clone())),
             Sighting::Me { .. } => (Role::Follower, None),
-            Sighting::Other(Some(leader)) if self.is_full_voter() => (Role::Follower, Some(leader)),
-            Sighting::Other(None) if self.is_full_voter() && waiting.is_none() => {
-                (Role::Follower, None)
-            }
+            Sighting::Other(Some(leader)) if is_seated => (Role::Follower, Some(leader)),
+            Sighting::Other(None) if is_seated && waiting.is_none() => (Role::Follower, None),
             Sighting::Other(leader) => (Role::Joining, leader),
         };
         Status {
@@ -238,7 +238,8 @@ impl Member {
             leader,
             members: members.collect(),
             applied: metrics.and_then(|known| known.last_applied).map_or(0, |id| id.index()),
-            waiting: waiting.filter(|_| role == Role::Joining),
+            // Operators take no remark to mean that the next controller may be stopped.
+            waiting: (role == Role::Joining).then(|| waiting.unwrap_or(Waiting::ToCatchUp)),
         }
     }
 }

@@ -215,3 +215,18 @@ async fn a_disk_from_an_earlier_cluster_at_the_same_addresses_is_turned_away() {
     assert!(failure.await.contains("earlier cluster"));
     cluster.commit(1, 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_cannot_vote_yet_says_so_from_the_start() {
+    let mut cluster = Cluster::running(3).await;
+    cluster.isolate(1);
+    for is_wiped in [false, true] {
+        if is_wiped {
+            cluster.wipe(1).await
+        } else {
+            cluster.stop(1).await
+        }
+        cluster.start(1).await;
+        assert!(cluster.status(1).waiting.is_some());
+    }
+}

@@ -115,6 +115,14 @@ impl Conductor {
     fn begin_checkpoint(&mut self, scene: &mut Scene) {
         let (job, now, checkpoints) = (scene.job, scene.now_ms, &mut self.checkpoints);
         let Some(schedule) = &mut checkpoints.schedule else { return };
+        // One that began before the work has left a stranded machine could only time out.
+        let is_leaving = |machine: &MachineName| {
+            scene.state.excluded.contains_key(machine)
+                && job.crew.staying().any(|(_, worker)| worker.name.machine == *machine)
+        };
+        if checkpoints.stranded.iter().any(is_leaving) {
+            return;
+        }
         let bulky = job.history.bytes() > HISTORY_BYTES_EARLY;
         let due = schedule.is_due(now)
             || job.export_needs_checkpoint()
