@@ -26,7 +26,8 @@ says what each holds.
    the job ran on: 14,000 iterations past its last checkpoint when the test gave up. Now a machine that
    alone spoils two checkpoints is left without work. Our first mend looked only at timeouts, but
    once the machine is off the ring its worker fails first. The second let a checkpoint begin before
-   the work had moved, which cost another timeout.
+   the work had moved, which cost another timeout. Such a machine also cannot restore, which took up
+   to 51 s to find out each time, so it is now left out at the second such rollback, not the third.
    Test: `a_worker_cannot_reach_the_stores_that_it_must_restore_from`.
 3. **`status` had no remark about a controller that could not vote yet.** The reason was set only after
    its first round of questions, and was cleared halfway through a swap. The guide says to replace

@@ -35,7 +35,7 @@ pub enum Benchmark {
     SilentLeader,
     /// The rollbacks when each process in turn is paused for a second
     Pauses,
-    /// One worker's peak memory over its state, through checkpoints and a rollback
+    /// One worker's peak memory over its state, through checkpoints and a stalled store
     Memory,
 }
 
@@ -161,7 +161,7 @@ fn memory(lab: &Lab, state_bytes: u64) -> Value {
             / state_bytes as f64
     };
     let saving = peak(worker);
-    // A silent node makes its worker roll back, as a survivor would, in the midst of a checkpoint.
+    // Its own store stalls in the midst of a checkpoint, which keeps the copies in memory longer.
     sleep(Duration::from_secs(2));
     lab.signal("the node", &[node], Signal::STOP);
     sleep(Duration::from_secs(4));

@@ -20,6 +20,9 @@ pub(super) struct Incident {
     pub at_ms: u64,
     /// The machines whose workers were lost, or could not do their part.
     pub culprits: BTreeSet<MachineName>,
+    /// Those of them that could not read the checkpoint. Finding that out can take a minute, so
+    /// they get one chance fewer.
+    pub unrestored: BTreeSet<MachineName>,
     /// The broken links between machines that were both alive, from the one that complained.
     pub links: BTreeSet<(MachineName, MachineName)>,
 }
@@ -52,7 +55,8 @@ impl Health {
         let mut unfit = BTreeMap::new();
         for machine in &latest.culprits {
             let strikes = recent.iter().filter(|each| each.culprits.contains(machine)).count();
-            if strikes >= STRIKES_MAX && unfit.len() < room {
+            let chances = STRIKES_MAX - usize::from(latest.unrestored.contains(machine));
+            if strikes >= chances && unfit.len() < room {
                 unfit.insert(
                     machine.clone(),
                     format!("it caused {strikes} rollbacks in a short time"),

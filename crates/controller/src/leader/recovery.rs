@@ -240,6 +240,7 @@ impl Conductor {
         Incident {
             at_ms: scene.now_ms,
             culprits: culprits.map(|name| name.machine.clone()).collect(),
+            unrestored: alarm.failed.iter().filter_map(name).map(|w| w.machine.clone()).collect(),
             links: alarm.broken.iter().filter_map(|(a, b)| Some((live(a)?, live(b)?))).collect(),
         }
     }
