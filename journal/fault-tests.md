@@ -65,3 +65,26 @@ Four bugs were planted by hand, once each.
 The mend for elections on slow disks had no test. `members_whose_syncs_take_seconds_still_elect_a_leader`
 fails without the longer wait for a first reply. It passed, once each, without either of the mend's
 other two parts, so nothing holds those.
+
+## What faults cost
+
+The benchmarks of `bench/recovery.sh`, on one host: real processes and faults, with emulated cores. The
+32-core host was very busy (load average 140 to 300), and four series ran at once. Three runs, the
+worst shown; all are in [recovery.jsonl](../bench/results/recovery.jsonl). An
+[earlier series](../bench/results/recovery-earlier.jsonl) was stopped when the load average reached 380.
+
+| Fault | Aim | Worst | Earlier series |
+|---|---|---|---|
+| Killed worker, until all run tasks again: 40 KB a worker | 1 s | 0.28 s | 0.20 s |
+| The same, 84 MB a worker | 1 s + data | 4.4 s | 1.5 s |
+| Silent machine: 40 KB a worker | 5 s | 3.3 s | 3.2 s |
+| The same, 84 MB a worker | 5 s + data | 4.2 s | 7.1 s |
+| Killed leader: longest time without a commit | 2 s | 0.80 s | **2.05 s** |
+| Silent leader | 2 s | 0.71 s | 1.6 s |
+| Rollbacks at those failovers | 0 | 0 | 0 |
+| Rollbacks in 45 pauses of 1 s, of each controller, node and worker | 0 | 0 | |
+| Peak memory of a worker of 20 × 125 MB and 8 cores, over its state | 2.2 | 2.006 | |
+
+The 84 MB runs spread from 0.9 to 4.4 s. We take that to be the busy host and its shared disk, but
+did not time the data apart: measure them again on a quiet one. The memory runs had their stores on
+tmpfs, and include no rollback.
