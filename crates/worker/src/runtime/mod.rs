@@ -5,6 +5,7 @@
 
 mod coalesce;
 mod compute;
+mod desks;
 mod hunger;
 mod links;
 mod mail;
