@@ -5,7 +5,6 @@
 
 mod coalesce;
 mod compute;
-mod desks;
 mod hunger;
 mod links;
 mod mail;

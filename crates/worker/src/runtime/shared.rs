@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
@@ -13,7 +13,6 @@ use stencil_protocol::worker::FromWorker;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::coalesce::Coalescer;
-use super::desks::{Desks, Hand, Stage, Vacancy};
 use super::links::{Links, Unflushed};
 use super::mail::Mail;
 use super::transfers::Transfers;
@@ -29,9 +28,6 @@ pub struct Shared {
     /// A copy of [`Engine::ready`], for idle cores to watch without the lock.
     ready: CachePadded<AtomicUsize>,
     mail: CachePadded<Mutex<Mail>>,
-    /// Whether mail has been left for the steward.
-    has_mail: CachePadded<AtomicBool>,
-    pub desks: Desks,
     mesh: Mesh,
 }
 
@@ -46,44 +42,16 @@ pub struct State {
     /// Whether an idle core is asleep on the network.
     pub listening: bool,
     pub coalescer: Coalescer,
-    pub vacancy: Vacancy,
     links: Links,
     transfers: Transfers,
 }
 
 impl State {
-    /// Tells the engine of the task in a core's hand, if that has run. It pushed frames for `fed`.
-    pub fn finish(
-        &mut self,
-        core: usize,
-        hand: &mut Hand,
-        now: Instant,
-        fed: impl Iterator<Item = SocketAddr>,
-    ) {
-        if let Stage::Executed(elapsed) = hand.stage {
-            hand.stage = Stage::Empty;
-            self.coalescer.on_ended(core, now, hand.core.slack(elapsed), fed);
-            self.vacancy.on_task(elapsed);
-            self.engine.finish(&mut hand.core, elapsed);
-        }
-    }
-
     /// Adds the links whose halos should wait no longer.
     pub fn release_halos(&mut self, now: Instant, unflushed: &mut Unflushed) {
         let links = self.coalescer.release(now).filter_map(|address| self.links.existing(address));
         links.for_each(|link| unflushed.add(link));
     }
-}
-
-/// Takes a lock that is never held for long.
-pub fn lock_soon<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    for _ in 0..LOCK_SPINS {
-        if let Some(guard) = mutex.try_lock() {
-            return guard;
-        }
-        std::hint::spin_loop();
-    }
-    mutex.lock()
 }
 
 impl Shared {
@@ -95,7 +63,6 @@ impl Shared {
             spinning: 0,
             listening: false,
             coalescer,
-            vacancy: Vacancy::new(cores),
             links,
             transfers,
         };
@@ -104,14 +71,18 @@ impl Shared {
             idle: Condvar::new(),
             ready: CachePadded::default(),
             mail: CachePadded::default(),
-            has_mail: CachePadded::default(),
-            desks: Desks::new(cores),
             mesh,
         })
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
-        lock_soon(&self.state)
+        for _ in 0..LOCK_SPINS {
+            if let Some(state) = self.state.try_lock() {
+                return state;
+            }
+            std::hint::spin_loop();
+        }
+        self.state.lock()
     }
 
     /// Gives the engine an event from a thread that runs no tasks, and does all that follows.
@@ -175,27 +146,12 @@ impl Shared {
         (state.engine.seat() == seat).then(|| state.links.get(&self.mesh, address).clone())
     }
 
-    /// Reads what the network has brought, unless another thread is doing that. All of it passes
-    /// through one [`Mail`], so a link's frames cannot overtake each other.
+    /// Reads what the network has brought, unless another thread is doing that. The mail must be
+    /// delivered before the guard is dropped, or a link's frames could overtake each other.
     pub fn collect(&self, wait: bool) -> Option<MutexGuard<'_, Mail>> {
         let mut mail = if wait { self.mail.lock() } else { self.mail.try_lock()? };
-        let timeout = (!wait || !mail.is_empty()).then_some(Duration::ZERO);
-        self.mesh.poll(timeout, &mut |event| mail.add(event));
+        self.mesh.poll((!wait).then_some(Duration::ZERO), &mut |event| mail.add(event));
         (!mail.is_empty()).then_some(mail)
-    }
-
-    /// Collects mail for the steward, unless some waits for it already.
-    pub fn leave_mail(&self) {
-        if !self.has_mail.load(Ordering::Relaxed)
-            && let Some(_mail) = self.collect(false)
-        {
-            self.has_mail.store(true, Ordering::Relaxed);
-        }
-    }
-
-    /// What [`Self::leave_mail`] left.
-    pub fn left_mail(&self) -> Option<MutexGuard<'_, Mail>> {
-        self.has_mail.load(Ordering::Relaxed).then(|| self.mail.try_lock())?
     }
 
     /// Takes the lock, and gives the engine this mail.
@@ -203,7 +159,6 @@ impl Shared {
         let mut state = self.lock();
         if let Some(mut mail) = mail {
             mail.deliver(&mut state.engine);
-            self.has_mail.store(false, Ordering::Relaxed);
         }
         state
     }
