@@ -20,7 +20,9 @@ CORES = 16
 # a core goes through a socket.
 SHAPES = {"2x8": ("8x5", 2, 8), "16x1": ("8x6", 16, 1)}
 LENGTHS_US = [2000, 400, 200, 100, 50, 32, 20, 13, 8, 5, 3]
-STEPS_MAX = 20_000
+# A system that is under 50% at the first of those is tried on longer tasks, up to this.
+LENGTH_US_MAX = 50_000
+STEPS_MIN, STEPS_MAX = 10, 6000
 
 
 def run(command):
@@ -59,13 +61,23 @@ def sweep(args, system, shape, command):
             raise SystemExit(f"{system} gave a wrong digest")
         return result
 
-    rate, curve = measure(0, 3000)["tasks_per_s"], {}
-    for task_us in LENGTHS_US:
+    def steps_for(task_us, rate):
         step_s = tasks_per_step * (1 / rate + task_us / 1e6 / CORES)
-        steps = min(STEPS_MAX, round(args.seconds * (4 if task_us >= 1000 else 1) / step_s))
-        curve[task_us] = round(measure(task_us, steps)["efficiency"], 4)
+        steps = round(args.seconds * (4 if task_us >= 1000 else 1) / step_s)
+        return max(STEPS_MIN, min(STEPS_MAX, steps))
+
+    def efficiency(task_us):
+        return round(measure(task_us, steps_for(task_us, rate))["efficiency"], 4)
+
+    rate = measure(0, 3 * STEPS_MIN)["tasks_per_s"]
+    rate, curve = measure(0, steps_for(0, rate))["tasks_per_s"], {}
+    for task_us in LENGTHS_US:
+        curve[task_us] = efficiency(task_us)
         if curve[task_us] < 0.5:
             break
+    while max(curve.values()) < 0.5 and max(curve) < LENGTH_US_MAX:
+        longer = 3 * max(curve)
+        curve = {longer: efficiency(longer), **curve}
     found = {"metg_us": crossing(curve, 0.5), "keeps_90_us": crossing(curve, 0.9)}
     result = {"system": system, "shape": shape, **found, "empty_tasks_per_s": round(rate)}
     print(json.dumps({**result, "efficiency": curve}, separators=(",", ":")), flush=True)
@@ -77,10 +89,12 @@ def main():
     parser.add_argument("--shapes", nargs="+", default=list(SHAPES), choices=list(SHAPES))
     parser.add_argument("--seconds", type=float, default=1.0, help="the length of a run")
     parser.add_argument("--rival", nargs=2, action="append", default=[], metavar=("NAME", "COMMAND"))
+    parser.add_argument("--rivals-only", action="store_true")
     args = parser.parse_args()
     for shape in args.shapes:
-        with cluster(args.stencil, *SHAPES[shape][1:]) as command:
-            sweep(args, "stencil", shape, command)
+        if not args.rivals_only:
+            with cluster(args.stencil, *SHAPES[shape][1:]) as command:
+                sweep(args, "stencil", shape, command)
         for name, command in args.rival:
             sweep(args, name, shape, shlex.split(command))
 

@@ -12,7 +12,7 @@ use stencil_model::{
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::replay::NOBODY;
 use stencil_protocol::worker::Trouble;
-use stencil_protocol::{MemberId, Seat};
+use stencil_protocol::{MemberId, Seat, Tick};
 
 use super::context::Context;
 use super::partition::Partition;
@@ -69,6 +69,11 @@ impl Core {
         let sender = self.partition.as_ref().filter(|_| !self.sends.is_empty());
         let peers = sender.into_iter().flat_map(|partition| partition.peers());
         peers.filter_map(|peer| self.context.as_ref()?.addresses.get(peer).copied())
+    }
+
+    /// The step that the task is at.
+    pub(crate) fn tick(&self) -> Tick {
+        self.stamp.tick
     }
 
     /// How long the task took last time, if it has run before.

@@ -6,6 +6,8 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use stencil_protocol::Tick;
+
 /// Halos may wait for this share of their partition's slack. The rest is for the network.
 const SLACK_DIVISOR: u32 = 3;
 /// Between short tasks a system call costs more than a wait, so on one core halos may always wait
@@ -13,27 +15,67 @@ const SLACK_DIVISOR: u32 = 3;
 const PATIENCE_MIN: Duration = Duration::from_micros(50);
 /// However long tasks are, waiting beyond this saves nothing worth having.
 const PATIENCE_MAX: Duration = Duration::from_millis(2);
+/// A lone core holds halos for this host behind tasks up to this long (`journal/small-tasks.md`).
+const BATCHED_TASK_MAX: Duration = Duration::from_millis(4);
 
 pub struct Coalescer {
-    /// For each core, when its task should end, and to whom it will send then.
-    running: Vec<(Option<Instant>, Vec<SocketAddr>)>,
-    /// Links with frames that are not flushed, and when those must leave.
-    held: Vec<(SocketAddr, Instant)>,
+    /// One for each core.
+    running: Vec<Running>,
+    held: Vec<Held>,
+}
+
+#[derive(Clone, Default)]
+struct Running {
+    tick: Tick,
+    /// When the task should end.
+    ends: Option<Instant>,
+    /// To whom it will send then.
+    to: Vec<SocketAddr>,
+}
+
+/// A link with frames that are not flushed.
+struct Held {
+    address: SocketAddr,
+    /// The step of the task that sent the first of them.
+    tick: Tick,
+    /// When they must leave.
+    due: Instant,
+}
+
+impl Held {
+    /// Whether the task is about to add to the link.
+    fn awaits(&self, task: &Running, now: Instant) -> bool {
+        let due = self.due;
+        // A task that is overdue by more than the wait that is left may run on for any time.
+        let in_time = |ends: Instant| now < due && ends <= due && ends + (due - now) >= now;
+        task.ends.is_some_and(in_time) && task.to.contains(&self.address)
+    }
+
+    /// Over the loopback there is no latency to hide, only CPU to save. So a worker's only core first
+    /// runs all of a step's tasks that send, and then makes one packet for each peer.
+    fn is_batched_with(&self, task: &Running, now: Instant) -> bool {
+        self.address.ip().is_loopback()
+            && task.tick == self.tick
+            && !task.to.is_empty()
+            && task.ends.is_some_and(|ends| ends <= now + BATCHED_TASK_MAX)
+    }
 }
 
 impl Coalescer {
     pub fn new(cores: usize) -> Self {
-        Self { running: vec![Default::default(); cores], held: Vec::new() }
+        Self { running: vec![Running::default(); cores], held: Vec::new() }
     }
 
     pub fn on_started(
         &mut self,
         core: usize,
+        tick: Tick,
         ends: Option<Instant>,
         to: impl Iterator<Item = SocketAddr>,
     ) {
-        self.running[core].0 = ends;
-        self.running[core].1.extend(to);
+        let task = &mut self.running[core];
+        (task.tick, task.ends) = (tick, ends);
+        task.to.extend(to);
     }
 
     /// A core's task has ended, having pushed frames for `to` that have `slack` to spare.
@@ -44,13 +86,16 @@ impl Coalescer {
         slack: Duration,
         to: impl Iterator<Item = SocketAddr>,
     ) {
-        self.running[core].1.clear();
+        // Testing first keeps the line in every core's cache.
+        if !self.running[core].to.is_empty() {
+            self.running[core].to.clear();
+        }
         let least = PATIENCE_MIN / self.running.len() as u32;
         let due = now + (least + slack / SLACK_DIVISOR).min(PATIENCE_MAX);
         for address in to {
-            match self.held.iter_mut().find(|(held, _)| *held == address) {
-                Some((_, earlier)) => *earlier = due.min(*earlier),
-                None => self.held.push((address, due)),
+            match self.held.iter_mut().find(|held| held.address == address) {
+                Some(held) => held.due = due.min(held.due),
+                None => self.held.push(Held { address, tick: self.running[core].tick, due }),
             }
         }
     }
@@ -58,13 +103,12 @@ impl Coalescer {
     /// Takes the links that should be flushed now. Each of the others has a running task that will
     /// end, after which this must be called again.
     pub fn release(&mut self, now: Instant) -> impl Iterator<Item = SocketAddr> {
-        let running = &self.running;
-        let should_leave = move |&mut (address, due): &mut (SocketAddr, Instant)| {
-            // A task that is overdue by more than the wait that is left may run on for any time.
-            let in_time = |ends: Instant| now < due && ends <= due && ends + (due - now) >= now;
-            !running.iter().any(|(ends, to)| ends.is_some_and(in_time) && to.contains(&address))
+        let running = &self.running[..];
+        let should_leave = move |held: &mut Held| match running {
+            [only] if held.is_batched_with(only, now) => false,
+            _ => !running.iter().any(|task| held.awaits(task, now)),
         };
-        self.held.extract_if(.., should_leave).map(|(address, _)| address)
+        self.held.extract_if(.., should_leave).map(|held| held.address)
     }
 }
 
@@ -83,7 +127,7 @@ mod tests {
     fn leaves_at_once(other: u16, other_us: Option<u64>) -> bool {
         let (mut coalescer, now) = (Coalescer::new(2), Instant::now());
         let ends = other_us.map(|us| now + Duration::from_micros(us));
-        coalescer.on_started(1, ends, once(peer(other)));
+        coalescer.on_started(1, Tick::default(), ends, once(peer(other)));
         coalescer.on_ended(0, now, Duration::from_millis(3), once(peer(1)));
         let at_once = coalescer.release(now).eq([peer(1)]);
         coalescer.on_ended(1, now, Duration::ZERO, std::iter::empty());
@@ -97,5 +141,29 @@ mod tests {
         assert!(leaves_at_once(2, Some(500)));
         assert!(leaves_at_once(1, Some(1500)));
         assert!(leaves_at_once(1, None));
+    }
+
+    #[test]
+    fn a_lone_core_batches_a_step_for_peers_on_its_own_host() {
+        let leaves = |address: SocketAddr, step, next_sends: bool, next_ms| {
+            let (mut coalescer, now) = (Coalescer::new(1), Instant::now());
+            coalescer.on_ended(0, now, Duration::ZERO, once(address));
+            let (tick, ends) = (Tick { step, ..Tick::default() }, Duration::from_millis(next_ms));
+            coalescer.on_started(
+                0,
+                tick,
+                Some(now + ends),
+                next_sends.then(|| peer(2)).into_iter(),
+            );
+            let at_once = coalescer.release(now).count();
+            coalescer.on_ended(0, now, Duration::ZERO, std::iter::empty());
+            assert_eq!(at_once + coalescer.release(now).count(), 1, "an idle core holds nothing");
+            at_once == 1
+        };
+        assert!(!leaves(peer(1), 0, true, 2));
+        assert!(leaves(([10, 0, 0, 1], 1).into(), 0, true, 2));
+        assert!(leaves(peer(1), 1, true, 2));
+        assert!(leaves(peer(1), 0, false, 2));
+        assert!(leaves(peer(1), 0, true, 50));
     }
 }

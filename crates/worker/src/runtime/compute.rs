@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use stencil_net::Link;
 
 use super::TaskObserver;
+use super::coalesce::Coalescer;
 use super::links::Unflushed;
 use super::mail::Mail;
 use super::shared::{Shared, State};
@@ -18,12 +19,19 @@ use crate::Core;
 /// Between short tasks, a busy core looks at the network no more often than this.
 const POLL_INTERVAL: Duration = Duration::from_micros(10);
 
+/// After a task this brief, one of many cores sends its halos at once. It then holds no other task
+/// up while it sends, and halos that come meanwhile share the next packet (`journal/small-tasks.md`).
+const BRIEF_TASK_MAX: Duration = Duration::from_micros(50);
+/// With fewer, too few halos come meanwhile.
+const MANY_CORES: u32 = 6;
+
 /// A core with more than this queued on a link waits, so a moving partition is never held twice.
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
 
 struct Thread<'a> {
     shared: &'a Arc<Shared>,
     index: usize,
+    cores: u32,
     observer: Option<&'a dyn TaskObserver>,
     core: Core,
     /// The links that this thread has used under `wiring`; `None` if the seat was gone by then.
@@ -36,10 +44,16 @@ struct Thread<'a> {
     vigil: Vigil,
 }
 
-pub fn run(shared: &Arc<Shared>, index: usize, observer: Option<&dyn TaskObserver>) -> ! {
+pub fn run(
+    shared: &Arc<Shared>,
+    index: usize,
+    cores: u32,
+    observer: Option<&dyn TaskObserver>,
+) -> ! {
     let mut thread = Thread {
         shared,
         index,
+        cores,
         observer,
         core: Core::default(),
         links: FxHashMap::default(),
@@ -53,6 +67,9 @@ pub fn run(shared: &Arc<Shared>, index: usize, observer: Option<&dyn TaskObserve
     loop {
         thread.take_task(state);
         let (ended, elapsed) = thread.execute();
+        if thread.is_brief(elapsed) {
+            thread.flush_halos();
+        }
         let slack = thread.core.slack(elapsed);
         state = shared.lock_with(thread.look_for_mail(ended));
         state.coalescer.on_ended(index, ended, slack, thread.fed.drain(..));
@@ -69,8 +86,7 @@ impl<'a> Thread<'a> {
             self.shared.dispatch(&mut state, &mut self.unflushed);
             let now = Instant::now();
             if started {
-                let ends = self.core.forecast().map(|duration| now + duration);
-                state.coalescer.on_started(self.index, ends, self.core.destinations());
+                self.announce(&mut state.coalescer, now);
             }
             state.release_halos(now, &mut self.unflushed);
             if started {
@@ -93,6 +109,25 @@ impl<'a> Thread<'a> {
                 state = self.shared.lock_with(self.shared.collect(true));
                 (state.listening, is_awake) = (false, true);
             }
+        }
+    }
+
+    /// Says to whom the task will send, unless that will not wait for company.
+    fn announce(&self, coalescer: &mut Coalescer, now: Instant) {
+        let forecast = self.core.forecast();
+        if !forecast.is_some_and(|duration| self.is_brief(duration)) {
+            let ends = forecast.map(|duration| now + duration);
+            coalescer.on_started(self.index, self.core.tick(), ends, self.core.destinations());
+        }
+    }
+
+    fn is_brief(&self, task: Duration) -> bool {
+        self.cores >= MANY_CORES && task < BRIEF_TASK_MAX
+    }
+
+    fn flush_halos(&mut self) {
+        for address in self.fed.drain(..) {
+            self.links[&address].iter().for_each(|link| link.flush());
         }
     }
 

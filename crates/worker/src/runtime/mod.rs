@@ -104,7 +104,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         let cpu = config.cpus.get(index).copied();
         spawn(format!("core-{index}"), move || {
             cpu.into_iter().for_each(pin::pin);
-            compute::run(&shared, index, Some(&*observer))
+            compute::run(&shared, index, cores, Some(&*observer))
         })?;
     }
     let tended = shared.clone();
