@@ -79,7 +79,7 @@ fn one_slow_machine_in_a_large_job_costs_a_small_survey() {
 
 #[test]
 fn moves_that_cannot_pay_before_the_end_are_not_made() {
-    for (iterations_left, patched) in [(100, false), (50_000, true)] {
+    for (iterations_left, patched) in [(100, false), (300, false), (1000, true), (50_000, true)] {
         let mut run = Run::ocean(8);
         (run.partition_bytes, run.iterations_left) = (125 << 20, Some(iterations_left));
         assert_eq!(run.until(10).patches > 0, patched);
