@@ -98,7 +98,7 @@ impl ResumeArg {
     }
 }
 
-/// Returns the job's name and the export's iteration.
+/// Returns the job's name and the export's iteration, once the export has been read.
 pub(super) fn resume_from(
     cluster: &Cluster,
     from: &Path,
@@ -107,7 +107,24 @@ pub(super) fn resume_from(
     let (folder, marker) = export::find(from, name).map_err(Error::bad_input)?;
     let name = name.unwrap_or(&marker.name).to_owned();
     cluster.resume(job_spec(&name), &text(&folder)?, marker.encode(), Key::Fresh)?;
+    await_import(cluster, &name)?;
     Ok((name, marker.iteration.0))
+}
+
+/// A damaged pack fails the job. A driver that came after that would find the name free, and begin
+/// a new job from the start.
+fn await_import(cluster: &Cluster, name: &str) -> Result<()> {
+    for event in cluster.events(name, true) {
+        match event?.kind {
+            // A job that was resumed long ago may have forgotten its first events.
+            EventKind::Imported { .. } | EventKind::Committed => break,
+            EventKind::Failed { reason } => {
+                return Err(Error::failed(format!("cannot resume {name}: {reason}")));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 fn text(path: &Path) -> Result<String> {

@@ -106,6 +106,8 @@ fn what_cannot_be_exported_or_resumed_is_a_clear_error() {
     let file = std::fs::File::options().write(true).open(pack).unwrap();
     file.write_all_at(b"rot rot ", file.metadata().unwrap().len() - 12).unwrap();
     fails(&mut lab.command(&resume(iteration + 5, shared.path())), 1, "is damaged");
+    // Were this to succeed, a driver that is slow to start would begin afresh.
+    fails(&mut lab.command(&format!("resume {}", shared.path().display())), 1, "is damaged");
     file.set_len(100).unwrap();
     fails(&mut lab.command(&resume(iteration + 5, shared.path())), 2, "is damaged");
 

@@ -82,6 +82,11 @@ impl Controllers {
         self.addresses.lock().clone()
     }
 
+    /// Returns whether the address is new.
+    pub fn learn(&self, address: String) -> bool {
+        self.addresses.lock().insert(address)
+    }
+
     pub async fn dial(&self, to: &str, limit: Duration) -> Result<Connection, stencil_net::Error> {
         connect_within(to, &self.access, Service::Driver, limit).await
     }

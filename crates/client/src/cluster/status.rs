@@ -54,6 +54,13 @@ pub(super) async fn gather(controllers: Arc<Controllers>, patience: Duration) ->
                 }
             }
         }
+        // The leader may have replaced a controller since the addresses were written down.
+        let has_answered = |leader: &String| views.iter().any(|v| v.controller.address == *leader);
+        let mut unasked =
+            views.iter().filter_map(|v| v.leader.clone()).filter(|l| !has_answered(l));
+        if unasked.any(|leader| controllers.learn(leader)) {
+            continue;
+        }
         if let Some(status) = merge(views, silent) {
             return Ok(status);
         }
