@@ -59,6 +59,8 @@ class Job:
         checkpoint_every: float | None = None,
         work_lost_max: float = 60,
     ) -> None:
+        if min(work_lost_max, checkpoint_every or 0) < 0:
+            raise BadInput("`work_lost_max` and `checkpoint_every` cannot be negative")
         self.name = _venue.job_name(name)
         """What the cluster calls it."""
         every_ms = None if checkpoint_every is None else round(checkpoint_every * 1000)

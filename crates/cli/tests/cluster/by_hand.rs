@@ -175,4 +175,10 @@ fn a_lost_controller_is_replaced_at_a_new_address() {
     eventually("the successor votes", all_vote);
     drop(second);
     assert_eq!(lab.start(SHORT_JOB).digest(), reference(SHORT_JOB));
+
+    // One of these two leads, and a list that lacks it must still show it.
+    for only in [&new, &site.addresses[2]] {
+        std::fs::write(folder.join("controllers"), only).unwrap();
+        eventually("a leader is shown", || !lab.ask("status")[0]["leader"].is_null());
+    }
 }

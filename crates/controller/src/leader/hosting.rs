@@ -106,8 +106,11 @@ impl Conductor {
         let job = scene.job;
         if job.outcome != Some(Outcome::Finished)
             && let Some(host) = job.submitted.as_ref().and_then(|submitted| submitted.host.as_ref())
-            && let Some(conn) = scene.roster.node_conn(host)
+            && let Some(node) = scene.roster.nodes.get_mut(host)
+            && let Some(conn) = node.conn
         {
+            // Its end is not reported, and it must not count as running if the job is retried.
+            node.drivers.remove(&job.id);
             scene.out.tell_node(conn, ToNode::StopDriver(job.id));
         }
     }

@@ -1,10 +1,10 @@
 //! Requests, the queue, and drivers that the cluster runs.
 
 use stencil_model::Failure;
-use stencil_protocol::JobId;
 use stencil_protocol::client::{FromDriver, Outcome, Refusal, Reply, Request, RetryKey};
 use stencil_protocol::node::{self, DriverEnd, FromNode};
 use stencil_protocol::status::JobState;
+use stencil_protocol::{JobId, MachineName};
 
 use super::*;
 
@@ -145,6 +145,26 @@ fn a_failed_job_can_be_retried_from_its_checkpoint_with_a_mended_driver() {
     mended.finish(&mut world);
     assert_eq!(world.rollbacks("job"), [(saved, "it was retried".into())]);
     assert!(world.order(|key| Request::Retry(key, "job".into())).is_err());
+}
+
+#[test]
+fn a_submitted_job_that_is_retried_gets_its_driver_again() {
+    let mut world = World::new(3);
+    let program = node::Driver { files: Vec::new(), command: vec!["driver".into()] };
+    let spec = JobSpec { checkpoint_every_ms: Some(1000), ..spec("job") };
+    world.order(|key| Request::Submit(key, spec.clone(), program)).unwrap();
+    let drivers = |world: &mut World| {
+        world.run(4000);
+        world.machines.iter().map(|machine| machine.drivers.len()).sum::<usize>()
+    };
+    assert_eq!(drivers(&mut world), 1);
+    let submission = Some((JobId(0), MachineName("m0".into())));
+    let mut driver = Driver::open(&mut world, JobSpec { submission, ..spec }, 6);
+    driver.run(&mut world, 1500);
+    driver.say(&mut world, FromDriver::Fail("a mistake".into()));
+    assert_eq!(drivers(&mut world), 0);
+    world.order(|key| Request::Retry(key, "job".into())).unwrap();
+    assert_eq!(drivers(&mut world), 1);
 }
 
 #[test]
