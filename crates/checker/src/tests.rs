@@ -147,6 +147,15 @@ fn recovery_resumes_from_the_newest_checkpoint() {
 }
 
 #[test]
+fn so_does_a_local_recovery() {
+    let local = || EventKind::Resumed { attempt: Attempt(0), local: true, reason: String::new() };
+    let ran = |iteration| job(JobFact::Replayed(2, Iteration(iteration)));
+    assert_eq!(broken_by([event(2, 4, local()), ran(4)]), []);
+    assert_eq!(broken_by([event(2, 4, local()), ran(3)]), [Checkpoints]);
+    assert_eq!(broken_by([event(2, 3, local())]), [Checkpoints]);
+}
+
+#[test]
 fn a_job_waits_only_for_machines_that_it_needs() {
     let destroyed = || job(JobFact::Destroyed(machines("abc")));
     let waiting = |letters| job(JobFact::Waiting(machines(letters)));

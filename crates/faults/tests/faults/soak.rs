@@ -121,5 +121,7 @@ pub fn local_recovery() {
     audit.await_whole();
     audit.await_checkpoint();
     eprintln!("seed {seed}");
-    assert!(audit.conclude().counts.contains_key("local recoveries"));
+    let counts = audit.conclude().counts;
+    assert!(counts.contains_key("local recoveries"));
+    assert!(counts.contains_key("first tasks after a local recovery"));
 }
