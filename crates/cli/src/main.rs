@@ -1,5 +1,8 @@
 //! The `stencil` command.
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> std::process::ExitCode {
     stencil_cli::main(std::env::args_os(), stencil_cli::Registry::default()).into()
 }
