@@ -80,11 +80,21 @@ impl Structure {
 
     /// The links of `partition` in `topology`, in key order.
     pub fn links(&self, partition: PartitionId, topology: TopologyId) -> Vec<Link> {
+        self.links_among(partition, topology, |tile| self.partitions.contains(&tile))
+    }
+
+    /// [`Self::links`], for a caller that has its own way to tell whether a tile is a partition.
+    pub fn links_among(
+        &self,
+        partition: PartitionId,
+        topology: TopologyId,
+        exists: impl Fn(PartitionId) -> bool,
+    ) -> Vec<Link> {
         match self.schema.topology(topology) {
             Topology::Grid(grid) if grid.contains(partition) => {
                 let mut links = Vec::new();
                 grid.visit_neighbours(partition, |side, neighbour| {
-                    if self.partitions.contains(&neighbour) {
+                    if exists(neighbour) {
                         links.push(Link { side, neighbour, sends: true, receives: true });
                     }
                 });

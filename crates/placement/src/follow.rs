@@ -35,7 +35,7 @@ impl Placement {
             self.place(structure, &added);
             for partition in added {
                 let arrival = self.arrival(structure, partition, None);
-                patches.entry(self.owners[&partition]).or_default().arrivals.push(arrival);
+                patches.entry(self.owners[partition]).or_default().arrivals.push(arrival);
             }
         }
         for partition in relinked {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use stencil_model::{PartitionId, Structure};
 
+use crate::owners::Owners;
 use crate::tree::Tree;
 use crate::{Arrival, Epoch, MemberId, Move, Routes, SharePatch};
 
@@ -45,7 +46,7 @@ pub type Patches = BTreeMap<MemberId, SharePatch>;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     pub(crate) epoch: Epoch,
-    pub(crate) owners: BTreeMap<PartitionId, MemberId>,
+    pub(crate) owners: Owners,
     pub(crate) members: BTreeMap<MemberId, Member>,
     /// Members by the level that one more partition would bring them to.
     pub(crate) by_level: BTreeSet<(u64, MemberId)>,
@@ -81,7 +82,7 @@ impl Placement {
 
     /// Who holds `partition`, if it is in the job.
     pub fn owner(&self, partition: PartitionId) -> Option<MemberId> {
-        self.owners.get(&partition).copied()
+        self.owners.get(partition).copied()
     }
 
     /// The members, in ascending order.
@@ -130,10 +131,13 @@ impl Placement {
     }
 
     pub(crate) fn routes(&self, structure: &Structure, partition: PartitionId) -> Routes {
-        let links: Vec<_> = structure.topologies().map(|t| structure.links(partition, t)).collect();
+        // The structure's partitions are the ones placed here, and ours are quicker to look up.
+        let exists = |tile| self.owners.get(tile).is_some();
+        let links = structure.topologies().map(|t| structure.links_among(partition, t, exists));
+        let links: Vec<_> = links.collect();
         let owners = links
             .iter()
-            .map(|links| links.iter().map(|link| self.owners[&link.neighbour]).collect())
+            .map(|links| links.iter().map(|link| self.owners[link.neighbour]).collect())
             .collect();
         Routes { links, owners, sets: structure.sets_of(partition) }
     }
@@ -167,7 +171,7 @@ impl Placement {
     /// Forgets `partition`, and returns who had it.
     pub(crate) fn unassign(&mut self, partition: PartitionId) -> Option<MemberId> {
         self.owners
-            .remove(&partition)
+            .remove(partition)
             .inspect(|&from| self.update(from, |member| member.lose(partition)))
     }
 

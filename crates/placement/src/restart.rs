@@ -20,8 +20,8 @@ impl Placement {
         fresh: &Members,
     ) -> Result<Patches, PlacementError> {
         self.check_members(lost, fresh)?;
-        let undone = self.owners.keys().filter(|p| !structure.partitions().contains(p));
-        for partition in undone.copied().collect::<Vec<_>>() {
+        let undone = self.owners.partitions().filter(|p| !structure.partitions().contains(p));
+        for partition in undone.collect::<Vec<_>>() {
             self.unassign(partition);
         }
         let (mut newcomers, mut branches) = (fresh.clone(), BTreeSet::new());
@@ -44,7 +44,7 @@ impl Placement {
         };
         newcomers.into_iter().for_each(|(id, capacity)| self.admit(id, capacity, &mut branches));
         self.assign_all(&growth);
-        let orphans = structure.partitions().iter().filter(|p| !self.owners.contains_key(p));
+        let orphans = structure.partitions().iter().filter(|p| self.owner(**p).is_none());
         self.place(structure, &orphans.copied().collect());
         Ok(self.seal(self.shares(structure)))
     }

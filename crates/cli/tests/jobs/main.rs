@@ -1,6 +1,7 @@
 //! Jobs on real processes, driven through the Rust client and held against the reference run.
 
 mod drivers;
+mod patches;
 mod programs;
 mod sharing;
 #[path = "../support/mod.rs"]

@@ -50,6 +50,7 @@ impl<'a> Draft<'a> {
 
     pub fn finish(self) -> Rearrangement {
         let moves = self.owners.into_iter().map(|(partition, to)| Move { partition, to });
+        let moves = moves.filter(|m| self.planner.placement.owner(m.partition) != Some(m.to));
         Rearrangement { moves: moves.collect(), ..self.plan }
     }
 

@@ -1,6 +1,6 @@
 //! Moves a given number of partitions, and harms the placement as little as it can.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stencil_model::PartitionId;
 
@@ -18,7 +18,8 @@ struct Offer {
 
 impl Planner<'_> {
     /// Moves `count` partitions, as swaps across borders. Each member offers its loosest partition
-    /// first, so later calls tend to heal the borders that earlier ones frayed.
+    /// first, so later calls tend to heal the borders that earlier ones frayed. Members take turns
+    /// outward from one, so that few of those who only watch need a patch.
     pub fn count(self, count: u32) -> Planned {
         let placement = self.placement;
         let (partitions, members) = (placement.owners.len(), placement.members.len());
@@ -28,20 +29,28 @@ impl Planner<'_> {
         if members < 2 {
             return Err(PlacementError::NoMembers);
         }
-        let mut shuffle = Shuffle { draft: Draft::new(self), offers: BTreeMap::new() };
+        let mut shuffle = Shuffle {
+            draft: Draft::new(self),
+            offers: BTreeMap::new(),
+            met: BTreeSet::new(),
+            turns: VecDeque::new(),
+        };
         let last = placement.members.last_key_value().map_or(0, |(member, _)| member.0);
         let scattered = placement.epoch.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
         let start = MemberId((scattered % (u64::from(last) + 1)) as u32);
         let lap = || placement.members.range(start..).chain(placement.members.range(..start));
-        let mut givers = lap().map(|(&member, _)| member).cycle().peekable();
+        let mut in_order = lap().map(|(&member, _)| member).cycle();
         let mut idle_turns = 0;
         while let left @ 1.. = count as usize - shuffle.draft.moved()
-            && let (Some(giver), Some(&next)) = (givers.next(), givers.peek())
+            && let Some(giver) = shuffle.turns.pop_front().or_else(|| in_order.next())
         {
+            let later = placement.members.range(giver..).skip(1).chain(&placement.members);
+            let next = later.map(|(&member, _)| member).next().unwrap_or(giver);
             idle_turns = if shuffle.trade(giver, next, left > 1) { 0 } else { idle_turns + 1 };
-            if idle_turns == members {
-                let mut staying = placement.owners.keys().filter(|&&p| !shuffle.draft.is_moved(p));
-                return Err(PlacementError::NoRoom(staying.next().copied().unwrap_or_default()));
+            if idle_turns == 2 * members {
+                let mut staying =
+                    placement.owners.partitions().filter(|&p| !shuffle.draft.is_moved(p));
+                return Err(PlacementError::NoRoom(staying.next().unwrap_or_default()));
             }
         }
         shuffle.draft.check_memory()?;
@@ -53,6 +62,9 @@ struct Shuffle<'a> {
     draft: Draft<'a>,
     /// What each member has yet to give, the best last.
     offers: BTreeMap<MemberId, Vec<Offer>>,
+    /// The neighbours of those who have traded, and which of them have not had a turn.
+    met: BTreeSet<MemberId>,
+    turns: VecDeque<MemberId>,
 }
 
 impl Shuffle<'_> {
@@ -75,7 +87,13 @@ impl Shuffle<'_> {
     }
 
     fn offers(&mut self, member: MemberId) -> &mut Vec<Offer> {
-        self.offers.entry(member).or_insert_with(|| self.draft.planner.offers(member))
+        self.offers.entry(member).or_insert_with(|| {
+            let offers = self.draft.planner.offers(member);
+            let neighbours = offers.iter().filter_map(|offer| offer.to);
+            self.met.insert(member);
+            self.turns.extend(neighbours.filter(|&neighbour| self.met.insert(neighbour)));
+            offers
+        })
     }
 }
 

@@ -1,6 +1,5 @@
 //! One partition's data and routes. Whoever holds it, the engine or a core, may change it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -103,7 +102,10 @@ impl Partition {
     /// Sets the routes of a partition that brought the halos of all of them.
     pub fn route(&mut self, routes: Routes, here: MemberId) {
         let peers = routes.owners.iter().flatten().copied().filter(|&owner| owner != here);
-        self.peers = peers.collect::<BTreeSet<_>>().into_iter().collect();
+        self.peers.clear();
+        self.peers.extend(peers);
+        self.peers.sort_unstable();
+        self.peers.dedup();
         self.routes = routes;
     }
 

@@ -4,8 +4,13 @@ mod cast;
 mod rig;
 mod script;
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::index;
 use rig::{Cost, Rig, Tasks};
 use serde::Serialize;
+use stencil_model::PartitionId;
+use stencil_protocol::client::Moves;
 
 use crate::{Context, Error, Result};
 
@@ -20,6 +25,10 @@ pub(crate) struct Args {
     /// How many partitions each patch moves.
     #[arg(long = "move", default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..))]
     moved: u32,
+    /// Move partitions from all over the job, which touches the most workers. Otherwise the
+    /// cluster chooses them, as for `stencil move --count`.
+    #[arg(long)]
+    scatter: bool,
     /// How many controllers apply the log.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=5))]
     controllers: u32,
@@ -35,6 +44,7 @@ struct Report {
     total_workers: u32,
     controllers: u32,
     moved: u32,
+    scatter: bool,
     /// From the request to the commit, on every controller and worker.
     patch_us: u64,
     patch_worst_us: u64,
@@ -51,7 +61,7 @@ struct Report {
 }
 
 pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
-    let Args { partitions, total_workers, moved, controllers, patches } = args;
+    let Args { partitions, total_workers, moved, scatter, controllers, patches } = args;
     if moved > partitions {
         return Err(Error::bad_input("--move cannot be more than --partitions"));
     }
@@ -63,7 +73,16 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let install = rig.settle(Tasks::Held)?;
     rig.finish_iterations(2)?;
 
-    let mut costs = (0..patches).map(|_| rig.patch(moved)).collect::<Result<Vec<_>>>()?;
+    let moves = |patch: u32| match scatter {
+        false => Moves::Count(moved),
+        true => {
+            let random = &mut StdRng::seed_from_u64(patch.into());
+            let ids = index::sample(random, partitions as usize, moved as usize).into_iter();
+            Moves::Named(ids.map(|id| PartitionId(id as u32)).collect(), None)
+        }
+    };
+    let mut costs =
+        (0..patches).map(|patch| rig.patch(moves(patch))).collect::<Result<Vec<_>>>()?;
     costs.sort_by_key(Cost::total_us);
     let (patch, worst) = (costs[costs.len() / 2], costs[costs.len() - 1]);
     // Workers check every halo's origin, so this fails unless the patched routes are right.
@@ -77,6 +96,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         total_workers,
         controllers,
         moved,
+        scatter,
         patch_us: patch.total_us(),
         patch_worst_us: worst.total_us(),
         patch_bytes: patch.bytes,

@@ -139,10 +139,10 @@ impl Rig {
         }
     }
 
-    /// Moves `count` partitions, as `stencil move --count` does.
-    pub fn patch(&mut self, count: u32) -> Result<Cost> {
+    /// Does what `stencil move` does.
+    pub fn patch(&mut self, moves: Moves) -> Result<Cost> {
         self.requests += 1;
-        let request = Request::Move(RetryKey(self.requests), JOB.into(), Moves::Count(count));
+        let request = Request::Move(RetryKey(self.requests), JOB.into(), moves);
         let began = cpu_us();
         self.leader.on_request(OPERATOR, request);
         self.cost.leader_us += cpu_us() - began;
