@@ -11,10 +11,15 @@ import tempfile
 def arguments(description, **defaults):
     """Parses the options that all have, and one for each of `defaults`."""
     parser = argparse.ArgumentParser(description=description)
-    for name, default in {"stencil": "target/release/stencil", "runs": 3, **defaults}.items():
+    for name, default in {"stencil": "target/release/stencil", "runs": 3, "first_run": 1, "cores": 8, **defaults}.items():
         option = "--" + name.replace("_", "-")
         parser.add_argument(option, type=type(default), default=default, help=f"[{default}]")
     return parser.parse_args()
+
+
+def runs(args):
+    """The numbers of the runs to make, which are also their seeds."""
+    return range(args.first_run, args.first_run + args.runs)
 
 
 def stencil(args, *words, env=None):
@@ -26,9 +31,9 @@ def stencil(args, *words, env=None):
 
 @contextlib.contextmanager
 def cluster(args, **variables):
-    """A local cluster of `args.machines` machines, each with two workers of eight cores."""
+    """A local cluster of `args.machines` machines, each with two workers of `args.cores` cores."""
     with tempfile.TemporaryDirectory() as folder:
-        shape = ["--machines", args.machines, "--workers", 2, "--cores", 8]
+        shape = ["--machines", args.machines, "--workers", 2, "--cores", args.cores]
         stencil(args, "up", "--cluster", folder, *shape, env={**os.environ, **variables})
         try:
             yield folder
@@ -43,4 +48,4 @@ def events(args, folder, job, kind):
 
 def emit(**figures):
     """Prints one result, with how busy the host was."""
-    print(json.dumps({**figures, "host_load": round(os.getloadavg()[0], 1)}), flush=True)
+    print(json.dumps({**figures, "host_load": round(os.getloadavg()[0], 1)}, separators=",:"), flush=True)

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """The CPU and bytes of a patch, against the partitions moved and the size of the job."""
 
-from common import arguments, emit, stencil
+from common import arguments, emit, runs, stencil
 
-args = arguments(__doc__)
-for run in range(args.runs):
-    for moved in [1, 30, 300, 3000]:
+args = arguments(__doc__, moved="1,30,300,3000", controllers=3, scatter=0)
+for run in runs(args):
+    for moved in args.moved.split(","):
         for workers in [1200, 12000]:
-            size = ["--partitions", 20 * workers, "--total-workers", workers]
-            emit(run=run, **stencil(args, "bench", "patch", *size, "--move", moved)[0])
+            size = ["--partitions", 20 * workers, "--total-workers", workers, "--move", moved]
+            size += ["--controllers", args.controllers] + ["--scatter"] * args.scatter
+            emit(run=run, **stencil(args, "bench", "patch", *size)[0])

@@ -7,7 +7,7 @@ The job is measured at rest, while patches come one at a time, and at rest after
 import subprocess
 import time
 
-from common import arguments, cluster, emit, events, stencil
+from common import arguments, cluster, emit, events, runs, stencil
 
 args = arguments(__doc__, machines=8, grid="20x16", task_us=2000, kernel="wait", seconds=15.0)
 columns, rows = map(int, args.grid.split("x"))
@@ -51,7 +51,7 @@ def measure(folder, patches=0):
     }
 
 
-for run in range(args.runs):
+for run in runs(args):
     with cluster(args) as folder:
         command = [args.stencil, "bench", "ring", "--cluster", folder, "--name", "job", "--json"]
         command += ["--grid", args.grid, "--task-us", args.task_us, "--kernel", args.kernel]

@@ -4,7 +4,7 @@
 import subprocess
 import time
 
-from common import arguments, cluster, emit, events, stencil
+from common import arguments, cluster, emit, events, runs, stencil
 
 args = arguments(__doc__, machines=3, state_mib=119.2, runs=1)
 PARTITIONS = 20
@@ -30,7 +30,7 @@ def gather(folder, worker):
     await_checkpoints(folder, 2)
 
 
-for run in range(args.runs):
+for run in runs(args):
     with cluster(args) as folder:
         processes = stencil(args, "status", "--cluster", folder)[0]["processes"]
         pids = {f"{p['machine']}/{p['index']}": p["pid"] for p in processes if p["role"] == "worker"}
