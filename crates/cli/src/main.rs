@@ -1,5 +1,6 @@
 //! The `stencil` command.
 
+// It takes a third off the CPU that a patch costs: see journal/patch-cost.md.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -12,6 +12,7 @@
 
 mod borders;
 mod chains;
+mod drift;
 mod episodes;
 mod model;
 mod record;
@@ -25,6 +26,7 @@ mod watch;
 
 use std::collections::BTreeSet;
 
+use drift::Drift;
 use episodes::Episodes;
 use model::Model;
 use record::Record;
@@ -114,6 +116,7 @@ pub struct Balancer {
 struct Lore {
     speeds: Speeds,
     baseline: Baseline,
+    drift: Drift,
     episodes: Episodes,
     record: Record,
     /// Whether the latest survey found a slow spell that may yet pass.

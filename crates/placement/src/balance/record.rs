@@ -17,7 +17,8 @@ const PERSISTENCE_MS: u64 = 250;
 const DOUBTS_MAX: u32 = 6;
 /// One doubt is forgotten in this time.
 const DOUBT_LIFE_MS: u64 = 120_000;
-const BAR_FIRST_MS: u64 = 120_000;
+/// Short, since a slow spell that came and went with the patch looks just like harm.
+const BAR_FIRST_MS: u64 = 20_000;
 const BAR_GROWTH: u64 = 4;
 const BAR_MAX_MS: u64 = 3_600_000;
 /// When the busiest member idles more than this, the job is partly waiting for something else,

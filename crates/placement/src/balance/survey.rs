@@ -17,6 +17,9 @@ const POOL_LOAD_MAX: f64 = 1.002;
 const IDLE_MEMBERS_MIN: usize = 32;
 /// About how many iterations a member's answer averages over.
 const ANSWER_ITERATIONS: f64 = 8.0;
+/// About how many iterations lie between what an answer describes and the patch that it leads to.
+/// The patch is aimed beyond that, at the middle of a life as long as that of the one before.
+const LAG_ITERATIONS: f64 = 24.0;
 
 /// The members worth asking: the busy ones, their neighbours, and enough idle ones to relieve them.
 /// So one slow machine in a large job costs a small survey.
@@ -102,6 +105,9 @@ impl Survey {
         speeds.learn(now_ms, &graph, &items, &members, placement);
         items.iter_mut().for_each(|item| item.ns /= speeds.slowness(members[item.home]));
         lore.baseline.update(&graph, &items, |partition| placement.owner(partition).is_some());
+        let age_ms = lore.record.patched_at_ms.map_or(0, |at_ms| now_ms.saturating_sub(at_ms));
+        let ahead_ms = LAG_ITERATIONS * self.reading.iteration_ms + age_ms as f64 / 2.0;
+        lore.drift.project(now_ms, ahead_ms, &graph, &mut items);
         let bins = members
             .iter()
             .zip(machines)

@@ -10,7 +10,9 @@ const PROMISE_KEPT: f64 = 0.25;
 /// It has done harm if iterations take this many times as long as before,
 const HARM_MIN: f64 = 1.04;
 /// in every reading for this long. The first ones may still show its new links warming up.
-const HARM_PROOF_MS: u64 = 1_000;
+const HARM_PROOF_MS: f64 = 1e3;
+/// Undoing a patch that promised much risks much, so each share of gain adds this to the proof.
+const HARM_PROOF_PER_GAIN_MS: f64 = 20e3;
 
 pub(super) struct Trial {
     /// Those that gave or took something.
@@ -57,7 +59,8 @@ impl Trial {
         } else if ratio < HARM_MIN {
             Some(Verdict::LetDown)
         } else {
-            (watched_ms >= HARM_PROOF_MS).then_some(Verdict::Harmed)
+            (watched_ms as f64 >= HARM_PROOF_MS + HARM_PROOF_PER_GAIN_MS * self.gain)
+                .then_some(Verdict::Harmed)
         }
     }
 }

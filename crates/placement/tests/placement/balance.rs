@@ -137,9 +137,9 @@ fn a_patch_that_slows_the_job_is_undone_and_not_tried_again_soon() {
     };
     let (first, cut) = (owners(&run), run.job.cut());
     run.congestion = Some(cut);
-    assert_eq!(run.until(100).patches, 2);
+    assert_eq!(run.until(30).patches, 2);
     assert_eq!(owners(&run), first);
-    assert!(run.until(500).patches <= 4);
+    assert!(run.until(400).patches <= 6);
 }
 
 #[test]
