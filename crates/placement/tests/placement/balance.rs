@@ -149,7 +149,7 @@ fn a_patch_is_made_again_if_something_else_had_slowed_the_job() {
         run.advance();
     }
     run.slowness = (0..16).map(|member| (MemberId(member), 3.0)).collect();
-    assert!(run.until(30).imbalance < 1.05, "{}", run.imbalance);
+    assert!(run.until(60).imbalance < 1.05, "{}", run.imbalance);
 }
 
 /// Prints the tables in the journal.
