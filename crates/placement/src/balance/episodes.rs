@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use crate::MemberId;
 
 /// How long a machine must have been slow before it is relieved, until we know better.
-const PATIENCE_FIRST_MS: u64 = 30_000;
+/// We have seen spells of up to a minute, and following the tail of one is worse than either way.
+const PATIENCE_FIRST_MS: u64 = 65_000;
 const PATIENCE_MAX_MS: u64 = 180_000;
 /// Patience is this many times the longest episode that has ended. So it also grows with
 /// each machine that it took for lastingly slow, and relieved.

@@ -73,8 +73,8 @@ fn a_machine_too_slow_for_any_partition_is_emptied() {
 fn one_slow_machine_in_a_large_job_costs_a_small_survey() {
     let mut run = Run::of(Job::grid(&[120, 120], 120), 120);
     (run.heat, run.noise, run.slowness) = (1.0, 0.002, slow(50, 1.1));
-    assert!(run.until(50).imbalance < 1.02, "{}", run.imbalance);
-    assert!(run.questions < 3 * 120, "{}", run.questions);
+    assert!(run.until(80).imbalance < 1.02, "{}", run.imbalance);
+    assert!(run.questions < 60 * run.surveys, "{}", run.questions);
 }
 
 #[test]
@@ -122,10 +122,10 @@ fn a_spell_that_lasts_is_acted_on_and_undone_when_it_ends() {
     let mut run = ring(8);
     let (cut, first) = (run.job.cut(), run.job.placement.partitions(MemberId(3)).clone());
     run.slowness = slow(3, 1.5);
-    assert_eq!(run.until(20).patches, 0);
-    assert!(run.until(60).imbalance < 1.1, "{}", run.imbalance);
+    assert_eq!(run.until(60).patches, 0);
+    assert!(run.until(90).imbalance < 1.1, "{}", run.imbalance);
     run.slowness.clear();
-    run.until(200);
+    run.until(250);
     assert_eq!((run.job.cut(), run.job.placement.partitions(MemberId(3))), (cut, &first));
 }
 

@@ -45,6 +45,7 @@ pub struct Run {
     pub moves: usize,
     /// How many times a member was asked for its costs.
     pub questions: usize,
+    pub surveys: usize,
     iterations: u64,
     busy_us: BTreeMap<MemberId, f64>,
     dice: u64,
@@ -80,6 +81,7 @@ impl Run {
             patches: 0,
             moves: 0,
             questions: 0,
+            surveys: 0,
             iterations: 0,
             busy_us: BTreeMap::new(),
             dice: 1,
@@ -170,7 +172,7 @@ impl Run {
         match balancer.poll(self.now_ms as u64, pace, &self.job.placement, &self.job.structure) {
             None => {}
             Some(Advice::Measure(members)) => {
-                self.questions += members.len();
+                (self.questions, self.surveys) = (self.questions + members.len(), self.surveys + 1);
                 members.into_iter().for_each(|member| {
                     balancer.on_loads(
                         member,
