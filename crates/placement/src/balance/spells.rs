@@ -18,6 +18,8 @@ const SLOWING_MIN: f64 = 1.03;
 const ROUGHNESS_TIMES: f64 = 2.0;
 /// That step, and nearly every one of its partitions, must show this much of the member's rise.
 const SHOWN_MIN: f64 = 0.6;
+/// So many partitions seldom rise alike by chance, so less of their border need show a step.
+const LARGE_GROUP: usize = 64;
 /// A spell that is found in one round uncovers its neighbours' in the next.
 const ROUNDS: usize = 3;
 
@@ -101,11 +103,12 @@ fn shared_rises(
 impl Changes {
     /// The rise that all of its partitions share and their neighbours do not, if there is one.
     fn shared_rise(self) -> Option<f64> {
+        let sharp_share = if self.rises.len() >= LARGE_GROUP { 0.1 } else { 0.25 };
         let least = quantile(self.rises.clone(), 0.1)?;
         let rise = quantile(self.rises, 0.5)?;
         let roughness = quantile(self.within, 0.75).unwrap_or(0.0);
-        // Its neighbours may be having spells of their own.
-        let step = quantile(self.across, 0.75).unwrap_or(rise);
+        // Most of its neighbours may be having spells of their own.
+        let step = quantile(self.across, 1.0 - sharp_share).unwrap_or(rise);
         let is_sharp = step > ROUGHNESS_TIMES * roughness && step.min(least) > SHOWN_MIN * rise;
         (is_sharp && rise > SLOWING_MIN.ln()).then_some(rise)
     }
