@@ -5,6 +5,8 @@ set -euo pipefail
 
 root=$(cd "$(dirname "$0")/../.." && pwd)
 export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$root/target}
+# The copy is compiled five times, with a few lines changed.
+export CARGO_INCREMENTAL=1
 copy=$CARGO_TARGET_DIR/planted
 
 no_stamp_check() {
