@@ -54,7 +54,11 @@ def disruptions(events):
             continue
         first, last = commits[max(before - 1, 0)], commits[min(before + 1, len(commits) - 1)]
         lost = last[0] - first[0] - pace * (last[1] - first[1])
-        kept = {key: event[key] for key in ("event", "iteration", "partitions", "reason") if key in event}
+        kept = {
+            key: event[key]
+            for key in ("event", "iteration", "partitions", "reason")
+            if key in event
+        }
         yield {**kept, "lost_s": round(lost, 2)}
 
 
@@ -90,7 +94,9 @@ def verify(args):
         if result["matches_reference"] is None:
             key = tuple(result["workload"])
             if key not in digests:
-                digests[key] = ask(args.stencil, "bench", *key, "--reference", "--json")[0]["digest"]
+                digests[key] = ask(args.stencil, "bench", *key, "--reference", "--json")[0][
+                    "digest"
+                ]
             result["matches_reference"] = result["digest"] == digests[key]
     with open(args.file, "w") as lines:
         lines.writelines(json.dumps(result) + "\n" for result in results)
@@ -99,7 +105,9 @@ def verify(args):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("stencil", help="the stencil binary")
     figures = parser.add_subparsers(dest="figure", required=True)
     figures.add_parser("verify").add_argument("file", help="lines that this script printed")

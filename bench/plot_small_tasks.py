@@ -5,7 +5,10 @@ import json
 import math
 import sys
 
-PANELS = {"2x8": "8x5 partitions; Stencil as 2 workers of 8 cores", "16x1": "8x6; as 16 workers of 1"}
+PANELS = {
+    "2x8": "8x5 partitions; Stencil as 2 workers of 8 cores",
+    "16x1": "8x6; as 16 workers of 1",
+}
 COLOURS = ["#d55e00", "#0072b2", "#56b4e9", "#009e73", "#888888"]
 PANEL_WIDTH = 430
 

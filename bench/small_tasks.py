@@ -26,7 +26,9 @@ STEPS_MIN, STEPS_MAX = 10, 6000
 
 
 def run(command):
-    return json.loads(subprocess.run(command, check=True, capture_output=True).stdout.splitlines()[-1])
+    return json.loads(
+        subprocess.run(command, check=True, capture_output=True).stdout.splitlines()[-1]
+    )
 
 
 @contextlib.contextmanager
@@ -36,7 +38,7 @@ def cluster(stencil, workers, cores):
         where = ["--cluster", folder, "--json"]
         run([stencil, "up", *where, "--machines", str(workers), "--cores", str(cores)])
         try:
-            options = "--grid {grid} --task-us {task_us} --steps {steps}".split()
+            options = ["--grid", "{grid}", "--task-us", "{task_us}", "--steps", "{steps}"]
             yield [stencil, "bench", "ring", *where, *options]
         finally:
             subprocess.run([stencil, "down", *where], check=True, capture_output=True)
@@ -88,7 +90,9 @@ def main():
     parser.add_argument("stencil", help="the stencil binary")
     parser.add_argument("--shapes", nargs="+", default=list(SHAPES), choices=list(SHAPES))
     parser.add_argument("--seconds", type=float, default=1.0, help="the length of a run")
-    parser.add_argument("--rival", nargs=2, action="append", default=[], metavar=("NAME", "COMMAND"))
+    parser.add_argument(
+        "--rival", nargs=2, action="append", default=[], metavar=("NAME", "COMMAND")
+    )
     parser.add_argument("--rivals-only", action="store_true")
     args = parser.parse_args()
     for shape in args.shapes:

@@ -7,8 +7,16 @@
 from common import arguments, cluster, emit, events, runs, stencil
 
 args = arguments(
-    __doc__, machines=4, grid="19x12", steps=1000, steps_off=150, task_us=2000, kernel="wait", state_mib=1.0,
-    drift=4.0, cases="still,drift,slow",
+    __doc__,
+    machines=4,
+    grid="19x12",
+    steps=1000,
+    steps_off=150,
+    task_us=2000,
+    kernel="wait",
+    state_mib=1.0,
+    drift=4.0,
+    cases="still,drift,slow",
 )
 workers = 2 * args.machines
 CASES = {
@@ -29,8 +37,16 @@ for seed in runs(args):
                 lost = report["timed_lost_time"]
                 del lost["declared"], lost["core_s"]
                 emit(
-                    case=case, balancer=name, kernel=args.kernel, workers=workers, cores=args.cores,
-                    seed=seed, steps=more[0], of_best=round(report["efficiency"] / best, 3),
-                    patches=len(moved), moved=sum(moved), right=report["matches_reference"],
+                    case=case,
+                    balancer=name,
+                    kernel=args.kernel,
+                    workers=workers,
+                    cores=args.cores,
+                    seed=seed,
+                    steps=more[0],
+                    of_best=round(report["efficiency"] / best, 3),
+                    patches=len(moved),
+                    moved=sum(moved),
+                    right=report["matches_reference"],
                     lost={k: round(v, 3) for k, v in lost.items() if v > 0.005},
                 )

@@ -11,7 +11,13 @@ import tempfile
 def arguments(description, **defaults):
     """Parses the options that all have, and one for each of `defaults`."""
     parser = argparse.ArgumentParser(description=description)
-    for name, default in {"stencil": "target/release/stencil", "runs": 3, "first_run": 1, "cores": 8, **defaults}.items():
+    for name, default in {
+        "stencil": "target/release/stencil",
+        "runs": 3,
+        "first_run": 1,
+        "cores": 8,
+        **defaults,
+    }.items():
         option = "--" + name.replace("_", "-")
         parser.add_argument(option, type=type(default), default=default, help=f"[{default}]")
     return parser.parse_args()
@@ -48,4 +54,7 @@ def events(args, folder, job, kind):
 
 def emit(**figures):
     """Prints one result, with how busy the host was."""
-    print(json.dumps({**figures, "host_load": round(os.getloadavg()[0], 1)}, separators=",:"), flush=True)
+    print(
+        json.dumps({**figures, "host_load": round(os.getloadavg()[0], 1)}, separators=",:"),
+        flush=True,
+    )

@@ -44,7 +44,9 @@ def measure(folder, patches=0):
     return {
         "iterations": iterations,
         "iteration_ms": round((after["time_ms"] - before["time_ms"]) / iterations, 3),
-        "controller_bytes_per_iteration": round(sent / (job["iteration"] - job_before["iteration"])),
+        "controller_bytes_per_iteration": round(
+            sent / (job["iteration"] - job_before["iteration"])
+        ),
         "workers_mib": resident_mib(processes, "worker"),
         "controllers_mib": resident_mib(processes, "controller"),
         "rollbacks": job["attempt"],
@@ -70,6 +72,12 @@ for run in runs(args):
     rest_ms = (before["iteration_ms"] + between["iteration_ms"]) / 2
     lost = during["iterations"] * (during["iteration_ms"] / rest_ms - 1) / 30
     emit(
-        run=run, kernel=args.kernel, moved=count, iterations_lost_per_patch=round(lost, 2),
-        before=before, during=during, between=between, after_1000=after,
+        run=run,
+        kernel=args.kernel,
+        moved=count,
+        iterations_lost_per_patch=round(lost, 2),
+        before=before,
+        during=during,
+        between=between,
+        after_1000=after,
     )

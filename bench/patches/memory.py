@@ -33,7 +33,9 @@ def gather(folder, worker):
 for run in runs(args):
     with cluster(args) as folder:
         processes = stencil(args, "status", "--cluster", folder)[0]["processes"]
-        pids = {f"{p['machine']}/{p['index']}": p["pid"] for p in processes if p["role"] == "worker"}
+        pids = {
+            f"{p['machine']}/{p['index']}": p["pid"] for p in processes if p["role"] == "worker"
+        }
         command = [args.stencil, "bench", "ring", "--cluster", folder, "--name", "job", "--json"]
         command += ["--grid", "5x4", "--state-mib", args.state_mib, "--kernel", "wait"]
         command += ["--steps", 10**8, "--no-balance", "--checkpoint-every", 1]
