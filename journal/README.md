@@ -29,3 +29,4 @@ One file for each key design decision: the problem, the options with their numbe
 - [lost-time.md](lost-time.md): the leader accounts for every core-second by subtraction; two baselines that misled.
 - [dashboard.md](dashboard.md): a client that asks only while somebody looks, and what that costs.
 - [fuzzing.md](fuzzing.md): hostile messages that decode; a forged export panicked the controllers.
+- [small-tasks.md](small-tasks.md): tasks of microseconds: flat combining halved the lock's cost and gained nothing; when to send matters more.

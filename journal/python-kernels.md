@@ -45,7 +45,8 @@ thread's core, and yielding is only a microsecond or two better than sleeping.
 Pinned, and counted in processor time, which other load disturbs less, a task costs 10-11 us beyond an
 empty kernel, 14-16 beyond one of 50 us, and 27-53 beyond one of 500 us (four runs). An empty C kernel cost
 4-7 us in the same runs. So the target holds for short tasks, and was missed at 500 us; whether that is
-the neighbours' doing needs a quiet host. Views are not cached, since a kernel could alter a cached one.
+the neighbours' doing needs a quiet host. (It is not: unpinned on a quiet one, the three cost 12-17, 12-16 and
+59-70 us of wall time.) Views are not cached, since a kernel could alter a cached one.
 
 ## When a host dies
 
