@@ -13,7 +13,7 @@ COLOURS = ["#d55e00", "#0072b2", "#56b4e9", "#009e73", "#888888"]
 PANEL_WIDTH = 430
 
 rows = [json.loads(line) for line in sys.stdin]
-colours = dict(zip(dict.fromkeys(row["system"] for row in rows), COLOURS))
+colours = dict(zip(dict.fromkeys(row["system"] for row in rows), COLOURS, strict=False))
 
 
 def x(task_us):
