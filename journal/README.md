@@ -8,6 +8,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [exact-sums.md](exact-sums.md): the integer accumulator, and an oracle that was wrong.
 - [first-placement.md](first-placement.md): strips and bisection beat a Hilbert curve; try several orders and keep the best.
 - [balancer.md](balancer.md): direct trades with the idlest workers beat diffusion and recutting a curve.
+- [wary-balancer.md](wary-balancer.md): on noisy machines, wait out slow spells, price borders, and undo a patch that does harm.
 - [replicated-log.md](replicated-log.md): a term of our own, one sync a commit, and elections that stalled on slow disks.
 - [old-disks.md](old-disks.md): why every restarted controller is treated as an old copy, and when that makes a cluster wait.
 - [checkpoint-io.md](checkpoint-io.md): direct I/O against the page cache; the lowest priority starves checkpoints.
