@@ -85,3 +85,9 @@ four more points, since a patch lands some 25 iterations after its measurement, 
 An even load was not enough: see [long-partitions.md](long-partitions.md). That change came after the comparison
 above and also made the model's hot regions wider, so today's `study` test prints lower goodput
 (still: 0.975, 0.944 and 0.916 on 8, 56 and 1,200 workers; fast drift: 0.911, 0.792 and 0.601).
+
+## Later
+
+Noisy machines needed more care: see [wary-balancer.md](wary-balancer.md). It also aims patches ahead of a drift. With real kernels on an idle
+machine (6 workers of 4 cores), drift then gave 0.933, 0.945 and 0.930, and a slow worker 0.909, 0.950 and 0.926 (`bench/results/balance-spin.txt`).
+Before, the one undisturbed run with drift gave 0.900. Emulated on a busy host, drift still gives only 0.855 to 0.874, and a slow worker 0.810 to 0.904.
