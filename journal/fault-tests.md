@@ -36,6 +36,16 @@ says what each holds.
    Tests: `a_member_that_cannot_vote_yet_says_so_from_the_start`,
    `disks_are_wiped_after_the_log_was_compacted`.
 
+Using the commands by hand found three more, each where two features that had tests met.
+
+4. **A submitted job that was retried never ran.** The leader had stopped its driver, and still counted
+   it as running. Test: `a_submitted_job_that_is_retried_gets_its_driver_again`.
+5. **A damaged export could silently start the job afresh.** The import failed the job before Python had
+   started, and the driver then found the name free. The test's Rust driver was quick enough to hear
+   the error. Resuming now waits for the import. Test: `what_cannot_be_exported_or_resumed_is_a_clear_error`.
+6. **`status` said that no controller led,** when the leader was a replacement that the `controllers`
+   file did not list yet. Test: `a_lost_controller_is_replaced_at_a_new_address`.
+
 No run gave a wrong answer or lost a saved checkpoint. Two failures were the tests' own: one looked
 for "space" where the message says "the disk is full", and the soak tried to back up a folder that it
 had just wiped (five controllers, seed 6, which passes with that mended).
