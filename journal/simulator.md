@@ -85,11 +85,11 @@ second. Stretches that were interrupted are not counted; those showed bugs 5 and
 | 5,000, and 5,000 with local recovery | 400,000; 1,600,000 | 0 | |
 | 12,500, at d53629a | 500,000; from the 10,001st, local recovery at 1,700,000 | 0 | |
 | 12,000, and 6,000 with local recovery, at 91ef2bd | 600,000; 1,710,000 | 0 | |
-| 22,000, and 18,000 with local recovery, at 89ce575 | 620,000; 1,720,000 to 1,725,999, and 1,730,000 | 1 | Open |
+| 22,000, and 18,000 with local recovery, at 89ce575 | 620,000; 1,720,000 to 1,725,999, and 1,730,000 | 1 | Mended |
 
-The open one is seed 631583. A job whose every copy was destroyed named only an absent machine that
+The last is seed 631583. A job whose every copy was destroyed named only an absent machine that
 never had the pack. The manifest lists a shard's intended holders, and never strikes off one that a
 repair stood in for. Striking it off at the acknowledgement would mend this, but would hide a holder
-whose copy came late. Naming the present holders too, marked as empty, seems better. Neither was built.
+whose copy came late. So the present holders are named too, unless the leader saw an absent one with the pack.
 
 The last 70,500 seeds found only that, after about one bug in 10,000 before. Expect more.

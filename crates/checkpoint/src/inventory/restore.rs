@@ -49,11 +49,12 @@ impl Inventory {
     ) -> Vec<MachineName> {
         let missing: BTreeSet<_> = packs.filter(|&pack| self.copies.get(pack).is_none()).collect();
         let mut known: BTreeSet<_> = missing.iter().flat_map(|&p| manifest.holders(p)).collect();
-        known.extend(self.copies.away_with(&missing));
-        // A machine that is here without the pack is no help, and is named only if none would be.
-        let is_absent = |name: &&MachineName| !self.machines.contains_key(name);
-        if known.iter().any(is_absent) {
-            known.retain(is_absent);
+        let seen_to_leave: BTreeSet<_> = self.copies.away_with(&missing).collect();
+        known.extend(&seen_to_leave);
+        // A machine that is here without the pack is no help. But the manifest also lists machines
+        // that were only meant to get a copy, so being absent does not prove that one is better.
+        if !seen_to_leave.is_empty() {
+            known.retain(|name| !self.machines.contains_key(name));
         }
         known.into_iter().cloned().collect()
     }

@@ -271,6 +271,18 @@ fn a_new_leader_names_the_machines_that_it_needs_repairs_included() {
 }
 
 #[test]
+fn an_absent_machine_that_was_never_seen_with_the_pack_is_not_the_only_one_named() {
+    let mut world = World::new(8);
+    world.save(&[0]);
+    let pack = world.first_pack();
+    let holders = world.holders(pack);
+    world.manifest.add_holders(&[(pack, machine(99))]);
+    holders.iter().for_each(|&holder| world.tell(holder, &FromNode::Lost(pack)));
+    let needed = world.inventory.needed(&world.manifest);
+    assert!(holders.iter().all(|&holder| needed.contains(&machine(holder))), "{needed:?}");
+}
+
+#[test]
 fn a_machine_that_got_another_pack_of_the_shard_is_not_named() {
     let mut world = World::new(8);
     world.save(&[0]);
