@@ -83,18 +83,20 @@ The benchmarks of `bench/recovery.sh`, on one host: real processes and faults, w
 worst shown; all are in [recovery.jsonl](../bench/results/recovery.jsonl). An
 [earlier series](../bench/results/recovery-earlier.jsonl) was stopped when the load average reached 380.
 
-| Fault | Aim | Worst | Earlier series |
-|---|---|---|---|
-| Killed worker, until all run tasks again: 40 KB a worker | 1 s | 0.28 s | 0.20 s |
-| The same, 84 MB a worker | 1 s + data | 4.4 s | 1.5 s |
-| Silent machine: 40 KB a worker | 5 s | 3.3 s | 3.2 s |
-| The same, 84 MB a worker | 5 s + data | 4.2 s | 7.1 s |
-| Killed leader: longest time without a commit | 2 s | 0.80 s | **2.05 s** |
-| Silent leader | 2 s | 0.71 s | 1.6 s |
-| Rollbacks at those failovers | 0 | 0 | 0 |
-| Rollbacks in 45 pauses of 1 s, of each controller, node and worker | 0 | 0 | |
-| Peak memory of a worker of 20 × 125 MB and 8 cores, over its state | 2.2 | 2.006 | |
+| Fault | Aim | Worst | Earlier series | Calmer host, all three runs |
+|---|---|---|---|---|
+| Killed worker, until all run tasks again: 40 KB a worker | 1 s | 0.28 s | 0.20 s | |
+| The same, 84 MB a worker | 1 s + data | 4.4 s | 1.5 s | 0.45, 0.78, 0.45 s |
+| Silent machine: 40 KB a worker | 5 s | 3.3 s | 3.2 s | |
+| The same, 84 MB a worker | 5 s + data | 4.2 s | 7.1 s | 3.27, 3.34, 3.38 s |
+| Killed leader: longest time without a commit | 2 s | 0.80 s | **2.05 s** | 0.86, 0.59, 0.63 s |
+| Silent leader | 2 s | 0.71 s | 1.6 s | 0.70, 0.70, 0.70 s |
+| Rollbacks at those failovers | 0 | 0 | 0 | 0 |
+| Rollbacks in 45 pauses of 1 s, of each controller, node and worker | 0 | 0 | | |
+| Peak memory of a worker of 20 × 125 MB and 8 cores, over its state | 2.2 | 2.006 | | |
 
-The 84 MB runs spread from 0.9 to 4.4 s. We take that to be the busy host and its shared disk, but
-did not time the data apart: measure them again on a quiet one. The memory runs had their stores on
+On the busy host the 84 MB runs spread from 0.9 to 4.4 s. The last column repeats them and the leader's
+at a load average of 7 to 17, with a release build and two series at once
+([recovery-quiet.jsonl](../bench/results/recovery-quiet.jsonl)). That host was not idle, and we did not time
+the data apart. The memory runs had their stores on
 tmpfs, and include no rollback.
