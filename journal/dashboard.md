@@ -22,7 +22,10 @@ with a pixel a cell, and stops asking when it is hidden.
 | | watched | 56,662, 58,062 | 57,362 | 3.3, 2.6 |
 
 Watched runs were 0.5% and 1.0% *faster*, so the cost is lost in a noise of about 1.5%. The leader spent about 0.01 of a core
-more at the large size, and 0.02 in the worst run. A quiet host would give a tighter bound.
+more at the large size, and 0.02 in the worst run.
+
+On a quiet host, with real compute on 3 workers of 8 cores, three sets of two pairs put the cost at **1.1%**, -0.01% and 0.00%.
+The first set is noise: the machine's CPUs waited 29 s for their host during it, against 1 s in the others.
 
 At the large size the page fetched 166 kB a second, and 152 kB for a new map. In headless Chromium with no GPU its script took a
 median of 20 ms to draw everything, 40 ms at worst, and 80 ms the first time.
