@@ -2,16 +2,14 @@
 
 use std::fmt::Display;
 use std::io::Write;
-use std::sync::Arc;
 
 use serde::Serialize;
-use stencil_kernels::Loader;
-use stencil_model::{KernelLoader, Registry};
+use stencil_model::Registry;
 
 use crate::{Error, Program};
 
 /// The settings and services that subcommands share.
-pub struct Context {
+pub(crate) struct Context {
     /// Whether standard output may hold only JSON, one object a line.
     pub json: bool,
     /// How to start another copy of this program.
@@ -21,11 +19,6 @@ pub struct Context {
 }
 
 impl Context {
-    /// Loads kernels for a reference run in this process.
-    pub fn loader(&self) -> Arc<dyn KernelLoader> {
-        Arc::new(Loader::for_reference(self.kernels.clone()))
-    }
-
     /// Prints one result: `value` for scripts, or `text` for people.
     pub fn emit<T: Display>(&self, value: &impl Serialize, text: impl FnOnce() -> T) {
         if self.json {

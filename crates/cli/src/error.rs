@@ -2,23 +2,10 @@
 
 use std::fmt::Display;
 
+pub use stencil_client::Exit;
+
 /// The result of a command.
 pub type Result<T> = std::result::Result<T, Error>;
-
-/// The exit codes other than 0, which scripts rely on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Exit {
-    /// The job failed, or the work could not be done.
-    Failed = 1,
-    /// The command line, a file or a folder is wrong. Nothing has changed.
-    BadInput = 2,
-    /// The cluster did not apply the request, and never will.
-    Refused = 3,
-    /// The request may or may not have been applied. It is safe to repeat under its key.
-    Unknown = 4,
-    /// The user pressed Ctrl-C.
-    Interrupted = 130,
-}
 
 /// What went wrong and what to do next, with its exit code.
 #[derive(Debug, thiserror::Error)]
@@ -60,8 +47,6 @@ impl From<stencil_net::AccessError> for Error {
 
 impl From<stencil_client::Error> for Error {
     fn from(error: stencil_client::Error) -> Self {
-        let others = [Exit::BadInput, Exit::Refused, Exit::Unknown, Exit::Interrupted];
-        let exit = others.into_iter().find(|exit| *exit as u8 == error.exit_code());
-        Self { exit: exit.unwrap_or(Exit::Failed), message: error.to_string() }
+        Self { exit: error.exit(), message: error.to_string() }
     }
 }

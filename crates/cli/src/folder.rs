@@ -1,22 +1,18 @@
-//! A cluster's folder, and the data folder of one controller or node.
+//! A cluster's folder, and the small files that are kept there and in data folders.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{Error, Result, address};
 
 /// The version of every record that this crate writes.
 pub(crate) const FORMAT: u32 = 1;
 const CONTROLLERS_FILE: &str = "controllers";
-const IDENTITY_FILE: &str = "identity.json";
-/// A process that has just been killed holds its lock until the system has torn it down.
-const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The controllers' addresses, from a cluster's folder.
 pub(crate) fn read_controllers(cluster: &Path) -> Result<Vec<String>> {
@@ -26,7 +22,7 @@ pub(crate) fn read_controllers(cluster: &Path) -> Result<Vec<String>> {
         Error::bad_input(format!("cannot use {}: {why}; {mend}", path.display()))
     };
     let text = fs::read_to_string(&path).map_err(|error| bad(error.to_string()))?;
-    let addresses = text.split_whitespace().map(crate::host::host_and_port);
+    let addresses = text.split_whitespace().map(address::host_and_port);
     let addresses: Vec<_> = addresses.collect::<std::result::Result<_, _>>().map_err(bad)?;
     if addresses.is_empty() { Err(bad("it lists no controller".into())) } else { Ok(addresses) }
 }
@@ -82,61 +78,4 @@ fn replace(path: &Path, text: &str) -> Result<()> {
         File::open(folder)?.sync_all()
     };
     write().map_err(|error| unwritable(folder, &error))
-}
-
-/// Whose a data folder is.
-#[derive(Serialize, Deserialize)]
-struct Identity {
-    format: u32,
-    cluster: String,
-    role: String,
-}
-
-/// A data folder that this process alone is using.
-pub(crate) struct DataFolder {
-    pub path: PathBuf,
-    _lock: File,
-}
-
-impl DataFolder {
-    /// Whether a process of some cluster has ever run there.
-    pub fn is_claimed(path: &Path) -> bool {
-        path.join(IDENTITY_FILE).exists()
-    }
-
-    /// Takes the folder for `role` in the cluster with this id. If it refuses, nothing has changed.
-    pub fn claim(path: &Path, role: &str, cluster: &str) -> Result<Self> {
-        let path = create(path)?;
-        let refuse = |why: &str| {
-            let path = path.display();
-            Error::bad_input(format!("{path} {why}; give this {role} a --data folder of its own"))
-        };
-        let lock = File::open(&path).map_err(|error| unwritable(&path, &error))?;
-        if !lock_soon(&lock) {
-            return Err(refuse("is in use by another process"));
-        }
-        let record = path.join(IDENTITY_FILE);
-        match read_record::<Identity>(&record)? {
-            Some(found) if found.cluster != cluster => Err(refuse("belongs to another cluster")),
-            Some(found) if found.role != role => Err(refuse(&format!("is a {}'s", found.role))),
-            Some(_) => Ok(()),
-            None => {
-                let (cluster, role) = (cluster.to_owned(), role.to_owned());
-                write_record(&record, &Identity { format: FORMAT, cluster, role })
-            }
-        }?;
-        Ok(Self { path, _lock: lock })
-    }
-}
-
-/// Some shared file systems have no locks. They are no reason to refuse to run.
-fn lock_soon(file: &File) -> bool {
-    let start = Instant::now();
-    while let Err(fs::TryLockError::WouldBlock) = file.try_lock() {
-        if start.elapsed() > LOCK_PATIENCE {
-            return false;
-        }
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    true
 }

@@ -13,8 +13,10 @@
 //! }
 //! ```
 
+mod address;
 mod commands;
 mod context;
+mod data_folder;
 mod error;
 mod folder;
 mod host;
@@ -28,12 +30,12 @@ mod target;
 
 use std::ffi::OsString;
 
-pub use context::Context;
+use context::Context;
 pub use error::{Error, Exit, Result};
 pub use local::{Shape, TemporaryCluster};
 pub use program::Program;
 pub use stencil_model::Registry;
-pub use target::{ClusterArg, Target, Venue};
+use target::{ClusterArg, Target, Venue};
 
 /// Runs the command line `args`, whose first word is the program's name, and returns the exit code.
 /// Workers get `kernels` beside the built-in ones.

@@ -8,7 +8,7 @@ use crate::{Context, Result, Shape, TemporaryCluster};
 
 /// Names a cluster that must exist.
 #[derive(Clone, Debug, clap::Args)]
-pub struct ClusterArg {
+pub(crate) struct ClusterArg {
     /// The cluster's folder [env: STENCIL_CLUSTER]
     #[arg(long = "cluster", value_name = "DIR")]
     pub folder: PathBuf,
@@ -23,7 +23,7 @@ impl ClusterArg {
 
 /// Chooses between a running cluster, a temporary one, and the reference run.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Target {
+pub(crate) struct Target {
     /// Run on this cluster, instead of starting one for the job [env: STENCIL_CLUSTER]
     #[arg(long, value_name = "DIR", conflicts_with_all = ["reference", "Shape"])]
     pub cluster: Option<PathBuf>,
@@ -36,7 +36,7 @@ pub struct Target {
 }
 
 /// The cluster that a job runs on.
-pub enum Venue {
+pub(crate) enum Venue {
     /// One that was running already.
     Existing(PathBuf),
     /// One that ends when this is dropped.

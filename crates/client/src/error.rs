@@ -62,17 +62,31 @@ pub enum Error {
     Thread(std::io::Error),
 }
 
+/// A command's or driver's exit codes other than 0, which scripts rely on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// The job failed, or the work could not be done.
+    Failed = 1,
+    /// The command line, a file or a folder is wrong. Nothing has changed.
+    BadInput = 2,
+    /// The cluster did not apply the request, and never will.
+    Refused = 3,
+    /// The request may or may not have been applied. It is safe to repeat under its key.
+    Unknown = 4,
+    /// The user pressed Ctrl-C.
+    Interrupted = 130,
+}
+
 impl Error {
-    /// What a command that ends with this error exits with: 1 if the job failed, 2 for bad input,
-    /// 3 if the request was refused, 4 if its outcome is unknown, and 130 after an interrupt.
-    pub fn exit_code(&self) -> u8 {
+    /// What a command that ends with this error exits with.
+    pub fn exit(&self) -> Exit {
         match self {
-            Self::Failed(_) | Self::Cancelled | Self::Protocol(_) | Self::Thread(_) => 1,
-            Self::Invalid(_) | Self::Misuse(_) => 2,
-            Self::Access(_) | Self::Folder { .. } | Self::Misconfigured(_) => 2,
-            Self::Refused(_) | Self::Unreachable(_) => 3,
-            Self::Unknown { .. } => 4,
-            Self::Interrupted => 130,
+            Self::Failed(_) | Self::Cancelled | Self::Protocol(_) | Self::Thread(_) => Exit::Failed,
+            Self::Invalid(_) | Self::Misuse(_) => Exit::BadInput,
+            Self::Access(_) | Self::Folder { .. } | Self::Misconfigured(_) => Exit::BadInput,
+            Self::Refused(_) | Self::Unreachable(_) => Exit::Refused,
+            Self::Unknown { .. } => Exit::Unknown,
+            Self::Interrupted => Exit::Interrupted,
         }
     }
 }

@@ -42,7 +42,7 @@ fn read(job: &mut Job, value: Value) -> f64 {
 #[track_caller]
 fn assert_misuse<T>(outcome: Result<T, Error>, words: &str) {
     let error = outcome.err().expect("the call is rejected");
-    assert!(error.to_string().contains(words) && error.exit_code() == 2, "{error}");
+    assert!(error.to_string().contains(words) && error.exit() as u8 == 2, "{error}");
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn a_loop_that_never_ends_fails_the_job() {
     job.repeat(7, |job| job.compute(Less, 2.0, 1.0)).unwrap();
     let expected = Failure::NotConverged { iteration: Iteration(1), rounds: 7 };
     assert!(matches!(job.wait(), Err(Error::Failed(failure)) if failure == expected));
-    assert_eq!(job.finish().unwrap_err().exit_code(), 1, "it stays failed");
+    assert_eq!(job.finish().unwrap_err().exit() as u8, 1, "it stays failed");
 }
 
 #[test]

@@ -97,7 +97,7 @@ fn a_hint_leads_past_dead_and_silent_controllers_to_an_unlisted_leader() {
 #[test]
 fn a_request_that_no_leader_saw_is_refused() {
     let stage = Stage::new();
-    assert_eq!(stage.cancel(stage.replying(|_, _| Some(NOT_LEADER)), Key::Fresh).exit_code(), 3);
+    assert_eq!(stage.cancel(stage.replying(|_, _| Some(NOT_LEADER)), Key::Fresh).exit() as u8, 3);
     assert!(matches!(stage.cancel("127.0.0.1:1".into(), Key::Fresh), Error::Unreachable(_)));
 }
 
@@ -107,13 +107,13 @@ fn one_lost_reply_leaves_the_outcome_unknown_whatever_followers_say_later() {
     let deposed = stage.replying(|count, _| (count > 0).then_some(NOT_LEADER));
     let error = stage.cancel(deposed.clone(), Key::First(key));
     assert!(matches!(error, Error::Unknown { key: told, .. } if told == key), "{error}");
-    assert_eq!(stage.cancel(deposed, Key::Again(key)).exit_code(), 4, "and so does a retry");
+    assert_eq!(stage.cancel(deposed, Key::Again(key)).exit() as u8, 4, "and so does a retry");
 }
 
 #[test]
 fn a_reply_that_never_comes_leaves_the_outcome_unknown() {
     let stage = Stage::new();
-    assert_eq!(stage.cancel(stage.mute(), Key::Fresh).exit_code(), 4);
+    assert_eq!(stage.cancel(stage.mute(), Key::Fresh).exit() as u8, 4);
 }
 
 #[test]

@@ -17,7 +17,6 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use stencil_client::Cluster;
-use stencil_client::protocol::status::EventKind;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
@@ -34,8 +33,6 @@ pub struct Config {
     pub cluster: Cluster,
     /// What a visitor must present. Without one, only requests addressed to the loopback are served.
     pub token: Option<String>,
-    /// Puts an event into words.
-    pub describe: fn(&EventKind) -> String,
 }
 
 /// Serves on `listener` for as long as the process lives.

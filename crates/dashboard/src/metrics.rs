@@ -13,6 +13,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use stencil_client::Status;
 use stencil_client::protocol::status::{JobState, JobStatus, Role};
+use stencil_client::words;
 
 use crate::view;
 
@@ -85,7 +86,7 @@ impl Scrape {
             family(out, name, help, kind, series)?;
         }
         let states =
-            jobs.values().map(|j| (labels(j, Some(("state", view::state(&j.state)))), 1.0));
+            jobs.values().map(|j| (labels(j, Some(("state", words::state(&j.state)))), 1.0));
         family(out, "job_state", "One, for the state that it is in", Gauge, states)?;
 
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();

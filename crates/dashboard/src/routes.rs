@@ -30,11 +30,11 @@ struct Job {
     name: String,
 }
 
-pub(crate) fn router(Config { cluster, token, describe }: Config, port: u16) -> Router {
+pub(crate) fn router(Config { cluster, token }: Config, port: u16) -> Router {
     let cluster_route =
         |State(feed)| answer(feed, |feed| Some(Json(feed.with_status(view::cluster))));
     let job = move |State(feed), Query(Job { name })| {
-        answer(feed, move |feed| feed.with_job(&name, |job| Json(view::job(job, describe))))
+        answer(feed, move |feed| feed.with_job(&name, |job| Json(view::job(job))))
     };
     let map = |State(feed), Query(Job { name })| {
         answer(feed, move |feed| feed.with_job(&name, view::map).map(Json))

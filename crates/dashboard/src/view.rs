@@ -3,16 +3,18 @@
 use serde_json::{Value, json};
 use stencil_client::Status;
 use stencil_client::protocol::CoreTime;
-use stencil_client::protocol::client::Outcome;
-use stencil_client::protocol::status::{Event, EventKind, JobState, Process, Role};
+use stencil_client::protocol::status::{Event, EventKind, Process, Role};
+use stencil_client::words;
 
 use crate::feed::{Cached, Record};
 
 pub(crate) fn cluster(cached: &Cached<Status>) -> Value {
     let Some(status) = &cached.value else { return json!({ "error": cached.error, "jobs": [] }) };
     let of = |role| status.processes.iter().filter(move |process| process.role == role);
-    let jobs =
-        status.jobs.iter().map(|job| json!({ "name": job.name, "state": state(&job.state) }));
+    let jobs = status
+        .jobs
+        .iter()
+        .map(|job| json!({ "name": job.name, "state": words::state(&job.state) }));
     json!({
         "error": cached.error,
         "leader": of(Role::Controller).find(|process| process.leader).map(|leader| &leader.machine),
@@ -26,12 +28,12 @@ pub(crate) fn cluster(cached: &Cached<Status>) -> Value {
     })
 }
 
-pub(crate) fn job(cached: &Cached<Record>, describe: fn(&EventKind) -> String) -> Value {
+pub(crate) fn job(cached: &Cached<Record>) -> Value {
     let Some(record) = &cached.value else { return json!({ "error": cached.error }) };
     let (survey, job) = (&record.latest, &record.latest.status);
     let event = |event: &Event| {
         let Event { time_ms, iteration, ref kind, .. } = *event;
-        json!({ "time": time_ms, "iteration": iteration, "kind": group(kind), "text": describe(kind) })
+        json!({ "time": time_ms, "iteration": iteration, "kind": group(kind), "text": words::event(kind) })
     };
     // An ended job has no crew, but its map is still worth a look.
     let busy =
@@ -43,7 +45,7 @@ pub(crate) fn job(cached: &Cached<Record>, describe: fn(&EventKind) -> String) -
         "error": cached.error,
         "now": survey.time_ms,
         "name": job.name,
-        "state": state(&job.state),
+        "state": words::state(&job.state),
         "iteration": job.iteration,
         "iterations": job.iterations,
         "partitions": job.partitions,
@@ -71,17 +73,6 @@ pub(crate) fn map(cached: &Cached<Record>) -> Value {
 
 pub(crate) fn cores<'a>(workers: impl Iterator<Item = &'a Process>) -> u64 {
     workers.filter_map(|worker| worker.cores).map(u64::from).sum()
-}
-
-pub(crate) fn state(state: &JobState) -> &'static str {
-    match state {
-        JobState::Queued => "queued",
-        JobState::Running => "running",
-        JobState::WaitingForMachines(_) => "waiting",
-        JobState::Ended(Outcome::Finished) => "finished",
-        JobState::Ended(Outcome::Cancelled) => "cancelled",
-        JobState::Ended(Outcome::Failed(_)) => "failed",
-    }
 }
 
 fn version(record: &Record) -> String {

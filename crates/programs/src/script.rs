@@ -4,7 +4,7 @@
 use std::sync::{Arc, mpsc};
 
 use stencil_client::model::*;
-use stencil_client::{Backend, Job, Local, Monitor, Result};
+use stencil_client::{Backend, Job, Monitor, ReferenceBackend, Result};
 
 /// One thing that a driver asks of its backend.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,12 +25,12 @@ pub fn record(
     driver: impl FnOnce(Job) -> Result<()>,
 ) -> Result<Vec<Call>> {
     let (calls, recorded) = mpsc::channel();
-    driver(Job::over(Box::new(Recorder { local: Local::new(loader), calls })))?;
+    driver(Job::over(Box::new(Recorder { reference: ReferenceBackend::new(loader), calls })))?;
     Ok(recorded.try_iter().collect())
 }
 
 struct Recorder {
-    local: Local,
+    reference: ReferenceBackend,
     calls: mpsc::Sender<Call>,
 }
 
@@ -42,38 +42,38 @@ impl Recorder {
 
 impl Backend for Recorder {
     fn make_room(&mut self) -> Result<()> {
-        self.local.make_room()
+        self.reference.make_room()
     }
 
     fn issue(&mut self, statement: Statement) -> Result<()> {
         self.note(Call::Issue(statement.clone()));
-        self.local.issue(statement)
+        self.reference.issue(statement)
     }
 
     fn read(&mut self, value: ValueId) -> Result<Scalar> {
-        self.local.read(value).inspect(|&scalar| self.note(Call::Read(value, scalar)))
+        self.reference.read(value).inspect(|&scalar| self.note(Call::Read(value, scalar)))
     }
 
     fn fetch(&mut self, field: FieldId, partitions: Option<Vec<PartitionId>>) -> Result<Pieces> {
-        let pieces = self.local.fetch(field, partitions.clone())?;
+        let pieces = self.reference.fetch(field, partitions.clone())?;
         self.note(Call::Fetch(field, partitions, pieces.clone()));
         Ok(pieces)
     }
 
     fn wait(&mut self) -> Result<()> {
         self.note(Call::Wait);
-        self.local.wait()
+        self.reference.wait()
     }
 
     fn fail(&mut self, reason: String) {
-        self.local.fail(reason);
+        self.reference.fail(reason);
     }
 
     fn monitor(&self) -> Monitor {
-        self.local.monitor()
+        self.reference.monitor()
     }
 
     fn builtins(&self) -> Option<Vec<String>> {
-        self.local.builtins()
+        self.reference.builtins()
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
-use stencil_client::{self as client, Interrupt};
+use stencil_client::{self as client, Exit, Interrupt};
 use stencil_kernels::DTYPES;
 use stencil_model::{Arithmetic, Dtype, PartitionId, Reduce};
 
@@ -93,15 +93,15 @@ pub fn blocking<T: Send>(
     py.detach(call).map_err(|error| match error {
         client::Error::Interrupted => RAISED.take().unwrap_or(PyKeyboardInterrupt::new_err(())),
         // Ctrl-C also reaches the reference run's host, whose death is then not the news.
-        _ => py.check_signals().err().unwrap_or(exception(error.exit_code(), error.to_string())),
+        _ => py.check_signals().err().unwrap_or(exception(error.exit(), error.to_string())),
     })
 }
 
-pub fn exception(exit_code: u8, text: String) -> PyErr {
-    match exit_code {
-        2 => BadInput::new_err(text),
-        3 => Refused::new_err(text),
-        4 => OutcomeUnknown::new_err(text),
-        _ => JobFailed::new_err(text),
+pub fn exception(exit: Exit, text: String) -> PyErr {
+    match exit {
+        Exit::BadInput => BadInput::new_err(text),
+        Exit::Refused => Refused::new_err(text),
+        Exit::Unknown => OutcomeUnknown::new_err(text),
+        Exit::Failed | Exit::Interrupted => JobFailed::new_err(text),
     }
 }

@@ -52,7 +52,7 @@ impl Cluster {
         let [controllers, machines, workers, cores] = shape;
         let shape = Shape { controllers, machines, workers, cores };
         let started = py.detach(|| TemporaryCluster::start(&program(python), &shape));
-        let temporary = started.map_err(|error| exception(error.exit as u8, error.message))?;
+        let temporary = started.map_err(|error| exception(error.exit, error.message))?;
         let folder = temporary.folder().into();
         Ok(Self { temporary: Some(temporary), ..Self::connect(py, folder)? })
     }

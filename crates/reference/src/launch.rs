@@ -31,7 +31,7 @@ impl Reference {
         let spec = schema.kernel(launch.kernel);
         let set = launch.over.map(|set| &self.structure.sets()[set.index()]);
         let is_chosen = |id: &PartitionId| set.is_none_or(|set| set.contains(id));
-        // Python functions would only queue for the interpreter's lock.
+        // Each thread that runs a Python function starts a host process, so one runs them all.
         let is_python = matches!(spec.source, KernelSource::Python(_));
         let grain = if is_python { usize::MAX } else { TASKS_PER_THREAD_MIN };
 

@@ -83,11 +83,6 @@ impl Reference {
         self.iteration
     }
 
-    /// Everything about the job but its data.
-    pub fn structure(&self) -> &Structure {
-        &self.structure
-    }
-
     fn change(&mut self, change: &Change) -> Result<(), Failure> {
         self.structure.apply(change);
         let (structure, schema) = (&self.structure, self.structure.schema());

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use serde_json::json;
 use stencil_dashboard::Config;
 
-use crate::{ClusterArg, Context, Error, Result};
+use crate::{ClusterArg, Context, Error, Result, host};
 
 const TOKEN_LENGTH_MIN: usize = 16;
 
@@ -38,7 +38,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let address = listener.local_addr().map_err(Error::failed)?;
     let host = match address.ip().is_unspecified() {
         true => {
-            format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), address.port())
+            format!("{}:{}", host::name(), address.port())
         }
         false => address.to_string(),
     };
@@ -48,8 +48,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     context.emit(&json!({ "url": url, "port": address.port() }), || {
         format!("The dashboard is at {url}\nPrometheus can scrape http://{host}/metrics")
     });
-    let config = Config { cluster, token, describe: super::events::describe };
-    stencil_dashboard::serve(listener, config).map_err(Error::failed)
+    stencil_dashboard::serve(listener, Config { cluster, token }).map_err(Error::failed)
 }
 
 fn read_token(path: &Path) -> Result<String> {

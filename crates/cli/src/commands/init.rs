@@ -7,7 +7,7 @@ use serde_json::json;
 use stencil_net::Access;
 
 use crate::local::Reservation;
-use crate::{ClusterArg, Context, Error, Result, folder, host};
+use crate::{ClusterArg, Context, Error, Result, address, folder};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -15,7 +15,7 @@ pub(crate) struct Args {
     cluster: ClusterArg,
     /// Where the 1, 3 or 5 controllers will listen
     #[arg(long, required = true, value_name = "HOST:PORT,...", value_delimiter = ',')]
-    #[arg(value_parser = host::host_and_port)]
+    #[arg(value_parser = address::host_and_port)]
     controllers: Vec<String>,
 }
 

@@ -1,6 +1,7 @@
 //! `stencil jobs`.
 
 use serde_json::{Value, json};
+use stencil_client::words;
 use stencil_protocol::client::Outcome;
 use stencil_protocol::status::{JobState, JobStatus};
 
@@ -22,25 +23,21 @@ pub(crate) fn run(cluster: ClusterArg, context: &Context) -> Result<()> {
     Ok(())
 }
 
-/// The state in a word, and its cause if it has one.
-fn state(job: &JobStatus) -> (&'static str, Option<String>) {
+/// Why a job waits, or why it failed.
+fn reason(job: &JobStatus) -> Option<String> {
     match &job.state {
-        JobState::Queued => ("queued", None),
-        JobState::Running => ("running", None),
-        JobState::WaitingForMachines(machines) => ("waiting", Some(super::events::needs(machines))),
-        JobState::Ended(Outcome::Finished) => ("finished", None),
-        JobState::Ended(Outcome::Cancelled) => ("cancelled", None),
-        JobState::Ended(Outcome::Failed(failure)) => ("failed", Some(failure.to_string())),
+        JobState::WaitingForMachines(machines) => Some(words::needs(machines)),
+        JobState::Ended(Outcome::Failed(failure)) => Some(failure.to_string()),
+        _ => None,
     }
 }
 
 pub(super) fn to_json(job: &JobStatus) -> Value {
-    let (state, reason) = state(job);
     let worker =
         |(name, held): &(_, u64)| json!({ "worker": format!("{name}"), "partitions": held });
     let mut object = json!(job);
-    object["state"] = json!(state);
-    object["reason"] = json!(reason);
+    object["state"] = json!(words::state(&job.state));
+    object["reason"] = json!(reason(job));
     object["workers"] = job.workers.iter().map(worker).collect();
     let time = job.traffic.core_time;
     let shares = time.parts().map(|(name, us)| (name, us as f64 / time.total().max(1) as f64));
@@ -55,17 +52,22 @@ pub(super) fn to_json(job: &JobStatus) -> Value {
 
 pub(super) fn to_table(jobs: &[JobStatus]) -> String {
     let row = |job: &JobStatus| {
-        let (state, reason) = state(job);
         let expected = job.iterations.map(|total| format!("/{total}")).unwrap_or_default();
         let policy = (job.state == JobState::Running).then(|| job.checkpoint_policy.clone());
         [
             job.name.clone(),
-            state.to_owned(),
+            words::state(&job.state).to_owned(),
             format!("{}{expected}", job.iteration),
             optional(job.checkpoint),
             job.partitions.to_string(),
             job.workers.len().to_string(),
-            reason.or(policy).unwrap_or_default().lines().next().unwrap_or_default().to_owned(),
+            reason(job)
+                .or(policy)
+                .unwrap_or_default()
+                .lines()
+                .next()
+                .unwrap_or_default()
+                .to_owned(),
         ]
     };
     let header = ["JOB", "STATE", "ITERATION", "SAVED", "PARTITIONS", "WORKERS", "NOTE"];

@@ -1,24 +1,28 @@
-//! The subcommands. Each has its options and a `run` in a file of its own.
+//! The subcommands. Each has a file with its options and a `run`, which close kin share.
 
 mod bench;
 mod completions;
 mod dashboard;
 mod events;
+mod export;
 mod init;
 mod jobs;
 mod logs;
-mod recovery;
+mod options;
 mod replace;
 mod requests;
-mod restarts;
+mod resume;
 mod run;
 mod status;
 mod submit;
 mod trace;
 mod up;
+mod wait;
+mod why;
 
 use std::path::PathBuf;
 
+use self::options::JobArg;
 use crate::{ClusterArg, Context, Result, Shape, local, logging, roles};
 
 const EXIT_CODES: &str = "\
@@ -71,9 +75,9 @@ pub(crate) enum Command {
     /// Move partitions of a running job to other workers
     Move(requests::Move),
     /// Checkpoint a job and write it to shared storage, where it outlives the cluster
-    Export(restarts::Export),
+    Export(export::Args),
     /// Make a job from an export, for its driver to carry on
-    Resume(restarts::Resume),
+    Resume(resume::Args),
     /// Take all work off a machine, and keep it off
     Drain(requests::Drain),
     /// Let a drained machine take work again
@@ -101,15 +105,6 @@ pub(crate) enum Command {
     FreePort,
 }
 
-/// Names a job in a cluster.
-#[derive(clap::Args)]
-pub(crate) struct JobArg {
-    /// The job's name
-    name: String,
-    #[command(flatten)]
-    cluster: ClusterArg,
-}
-
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         if !matches!(self, Self::Controller(_) | Self::Node(_) | Self::Worker(_)) {
@@ -119,24 +114,24 @@ impl Command {
             Self::Up(args) => up::up(args, context),
             Self::Down(cluster) => up::down(cluster, context),
             Self::Status(cluster) => status::run(cluster, context),
-            Self::Run(args) => run::run(args, context),
+            Self::Run(args) => run::run(args),
             Self::Submit(args) => submit::run(args, context),
             Self::Jobs(cluster) => jobs::run(cluster, context),
-            Self::Wait(job) => events::wait(&job.cluster.connect()?, &job.name, context),
+            Self::Wait(job) => wait::run(&job.cluster.connect()?, &job.name, context),
             Self::Events(args) => events::run(args, context),
-            Self::Why(job) => events::why(job, context),
+            Self::Why(job) => why::run(job, context),
             Self::Logs(args) => logs::run(args, context),
             Self::Dashboard(args) => dashboard::run(args, context),
             Self::Trace(args) => trace::run(args, context),
             Self::Retry(args) => requests::retry(args, context),
             Self::Cancel(args) => requests::cancel(args, context),
             Self::Move(args) => requests::move_partitions(args, context),
-            Self::Export(args) => restarts::export(args, context),
-            Self::Resume(args) => restarts::resume(args, context),
+            Self::Export(args) => export::run(args, context),
+            Self::Resume(args) => resume::run(args, context),
             Self::Drain(args) => requests::drain(args, true, context),
             Self::Undrain(args) => requests::drain(args, false, context),
             Self::Init(args) => init::run(args, context),
-            Self::Controller(args) => roles::controller::run(args, context),
+            Self::Controller(args) => roles::controller::run(args),
             Self::Node(args) => roles::node::run(args, context),
             Self::ReplaceController(args) => replace::run(args, context),
             Self::Worker(args) => roles::worker::run(args, context),

@@ -6,7 +6,7 @@ use serde_json::json;
 use stencil_net::{Access, Role, Service, connect};
 use stencil_protocol::client::{Refusal, Reply, Request};
 
-use crate::{ClusterArg, Context, Error, Result, host, roles};
+use crate::{ClusterArg, Context, Error, Result, address, roles};
 
 /// Longer than the leader gives the newcomer to copy the log.
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -14,10 +14,10 @@ const PATIENCE: Duration = Duration::from_secs(90);
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The address that is given up
-    #[arg(value_parser = host::host_and_port)]
+    #[arg(value_parser = address::host_and_port)]
     old: String,
     /// Where its successor is running already, on an empty folder
-    #[arg(value_parser = host::host_and_port)]
+    #[arg(value_parser = address::host_and_port)]
     new: String,
     #[command(flatten)]
     cluster: ClusterArg,

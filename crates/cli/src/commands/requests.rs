@@ -2,12 +2,12 @@
 
 use serde_json::json;
 use stencil_client::Key;
+use stencil_client::words::count;
 use stencil_model::PartitionId;
 use stencil_protocol::client::{Moves, RetryKey};
 use stencil_protocol::{MachineName, WorkerName};
 
-use super::JobArg;
-use crate::table::count;
+use super::options::{JobArg, worker_name};
 use crate::{ClusterArg, Context, Error, Exit, Result};
 
 #[derive(clap::Args)]
@@ -98,14 +98,6 @@ pub(crate) fn move_partitions(args: Move, context: &Context) -> Result<()> {
     let name = &args.job.name;
     let accepted = format!("Moving {moved} of {name}.");
     args.key.send(context, &accepted, |key| cluster.move_partitions(name, moves, key))
-}
-
-/// A machine alone means its first worker.
-pub(super) fn worker_name(text: &str) -> std::result::Result<WorkerName, &'static str> {
-    let (machine, index) = text.split_once('/').unwrap_or((text, "0"));
-    let index =
-        index.parse().map_err(|_| "give a name that `stencil status` lists, such as m2/0")?;
-    Ok(WorkerName { machine: MachineName(machine.to_owned()), index })
 }
 
 #[derive(clap::Args)]

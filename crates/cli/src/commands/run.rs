@@ -8,14 +8,14 @@ use std::process::Command;
 use stencil_client::Cluster;
 use stencil_kernels::python::interpreter;
 
-use super::recovery::RecoveryArg;
-use super::restarts::{ResumeArg, resume_from};
-use crate::{Context, Error, Result, Shape, Target};
+use super::options::RecoveryArg;
+use super::resume::{ResumeArg, resume_from};
+use crate::{Error, Result, Shape, Target};
 
 const HAS_PACKAGE: &str = "import importlib.util as u; exit(not u.find_spec('stencil._run'))";
 
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct Args {
     /// The driver, which opens a `stencil.Job`
     #[arg(value_name = "SCRIPT.py")]
     script: PathBuf,
@@ -37,7 +37,7 @@ pub struct Args {
 }
 
 /// Replaces this process, so that signals and the exit code need no passing on.
-pub fn run(mut args: Args, _: &Context) -> Result<()> {
+pub(crate) fn run(mut args: Args) -> Result<()> {
     if let Err(error) = std::fs::read(&args.script) {
         return Err(Error::bad_input(format!("cannot read {}: {error}", args.script.display())));
     }

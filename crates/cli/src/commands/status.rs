@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde_json::{Value, json};
 use stencil_client::Status;
+use stencil_client::words::count;
 use stencil_protocol::status::{Process, Role};
 
 use super::jobs;
@@ -108,7 +109,7 @@ fn cells(Row { process, connected }: &Row, status: &Status) -> [String; 6] {
         Role::Node => ("node", excluded.map_or("up".into(), |(_, why)| why.clone())),
         Role::Worker => {
             let doing = process.job.as_ref().map_or("idle".into(), |job| format!("runs {job}"));
-            ("worker", format!("{doing}, {}", table::count(process.cores.unwrap_or(0), "core")))
+            ("worker", format!("{doing}, {}", count(process.cores.unwrap_or(0), "core")))
         }
     };
     [

@@ -5,10 +5,10 @@ use std::path::{Component, Path, PathBuf};
 use stencil_client::job_spec;
 use stencil_protocol::node::Driver;
 
-use super::events;
-use super::recovery::RecoveryArg;
+use super::options::RecoveryArg;
 use super::requests::KeyArg;
-use super::restarts::ResumeArg;
+use super::resume::ResumeArg;
+use super::wait;
 use crate::{ClusterArg, Context, Error, Result};
 
 /// The files travel in the controllers' log, which is no place for data sets.
@@ -73,7 +73,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     args.resume.prepare(&cluster, &name, context)?;
     let accepted = format!("Submitted {name}. Follow it with `stencil wait` or `stencil logs`.");
     args.key.send(context, &accepted, |key| cluster.submit(spec, driver, key))?;
-    if args.wait { events::wait(&cluster, &name, context) } else { Ok(()) }
+    if args.wait { wait::run(&cluster, &name, context) } else { Ok(()) }
 }
 
 fn job_name(args: &Args) -> Result<String> {

@@ -5,11 +5,11 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
+use stencil_client::words::count;
 use stencil_model::Iteration;
 use stencil_protocol::WorkerName;
 use stencil_protocol::watch::{TRACE_MS_MAX, Trace, Window};
 
-use crate::table::count;
 use crate::{ClusterArg, Context, Error, Result};
 
 #[derive(clap::Args)]
@@ -23,7 +23,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "N")]
     from_iteration: Option<u64>,
     /// Record only these workers, such as m0/0,m3/1 [default: all]
-    #[arg(long, value_name = "WORKERS", value_delimiter = ',', value_parser = super::requests::worker_name)]
+    #[arg(long, value_name = "WORKERS", value_delimiter = ',', value_parser = super::options::worker_name)]
     only: Vec<WorkerName>,
     /// The file to write [default: NAME.trace.json]
     #[arg(long, short, value_name = "FILE")]

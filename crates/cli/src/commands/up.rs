@@ -1,9 +1,9 @@
 //! `stencil up` and `stencil down`.
 
 use serde_json::json;
+use stencil_client::words::count;
 
 use crate::local::{self, Census, Layout, Lifetime};
-use crate::table::count;
 use crate::{ClusterArg, Context, Error, Result, Shape};
 
 const MACHINES_FOR_CHECKPOINTS: usize = 3;

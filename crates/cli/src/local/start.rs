@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Signal, set_parent_process_death_signal, setsid};
 use stencil_client::Cluster;
+use stencil_client::words::count;
 
 use super::layout::Part;
 use super::{Census, Layout, Shape};
-use crate::table::count;
 use crate::{Error, Exit, Program, Result, folder, host};
 
 /// How long `up` waits with no process becoming ready.
@@ -60,24 +60,24 @@ pub(crate) fn up(
     host::require_files(SPARE_FILES + layout.machines.len() as u64 + u64::from(layout.workers()))?;
     layout.write(&cluster)?;
 
-    let mut launch = Launch { program, cluster, lifetime, children: Vec::new() };
-    if let Err(error) = launch.until_ready(&layout, census) {
-        for (_, child) in &mut launch.children {
+    let mut startup = Startup { program, cluster, lifetime, children: Vec::new() };
+    if let Err(error) = startup.until_ready(&layout, census) {
+        for (_, child) in &mut startup.children {
             let _ = child.kill().and_then(|()| child.wait());
         }
         return Err(error);
     }
-    Ok(Up { layout, started: launch.children.into_iter().map(|(name, _)| name).collect() })
+    Ok(Up { layout, started: startup.children.into_iter().map(|(name, _)| name).collect() })
 }
 
-struct Launch<'a> {
+struct Startup<'a> {
     program: &'a Program,
     cluster: PathBuf,
     lifetime: Lifetime,
     children: Vec<(String, Child)>,
 }
 
-impl Launch<'_> {
+impl Startup<'_> {
     fn until_ready(&mut self, layout: &Layout, mut census: Census) -> Result<()> {
         let client = Cluster::connect(&self.cluster)?.with_patience(Duration::ZERO);
         let parts = layout.parts();

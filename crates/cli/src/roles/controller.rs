@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use stencil_controller::{Config, ServeError};
 
 use super::{Common, runtime};
-use crate::{Context, Error, Result, host};
+use crate::{Error, Result, address, host};
 
 /// Enough for a small cluster. It takes one more for each node, worker and client.
 const FILES_MIN: u64 = 256;
@@ -15,10 +15,10 @@ pub(crate) struct Args {
     #[command(flatten)]
     common: Common,
     /// Which of the cluster's controllers this is [default: the one on this host]
-    #[arg(long, value_name = "HOST:PORT", value_parser = host::host_and_port)]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address::host_and_port)]
     advertise: Option<String>,
     /// Where to listen [default: the advertised port, on every interface]
-    #[arg(long, value_name = "IP:PORT", value_parser = host::host_and_port)]
+    #[arg(long, value_name = "IP:PORT", value_parser = address::host_and_port)]
     listen: Option<String>,
     /// Vote without waiting for an absent controller. If this folder was ever restored from a
     /// copy, that can lose accepted work
@@ -26,7 +26,7 @@ pub(crate) struct Args {
     trust_disk: bool,
 }
 
-pub(crate) fn run(args: Args, _: &Context) -> Result<()> {
+pub(crate) fn run(args: Args) -> Result<()> {
     host::require_files(FILES_MIN)?;
     let membership = args.common.membership()?;
     let advertise = own_address(&args, &membership.controllers)?;
@@ -49,12 +49,14 @@ pub(crate) fn run(args: Args, _: &Context) -> Result<()> {
 }
 
 fn own_address(args: &Args, controllers: &[String]) -> Result<String> {
-    let port = args.listen.as_deref().map(host::port_of);
+    let port = args.listen.as_deref().map(address::port_of);
     let named =
         args.advertise.as_ref().or(args.listen.as_ref().filter(|a| controllers.contains(a)));
     let is_ours = |address: &&String| match named {
         Some(named) => *address == named,
-        None => port.is_none_or(|port| port == host::port_of(address)) && host::is_local(address),
+        None => {
+            port.is_none_or(|port| port == address::port_of(address)) && address::is_local(address)
+        }
     };
     match controllers.iter().filter(is_ours).collect::<Vec<_>>()[..] {
         [address] => Ok(address.clone()),
@@ -66,10 +68,10 @@ fn own_address(args: &Args, controllers: &[String]) -> Result<String> {
 }
 
 fn default_listen(advertise: &str) -> String {
-    let port = host::port_of(advertise).unwrap_or_default();
+    let port = address::port_of(advertise).unwrap_or_default();
     match advertise.parse::<SocketAddr>() {
-        _ if host::is_loopback(advertise) => advertise.to_owned(),
-        Ok(address) => SocketAddr::new(host::every_interface(address.ip()), port).to_string(),
+        _ if address::is_loopback(advertise) => advertise.to_owned(),
+        Ok(address) => SocketAddr::new(address::every_interface(address.ip()), port).to_string(),
         Err(_) => format!("0.0.0.0:{port}"),
     }
 }

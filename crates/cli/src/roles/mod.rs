@@ -12,8 +12,8 @@ use stencil_protocol::MachineName;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 
-use crate::folder::{self, DataFolder};
-use crate::{ClusterArg, Error, Result, host, logging};
+use crate::data_folder::DataFolder;
+use crate::{ClusterArg, Error, Result, folder, host, logging};
 
 /// The time for controllers to object to the access file. Those that are not up yet cannot.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);

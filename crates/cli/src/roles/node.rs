@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use stencil_node::Config;
 
 use super::{Common, runtime};
-use crate::{Context, Error, Result, host};
+use crate::{Context, Error, Result, address, host};
 
 const FILES_MIN: u64 = 256;
 /// The node's own for each worker, and the store's connections from it and its like elsewhere.
@@ -45,11 +45,12 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     host::require_files(FILES_MIN + FILES_PER_WORKER * u64::from(workers))?;
     let membership = args.common.membership()?;
     let advertise = match (&args.advertise, args.listen) {
-        (Some(name), _) => host::resolve(name)?,
+        (Some(name), _) => address::resolve(name)?,
         (None, Some(listen)) if !listen.is_unspecified() => listen,
-        (None, _) => host::address_towards(&membership.controllers)?,
+        (None, _) => address::towards(&membership.controllers)?,
     };
-    let open = if advertise.is_loopback() { advertise } else { host::every_interface(advertise) };
+    let open =
+        if advertise.is_loopback() { advertise } else { address::every_interface(advertise) };
     let listen = args.listen.unwrap_or(open);
     let data = args.common.settle("node", &membership)?;
     let cores = args.cores.unwrap_or_else(|| (host::cores() / workers.max(1)).max(1));

@@ -1,10 +1,10 @@
 //! The `stencil` command, on real processes.
 
 mod by_hand;
+mod exports;
 mod hostile;
 mod local;
 mod options;
-mod restarts;
 mod submit;
 mod supervision;
 #[path = "../support/mod.rs"]

@@ -1,9 +1,12 @@
 //! A cluster, as its clients see it. Everything that touches the network is in this module.
 
+mod background;
 mod events;
+mod key;
 mod leader;
 mod link;
 mod remote;
+mod spec;
 mod status;
 mod watch;
 
@@ -14,66 +17,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use stencil_model::Failure;
 use stencil_net::{Access, Role};
+use stencil_protocol::MachineName;
 use stencil_protocol::client::{Exporting, JobSpec, Moves, Outcome, Reply, Request, RetryKey};
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::{Event, EventKind, JobState, Printed};
-use stencil_protocol::{JobId, MachineName};
 
+use self::background::Background;
 pub use self::events::Events;
+pub use self::key::Key;
 use self::leader::{Answer, Controllers};
 use self::remote::Remote;
+pub use self::spec::job_spec;
 pub use self::status::Status;
 use crate::backend::Interrupter;
 use crate::{Error, Interrupt, Job, Result};
 
 /// Long enough for an election, or for a cluster that has only just been started.
 const PATIENCE: Duration = Duration::from_secs(10);
-
-/// What a job called `name` asks for unless told otherwise: every idle worker, templates, load
-/// balancing, and checkpoints that lose at most a minute of work.
-pub fn job_spec(name: impl Into<String>) -> JobSpec {
-    JobSpec {
-        name: name.into(),
-        workers: None,
-        spares: 0,
-        iterations: None,
-        checkpoint_every_ms: None,
-        work_lost_max_ms: 60_000,
-        templates: true,
-        balance: true,
-        recovery: None,
-        submission: None,
-    }
-}
-
-/// The job that a node started this process for, and that node's machine, if the job has this name.
-fn submission(name: &str) -> Option<(JobId, MachineName)> {
-    std::env::var("STENCIL_JOB").ok().filter(|given| given == name)?;
-    let submission = std::env::var("STENCIL_SUBMISSION").ok()?;
-    let (job, machine) = submission.split_once('@')?;
-    Some((JobId(job.parse().ok()?), MachineName(machine.to_owned())))
-}
-
-/// The key under which a request is applied at most once.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Key {
-    /// A random one, which [`Error::Unknown`] reveals.
-    #[default]
-    Fresh,
-    /// One that the caller chose, and has never used.
-    First(RetryKey),
-    /// One that may have been used, so only a leader's word can make the request refused.
-    Again(RetryKey),
-}
-
-impl Key {
-    fn resolve(self) -> RetryKey {
-        match self {
-            Self::Fresh => RetryKey(rand::random()),
-            Self::First(key) | Self::Again(key) => key,
-        }
-    }
-}
 
 /// The way to one cluster's controllers. Clones are cheap, and share a background thread.
 ///
@@ -83,7 +43,7 @@ impl Key {
 #[derive(Clone)]
 pub struct Cluster {
     controllers: Arc<Controllers>,
-    runtime: Arc<Runtime>,
+    background: Arc<Background>,
     patience: Duration,
     interrupter: Interrupter,
 }
@@ -103,11 +63,9 @@ impl Cluster {
 
     /// The cluster whose controllers listen at `addresses`, each `host:port`.
     pub fn new(access: Access, addresses: Vec<String>) -> Result<Self> {
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.worker_threads(1).thread_name("stencil-client").enable_all().build();
         Ok(Self {
             controllers: Arc::new(Controllers::new(access, addresses)),
-            runtime: Arc::new(Runtime(Some(runtime.map_err(Error::Thread)?))),
+            background: Background::start().map_err(Error::Thread)?,
             patience: PATIENCE,
             interrupter: Interrupter::default(),
         })
@@ -136,11 +94,8 @@ impl Cluster {
     /// If `spec` names no way to recover, the variable `STENCIL_RECOVERY` may.
     pub fn open(&self, spec: JobSpec) -> Result<Job> {
         let expected = spec.iterations;
-        let submission = spec.submission.clone().or_else(|| submission(&spec.name));
-        let recovery =
-            spec.recovery.or_else(|| std::env::var("STENCIL_RECOVERY").ok()?.parse().ok());
-        let request = Request::Open(Key::Fresh.resolve(), JobSpec { submission, recovery, ..spec });
-        let (reply, connection) = self.ask(request.clone(), false, Some(self.patience))?;
+        let request = Request::Open(Key::Fresh.resolve(), spec::with_environment(spec));
+        let (reply, connection) = self.ask_first(request.clone())?;
         let Reply::Opened(opened) = reply else { return Err(unexpected(&reply)) };
         let job = Job::over(Box::new(Remote::start(self, request, opened, connection)));
         job.monitor().expect(expected);
@@ -186,7 +141,7 @@ impl Cluster {
 
     /// What the job `name` waits for, in a sentence.
     pub fn why(&self, name: &str) -> Result<String> {
-        match self.ask(Request::Why(name.to_owned()), false, Some(self.patience))?.0 {
+        match self.ask_first(Request::Why(name.to_owned()))?.0 {
             Reply::Why(why) => Ok(why),
             reply => Err(unexpected(&reply)),
         }
@@ -194,7 +149,7 @@ impl Cluster {
 
     /// The latest of what the job `name` has printed, from this [`Printed::index`] on.
     pub fn logs(&self, name: &str, from: u64) -> Result<Vec<Printed>> {
-        match self.ask(Request::Logs(name.to_owned(), from), false, Some(self.patience))?.0 {
+        match self.ask_first(Request::Logs(name.to_owned(), from))?.0 {
             Reply::Logs(entries) => Ok(entries),
             reply => Err(unexpected(&reply)),
         }
@@ -239,6 +194,11 @@ impl Cluster {
         }
     }
 
+    /// Sends a request that has never been sent, with the usual patience.
+    fn ask_first(&self, request: Request) -> Result<Answer> {
+        self.ask(request, false, Some(self.patience))
+    }
+
     fn ask(&self, request: Request, was_sent: bool, patience: Option<Duration>) -> Result<Answer> {
         self.block_on(self.controllers.clone().ask(request, was_sent, patience))?
     }
@@ -249,7 +209,7 @@ impl Cluster {
         work: impl Future<Output = T> + Send + 'static,
     ) -> Result<T> {
         let (done, result) = mpsc::sync_channel(1);
-        let _task = self.spawn(async move { drop(done.send(work.await)) });
+        let _running = self.background.spawn(async move { drop(done.send(work.await)) });
         let mut interrupter = self.interrupter.clone();
         loop {
             interrupter.check()?;
@@ -260,36 +220,8 @@ impl Cluster {
             }
         }
     }
-
-    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) -> Task {
-        let runtime = self.runtime.0.as_ref().expect("it is taken only when dropped");
-        Task { handle: runtime.spawn(work), _runtime: self.runtime.clone() }
-    }
 }
 
 fn unexpected(reply: &Reply) -> Error {
     Error::Protocol(format!("a request was answered with {reply:?}"))
-}
-
-/// Background work that is cancelled when this is dropped.
-struct Task {
-    handle: tokio::task::JoinHandle<()>,
-    _runtime: Arc<Runtime>,
-}
-
-impl Drop for Task {
-    fn drop(&mut self) {
-        self.handle.abort();
-    }
-}
-
-/// A runtime that can be dropped anywhere, even inside the caller's own.
-struct Runtime(Option<tokio::runtime::Runtime>);
-
-impl Drop for Runtime {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
-    }
 }

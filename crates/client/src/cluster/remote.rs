@@ -10,8 +10,9 @@ use stencil_protocol::JobId;
 use stencil_protocol::client::{Opened, Outcome, Refusal, Request};
 use stencil_protocol::status::Traffic;
 
+use super::Cluster;
+use super::background::Running;
 use super::link::Link;
-use super::{Cluster, Task};
 use crate::backend::Interrupter;
 use crate::{Backend, End, Error, Interrupt, Monitor, Result, Session};
 
@@ -29,7 +30,7 @@ pub(super) struct Remote {
     builtins: Option<Vec<String>>,
     is_finishing: bool,
     interrupter: Interrupter,
-    _task: Task,
+    _link_task: Running,
 }
 
 impl Remote {
@@ -46,7 +47,7 @@ impl Remote {
             builtins: opened.builtins,
             is_finishing: false,
             interrupter: cluster.interrupter.clone(),
-            _task: cluster.spawn(run),
+            _link_task: cluster.background.spawn(run),
         }
     }
 

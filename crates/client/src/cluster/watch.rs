@@ -10,7 +10,7 @@ use crate::Result;
 impl Cluster {
     /// The job `name` in detail, less what is `known` from the last survey.
     pub fn survey(&self, name: &str, known: Option<Known>) -> Result<Survey> {
-        match self.ask(Request::Survey(name.to_owned(), known), false, Some(self.patience))?.0 {
+        match self.ask_first(Request::Survey(name.to_owned(), known))?.0 {
             Reply::Survey(survey) => Ok(*survey),
             reply => Err(unexpected(&reply)),
         }
@@ -27,7 +27,7 @@ impl Cluster {
         mut on_trace: impl FnMut(&WorkerName, Trace),
     ) -> Result<Vec<WorkerName>> {
         let request = Request::Trace(name.to_owned(), window, only);
-        let (reply, mut connection) = self.ask(request, false, Some(self.patience))?;
+        let (reply, mut connection) = self.ask_first(request)?;
         let Reply::Tracing(mut awaited) = reply else { return Err(unexpected(&reply)) };
         while !awaited.is_empty() {
             let reply;

@@ -131,11 +131,6 @@ impl Job {
         self.block.is_in_loop()
     }
 
-    /// Whether the next launch, arithmetic or loop would first issue a full block, and so may wait.
-    pub fn may_block(&self) -> bool {
-        self.block.is_full()
-    }
-
     fn arg(&self, param: Param) -> Result<Arg, Misuse> {
         match param {
             Param::Literal(scalar) => Ok(Arg::Literal(scalar)),

@@ -16,7 +16,7 @@ use stencil_protocol::status::Traffic;
 
 use self::block::OpenBlock;
 use crate::handle::Owner;
-use crate::{Backend, Interrupt, Local, Misuse, Monitor, Result};
+use crate::{Backend, Interrupt, Misuse, Monitor, ReferenceBackend, Result};
 
 /// The most that one statement may carry, since each must fit in one entry of the controllers' log.
 pub const STATEMENT_BYTES_MAX: usize = 40 << 20;
@@ -42,7 +42,7 @@ impl Job {
     /// A job that runs in this process, with the kernels that `loader` finds. It defines the answers
     /// that a cluster must give.
     pub fn reference(loader: Arc<dyn KernelLoader>) -> Self {
-        Self::over(Box::new(Local::new(loader)))
+        Self::over(Box::new(ReferenceBackend::new(loader)))
     }
 
     /// A job whose statements go to `backend`.

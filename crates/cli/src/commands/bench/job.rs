@@ -7,7 +7,7 @@ use std::time::Duration;
 use stencil_client::{Cluster, Interrupt, job_spec};
 use stencil_protocol::client::JobSpec;
 
-use crate::commands::recovery::RecoveryArg;
+use crate::commands::options::RecoveryArg;
 use crate::{Context, Exit, Result, Target, Venue};
 
 /// How long after Ctrl-C the program may spend on ending its job.

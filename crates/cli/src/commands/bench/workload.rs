@@ -3,7 +3,7 @@
 use stencil_workloads::{Bench, Burn, Ocean, Pace, Ring, Size, Steering, Workload};
 
 use super::job::{JobArgs, amount};
-use crate::commands::restarts::ResumeArg;
+use crate::commands::resume::ResumeArg;
 use crate::{Context, Error, Result};
 
 #[derive(Clone, Copy, clap::ValueEnum)]

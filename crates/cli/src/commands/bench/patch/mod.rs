@@ -1,13 +1,15 @@
 //! `stencil bench patch`: the CPU that a patch costs, beside that of building everything afresh.
 
 mod cast;
+mod cost;
 mod rig;
 mod script;
 
+use cost::Cost;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::index;
-use rig::{Cost, Rig, Tasks};
+use rig::{Rig, Tasks};
 use serde::Serialize;
 use stencil_model::PartitionId;
 use stencil_protocol::client::Moves;

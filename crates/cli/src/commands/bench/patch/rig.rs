@@ -6,7 +6,6 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stencil_controller::bench::controller;
@@ -19,6 +18,7 @@ use stencil_protocol::worker::{FromWorker, Trouble};
 use stencil_worker::{Core, Engine};
 
 use super::cast::{WORKERS_PER_MACHINE, index, node, worker};
+use super::cost::{Cost, cpu_us};
 use crate::{Error, Result};
 
 const JOB: &str = "patch";
@@ -28,37 +28,6 @@ const DRIVER: ConnId = ConnId(2 << 32);
 const OPERATOR: ConnId = ConnId(3 << 32);
 /// The leader waits for a moment before it starts a job or rolls one back, but not for this long.
 const PATIENCE_TICKS: u32 = 50;
-
-/// Thread CPU time, by who spent it.
-#[derive(Clone, Copy, Default, Serialize)]
-pub struct Cost {
-    leader_us: u64,
-    followers_us: u64,
-    workers_us: u64,
-    /// Packing partitions of one word each. It is not part of the total.
-    transfer_us: u64,
-    pub bytes: u64,
-    messages: u64,
-}
-
-impl Cost {
-    pub fn total_us(&self) -> u64 {
-        self.leader_us + self.followers_us + self.workers_us
-    }
-}
-
-impl std::fmt::Display for Cost {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let [total, leader, followers, workers] =
-            [self.total_us(), self.leader_us, self.followers_us, self.workers_us]
-                .map(|us| us as f64 / 1e3);
-        write!(
-            f,
-            "{total:.2} ms of CPU (leader {leader:.2}, followers {followers:.2}, workers {workers:.2}), "
-        )?;
-        write!(f, "{} bytes in {} messages", self.bytes, self.messages)
-    }
-}
 
 /// Whether workers run the tasks that become ready.
 #[derive(Clone, Copy, PartialEq)]
@@ -281,11 +250,6 @@ impl Rig {
         self.cost.messages += copies;
         self.cost.bytes += copies * message.len() as u64;
     }
-}
-
-fn cpu_us() -> u64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
 }
 
 fn encode(message: &impl Serialize) -> Vec<u8> {

@@ -9,7 +9,7 @@ use crate::backend::Interrupter;
 use crate::{Backend, Interrupt, Monitor, Result};
 
 /// Runs each statement in this process as it is issued.
-pub struct Local {
+pub struct ReferenceBackend {
     reference: Reference,
     builtins: Vec<String>,
     failure: Option<Failure>,
@@ -17,7 +17,7 @@ pub struct Local {
     interrupter: Interrupter,
 }
 
-impl Local {
+impl ReferenceBackend {
     /// A job that finds its kernels with `loader`.
     pub fn new(loader: Arc<dyn KernelLoader>) -> Self {
         Self {
@@ -34,7 +34,7 @@ impl Local {
     }
 }
 
-impl Backend for Local {
+impl Backend for ReferenceBackend {
     fn make_room(&mut self) -> Result<()> {
         self.alive()?;
         self.interrupter.check()

@@ -1,0 +1,32 @@
+//! Options that several subcommands share.
+
+use stencil_protocol::client::Recovery;
+use stencil_protocol::{MachineName, WorkerName};
+
+use crate::ClusterArg;
+
+/// Names a job in a cluster.
+#[derive(clap::Args)]
+pub(crate) struct JobArg {
+    /// The job's name
+    pub name: String,
+    #[command(flatten)]
+    pub cluster: ClusterArg,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct RecoveryArg {
+    /// After a worker is lost, `rollback` takes every partition back to the checkpoint. `local`
+    /// replays only the lost ones, from halos that workers keep; `local:N` keeps at most N MiB on
+    /// each [default: $STENCIL_RECOVERY, or else rollback]
+    #[arg(long, value_name = "HOW")]
+    pub recovery: Option<Recovery>,
+}
+
+/// A machine alone means its first worker.
+pub(super) fn worker_name(text: &str) -> Result<WorkerName, &'static str> {
+    let (machine, index) = text.split_once('/').unwrap_or((text, "0"));
+    let index =
+        index.parse().map_err(|_| "give a name that `stencil status` lists, such as m2/0")?;
+    Ok(WorkerName { machine: MachineName(machine.to_owned()), index })
+}

@@ -1,0 +1,36 @@
+//! What a job asks for: the defaults, and what its driver's environment adds.
+
+use stencil_protocol::client::JobSpec;
+use stencil_protocol::{JobId, MachineName};
+
+/// What a job called `name` asks for unless told otherwise: every idle worker, templates, load
+/// balancing, and checkpoints that lose at most a minute of work.
+pub fn job_spec(name: impl Into<String>) -> JobSpec {
+    JobSpec {
+        name: name.into(),
+        workers: None,
+        spares: 0,
+        iterations: None,
+        checkpoint_every_ms: None,
+        work_lost_max_ms: 60_000,
+        templates: true,
+        balance: true,
+        recovery: None,
+        submission: None,
+    }
+}
+
+/// Fills in what `spec` leaves open from the variables that `stencil run` and nodes set.
+pub(super) fn with_environment(spec: JobSpec) -> JobSpec {
+    let submission = spec.submission.clone().or_else(|| submission(&spec.name));
+    let recovery = spec.recovery.or_else(|| std::env::var("STENCIL_RECOVERY").ok()?.parse().ok());
+    JobSpec { submission, recovery, ..spec }
+}
+
+/// The job that a node started this process for, and that node's machine, if the job has this name.
+fn submission(name: &str) -> Option<(JobId, MachineName)> {
+    std::env::var("STENCIL_JOB").ok().filter(|given| given == name)?;
+    let submission = std::env::var("STENCIL_SUBMISSION").ok()?;
+    let (job, machine) = submission.split_once('@')?;
+    Some((JobId(job.parse().ok()?), MachineName(machine.to_owned())))
+}

@@ -1,0 +1,53 @@
+//! Jobs and their events in words, the same in the command and on the dashboard.
+
+use indicatif::HumanBytes;
+use stencil_protocol::MachineName;
+use stencil_protocol::client::Outcome;
+use stencil_protocol::status::{EventKind, JobState};
+
+/// What happened, as a phrase.
+pub fn event(kind: &EventKind) -> String {
+    match kind {
+        EventKind::Started { workers } => format!("started on {}", count(*workers, "worker")),
+        EventKind::Committed => "committed".to_owned(),
+        EventKind::CheckpointSaved { machines_min, bytes, policy, .. } => {
+            format!("saved {} on {machines_min} machines; {policy}", HumanBytes(*bytes))
+        }
+        EventKind::CheckpointFailed { reason } => format!("no checkpoint: {reason}"),
+        EventKind::Resumed { reason, .. } => format!("resumed: {reason}"),
+        EventKind::Patched { partitions, reason, .. } => {
+            format!("patched {}: {reason}", count(*partitions, "partition"))
+        }
+        EventKind::Waiting { machines } => format!("waiting: {}", needs(machines)),
+        EventKind::LeaderChanged { term } => format!("a new leader took over, in term {term}"),
+        EventKind::Exported { folder, .. } => format!("exported to {folder}"),
+        EventKind::ExportFailed { reason, .. } => format!("no export: {reason}"),
+        EventKind::Imported { folder } => format!("read from {folder}"),
+        EventKind::Finished => "finished".to_owned(),
+        EventKind::Failed { reason } => format!("failed: {reason}"),
+    }
+}
+
+/// Why a job waits for these machines.
+pub fn needs(machines: &[MachineName]) -> String {
+    let names: Vec<_> = machines.iter().map(|machine| machine.0.as_str()).collect();
+    format!("its checkpoint is on {}", names.join(", "))
+}
+
+/// What a job is doing, in one word.
+pub fn state(state: &JobState) -> &'static str {
+    match state {
+        JobState::Queued => "queued",
+        JobState::Running => "running",
+        JobState::WaitingForMachines(_) => "waiting",
+        JobState::Ended(Outcome::Finished) => "finished",
+        JobState::Ended(Outcome::Cancelled) => "cancelled",
+        JobState::Ended(Outcome::Failed(_)) => "failed",
+    }
+}
+
+/// Such as "1 worker" or "4 workers".
+pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
+    let number = number.try_into().unwrap_or(u64::MAX);
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
