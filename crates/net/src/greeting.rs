@@ -6,7 +6,7 @@
 use crate::{Error, Role, frame};
 
 /// Raise this whenever the encoding or meaning of any message changes.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 const MAGIC: [u8; 7] = *b"stencil";
 const ACCEPTED: u8 = 0;

@@ -12,6 +12,7 @@ use super::MESH_FRAME_LIMIT;
 use super::outbound::Outbound;
 use super::queue::Queue;
 use super::switchboard::{Notice, Switchboard};
+use super::wire::Wire;
 use crate::Error;
 use crate::frame::{self, HEADER_BYTES, SPARE_BYTES_MAX};
 
@@ -31,36 +32,28 @@ pub struct Link {
     backlog: AtomicUsize,
     /// Calls of `drive` not yet served. The thread that raises this from zero serves them all.
     requests: AtomicUsize,
-    /// Locked only by that thread, so never waited for. `None` once the link is broken.
+    /// Locked by that thread, and by the poller when the link has no wire and is to get one.
     outbound: Mutex<Option<Outbound>>,
-    /// The poller saw an event, so the socket may have something to read.
-    signalled: AtomicBool,
+    /// The link is to say goodbye on its wire, at the end of a frame, and wait for another.
+    leaving: AtomicBool,
     established: AtomicBool,
     broken: AtomicBool,
 }
 
 impl Link {
-    pub(super) fn dial(addr: SocketAddr, board: Arc<Switchboard>) -> Self {
-        let token = board.new_token();
-        let dialed = Outbound::dial(addr, &board, token);
-        let link = Self {
-            token,
+    pub(super) fn new(addr: SocketAddr, board: Arc<Switchboard>) -> Self {
+        Self {
+            token: board.new_token(),
             addr,
             board,
             queue: Mutex::default(),
             backlog: AtomicUsize::new(0),
             requests: AtomicUsize::new(0),
             outbound: Mutex::new(None),
-            signalled: AtomicBool::new(false),
+            leaving: AtomicBool::new(false),
             established: AtomicBool::new(false),
             broken: AtomicBool::new(false),
-        };
-        link.board.notify(Notice::Dialed(token));
-        match dialed {
-            Ok(outbound) => *link.outbound.lock() = Some(outbound),
-            Err(error) => link.fail(&error),
         }
-        link
     }
 
     /// The peer's address.
@@ -99,8 +92,19 @@ impl Link {
         self.broken.load(Acquire)
     }
 
-    pub(super) fn on_socket_event(&self) {
-        self.signalled.store(true, Release);
+    /// Sends on `wire` from now on. The link has none: it is new, or has left its first.
+    pub(super) fn attach(&self, wire: Arc<Wire>) {
+        {
+            let mut outbound = self.outbound.lock();
+            self.leaving.store(false, Release);
+            *outbound = Some(Outbound::new(wire));
+        }
+        self.established.store(true, Release);
+        self.drive();
+    }
+
+    pub(super) fn leave_wire(&self) {
+        self.leaving.store(true, Release);
         self.drive();
     }
 
@@ -123,6 +127,9 @@ impl Link {
         let was_broken = self.broken.swap(true, AcqRel);
         *self.queue.lock() = Queue::default();
         self.drive();
+        if !was_broken {
+            self.board.notify(Notice::Ended(self.token));
+        }
         !was_broken
     }
 
@@ -167,12 +174,16 @@ impl Link {
             *slot = None;
         }
         let Some(outbound) = slot.as_mut() else { return Ok(()) };
-        if self.signalled.swap(false, AcqRel) {
-            outbound.converse()?;
-            self.established.store(outbound.is_established(), Release);
+        let leaving = self.leaving.load(Acquire);
+        let written = outbound.send(|batch| {
+            if !leaving {
+                self.queue.lock().refill(batch);
+            }
+        })?;
+        self.backlog.fetch_sub(written, Release);
+        if let Some(outbound) = slot.take_if(|outbound| leaving && outbound.is_idle()) {
+            outbound.say_goodbye()?;
         }
-        let refill = |batch: &mut Vec<u8>| self.queue.lock().refill(batch);
-        self.backlog.fetch_sub(outbound.send(&self.board, refill)?, Release);
         Ok(())
     }
 }

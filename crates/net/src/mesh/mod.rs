@@ -1,15 +1,20 @@
 //! The worker-to-worker transport, driven by the threads that compute.
 //!
-//! Each [`Link`] is a TCP connection that carries frames one way. So sending, which any thread
-//! does, shares no state with receiving, which only the polling thread does.
+//! A [`Link`] carries frames one way, and starts on a connection that it dials. When two meshes
+//! have links to each other, one of them moves to the other's connection, so that TCP's
+//! acknowledgements ride on frames (`circuits.rs`). Any thread sends; only the polling one receives.
 
-mod inbound;
+mod buffer;
+mod circuit;
+mod circuits;
 mod link;
+mod opening;
 mod outbound;
 mod poller;
 mod queue;
 mod session;
 mod switchboard;
+mod wire;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

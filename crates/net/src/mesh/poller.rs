@@ -1,6 +1,6 @@
 //! The polling thread's work: accepting, receiving, finishing writes and timing out handshakes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,10 +8,9 @@ use std::time::{Duration, Instant};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 
-use super::inbound::Inbound;
+use super::circuits::Circuits;
 use super::switchboard::{LISTENER, Notice, Switchboard, WAKER};
 use super::{Event, LINK_TIMEOUT};
-use crate::Error;
 
 /// The most sockets served, and the most accepted, in one poll.
 const BATCH_MAX: usize = 64;
@@ -32,8 +31,9 @@ struct Sockets {
     listener: TcpListener,
     /// When to accept again, if dialers may be waiting that no event will announce.
     accept_at: Option<Instant>,
-    inbound: BTreeMap<Token, Inbound>,
-    /// When each recent connection, in or out, must be established. Earliest first.
+    circuits: Circuits,
+    /// When each recent connection, in or out, must be established, or have been left.
+    /// Earliest first.
     deadlines: VecDeque<(Instant, Token)>,
 }
 
@@ -45,8 +45,8 @@ impl Poller {
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        let (inbound, deadlines) = Default::default();
-        let sockets = Sockets { board, listener, accept_at: None, inbound, deadlines };
+        let (circuits, deadlines) = (Circuits::new(board.clone()), VecDeque::new());
+        let sockets = Sockets { board, listener, accept_at: None, circuits, deadlines };
         Ok(Self { poll, events: Events::with_capacity(BATCH_MAX), sockets })
     }
 
@@ -75,21 +75,20 @@ impl Poller {
 
 impl Sockets {
     fn serve(&mut self, token: Token, hangup: bool, on_event: &mut impl FnMut(Event<'_>)) {
-        if let Some(inbound) = self.inbound.get_mut(&token) {
-            let mut deliver = |frame: &[u8]| on_event(Event::Frame(frame));
-            if let Err(error) = inbound.receive(&self.board, hangup, &mut deliver) {
-                error.log_refusal(inbound.peer);
-                self.inbound.remove(&token);
-            }
-        } else if let Some(link) = self.board.find(token) {
-            link.on_socket_event();
+        let mut deliver = |frame: &[u8]| on_event(Event::Frame(frame));
+        if let Some(left) = self.circuits.serve(token, hangup, &mut deliver) {
+            self.start_deadline(left);
         }
     }
 
     fn read_notices(&mut self, on_event: &mut impl FnMut(Event<'_>)) {
         for notice in self.board.take_notices() {
             match notice {
-                Notice::Dialed(token) => self.start_deadline(token),
+                Notice::Made(token) => {
+                    self.circuits.dial(token);
+                    self.start_deadline(token);
+                }
+                Notice::Ended(token) => self.circuits.on_link_ended(token),
                 Notice::Failed(token) => {
                     if let Some(link) = self.board.forget(token) {
                         on_event(Event::Broken(link.addr()));
@@ -108,10 +107,7 @@ impl Sockets {
                         self.expire_oldest();
                     }
                     let token = self.board.new_token();
-                    match Inbound::new(socket, peer, &self.board, token) {
-                        Ok(inbound) => drop(self.inbound.insert(token, inbound)),
-                        Err(error) => error.log_refusal(peer),
-                    }
+                    self.circuits.accept(token, socket, peer);
                     self.start_deadline(token);
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
@@ -147,12 +143,8 @@ impl Sockets {
 
     fn expire_oldest(&mut self) {
         let Some((_, token)) = self.deadlines.pop_front() else { return };
-        let error = Error::TimedOut(LINK_TIMEOUT);
-        if let Some(inbound) = self.inbound.get(&token).filter(|peer| !peer.is_established()) {
-            error.log_refusal(inbound.peer);
-            self.inbound.remove(&token);
-        } else if let Some(link) = self.board.find(token).filter(|link| !link.is_established()) {
-            link.fail(&error);
+        if self.circuits.expire(token) {
+            self.start_deadline(token);
         }
     }
 }

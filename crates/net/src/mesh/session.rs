@@ -1,114 +1,91 @@
-//! TLS over a non-blocking socket, in buffers that are reused.
+//! TLS in buffers that are reused. It does no I/O.
 
-use std::io::{self, Read, Write};
+use std::io;
 
-use mio::net::TcpStream;
-use mio::{Interest, Registry, Token};
 use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
 use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
 use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
 
-use crate::Error;
+use super::buffer::Buffer;
+use crate::{Access, Error, Role, tls};
 
 /// The most that is encrypted, or read, in one go: small enough to stay in the cache.
 pub(super) const CHUNK_BYTES: usize = 128 << 10;
-/// The most that one connection sends or receives before the others get their turn.
-pub(super) const TURN_BYTES: usize = 1 << 20;
 /// Room for the headers and tags of a chunk's records, and for a key update.
 const OVERHEAD_BYTES: usize = 512;
-const READ_BYTES_MIN: usize = 2 << 10;
-const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
-/// The dialer's or the listener's side of TLS, for which rustls has no common trait.
-pub(super) trait Side {
-    type Data;
-    fn process<'c, 'i>(&'c mut self, input: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Data>;
+/// What to say once the records that have arrived are processed.
+#[derive(Clone, Copy)]
+pub(super) enum Say<'a> {
+    Nothing,
+    Data(&'a [u8]),
+    /// That nothing more will be said. The other direction stays open.
+    Goodbye,
 }
 
-impl Side for UnbufferedClientConnection {
-    type Data = ClientConnectionData;
-    fn process<'c, 'i>(&'c mut self, input: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Data> {
-        self.process_tls_records(input)
-    }
+pub(super) struct Session {
+    side: Side,
+    pub streams: Streams,
 }
 
-impl Side for UnbufferedServerConnection {
-    type Data = ServerConnectionData;
-    fn process<'c, 'i>(&'c mut self, input: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Data> {
-        self.process_tls_records(input)
-    }
+enum Side {
+    Dialer(UnbufferedClientConnection),
+    Listener(UnbufferedServerConnection),
 }
 
-pub(super) struct Session<S> {
-    pub tls: S,
-    socket: TcpStream,
-    token: Token,
-    incoming: Buffer,
-    outgoing: Buffer,
-    /// Doubles whenever a read fills it, so that quiet connections stay small.
-    read_bytes: usize,
+#[derive(Default)]
+pub(super) struct Streams {
+    /// Records that have been read.
+    pub incoming: Buffer,
+    /// Records that are yet to be written.
+    pub outgoing: Buffer,
+    pub said_goodbye: bool,
+    pub heard_goodbye: bool,
 }
 
-impl<S: Side> Session<S> {
-    pub fn new(
-        tls: S,
-        mut socket: TcpStream,
-        registry: &Registry,
-        token: Token,
-    ) -> io::Result<Self> {
-        registry.register(&mut socket, token, INTEREST)?;
-        let (incoming, outgoing) = Default::default();
-        Ok(Self { tls, socket, token, incoming, outgoing, read_bytes: READ_BYTES_MIN })
+impl Session {
+    pub fn dialer(access: &Access) -> Result<Self, Error> {
+        let tls = UnbufferedClientConnection::new(access.tls.dialer.clone(), tls::cluster_name())?;
+        Ok(Self { side: Side::Dialer(tls), streams: Streams::default() })
     }
 
-    /// Has a later poll report the socket again if it is still ready. Events are edge-triggered,
-    /// so whoever stops before the socket is exhausted must call this.
-    pub fn resume_later(&mut self, registry: &Registry) -> Result<(), Error> {
-        Ok(registry.reregister(&mut self.socket, self.token, INTEREST)?)
+    pub fn listener(access: &Access) -> Result<Self, Error> {
+        let tls = UnbufferedServerConnection::new(access.tls.acceptor.clone())?;
+        Ok(Self { side: Side::Listener(tls), streams: Streams::default() })
     }
 
-    /// Reads once. Returns the number of bytes if the socket may hold more.
-    ///
-    /// A short read shows that no data is left, which saves a system call on nearly every frame.
-    /// It says nothing of the stream's end, so after a `hangup` event it is not trusted.
-    pub fn read(&mut self, hangup: bool) -> Result<Option<usize>, Error> {
-        let wanted = self.read_bytes;
-        let room = &mut self.incoming.room(wanted)[..wanted];
-        let Some(len) = attempt(|| self.socket.read(room))? else { return Ok(None) };
-        self.incoming.end += len;
-        if len == wanted {
-            self.read_bytes = (2 * wanted).min(CHUNK_BYTES);
+    pub fn peer_role(&self) -> Role {
+        match &self.side {
+            Side::Dialer(tls) => tls::peer_role(tls),
+            Side::Listener(tls) => tls::peer_role(tls),
         }
-        Ok((len == wanted || hangup).then_some(len))
     }
 
-    /// Writes what has been encrypted, and says whether the socket took it all.
-    pub fn write(&mut self) -> Result<bool, Error> {
-        while !self.outgoing.filled().is_empty() {
-            match attempt(|| self.socket.write(self.outgoing.filled()))? {
-                Some(len) => self.outgoing.consume(len),
-                None => return Ok(false),
-            }
+    /// Processes every whole record that has been read, which moves the handshake on and adds to
+    /// `plaintext`. Then, if TLS allows it, encrypts `say` and returns true.
+    pub fn process(&mut self, say: Say<'_>, plaintext: &mut Vec<u8>) -> Result<bool, Error> {
+        match &mut self.side {
+            Side::Dialer(tls) => self.streams.process(tls, say, plaintext),
+            Side::Listener(tls) => self.streams.process(tls, say, plaintext),
         }
-        Ok(true)
     }
+}
 
-    /// Processes every whole record that has been read, which moves the handshake on and hands
-    /// plaintext to `receive`. Then, if TLS allows it yet, encrypts `send` and returns true.
-    pub fn process(
+impl Streams {
+    fn process(
         &mut self,
-        send: &[u8],
-        mut receive: impl FnMut(&[u8]) -> Result<(), Error>,
+        tls: &mut impl Unbuffered,
+        say: Say<'_>,
+        plaintext: &mut Vec<u8>,
     ) -> Result<bool, Error> {
-        debug_assert!(send.len() <= CHUNK_BYTES);
         loop {
-            let UnbufferedStatus { mut discard, state } = self.tls.process(self.incoming.filled());
-            let mut sent = None;
+            let UnbufferedStatus { mut discard, state } = tls.process(self.incoming.filled());
+            let mut said = None;
             match state? {
                 ConnectionState::ReadTraffic(mut traffic) => {
                     while let Some(record) = traffic.next_record().transpose()? {
                         discard += record.discard;
-                        receive(record.payload)?;
+                        plaintext.extend_from_slice(record.payload);
                     }
                 }
                 ConnectionState::EncodeTlsData(mut data) => {
@@ -116,69 +93,50 @@ impl<S: Side> Session<S> {
                         Err(EncodeError::InsufficientSize(size)) => size.required_size,
                         _ => 0,
                     };
-                    let encoded = data.encode(self.outgoing.room(len));
-                    self.outgoing.end += encoded.map_err(io::Error::other)?;
+                    self.outgoing.fill(len, |room| data.encode(room)).map_err(io::Error::other)?;
                 }
                 ConnectionState::TransmitTlsData(data) => data.done(),
-                ConnectionState::BlockedHandshake => sent = Some(false),
-                ConnectionState::WriteTraffic(mut traffic) => {
-                    if !send.is_empty() {
-                        let room = self.outgoing.room(send.len() + OVERHEAD_BYTES);
-                        self.outgoing.end +=
-                            traffic.encrypt(send, room).map_err(io::Error::other)?;
+                ConnectionState::PeerClosed => self.heard_goodbye = true,
+                ConnectionState::WriteTraffic(mut traffic) if !self.said_goodbye => {
+                    self.said_goodbye = matches!(say, Say::Goodbye);
+                    match say {
+                        Say::Nothing => Ok(()),
+                        Say::Data(data) => self
+                            .outgoing
+                            .fill(data.len() + OVERHEAD_BYTES, |room| traffic.encrypt(data, room)),
+                        Say::Goodbye => self
+                            .outgoing
+                            .fill(OVERHEAD_BYTES, |room| traffic.queue_close_notify(room)),
                     }
-                    sent = Some(true);
+                    .map_err(io::Error::other)?;
+                    said = Some(true);
                 }
-                _ => return Err(Error::Closed),
+                _ => said = Some(false),
             }
             self.incoming.consume(discard);
-            if let Some(sent) = sent {
-                return Ok(sent);
+            if let Some(said) = said {
+                return Ok(said);
             }
         }
     }
 }
 
-/// Runs a read or write. Returns `None` if it would block.
-fn attempt(mut call: impl FnMut() -> io::Result<usize>) -> Result<Option<usize>, Error> {
-    loop {
-        return match call() {
-            Ok(0) => Err(Error::Closed),
-            Ok(len) => Ok(Some(len)),
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
-            Err(error) => Err(error.into()),
-        };
+/// Either side of TLS, for which rustls has no common trait.
+trait Unbuffered {
+    type Data;
+    fn process<'c, 'i>(&'c mut self, input: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Data>;
+}
+
+impl Unbuffered for UnbufferedClientConnection {
+    type Data = ClientConnectionData;
+    fn process<'c, 'i>(&'c mut self, input: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Data> {
+        self.process_tls_records(input)
     }
 }
 
-/// Bytes that are appended at `end` and consumed at `start`.
-#[derive(Default)]
-struct Buffer {
-    bytes: Vec<u8>,
-    start: usize,
-    end: usize,
-}
-
-impl Buffer {
-    fn filled(&mut self) -> &mut [u8] {
-        &mut self.bytes[self.start..self.end]
-    }
-
-    fn consume(&mut self, len: usize) {
-        self.start += len;
-        if self.start == self.end {
-            (self.start, self.end) = (0, 0);
-        }
-    }
-
-    /// The space after `end`, made at least `len` long.
-    fn room(&mut self, len: usize) -> &mut [u8] {
-        if self.bytes.len() < self.end + len {
-            self.bytes.copy_within(self.start..self.end, 0);
-            (self.start, self.end) = (0, self.end - self.start);
-            self.bytes.resize(self.bytes.len().max(self.end + len), 0);
-        }
-        &mut self.bytes[self.end..]
+impl Unbuffered for UnbufferedServerConnection {
+    type Data = ServerConnectionData;
+    fn process<'c, 'i>(&'c mut self, input: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Data> {
+        self.process_tls_records(input)
     }
 }

@@ -10,6 +10,7 @@ use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
 
 use super::Link;
+use super::opening::MeshId;
 use crate::Access;
 
 pub(super) const WAKER: Token = Token(0);
@@ -17,13 +18,17 @@ pub(super) const LISTENER: Token = Token(1);
 
 /// News of a link, for the polling thread. Each link gives each at most once.
 pub(super) enum Notice {
-    Dialed(Token),
+    /// It needs a connection.
+    Made(Token),
+    /// It has failed or been closed, and needs none any more.
+    Ended(Token),
     Failed(Token),
 }
 
 pub(super) struct Switchboard {
     pub access: Access,
-    pub registry: Registry,
+    pub registry: Arc<Registry>,
+    pub id: MeshId,
     waker: Waker,
     /// Tokens are never reused, so a late event for a closed socket finds nothing.
     next_token: AtomicUsize,
@@ -43,7 +48,8 @@ impl Switchboard {
     pub fn new(registry: &Registry, access: Access) -> io::Result<Self> {
         Ok(Self {
             access,
-            registry: registry.try_clone()?,
+            registry: Arc::new(registry.try_clone()?),
+            id: MeshId::random()?,
             waker: Waker::new(registry, WAKER)?,
             next_token: AtomicUsize::new(LISTENER.0 + 1),
             links: Mutex::default(),
@@ -56,14 +62,14 @@ impl Switchboard {
     }
 
     pub fn link(self: &Arc<Self>, addr: SocketAddr) -> Arc<Link> {
-        // Held while dialling, so that the poller cannot miss the link when its first event comes.
         let mut links = self.links.lock();
         if let Some(link) = links.by_addr.get(&addr).filter(|link| !link.is_broken()) {
             return link.clone();
         }
-        let link = Arc::new(Link::dial(addr, self.clone()));
+        let link = Arc::new(Link::new(addr, self.clone()));
         links.by_token.insert(link.token, link.clone());
         links.by_addr.insert(addr, link.clone());
+        self.notify(Notice::Made(link.token));
         link
     }
 

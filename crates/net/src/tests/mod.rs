@@ -6,6 +6,7 @@ mod connection;
 mod decoders;
 mod mesh;
 mod mesh_faults;
+mod mesh_pairs;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -1,0 +1,112 @@
+//! Two meshes with links to each other. Which of them moves is random, so each test plays both parts.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use super::{Polled, Seen, cluster, pattern, wait_until};
+use crate::Link;
+
+/// How many TCP connections the listeners at these addresses have open.
+fn connections(listeners: [SocketAddr; 2]) -> usize {
+    const ESTABLISHED: &str = "01";
+    let ends = listeners.map(|addr| format!("0100007F:{:04X}", addr.port()));
+    let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let rows = table.lines().map(|row| row.split_whitespace().collect::<Vec<_>>());
+    rows.filter(|row| ends.iter().any(|end| end == row[1]) && row[3] == ESTABLISHED).count()
+}
+
+/// Links each way, once they share a connection.
+fn pair(a: &Polled, b: &Polled) -> (Arc<Link>, Arc<Link>) {
+    let links = (a.mesh.link(b.addr()), b.mesh.link(a.addr()));
+    for (from, to) in [(a, b), (b, a)] {
+        from.send(to.addr(), b"hello");
+        to.expect_frame(b"hello");
+    }
+    wait_until(|| connections([a.addr(), b.addr()]) == 1);
+    links
+}
+
+#[test]
+fn frames_keep_their_order_while_a_link_moves() {
+    let (access, bytes) = (cluster(), pattern(3 << 20));
+    for round in 0..12 {
+        let (a, b) = (Polled::new(&access), Polled::new(&access));
+        let frames = || (0..200).map(|n| &bytes[n..n + if n % 40 == round { 2 << 20 } else { n }]);
+        std::thread::scope(|scope| {
+            for (from, to) in [(&a.mesh, b.addr()), (&b.mesh, a.addr())] {
+                scope.spawn(move || {
+                    for frame in frames() {
+                        from.link(to).push(&[frame]);
+                        from.link(to).flush();
+                        std::thread::sleep(std::time::Duration::from_micros(20));
+                    }
+                });
+            }
+        });
+        for end in [&a, &b] {
+            frames().for_each(|frame| end.expect_frame(frame));
+        }
+        pair(&a, &b);
+    }
+}
+
+#[test]
+fn closing_a_link_in_mid_frame_spares_the_other_direction() {
+    let access = cluster();
+    let (one, other) = (Polled::new(&access), Polled::new(&access));
+    let big = pattern(24 << 20);
+    for (a, b) in [(&one, &other), (&other, &one)] {
+        let (closed, kept) = pair(a, b);
+        a.send(b.addr(), &big);
+        a.mesh.close(&closed);
+        b.send(a.addr(), &big);
+        a.expect_frame(&big);
+        assert!(!kept.is_broken());
+        a.send(b.addr(), b"afresh");
+        // The big frame comes whole or not at all, and the sender may have been quick.
+        while let Seen::Frame(frame) = b.next()
+            && frame != b"afresh"
+        {
+            assert!(frame == big);
+        }
+        a.mesh.close(&a.mesh.link(b.addr()));
+        b.mesh.close(&kept);
+        wait_until(|| connections([a.addr(), b.addr()]) == 0);
+        b.seen.try_iter().for_each(|seen| assert!(seen == Seen::Frame(big.clone())));
+    }
+}
+
+#[test]
+fn a_shared_connection_breaks_with_the_peer() {
+    let access = cluster();
+    for _ in 0..12 {
+        let (a, b) = (Polled::new(&access), Polled::new(&access));
+        let (link, _) = pair(&a, &b);
+        drop(b);
+        assert_eq!(a.next(), Seen::Broken(link.addr()));
+        a.expect_nothing();
+    }
+}
+
+#[test]
+fn what_arrives_does_not_flush_what_is_held() {
+    let access = cluster();
+    let (a, b) = (Polled::new(&access), Polled::new(&access));
+    for (from, to) in [(&a, &b), (&b, &a)] {
+        pair(from, to);
+        // A second round trip shows that the move is over.
+        let (link, _) = pair(from, to);
+        let finish_poll = || {
+            to.send(from.addr(), b"marker");
+            from.expect_frame(b"marker");
+        };
+        finish_poll();
+        link.push(&[b"held"]);
+        to.send(from.addr(), b"news");
+        from.expect_frame(b"news");
+        finish_poll();
+        assert!(link.backlog() > 0);
+        link.flush();
+        to.expect_frame(b"held");
+    }
+}
