@@ -16,6 +16,8 @@ pub struct Capacity {
     pub cores: u32,
     /// How much it may hold. Zero if that is not known.
     pub memory_bytes: u64,
+    /// The same for workers that share a machine. It only guides first placement.
+    pub machine: u64,
 }
 
 impl Capacity {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use stencil_placement::Capacity;
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{MachineName, MemberId, Position, WorkerName};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A worker that runs the job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,5 +145,6 @@ impl Crew {
 }
 
 pub(super) fn capacity(worker: &WorkerInfo) -> Capacity {
-    Capacity { cores: worker.cores, memory_bytes: worker.memory_bytes }
+    let machine = xxh3_64(worker.name.machine.0.as_bytes());
+    Capacity { cores: worker.cores, memory_bytes: worker.memory_bytes, machine }
 }

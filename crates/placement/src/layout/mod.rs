@@ -3,48 +3,58 @@
 
 mod bisect;
 mod curves;
+mod machines;
 
 use stencil_model::{Structure, Topology};
 
+use self::curves::Tiles;
 use crate::graph::Graph;
 use crate::{Move, Placement};
 
 /// Places every partition of `structure`, in proportion to the members' cores.
 pub(crate) fn first(structure: &Structure, placement: &Placement) -> Vec<Move> {
     let graph = Graph::new(structure, structure.partitions().iter().copied().collect());
-    let mut cores = 0;
-    let ends = placement.members.values().map(|member| {
-        cores += member.capacity.weight();
-        (graph.len() as u64 * cores).div_ceil(placement.cores) as usize
+    let topologies = &structure.schema().topologies;
+    let tiles = topologies.iter().find_map(|topology| match topology {
+        Topology::Grid(grid) => Some(Tiles::new(grid, &graph.partitions)),
+        Topology::Graph => None,
     });
-    let bounds: Vec<_> = [0].into_iter().chain(ends).collect();
-    let best = orders(structure, &graph, &bounds)
-        .into_iter()
-        .min_by_key(|order| traffic(&graph, order, &bounds))
-        .expect("the order of ids is always tried");
-    let runs = placement.members().zip(bounds.windows(2));
-    runs.flat_map(|(to, run)| best[run[0]..run[1]].iter().map(move |&vertex| (vertex, to)))
+    let (members, machines) = machines::group(placement);
+    let weights: Vec<_> = members.iter().map(|&id| placement.capacity(id).weight()).collect();
+    let bounds = bounds(graph.len(), &weights);
+    let order = best_order(&graph, tiles.as_ref(), topologies.contains(&Topology::Graph), &bounds);
+    let mut runs: Vec<_> = bounds.windows(2).map(|run| &order[run[0]..run[1]]).collect();
+    let are_alike = weights.iter().all(|&weight| weight == weights[0]);
+    if are_alike && (2..members.len()).contains(&machines.len()) {
+        let dealt = machines::arrange(&graph, tiles.as_ref(), &runs, &machines);
+        runs = dealt.into_iter().map(|run| runs[run]).collect();
+    }
+    let runs = members.into_iter().zip(runs);
+    runs.flat_map(|(to, run)| run.iter().map(move |&vertex| (vertex, to)))
         .map(|(vertex, to)| Move { partition: graph.partitions[vertex], to })
         .collect()
 }
 
-/// Orders of the vertices that are worth trying. Run `i` is `bounds[i]..bounds[i + 1]`.
-fn orders(structure: &Structure, graph: &Graph, bounds: &[usize]) -> Vec<Vec<usize>> {
-    let topologies = &structure.schema().topologies;
-    let mut orders = vec![(0..graph.len()).collect()];
-    let grid = topologies.iter().find_map(|topology| match topology {
-        Topology::Grid(grid) => Some(grid),
-        Topology::Graph => None,
+/// Cuts `len` vertices in proportion to `weights`. Run `i` is `bounds[i]..bounds[i + 1]`.
+fn bounds(len: usize, weights: &[u64]) -> Vec<usize> {
+    let (total, mut so_far) = (weights.iter().sum(), 0);
+    let ends = weights.iter().map(|weight| {
+        so_far += weight;
+        (len as u64 * so_far).div_ceil(total) as usize
     });
-    if let Some(grid) = grid {
-        let tiles = curves::Tiles::new(grid, &graph.partitions);
+    [0].into_iter().chain(ends).collect()
+}
+
+/// Of the orders of the vertices that are worth trying, the one that needs the least traffic.
+fn best_order(graph: &Graph, tiles: Option<&Tiles>, bisect: bool, bounds: &[usize]) -> Vec<usize> {
+    let mut orders = vec![(0..graph.len()).collect()];
+    if let Some(tiles) = tiles {
         orders.extend(tiles.strip_widths(bounds.len() - 1).map(|widths| tiles.strips(&widths)));
         orders.push(tiles.bisection(bounds));
     }
-    if topologies.contains(&Topology::Graph) {
-        orders.push(bisect::order(graph, bounds));
-    }
-    orders
+    orders.extend(bisect.then(|| bisect::order(graph, bounds)));
+    let best = orders.into_iter().min_by_key(|order| traffic(graph, order, bounds));
+    best.expect("the order of ids is always tried")
 }
 
 /// Cut links, plus pairs of members that exchange anything: each costs CPU at every stage.

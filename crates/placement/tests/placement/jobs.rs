@@ -12,7 +12,10 @@ pub struct Job {
 }
 
 pub fn members(ids: Range<u32>) -> Members {
-    ids.map(|id| (MemberId(id), Capacity { cores: 8, memory_bytes: 1000 << 23 })).collect()
+    ids.map(|id| {
+        (MemberId(id), Capacity { cores: 8, memory_bytes: 1000 << 23, machine: id.into() })
+    })
+    .collect()
 }
 
 impl Job {

@@ -41,8 +41,36 @@ fn a_mesh_with_scrambled_ids_is_cut_nearly_as_well_as_a_grid() {
 #[test]
 fn without_a_topology_ids_are_dealt_in_runs_by_cores() {
     let mut workers = members(0..2);
-    workers.insert(MemberId(0), Capacity { cores: 2, memory_bytes: 0 });
+    workers.insert(MemberId(0), Capacity { cores: 2, memory_bytes: 0, machine: 0 });
     let edit = Edit { add: (0..10).map(PartitionId).collect(), ..Edit::default() };
     let job = Job::new(&workers, None, edit);
     assert_eq!(job.placement.partitions(MemberId(0)), &[PartitionId(0), PartitionId(1)].into());
+}
+
+/// The most pairs of neighbouring workers that any one machine has with others, on a full grid.
+fn worst_machine(tiles: &[u32], machines: u32, each: u32) -> usize {
+    let mut workers = members(0..machines * each);
+    // Members join in no useful order.
+    workers.iter_mut().for_each(|(id, worker)| worker.machine = (id.0 % machines).into());
+    let grid = Grid { periodic: vec![true; tiles.len()], ..Grid::new(tiles) };
+    let edit = Edit { add: (0..grid.count() as u32).map(PartitionId).collect(), ..Edit::default() };
+    let job = Job::new(&workers, Some(Topology::Grid(grid)), edit);
+    assert!(job.counts().1 - job.counts().0 <= 1);
+    let mut pairs = vec![std::collections::BTreeSet::new(); machines as usize];
+    for &partition in job.structure.partitions() {
+        for link in job.structure.links(partition, TopologyId(0)) {
+            let [a, b] = [partition, link.neighbour].map(|p| job.placement.owner(p).unwrap().0);
+            pairs[(a % machines) as usize].extend((a % machines != b % machines).then_some((a, b)));
+        }
+    }
+    pairs.iter().map(|pairs| pairs.len()).max().unwrap()
+}
+
+#[test]
+fn a_machine_of_many_workers_gets_a_compact_block() {
+    assert_eq!(worst_machine(&[120, 200], 60, 20), 18);
+    assert_eq!(worst_machine(&[40, 80], 8, 20), 18);
+    assert_eq!(worst_machine(&[32, 50], 4, 20), 18);
+    assert!(worst_machine(&[61, 70], 11, 19) <= 40);
+    worst_machine(&[2, 3], 3, 4);
 }

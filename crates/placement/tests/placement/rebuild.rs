@@ -66,7 +66,12 @@ struct World {
 impl World {
     fn fresh(&mut self, count: u32) -> Members {
         self.joined += count;
-        let member = |id| (MemberId(id), Capacity { cores: 1 + id % 3, memory_bytes: 0 });
+        let member = |id| {
+            (
+                MemberId(id),
+                Capacity { cores: 1 + id % 3, memory_bytes: 0, machine: u64::from(id % 2) },
+            )
+        };
         (self.joined - count..self.joined).map(member).collect()
     }
 

@@ -66,7 +66,9 @@ impl Crew {
         (self.attempt, self.granted) = (self.attempt.next(), Position(1));
         let members = || (0..self.workers.len() as u32).map(MemberId);
         let addresses: Vec<_> = members().map(|member| (member, address(member))).collect();
-        let fresh = members().map(|m| (m, Capacity { cores: 1, memory_bytes: u64::MAX })).collect();
+        let fresh = members()
+            .map(|m| (m, Capacity { cores: 1, memory_bytes: u64::MAX, machine: 0 }))
+            .collect();
         let halos = vec![Channel { field: FIELD, topology: TopologyId(0) }];
         let launch = Launch { writes: vec![FIELD], halos, ..Launch::default() };
         let template =

@@ -1,0 +1,32 @@
+//! Deals the runs to members so that each machine's runs lie together, since a halo that stays on
+//! its machine costs a fraction of one that leaves it.
+
+use std::collections::BTreeMap;
+
+use super::curves::Tiles;
+use super::{best_order, bounds};
+use crate::graph::Graph;
+use crate::{MemberId, Placement};
+
+/// The members, with those of one machine together, and the number on each machine.
+pub(super) fn group(placement: &Placement) -> (Vec<MemberId>, Vec<u64>) {
+    let (mut numbers, mut groups) = (BTreeMap::new(), Vec::<Vec<_>>::new());
+    for member in placement.members() {
+        let number = *numbers.entry(placement.capacity(member).machine).or_insert(groups.len());
+        groups.resize(groups.len().max(number + 1), Vec::new());
+        groups[number].push(member);
+    }
+    (groups.concat(), groups.iter().map(|group| group.len() as u64).collect())
+}
+
+/// Puts interchangeable `runs` in an order that can be cut into machines of these `sizes`. It is the
+/// problem of first placement again, with runs for vertices and machines for members.
+pub(super) fn arrange(
+    graph: &Graph,
+    tiles: Option<&Tiles>,
+    runs: &[&[usize]],
+    sizes: &[u64],
+) -> Vec<usize> {
+    let tiles = tiles.map(|tiles| tiles.merged(runs));
+    best_order(&graph.merged(runs), tiles.as_ref(), true, &bounds(runs.len(), sizes))
+}
