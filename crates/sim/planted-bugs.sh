@@ -5,7 +5,7 @@ set -euo pipefail
 
 root=$(cd "$(dirname "$0")/../.." && pwd)
 export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$root/target}
-# The copy is compiled five times, with a few lines changed.
+# The copy is compiled six times, with a few lines changed.
 export CARGO_INCREMENTAL=1
 copy=$CARGO_TARGET_DIR/planted
 
@@ -50,6 +50,11 @@ announce_a_replayed_iteration() {
         'mark.statement == self.committed.statement'
 }
 
+never_hold_back() {
+    expected='passed its cap'
+    plant controller/src/leader/cap.rs '&& !ends_job' '&& ends_job && !ends_job'
+}
+
 # plant FILE OLD NEW
 plant() {
     local file=$copy/crates/$1 text
@@ -71,7 +76,7 @@ sed 's/^version = ".*"/version = "0.0.0-planted"/' "$root/Cargo.toml" >"$copy/Ca
 printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/crates/sim/Cargo.toml"
 
 [[ $# -gt 0 ]] || set -- no_stamp_check acknowledge_at_two_copies no_sync \
-    resume_from_the_older_checkpoint announce_a_replayed_iteration
+    resume_from_the_older_checkpoint announce_a_replayed_iteration never_hold_back
 for bug; do
     planted=()
     "$bug"

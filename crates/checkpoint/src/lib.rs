@@ -25,7 +25,7 @@ pub use copysets::Copysets;
 pub use disk::{Disk, Folder, MemoryDisk};
 pub use inventory::{Inventory, Owner, Safety};
 pub use manifest::Manifest;
-pub use schedule::{Load, Policy, Schedule};
+pub use schedule::{Load, Policy, Schedule, binding_cap_ms, span};
 pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError};
 pub use transfer::{StoreServer, WriteError, lower_priority, read_packs, write_shard};
 

@@ -52,12 +52,20 @@ pub struct Policy {
     pub reason: String,
 }
 
+/// The most progress that a job may commit beyond its saved checkpoint. A job that asks for a longer
+/// interval than its cap has given that up.
+pub fn binding_cap_ms(spec: &JobSpec) -> Option<u64> {
+    let cap_ms = spec.work_lost_max_ms;
+    spec.checkpoint_every_ms.is_none_or(|every_ms| every_ms < cap_ms).then_some(cap_ms)
+}
+
 /// Times one job's checkpoints: at the user's interval, or else at Young and Daly's, shortened so
 /// that each is saved before the one before it is as old as the most work that may be lost.
 #[derive(Clone, Debug)]
 pub struct Schedule {
     fixed_ms: Option<u64>,
     work_lost_max_ms: u64,
+    is_capped: bool,
     load: Load,
     created_ms: u64,
     /// When the saved checkpoint began. That may be before the clock's zero.
@@ -79,6 +87,7 @@ impl Schedule {
         Self {
             fixed_ms: spec.checkpoint_every_ms,
             work_lost_max_ms: spec.work_lost_max_ms,
+            is_capped: binding_cap_ms(spec).is_some(),
             load: Load::default(),
             created_ms: now_ms,
             saved_began_ms: i128::from(now_ms) - i128::from(unsaved_ms),
@@ -152,8 +161,12 @@ impl Schedule {
     }
 
     fn interval_ms(&self) -> u64 {
-        let chosen = || self.optimum_ms().min(self.longest_ms()).max(INTERVAL_MIN_MS);
-        self.fixed_ms.unwrap_or_else(chosen)
+        let longest_ms = self.longest_ms().max(INTERVAL_MIN_MS);
+        match self.fixed_ms {
+            Some(fixed_ms) if self.is_capped => fixed_ms.min(longest_ms),
+            Some(fixed_ms) => fixed_ms,
+            None => self.optimum_ms().clamp(INTERVAL_MIN_MS, longest_ms),
+        }
     }
 
     /// The interval that loses the least time to checkpoints and replay together.
@@ -215,7 +228,7 @@ impl Schedule {
 
     fn reason(&self) -> String {
         let every = span(self.interval_ms());
-        if self.fixed_ms.is_some() {
+        if self.fixed_ms == Some(self.interval_ms()) {
             return format!("every {every}, as the job asked");
         }
         let (cap, takes) = (span(self.work_lost_max_ms), span(self.duration_ms()));
@@ -226,8 +239,13 @@ impl Schedule {
         );
         if self.longest_ms() < self.duration_ms() {
             format!(
-                "as often as possible: saving takes {takes}, so a failure may undo more than the \
-                 {cap} allowed; allow more, or use more machines"
+                "as often as possible: saving takes {takes}, so the job may be held back to keep \
+                 within the {cap} that a failure may undo; allow more, or use more machines"
+            )
+        } else if self.fixed_ms.is_some() {
+            format!(
+                "every {every}, which is sooner than asked, so that a failure undoes at most {cap} \
+                 when saving takes {takes}"
             )
         } else if self.longest_ms() < self.optimum_ms() {
             format!(
@@ -241,7 +259,8 @@ impl Schedule {
     }
 }
 
-fn span(ms: u64) -> String {
+/// A length of time, for a sentence.
+pub fn span(ms: u64) -> String {
     let seconds = ms as f64 / 1000.0;
     match ms {
         0..1_000 => format!("{ms} ms"),

@@ -63,7 +63,7 @@ fn the_saved_checkpoint_is_never_older_than_the_cap() {
 fn an_impossible_cap_is_owned_up_to() {
     let mut schedule = Schedule::new(&spec(None, 10_000), 0, 0);
     run(&mut schedule, load(8, 1 << 30), 9_000, false);
-    assert!(schedule.policy().reason.contains("may undo more than the 10 s"));
+    assert!(schedule.policy().reason.contains("held back to keep within the 10 s"));
 }
 
 #[test]

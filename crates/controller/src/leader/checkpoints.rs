@@ -2,15 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use stencil_checkpoint::{Load, Schedule};
+use stencil_checkpoint::{Load, Safety, Schedule};
 use stencil_protocol::{CheckpointId, MachineName};
 
 use super::{Conductor, Proposal, Scene};
-use crate::state::{Acknowledgement, AttemptOp, JobOp};
+use crate::state::{Acknowledgement, Advance, AttemptOp, Cut, JobOp};
 
 /// A history this large is worth a checkpoint before one is due.
 const HISTORY_BYTES_EARLY: u64 = 256 << 20;
 const EARLY_GAP_MS: u64 = 2000;
+/// After this many failures in a row, the job no longer waits for checkpoints. One may be chance.
+const FAILURES_MAX: u32 = 2;
 const OBSERVE_EVERY_MS: u64 = 100;
 /// Looking for every pack of the saved checkpoint costs O(packs).
 const CENSUS_EVERY_MS: u64 = 1000;
@@ -23,6 +25,8 @@ pub(super) struct Checkpoints {
     /// Only one proposal about checkpoints is in flight.
     proposal: Proposal,
     began_ms: u64,
+    /// How many have failed since one was saved.
+    failures: u32,
     /// The machines that have each kept one from being saved, since one last was.
     stranded: BTreeSet<MachineName>,
     /// Whether no connected machine has some part of the saved one. The next then inherits nothing.
@@ -44,6 +48,7 @@ impl Checkpoints {
                 if job.run.pending.is_some() {
                     schedule.begin(now);
                 }
+                self.failures = job.not_saved.is_some().into();
             }
         }
     }
@@ -56,9 +61,7 @@ impl Conductor {
             return;
         }
         match &scene.job.run.pending {
-            Some(cut) => {
-                self.finish_checkpoint(scene, cut.id, cut.until <= scene.job.run.committed)
-            }
+            Some(cut) => self.finish_checkpoint(scene, cut),
             None => {
                 self.look_for_losses(scene);
                 self.begin_checkpoint(scene);
@@ -81,6 +84,7 @@ impl Conductor {
             checkpoints.proposal =
                 scene.out.propose_for_job(job, JobOp::NotSaved(Some(id), reason));
             checkpoints.schedule.iter_mut().for_each(|schedule| schedule.on_failed(scene.now_ms));
+            checkpoints.failures += 1;
             // Once may be chance, and only a machine with work is in the way.
             if let Some(machine) = scene.inventory.stranded(&job.manifest, writer).cloned()
                 && job.crew.members_on(&machine).next().is_some()
@@ -105,6 +109,20 @@ impl Conductor {
         }
     }
 
+    /// Whether a checkpoint can be expected, even if nothing more is committed.
+    pub fn can_save(&self, scene: &Scene) -> bool {
+        let Checkpoints { impossible, failures, .. } = &self.checkpoints;
+        impossible.is_none() && *failures < FAILURES_MAX && !self.is_leaving_stranded(scene)
+    }
+
+    /// A checkpoint that began before the work has left a stranded machine could only time out.
+    fn is_leaving_stranded(&self, scene: &Scene) -> bool {
+        self.checkpoints.stranded.iter().any(|machine| {
+            scene.state.excluded.contains_key(machine)
+                && scene.job.crew.staying().any(|(_, worker)| worker.name.machine == *machine)
+        })
+    }
+
     fn look_for_losses(&mut self, scene: &Scene) {
         if scene.now_ms >= self.checkpoints.next_census_ms && self.has_heard_all(scene) {
             self.checkpoints.next_census_ms = scene.now_ms + CENSUS_EVERY_MS;
@@ -113,18 +131,14 @@ impl Conductor {
     }
 
     fn begin_checkpoint(&mut self, scene: &mut Scene) {
-        let (job, now, checkpoints) = (scene.job, scene.now_ms, &mut self.checkpoints);
-        let Some(schedule) = &mut checkpoints.schedule else { return };
-        // One that began before the work has left a stranded machine could only time out.
-        let is_leaving = |machine: &MachineName| {
-            scene.state.excluded.contains_key(machine)
-                && job.crew.staying().any(|(_, worker)| worker.name.machine == *machine)
-        };
-        if checkpoints.stranded.iter().any(is_leaving) {
+        if self.is_leaving_stranded(scene) {
             return;
         }
+        let (job, now, checkpoints) = (scene.job, scene.now_ms, &mut self.checkpoints);
+        let Some(schedule) = &mut checkpoints.schedule else { return };
         let bulky = job.history.bytes() > HISTORY_BYTES_EARLY;
         let due = schedule.is_due(now)
+            || self.view.exposure.is_held
             || job.export_needs_checkpoint()
             || (bulky && now >= checkpoints.began_ms + EARLY_GAP_MS);
         let has_news =
@@ -136,7 +150,10 @@ impl Conductor {
         }
         if let Some(copysets) = scene.inventory.copysets(now) {
             let is_whole = std::mem::take(&mut checkpoints.is_lost);
-            let begin = AttemptOp::Checkpoint(Box::new(copysets), schedule.begin(now), is_whole);
+            // One that begins late must hurry.
+            let room_ms = self.view.exposure.room_ms(job).map_or(u64::MAX, |ms| ms - ms / 6);
+            let pace_ms = schedule.begin(now).min(room_ms.try_into().unwrap_or(u32::MAX));
+            let begin = AttemptOp::Checkpoint(Box::new(copysets), pace_ms, is_whole);
             checkpoints.proposal = scene.out.propose_for_attempt(job, begin);
         } else if job.saved.is_none() && job.history.bytes() > 2 * HISTORY_BYTES_EARLY {
             checkpoints.proposal = scene.out.propose_for_job(job, JobOp::Forget);
@@ -146,21 +163,42 @@ impl Conductor {
         (checkpoints.began_ms, checkpoints.impossible) = (now, None);
     }
 
-    fn finish_checkpoint(&mut self, scene: &mut Scene, checkpoint: CheckpointId, committed: bool) {
-        let (job, now) = (scene.job, scene.now_ms);
-        let Some(schedule) = &mut self.checkpoints.schedule else { return };
-        if committed && let Some(safety) = scene.inventory.safety(&job.manifest) {
-            schedule.on_saved(now);
-            self.checkpoints.stranded.clear();
-            let (machines_min, bytes) = (safety.machines_min, safety.bytes);
-            let policy = schedule.policy().reason;
-            let saved = Box::new(Acknowledgement { checkpoint, machines_min, bytes, policy });
-            self.checkpoints.proposal =
-                scene.out.propose_for_attempt(job, AttemptOp::Acknowledge(saved));
-        } else if schedule.is_overdue(now) {
+    fn finish_checkpoint(&mut self, scene: &mut Scene, cut: &Cut) {
+        let job = scene.job;
+        let is_committed = cut.until <= job.run.committed;
+        let is_held = self.view.exposure.is_held && cut.until <= self.finished();
+        if (is_committed || is_held)
+            && let Some(safety) = scene.inventory.safety(&job.manifest)
+        {
+            let advance = self.advance_to(scene, cut.until);
+            if is_committed || advance.is_some() {
+                self.acknowledge(scene, cut.id, safety, advance);
+            }
+        } else if self.checkpoints.schedule.as_ref().is_some_and(|s| s.is_overdue(scene.now_ms)) {
             let reason = "its copies did not reach three machines in time".into();
-            self.give_up_checkpoint(scene, checkpoint, None, reason);
+            self.give_up_checkpoint(scene, cut.id, None, reason);
         }
+    }
+
+    fn acknowledge(
+        &mut self,
+        scene: &mut Scene,
+        checkpoint: CheckpointId,
+        Safety { machines_min, bytes }: Safety,
+        advance: Option<Advance>,
+    ) {
+        let checkpoints = &mut self.checkpoints;
+        let schedule = checkpoints.schedule.as_mut().expect("a running job has a schedule");
+        schedule.on_saved(scene.now_ms);
+        let mut policy = schedule.policy().reason;
+        if self.view.exposure.is_held {
+            policy += "; the job was held back for this one";
+        }
+        let saved = Box::new(Acknowledgement { checkpoint, machines_min, bytes, policy, advance });
+        checkpoints.proposal =
+            scene.out.propose_for_attempt(scene.job, AttemptOp::Acknowledge(saved));
+        checkpoints.stranded.clear();
+        checkpoints.failures = 0;
     }
 
     fn observe_load(&mut self, scene: &Scene) {

@@ -6,8 +6,9 @@ use stencil_model::{Scalar, ValueId};
 use stencil_protocol::Position;
 use stencil_protocol::worker::Report;
 
+use super::conductor::View;
 use super::{Conductor, Proposal, Scene};
-use crate::state::{AttemptOp, Batch};
+use crate::state::{Advance, AttemptOp, Batch, Job};
 
 /// More would only make the log's writes smaller.
 const COMMITS_IN_FLIGHT_MAX: usize = 8;
@@ -79,32 +80,53 @@ impl Conductor {
     }
 
     pub fn commit(&mut self, scene: &mut Scene) {
-        let (job, view) = (scene.job, &mut self.view);
-        let mark = &mut view.watermark;
+        let View { watermark: mark, pacer, .. } = &mut self.view;
         while let Some((_, at_us)) = mark.in_flight.pop_front_if(|p| scene.out.is_applied(p.0)) {
-            view.pacer.on_logged(scene.now_us - at_us);
+            pacer.on_logged(scene.now_us - at_us);
         }
-        let from = mark.proposed.max(job.run.committed);
-        let until = mark.lowest().unwrap_or(view.seats.dispatched);
-        let must_wait = mark.in_flight.len() >= COMMITS_IN_FLIGHT_MAX
-            || !scene.out.is_applied(view.mending.proposal);
-        if until <= from || must_wait {
-            return;
+        let is_log_busy = mark.in_flight.len() >= COMMITS_IN_FLIGHT_MAX;
+        let until = self.finished();
+        self.view.exposure.is_held =
+            until > self.committing(scene.job) && self.would_pass_cap(scene, until);
+        if !self.view.exposure.is_held
+            && !is_log_busy
+            && let Some(Advance { values, horizon }) = self.advance_to(scene, until)
+        {
+            let commit = AttemptOp::Commit(until, values, horizon);
+            let proposal = scene.out.propose_for_attempt(scene.job, commit);
+            self.view.watermark.in_flight.push_back((proposal, scene.now_us));
+        }
+    }
+
+    /// Every member has finished the orders before this.
+    pub fn finished(&self) -> Position {
+        self.view.watermark.lowest().unwrap_or(self.view.seats.dispatched)
+    }
+
+    /// The orders before this are committed, or proposed to be.
+    fn committing(&self, job: &Job) -> Position {
+        self.view.watermark.proposed.max(job.run.committed)
+    }
+
+    /// What commits the orders before `until`, which are finished. The caller must propose it.
+    pub fn advance_to(&mut self, scene: &Scene, until: Position) -> Option<Advance> {
+        let (job, from) = (scene.job, self.committing(scene.job));
+        let View { watermark: mark, pacer, alarm, mending, .. } = &mut self.view;
+        if !scene.out.is_applied(mending.proposal) {
+            return None;
         }
         let finished = job.run.batches_after(from).take_while(|batch| batch.until <= until);
-        let Some(reached) = finished.last().map(|batch| batch.mark) else { return };
+        let reached = finished.last()?.mark;
 
         let first_new = mark.values_proposed.max(job.history.values_logged());
         if !(first_new.0..reached.value.0).all(|id| mark.values.contains_key(&ValueId(id))) {
-            return view.alarm.raise("a block was finished without its values".into());
+            alarm.raise("a block was finished without its values".into());
+            return None;
         }
         let later = mark.values.split_off(&reached.value);
         let values = std::mem::replace(&mut mark.values, later).into_iter().collect();
-        let horizon = view.pacer.advance(job, scene.now_us, reached.blocks);
-        let proposal =
-            scene.out.propose_for_attempt(job, AttemptOp::Commit(until, values, horizon));
-        mark.in_flight.push_back((proposal, scene.now_us));
         (mark.proposed, mark.values_proposed) = (until, reached.value);
         mark.has_advanced |= reached.statement > job.history.base.statement;
+        Some(Advance { values, horizon: pacer.advance(job, scene.now_us, reached.blocks) })
     }
 }

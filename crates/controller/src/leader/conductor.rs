@@ -5,6 +5,7 @@ use stencil_placement::Balancer;
 use stencil_protocol::Attempt;
 use stencil_protocol::status::Traffic;
 
+use super::cap::Exposure;
 use super::checkpoints::Checkpoints;
 use super::commit::Watermark;
 use super::driver::{Notices, Session};
@@ -68,6 +69,7 @@ pub(super) struct View {
     pub seats: Seats,
     pub watermark: Watermark,
     pub pacer: Pacer,
+    pub exposure: Exposure,
     pub alarm: Alarm,
     pub mending: Mending,
     pub balancer: Balancer,
@@ -89,7 +91,11 @@ impl Conductor {
         if attempt != self.view.attempt {
             let futile = self.view.attempt.is_some() && !self.view.watermark.has_advanced;
             self.futile_attempts = if futile { self.futile_attempts + 1 } else { 0 };
-            self.view = View { attempt, ..View::default() };
+            let exposure = match self.inherited && self.view.attempt.is_none() {
+                true => Exposure::inherited(scene.job, scene.out.wall_ms),
+                false => Exposure::default(),
+            };
+            self.view = View { attempt, exposure, ..View::default() };
             self.refetch();
             self.checkpoints.on_new_attempt(scene);
             scene.staffing.stir();
@@ -98,6 +104,7 @@ impl Conductor {
             self.seat_members(scene);
             self.send_grants(scene);
             self.follow_replay(scene);
+            self.measure_exposure(scene);
         } else if scene.job.outcome.is_some() {
             self.stop_hosting(scene);
         }
@@ -107,6 +114,7 @@ impl Conductor {
     pub fn settle(&mut self, scene: &mut Scene) {
         if self.view.attempt.is_some() {
             self.review_replay(scene);
+            self.measure_exposure(scene);
             self.commit(scene);
         }
         self.keep_ledger(scene);

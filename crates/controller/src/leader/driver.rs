@@ -45,6 +45,7 @@ pub(super) enum Topic {
     Workers,
     Machines,
     Checkpoints,
+    Cap,
     History,
 }
 
@@ -140,6 +141,10 @@ impl Conductor {
         let job = scene.job;
         let unsaved = job.not_saved.as_deref().or(self.checkpoints.impossible.as_deref());
         self.notices.set(Topic::Checkpoints, unsaved);
+        // It stands from the first hold on, so that a driver hears it once.
+        if let Some(hold) = self.hold(job) {
+            self.notices.set(Topic::Cap, Some(&hold));
+        }
         let overfull = "the driver is held back until a checkpoint is saved, since the controllers \
                         hold 1 GiB of its statements";
         self.notices

@@ -4,6 +4,7 @@
 //! proposes what is missing. So a proposal that turns out stale is simply made again.
 
 mod balance;
+mod cap;
 mod checkpoints;
 mod commit;
 mod conductor;

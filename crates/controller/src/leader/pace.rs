@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use stencil_checkpoint::binding_cap_ms;
+
 use crate::state::{Horizon, Job};
 
 /// Grants are sized by count, so that traffic per iteration does not depend on how long one takes.
@@ -59,6 +61,9 @@ impl Pacer {
         // It at most doubles, since a few quick blocks say little about those that follow.
         let ahead = by_time.min(2 * u64::from(before.ahead_blocks)).min(AHEAD_BLOCKS_MAX);
         let ahead = ahead.max(GRANTS_AHEAD_MIN * grant);
+        // A checkpoint waits behind all of it, however long the blocks are.
+        let by_cap = binding_cap_ms(&job.spec).map(|ms| ms.saturating_mul(500) / block_us);
+        let ahead = by_cap.map_or(ahead, |most| ahead.min(most.max(grant)));
         *self.horizon.insert(Horizon { grant_blocks: grant as u32, ahead_blocks: ahead as u32 })
     }
 }

@@ -78,5 +78,8 @@ impl Leader {
         {
             status.checkpoint_policy = schedule.policy().reason;
         }
+        if let Some(hold) = conductor.hold(job) {
+            status.checkpoint_policy = hold;
+        }
     }
 }

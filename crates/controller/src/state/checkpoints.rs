@@ -7,7 +7,7 @@ use stencil_protocol::worker::Order;
 use stencil_protocol::{CheckpointId, Position};
 
 use super::history::Mark;
-use super::{Acknowledgement, Applying, Job};
+use super::{Acknowledgement, Advance, Applying, Job};
 
 /// Where a checkpoint lies in the job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,8 +53,16 @@ impl Job {
         self.close_batch(batch);
     }
 
-    pub(super) fn acknowledge(&mut self, acknowledgement: Acknowledgement, cx: &Applying) {
-        let Acknowledgement { checkpoint, machines_min, bytes, policy } = acknowledgement;
+    pub(super) fn acknowledge(&mut self, acknowledgement: Acknowledgement, cx: &mut Applying) {
+        let Acknowledgement { checkpoint, machines_min, bytes, policy, advance } = acknowledgement;
+        if let (Some(cut), Some(Advance { values, horizon })) = (&self.run.pending, advance)
+            && cut.id == checkpoint
+        {
+            self.commit(cut.until, &values, horizon, cx);
+            if self.outcome.is_some() {
+                return;
+            }
+        }
         let committed = self.run.committed;
         let Some(cut) =
             self.run.pending.take_if(|cut| cut.id == checkpoint && cut.until <= committed)

@@ -164,6 +164,17 @@ pub struct Acknowledgement {
     pub bytes: u64,
     /// When the next is due, and why.
     pub policy: String,
+    /// Commits the orders up to the checkpoint, if the cap on lost work has held them back.
+    pub advance: Option<Advance>,
+}
+
+/// What a commit logs, besides its position.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Advance {
+    /// The values that its blocks made.
+    pub values: Vec<(ValueId, Scalar)>,
+    /// How far to sequence from there.
+    pub horizon: Horizon,
 }
 
 /// Who runs the next attempt.

@@ -22,9 +22,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub(crate) use checkpoints::Cut;
 pub use command::{
-    Acknowledgement, Ask, AttemptOp, Command, Fetch, Horizon, JobOp, Op, Replacement, Reshape,
-    Rollback,
+    Acknowledgement, Advance, Ask, AttemptOp, Command, Fetch, Horizon, JobOp, Op, Replacement,
+    Reshape, Rollback,
 };
 pub(crate) use command::{Applying, Effect};
 pub(crate) use job::Job;

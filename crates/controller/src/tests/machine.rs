@@ -16,6 +16,8 @@ pub struct Machine {
     /// If not, it is paused or cut off: its connections stay open, and nothing moves on them.
     pub is_up: bool,
     pub is_full: bool,
+    /// While this is set, packs wait in it, and are neither stored nor refused.
+    pub unsynced: Option<Vec<PackId>>,
     pub conn: Option<ConnId>,
     pub worker: Worker,
     pub packs: BTreeSet<PackId>,
@@ -41,7 +43,7 @@ impl Worker {
 impl Machine {
     pub fn new(worker: Worker) -> Self {
         let (packs, drivers) = Default::default();
-        Self { is_up: true, is_full: false, conn: None, worker, packs, drivers }
+        Self { is_up: true, is_full: false, unsynced: None, conn: None, worker, packs, drivers }
     }
 
     pub fn obey(&mut self, message: ToNode) {
@@ -84,7 +86,9 @@ impl World {
 
     pub fn store_pack(&mut self, index: usize, pack: PackId) {
         let machine = &mut self.machines[index];
-        if machine.is_full {
+        if let Some(unsynced) = &mut machine.unsynced {
+            unsynced.push(pack);
+        } else if machine.is_full {
             self.node_says(index, FromNode::NotStored(pack, "the disk is full".into()));
         } else if machine.is_up {
             machine.packs.insert(pack);

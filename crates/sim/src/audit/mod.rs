@@ -1,5 +1,6 @@
 //! What the simulator sees for itself: the log as it is committed, the disks, and tasks' inputs.
 
+mod cap;
 mod disks;
 mod local;
 mod witness;
@@ -16,7 +17,7 @@ use stencil_protocol::{Attempt, JobId, Seat};
 
 use self::witness::Witness;
 use crate::cluster::new_controller;
-use crate::{Host, Moment, Pid, World};
+use crate::{Host, Micros, Moment, Pid, World};
 
 pub(crate) struct Audit {
     pub witness: Witness,
@@ -36,6 +37,7 @@ struct Watched {
     earliest_tasks: BTreeMap<Attempt, Iteration>,
     /// Each local recovery's attempt and event, and the earliest task since.
     replays: Vec<(Attempt, u64, Option<Iteration>)>,
+    work: cap::Work,
     tasks: u64,
     wrong_tasks: Vec<String>,
 }
@@ -75,8 +77,9 @@ impl Audit {
         self.jobs.iter().rfind(|job| job.name == name).is_some_and(|job| job.has_ended)
     }
 
-    pub fn note_task(&mut self, seat: Seat, iteration: Iteration) {
+    pub fn note_task(&mut self, seat: Seat, iteration: Iteration, began: Micros, now: Micros) {
         let job = &mut self.jobs[seat.job.index()];
+        job.work.note_task(seat, iteration, began, now);
         let earliest = job.earliest_tasks.entry(seat.attempt).or_insert(iteration);
         *earliest = iteration.min(*earliest);
         for (_, _, earliest) in job.replays.iter_mut().filter(|replay| replay.0 == seat.attempt) {
@@ -111,7 +114,8 @@ impl World {
     }
 
     pub(crate) fn audit_entry(&mut self, command: Command) {
-        if let Op::Attempt(.., AttemptOp::Replayed) = command.op {
+        if let Op::Attempt(job, _, AttemptOp::Replayed) = command.op {
+            self.audit.jobs[job.index()].work.is_replaying = false;
             self.count("a local recovery ends");
         }
         if let Op::Ask(key, _) = command.op {
@@ -130,6 +134,7 @@ impl World {
         for id in (0..self.audit.jobs.len() as u64).map(JobId) {
             let events = self.audit.observer.events(id, self.audit.jobs[id.index()].next_event);
             events.into_iter().for_each(|event| self.audit_event(id, event));
+            self.audit_cap(id);
         }
     }
 
@@ -177,6 +182,7 @@ impl World {
     fn audit_event(&mut self, id: JobId, event: Event) {
         let job = &mut self.audit.jobs[id.index()];
         job.next_event = event.index + 1;
+        job.work.note_event(&event);
         job.has_ended |= matches!(event.kind, EventKind::Finished | EventKind::Failed { .. });
         if let EventKind::Resumed { attempt, local: true, .. } = event.kind {
             job.replays.push((attempt, event.index, None));
@@ -216,6 +222,9 @@ fn describe(event: &Event) -> &'static str {
             "a patch for a drain"
         }
         EventKind::Patched { .. } => "a patch by the balancer",
+        EventKind::CheckpointSaved { policy, .. } if policy.ends_with("held back for this one") => {
+            "a job is held back for a checkpoint"
+        }
         EventKind::CheckpointSaved { .. } => "a checkpoint is saved",
         EventKind::CheckpointFailed { .. } => "a checkpoint is given up",
         EventKind::Waiting { .. } => "a job waits for machines",

@@ -159,7 +159,7 @@ impl World {
         let mut frames = Vec::new();
         core.execute(|address, header, payload| frames.push((address, [header, payload].concat())));
         if let Some((_, _, iteration)) = core.place() {
-            self.audit.note_task(seat, iteration);
+            self.audit.note_task(seat, iteration, self.now - time, self.now);
         }
         let is_current = self.seat_of(pid) == Some(seat);
         if !is_current {

@@ -15,6 +15,7 @@ const PATHS: &[(&str, u64)] = &[
     ("a frame arrives from before a rollback", 1_200),
     ("a holder fails a read", 400),
     ("a job finishes", 1_900),
+    ("a job is held back for a checkpoint", 1_500),
     ("a job waits for machines", 100),
     ("a job waits for good, since every copy was destroyed", 20),
     ("a leader cannot confirm that it leads", 4_000),

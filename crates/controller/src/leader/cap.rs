@@ -1,0 +1,95 @@
+//! Keeps the cap on lost work, by holding back commits (`journal/lost-work-cap.md`).
+//!
+//! Workers stop by themselves once commits do, since the horizon stays where it is. A checkpoint is
+//! an order that they already have, so it is written all the same, and its acknowledgement commits
+//! the orders before it.
+
+use stencil_checkpoint::{binding_cap_ms, span};
+use stencil_protocol::{CheckpointId, Position};
+
+use super::{Conductor, Scene};
+use crate::state::{Cut, Job};
+
+/// How much of one attempt's progress a failure would undo.
+#[derive(Default)]
+pub(super) struct Exposure {
+    /// The progress since the saved checkpoint was ordered, and since the pending one was. Progress
+    /// is time in which workers had orders to run.
+    unsaved_ms: u64,
+    pending_ms: u64,
+    saved: Option<CheckpointId>,
+    pending: Option<CheckpointId>,
+    /// The leader's own clock and the wall clock, as last read, if the workers had orders then.
+    working_since: Option<(u64, u64)>,
+    /// Whether finished work waits for a checkpoint.
+    pub is_held: bool,
+}
+
+impl Exposure {
+    /// For an attempt that began under another leader. All its time is taken to be progress.
+    pub fn inherited(job: &Job, wall_ms: u64) -> Self {
+        let age_ms = |cut: &Cut| wall_ms.saturating_sub(cut.began_ms);
+        let unsaved_ms = match &job.saved {
+            _ if job.run.sequenced == job.history.base => 0,
+            Some(cut) => age_ms(cut),
+            None => wall_ms.saturating_sub(job.started_ms),
+        };
+        let (saved, pending) = (id_of(&job.saved), id_of(&job.run.pending));
+        let pending_ms = job.run.pending.as_ref().map_or(0, age_ms);
+        Self { unsaved_ms, pending_ms, saved, pending, ..Self::default() }
+    }
+
+    /// How much more progress the cap allows, if there is one.
+    pub fn room_ms(&self, job: &Job) -> Option<u64> {
+        Some(binding_cap_ms(&job.spec)?.saturating_sub(self.unsaved_ms))
+    }
+}
+
+fn id_of(cut: &Option<Cut>) -> Option<CheckpointId> {
+    cut.as_ref().map(|cut| cut.id)
+}
+
+impl Conductor {
+    /// Brings the exposure up to date. Call it whenever workers may have gained or finished orders.
+    pub fn measure_exposure(&mut self, scene: &Scene) {
+        let (job, exposure) = (scene.job, &mut self.view.exposure);
+        if let Some((own_ms, wall_ms)) = exposure.working_since {
+            // The first clock stops while this process is paused, and the second can be set back.
+            let passed_ms = (scene.now_ms - own_ms).max(scene.out.wall_ms.saturating_sub(wall_ms));
+            exposure.unsaved_ms = exposure.unsaved_ms.saturating_add(passed_ms);
+            exposure.pending_ms = exposure.pending_ms.saturating_add(passed_ms);
+        }
+        let is_working = self.view.watermark.lowest().is_some() && job.run.replaying.is_none();
+        exposure.working_since = is_working.then_some((scene.now_ms, scene.out.wall_ms));
+
+        let (saved, pending) = (id_of(&job.saved), id_of(&job.run.pending));
+        if std::mem::replace(&mut exposure.saved, saved) != saved {
+            (exposure.unsaved_ms, exposure.is_held) = (exposure.pending_ms, false);
+        }
+        if std::mem::replace(&mut exposure.pending, pending) != pending {
+            exposure.pending_ms = 0;
+        }
+    }
+
+    /// Whether the orders before `until`, which are finished, must wait for a checkpoint.
+    pub fn would_pass_cap(&self, scene: &Scene, until: Position) -> bool {
+        let (job, run) = (scene.job, &scene.job.run);
+        let ends_job =
+            job.history.finished && run.sequenced == job.history.head && until == run.next;
+        self.view.exposure.room_ms(job) == Some(0)
+            && run.sequenced != job.history.base
+            && !ends_job
+            && self.can_save(scene)
+    }
+
+    /// The reason for the user, while the job is held back.
+    pub fn hold(&self, job: &Job) -> Option<String> {
+        self.view.exposure.is_held.then(|| {
+            let cap = span(job.spec.work_lost_max_ms);
+            format!(
+                "the job is held back until a checkpoint is saved, so that a failure undoes at \
+                 most {cap}; if this recurs, allow more lost work, or use more machines"
+            )
+        })
+    }
+}

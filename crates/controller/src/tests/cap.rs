@@ -1,0 +1,110 @@
+//! The cap on lost work.
+
+use stencil_protocol::client::{Reply, Request};
+
+use super::*;
+use crate::TICK_MS;
+
+const CAP_MS: u64 = 4000;
+/// The workers have a backlog and take a grant of eight a tick, so the cap is this many iterations.
+const CAP_ITERATIONS: u64 = 8 * CAP_MS / TICK_MS;
+
+fn slow(checkpoint_every_ms: Option<u64>) -> (World, Driver) {
+    let mut world = World::new(3);
+    world.slow_down();
+    let spec = JobSpec { checkpoint_every_ms, work_lost_max_ms: CAP_MS, ..spec("job") };
+    let driver = Driver::open(&mut world, spec, 6);
+    (world, driver)
+}
+
+/// A job that is never short of work, and one of whose three disks has stopped syncing.
+fn stalled(every_ms: Option<u64>) -> (World, Driver) {
+    let (mut world, mut driver) = slow(every_ms);
+    driver.iterate(&mut world, 20 * CAP_ITERATIONS);
+    world.machines[1].unsynced = Some(Vec::new());
+    (world, driver)
+}
+
+fn sync(world: &mut World) {
+    let packs = world.machines[1].unsynced.take().unwrap();
+    packs.into_iter().for_each(|pack| world.store_pack(1, pack));
+}
+
+/// The most iterations that a failure would have undone in this much time.
+fn most_unsaved(world: &mut World, ms: u64) -> u64 {
+    let unsaved = |_| {
+        world.run(TICK_MS);
+        let job = world.job("job");
+        job.iteration.0 - job.checkpoint.unwrap_or_default().0
+    };
+    (0..ms / TICK_MS).map(unsaved).max().unwrap()
+}
+
+fn is_held(world: &mut World) -> bool {
+    world.job("job").checkpoint_policy.contains("the job is held back")
+}
+
+#[test]
+fn a_late_checkpoint_holds_the_job_back_across_a_failover_and_says_so() {
+    let (mut world, mut driver) = stalled(None);
+    assert!(most_unsaved(&mut world, 2 * CAP_MS) <= CAP_ITERATIONS);
+    driver.listen(&mut world);
+    assert!(is_held(&mut world) && driver.has_heard("undoes at most 4.0 s"));
+    let Reply::Why(why) = world.ask(Request::Why("job".into())) else { panic!() };
+    assert!(why.starts_with("The job is held back"), "{why}");
+
+    let held_at = world.job("job").iteration;
+    world.fail_over();
+    world.run(CAP_MS);
+    assert_eq!(world.job("job").iteration, held_at);
+
+    sync(&mut world);
+    assert!(most_unsaved(&mut world, 3 * CAP_MS) <= CAP_ITERATIONS);
+    assert!(world.job("job").iteration.0 > held_at.0 + CAP_ITERATIONS && !is_held(&mut world));
+}
+
+#[test]
+fn a_job_goes_on_once_checkpoints_keep_failing() {
+    let (mut world, mut driver) = stalled(None);
+    world.run(2 * CAP_MS);
+    world.machines[1].is_full = true;
+    sync(&mut world);
+    assert!(most_unsaved(&mut world, 5 * CAP_MS) > CAP_ITERATIONS);
+    driver.listen(&mut world);
+    assert!(driver.has_heard("the disk is full") && !is_held(&mut world));
+}
+
+#[test]
+fn asking_for_a_longer_interval_gives_up_the_cap() {
+    let (mut world, _driver) = stalled(Some(CAP_MS));
+    assert!(most_unsaved(&mut world, 3 * CAP_MS) > CAP_ITERATIONS);
+}
+
+#[test]
+fn a_block_that_takes_longer_than_the_cap_is_committed_with_its_checkpoint() {
+    let (mut world, mut driver) = slow(None);
+    driver.run(&mut world, 200);
+    world.run(200);
+    for _ in 0..3 {
+        let before = world.job("job").iteration;
+        world.machines[0].worker.is_stuck = true;
+        driver.iterate(&mut world, 1);
+        world.run(2 * CAP_MS);
+        world.machines[0].worker.is_stuck = false;
+        while world.job("job").iteration == before {
+            world.run(TICK_MS);
+        }
+        assert_eq!(world.job("job").checkpoint, Some(before.next()));
+    }
+}
+
+#[test]
+fn neither_health_nor_an_idle_driver_nor_a_rollback_causes_a_hold() {
+    let (mut world, mut driver) = stalled(None);
+    sync(&mut world);
+    world.run(3 * CAP_MS);
+    world.kill_worker(2, Vec::new());
+    world.run(40 * CAP_MS);
+    driver.finish(&mut world);
+    assert!(!driver.has_heard("held back"));
+}
