@@ -58,7 +58,7 @@ chromium:
 fuzz: toolchain
 	fuzz/run.sh 600
 
-# Plants five bugs in a copy of the tree, and shows that the simulator finds each.
+# Plants six bugs in a copy of the tree, and shows that the simulator finds each.
 test-planted: toolchain
 	crates/sim/planted-bugs.sh
 

@@ -32,3 +32,4 @@ One file for each key design decision: the problem, the options with their numbe
 - [fuzzing.md](fuzzing.md): hostile messages that decode; a forged export panicked the controllers.
 - [small-tasks.md](small-tasks.md): tasks of microseconds: flat combining halved the lock's cost and gained nothing; when to send matters more.
 - [baseline.md](baseline.md): the commit that later versions are measured against, and its figures.
+- [lost-work-cap.md](lost-work-cap.md): the cap is kept by holding back commits, which the late checkpoint then makes.

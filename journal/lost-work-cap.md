@@ -1,0 +1,30 @@
+# Making the cap on lost work a bound
+
+**Problem.** The schedule aimed at the cap, and nothing enforced it. With a cap of 5 s and a process killed
+every 15 s, the saved checkpoint was seen 6.0 s old. A disk that is slow but never fails could make it any age.
+
+**What is bounded.** Not the age by the clock: an outage raises that whatever we do. It is the time in which
+workers had orders, from when the saved checkpoint was ordered to the commit. That errs on the safe
+side, since it counts restores, pauses and the wait for the checkpoint's order as progress. With the
+clock instead, every rollback late in an interval would be followed by a hold with nothing at stake,
+and so would every long think of a driver.
+
+**Where to hold.** These were weighed on paper, and only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Stop sequencing | What is already granted still commits, so it needs a guess at how long that takes. One slow block breaks it |
+| Stop committing, except up to the pending checkpoint | No deadlock, but the same gap: the checkpoint's order stands behind everything granted |
+| **Stop committing, and let the acknowledgement commit up to its checkpoint** | No guess. Workers have the order already and need no commit to reach it. One log entry, so no leader can die between the two |
+
+It costs no message and no logged state: a new leader starts from the checkpoint's age by the clock. After
+the hold begins, workers still have their grants to run, so a checkpoint that is a little late costs nothing.
+The horizon is now also cut to half the cap, or else slow blocks would be committed three at a time.
+
+**When it lets go.** A full disk must not stop a job. Letting go at the first failure would lose the bound
+whenever one holder failed, though the next try avoids that machine. So it takes two in a row. It also
+lets go while work is leaving a machine that can reach no store: no checkpoint begins then, and the move may wait for a commit.
+
+**The check.** The simulator adds up the time in which a job's tasks really ran, and holds each commit
+against the cap. It skips seeds after a clock has jumped. Of seeds 0-599 none fail, and 1,420 of 7,822
+checkpoints held their job back. With the hold taken out, 76 of those seeds fail, the first with 7.1 s against a cap of 3.5.
