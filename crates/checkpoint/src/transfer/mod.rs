@@ -64,6 +64,9 @@ async fn within<T>(
     patience: Duration,
     step: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, StoreError> {
-    let silent = |_| Error::Io(std::io::Error::other(format!("silent for {patience:?}")));
-    Ok(tokio::time::timeout(patience, step).await.map_err(silent)??)
+    Ok(tokio::time::timeout(patience, step).await.map_err(|_| silent_for(patience))??)
+}
+
+fn silent_for(time: Duration) -> StoreError {
+    Error::Io(std::io::Error::other(format!("silent for {time:?}"))).into()
 }

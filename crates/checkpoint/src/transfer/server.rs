@@ -45,8 +45,10 @@ impl StoreServer {
         let (folder, access) = (folder.to_owned(), access.clone());
         let (started, outcome) = oneshot::channel();
         std::thread::Builder::new().name("store".into()).spawn(move || {
-            lower_priority();
-            match Builder::new_current_thread().enable_all().thread_name("store").build() {
+            // Only the sessions give way. This thread shakes hands with every writer at once.
+            let mut builder = Builder::new_current_thread();
+            builder.enable_all().thread_name("store").on_thread_start(lower_priority);
+            match builder.build() {
                 Ok(runtime) => runtime.block_on(run(folder, listen, access, started)),
                 Err(error) => drop(started.send(Err(error.into()))),
             }

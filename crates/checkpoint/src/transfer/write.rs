@@ -5,17 +5,20 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stencil_model::FieldId;
-use stencil_net::{Access, Connection};
+use stencil_net::{Access, CONNECT_TIMEOUT, Connection};
 use stencil_protocol::worker::ShardWrite;
 use stencil_protocol::{JobId, PackId};
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Request, ask, hear_verdict, within};
+use super::{Request, ask, hear_verdict, silent_for, within};
 use crate::StoreError;
 use crate::pack::{self, Encoder};
 
 /// How long one holder may hold up the others.
 const STALL_MAX: Duration = Duration::from_secs(8);
+/// How long to wait while no holder answers. Then it is probably this process that is slow.
+const SILENCE_MAX: Duration = CONNECT_TIMEOUT;
 /// How long holders may take to sync. Nothing else waits for this.
 const SYNC_MAX: Duration = Duration::from_secs(300);
 /// The longest rest between chunks, so that a holder never takes a slow pace for silence.
@@ -42,8 +45,8 @@ pub async fn write_shard(
     let id = |field| PackId { job, checkpoint: write.checkpoint, shard: write.shard, field };
     let request = Request::Put(fields.iter().map(|&(field, _)| id(field)).collect());
     let mut holders = Holders::default();
-    let dials = write.holders.iter().map(|&store| ask(access, store, &request, STALL_MAX));
-    for (&store, dialled) in write.holders.iter().zip(join_all(dials).await) {
+    let dials = write.holders.iter().map(|&store| ask(access, store, &request, SILENCE_MAX));
+    for (&store, dialled) in write.holders.iter().zip(together(dials).await) {
         match dialled {
             Ok(connection) => holders.open.push((store, connection)),
             Err(why) => holders.failures.push(failure(store, &why)),
@@ -63,9 +66,11 @@ pub async fn write_shard(
                 }
                 due +=
                     pace.mul_f64(burst.len() as f64 / total.max(burst.len()) as f64).min(REST_MAX);
-                let sends =
-                    holders.open.iter_mut().map(|(_, to)| within(STALL_MAX, to.send_bytes(burst)));
-                let outcomes = join_all(sends).await;
+                let sends = holders
+                    .open
+                    .iter_mut()
+                    .map(|(_, to)| within(SILENCE_MAX, to.send_bytes(burst)));
+                let outcomes = together(sends).await;
                 holders.keep_successful(outcomes)?;
             }
         }
@@ -73,6 +78,25 @@ pub async fn write_shard(
     let verdicts = holders.open.iter_mut().map(|(_, from)| hear_verdict(from, SYNC_MAX));
     let outcomes = join_all(verdicts).await;
     holders.keep_successful(outcomes)
+}
+
+/// Takes a step with each holder, and fails those that fall too far behind the first to succeed.
+async fn together<T>(
+    steps: impl Iterator<Item = impl Future<Output = Result<T, StoreError>>>,
+) -> Vec<Result<T, StoreError>> {
+    let has_succeeded = &watch::Sender::new(false);
+    join_all(steps.map(|step| async move {
+        let left_behind = async {
+            drop(has_succeeded.subscribe().wait_for(|&any| any).await);
+            sleep(STALL_MAX).await;
+        };
+        tokio::select! {
+            biased;
+            outcome = step => outcome.inspect(|_| _ = has_succeeded.send_replace(true)),
+            () = left_behind => Err(silent_for(STALL_MAX)),
+        }
+    }))
+    .await
 }
 
 #[derive(Default)]

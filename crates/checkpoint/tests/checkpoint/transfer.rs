@@ -171,6 +171,26 @@ async fn a_write_needs_one_holder_and_names_those_that_failed() {
 }
 
 #[tokio::test]
+async fn a_slow_holder_is_waited_for_unless_it_keeps_another_waiting() {
+    let (access, _) = Access::generate().unwrap();
+    let (slow, quick) = (Node::start(&access).await, Node::start(&access).await);
+    let detour = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (alone, target) = ([detour.local_addr().unwrap()], slow.addr());
+    tokio::spawn(async move {
+        tokio::time::sleep(Duration::from_secs(9)).await;
+        let mut writer = detour.accept().await?.0;
+        let mut store = tokio::net::TcpStream::connect(target).await?;
+        tokio::io::copy_bidirectional(&mut writer, &mut store).await
+    });
+    let (pair, fields) = ([silent.local_addr().unwrap(), quick.addr()], vec![partitions(&[1000])]);
+    let (first, second) =
+        tokio::join!(write(&access, &alone, 0, fields.clone()), write(&access, &pair, 0, fields));
+    first.and(second).unwrap();
+    assert_eq!((slow.server.packs().len(), quick.server.packs().len()), (1, 1));
+}
+
+#[tokio::test]
 async fn a_cancelled_write_leaves_nothing_and_blames_nobody() {
     let (access, _) = Access::generate().unwrap();
     let mut node = Node::start(&access).await;
