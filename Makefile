@@ -1,5 +1,5 @@
 STENCIL := target/release/stencil
-PYTHON_SOURCES := python crates/dashboard/tests examples bench/python
+PYTHON_SOURCES := python crates/dashboard/tests examples bench
 
 .PHONY: demo test debug-build lint test-rust test-planted test-slurm toolchain test-python test-dashboard chromium fuzz python gfortran network-tools
 

@@ -11,6 +11,7 @@ slow, so `verify FILE` does it afterwards, when the machines have been given bac
 """
 
 import argparse
+import itertools
 import json
 import math
 import statistics
@@ -42,7 +43,7 @@ def workload(args, seed):
 def disruptions(events):
     """The seconds lost around each patch, recovery and failover, against the median pace."""
     commits = [(e["time_ms"] / 1000, e["iteration"]) for e in events if e["event"] == "committed"]
-    paces = [(b[0] - a[0]) / (b[1] - a[1]) for a, b in zip(commits, commits[1:])]
+    paces = [(b[0] - a[0]) / (b[1] - a[1]) for a, b in itertools.pairwise(commits)]
     pace = statistics.median(paces)
     for event in events:
         if event["event"] == "patched":

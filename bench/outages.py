@@ -7,6 +7,7 @@ usage: outages.py STENCIL [--machines M] [--workers W] [--repeats N] [--faults N
 """
 
 import argparse
+import itertools
 import json
 import os
 import signal
@@ -45,7 +46,7 @@ def trial(args, fault, folder):
         result["up_s"] = timed("up", *shape)
         job = ["bench", "ring", "--grid", f"{args.machines}x{2 * args.workers}", "--kernel", "wait"]
         job += ["--steps", 10**7, "--task-us", args.task_us, "--checkpoint-every", 1]
-        ask_job = command("submit", "--name", "j") + ["--", "stencil", *map(str, job)]
+        ask_job = [*command("submit", "--name", "j"), "--", "stencil", *map(str, job)]
         subprocess.run(ask_job, check=True, stdout=subprocess.DEVNULL)
         follower = subprocess.Popen(command("events", "j", "--follow"), stdout=subprocess.PIPE)
 
@@ -63,7 +64,7 @@ def trial(args, fault, folder):
         first = len(commits) - 1
         time.sleep(WATCH_S)
         times = [*commits[first:], time.time()]
-        result["longest_gap_s"] = round(max(b - a for a, b in zip(times, times[1:])), 2)
+        result["longest_gap_s"] = round(max(b - a for a, b in itertools.pairwise(times)), 2)
         result["usual_gap_s"] = round((commits[first] - commits[0]) / max(first, 1), 2)
         result["rollbacks"] = sum(event["event"] == "resumed" for event in ask("events", "j"))
     finally:

@@ -130,7 +130,8 @@ def run(args, bench, recovery, number, digest):
         try:
             job.wait_for(100)
             victims = [5 * number + 7 * index + 2 for index in range(spares)]
-            losses = [job.lose_machine(age, victim) for age, victim in zip(args.ages, victims)]
+            kills = zip(args.ages, victims, strict=False)
+            losses = [job.lose_machine(age, victim) for age, victim in kills]
             result = json.loads(driver.communicate()[0])
         finally:
             driver.kill()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What moving 1.25% of a running job's partitions costs it, and what 1,000 such patches leave behind.
+"""What moving 1.25% of a running job's partitions costs it, and what 1,000 such patches leave.
 
 The job is measured at rest, while patches come one at a time, and at rest after 1,000 of them.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A worker's memory, as a multiple of the job's state, while all of it comes, is saved, and goes."""
+"""A worker's memory, as a multiple of the job's state, as all of it comes, is saved, and goes."""
 
 import subprocess
 import time
@@ -13,12 +13,17 @@ PARTITIONS = 20
 def memory(pid):
     with open(f"/proc/{pid}/status") as status:
         kib = {line.split(":")[0]: line.split()[1] for line in status if line.startswith("Vm")}
-    share = lambda name: round(int(kib[name]) / 1024 / (PARTITIONS * args.state_mib), 3)
+
+    def share(name):
+        return round(int(kib[name]) / 1024 / (PARTITIONS * args.state_mib), 3)
+
     return {"now": share("VmRSS"), "peak": share("VmHWM")}
 
 
 def await_checkpoints(folder, count):
-    saved = lambda: len(events(args, folder, "job", "checkpoint_saved"))
+    def saved():
+        return len(events(args, folder, "job", "checkpoint_saved"))
+
     goal = saved() + count
     while saved() < goal:
         time.sleep(0.5)

@@ -31,10 +31,10 @@ for moved in counts:
 text(305, 422, "partitions moved")
 text(305, 18, "CPU on all controllers and workers")
 sizes = sorted({row["partitions"] for row in rows})
-for index, (size, colour) in enumerate(zip(sizes, ["#0072b2", "#d55e00"])):
+for index, (size, colour) in enumerate(zip(sizes, ["#0072b2", "#d55e00"], strict=False)):
     own = [row for row in rows if row["partitions"] == size]
     worst = [max(row["patch_us"] for row in own if row["moved"] == moved) for moved in counts]
-    points = " ".join(f"{x(moved)},{y(us)}" for moved, us in zip(counts, worst))
+    points = " ".join(f"{x(moved)},{y(us)}" for moved, us in zip(counts, worst, strict=True))
     print(f'<polyline points="{points}" fill="none" stroke="{colour}" stroke-width="2"/>')
     text(550, y(worst[-1]) + 28 - 16 * index, f"patch, {size:,} partitions", "start", colour)
     rebuild = y(max(row["rebuild_us"] for row in own))
