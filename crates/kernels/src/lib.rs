@@ -6,6 +6,7 @@
 
 mod native;
 pub mod python;
+mod signals;
 mod signature;
 mod view;
 

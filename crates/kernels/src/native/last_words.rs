@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 
 use stencil_model::{Place, Task};
 
-use crate::python::{FAULTS, signal_name};
+use crate::signals::{FAULTS, signal_name};
 
 thread_local! {
     /// The task that this thread is running, or null.

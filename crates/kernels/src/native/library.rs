@@ -11,10 +11,10 @@ use std::os::fd::AsRawFd;
 
 use libloading::os::unix::{Library, RTLD_LOCAL, RTLD_NOW};
 use parking_lot::Mutex;
+use rustix::fs::{MemfdFlags, memfd_create};
 use stencil_model::{CodeHash, KernelError};
 
 use super::calls::{Entry, INTERFACE_VERSION};
-use crate::python::memory_file;
 
 type Version = unsafe extern "C" fn() -> c_int;
 
@@ -60,7 +60,7 @@ pub fn find(hash: CodeHash, code: &[u8], name: &str) -> Result<Entry, KernelErro
 
 fn open(code: &[u8]) -> Result<(Library, File), Box<dyn Error>> {
     print_by_line();
-    let mut file = memory_file(c"stencil-kernels")?;
+    let mut file = File::from(memfd_create("stencil-kernels", MemfdFlags::CLOEXEC)?);
     file.write_all(code)?;
     let path = format!("/proc/self/fd/{}", file.as_raw_fd());
     // SAFETY: running the user's code, initialisers included, is the purpose.

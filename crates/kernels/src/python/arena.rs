@@ -17,7 +17,7 @@ const BLOCK_BYTES_MIN: usize = 64;
 const RETURNED_BYTES_MIN: usize = 64 << 10;
 
 static ARENA: LazyLock<Result<Arena, KernelError>> = LazyLock::new(|| {
-    let mapping = Mapping::create(c"stencil-arena", ARENA_BYTES).map_err(|error| {
+    let mapping = Mapping::create("stencil-arena", ARENA_BYTES).map_err(|error| {
         format!("cannot map memory to share with Python ({error}); is `ulimit -v` set?")
     })?;
     let free = vec![Vec::new(); usize::BITS as usize];
@@ -56,7 +56,7 @@ pub fn share(buffer: &Buffer) -> Result<usize, KernelError> {
     if !buffer.is_shared() {
         buffer.share(arena.allocate(buffer.len()).ok_or("the memory shared with Python is full")?);
     }
-    Ok(buffer.as_ptr().addr() - arena.mapping.base.addr())
+    Ok(buffer.as_ptr().addr() - arena.mapping.memory.as_mut_ptr().addr())
 }
 
 impl Arena {
@@ -65,7 +65,7 @@ impl Arena {
         let mut space = self.space.lock();
         let offset = space.free[len.ilog2() as usize].pop().or_else(|| {
             let offset = space.used.next_multiple_of(len.min(RETURNED_BYTES_MIN));
-            space.used = Some(offset + len).filter(|&end| end <= self.mapping.len)?;
+            space.used = Some(offset + len).filter(|&end| end <= self.mapping.memory.len())?;
             Some(offset)
         })?;
         Some(Box::new(Block { arena: self, offset, len }))
@@ -74,7 +74,7 @@ impl Arena {
 
 impl Block {
     fn start(&self) -> *mut u8 {
-        self.arena.mapping.base.wrapping_add(self.offset)
+        self.arena.mapping.memory.as_mut_ptr().wrapping_add(self.offset)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Starts host processes, and decides what their deaths mean.
 
 use std::cell::RefCell;
-use std::ffi::{OsString, c_int};
+use std::ffi::OsString;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
@@ -9,10 +9,8 @@ use stencil_model::KernelError;
 
 use super::{Mailbox, Reply, Request, WIRE_VERSION, arena};
 use crate::Role;
+use crate::signals::{FAULTS, signal_name};
 
-/// The signals that a program brings on itself.
-pub const FAULTS: [c_int; 5] =
-    [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGABRT];
 /// Each core has a host already, and a sum split over threads is not reproducible.
 const THREAD_COUNTS: [&str; 4] =
     ["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"];
@@ -31,18 +29,6 @@ struct Host {
 /// The Python to run: `STENCIL_PYTHON`, or else the `python3` on the path.
 pub fn interpreter() -> OsString {
     std::env::var_os("STENCIL_PYTHON").unwrap_or_else(|| "python3".into())
-}
-
-/// A signal in words.
-pub fn signal_name(signal: c_int) -> &'static str {
-    match signal {
-        libc::SIGSEGV => "segmentation fault",
-        libc::SIGBUS => "bus error",
-        libc::SIGFPE => "arithmetic fault",
-        libc::SIGILL => "illegal instruction",
-        libc::SIGABRT => "abort",
-        _ => "killed from outside, perhaps for lack of memory",
-    }
 }
 
 /// Has this thread's host answer `request`.

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use rustix::thread::futex::{self, Flags, Timespec};
 use serde::{Deserialize, Serialize};
 
 use super::mapping::Mapping;
@@ -15,7 +16,7 @@ const HEADER_BYTES: usize = 64;
 /// Waking a sleeper costs more than a small task, so a waiter first looks for this long.
 const SPIN: Duration = Duration::from_micros(100);
 /// How often a sleeper gets to check that the other side lives.
-const NAP: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 200_000_000 };
+const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
 
 #[repr(C)]
 struct Header {
@@ -38,7 +39,7 @@ pub struct Mailbox {
 impl Mailbox {
     /// The worker's end, which has the first turn.
     pub(super) fn create() -> io::Result<Self> {
-        Ok(Self { mapping: Mapping::create(c"stencil-mailbox", MAILBOX_BYTES)?, turn: 0 })
+        Ok(Self { mapping: Mapping::create("stencil-mailbox", MAILBOX_BYTES)?, turn: 0 })
     }
 
     /// The host's end.
@@ -56,7 +57,7 @@ impl Mailbox {
         let (header, posted) = (self.header(), self.turn.wrapping_add(1));
         header.posted.store(posted, SeqCst);
         if header.sleeping[posted as usize % 2].load(SeqCst) != 0 {
-            futex(&header.posted, libc::FUTEX_WAKE, 1);
+            _ = futex::wake(&header.posted, Flags::empty(), 1);
         }
         self.turn = posted.wrapping_add(1);
         Ok(())
@@ -74,7 +75,8 @@ impl Mailbox {
         }
         let sleeping = &header.sleeping[self.turn as usize % 2];
         sleeping.store(1, SeqCst);
-        futex(&header.posted, libc::FUTEX_WAIT, self.turn.wrapping_sub(1));
+        // However it ends, the count is looked at again.
+        _ = futex::wait(&header.posted, Flags::empty(), self.turn.wrapping_sub(1), Some(&NAP));
         sleeping.store(0, SeqCst);
         self.is_my_turn()
     }
@@ -96,18 +98,13 @@ impl Mailbox {
 
     fn header(&self) -> &Header {
         // SAFETY: the mapping starts with a header, all of whose fields are atomic.
-        unsafe { &*self.mapping.base.cast() }
+        unsafe { &*self.mapping.memory.as_mut_ptr().cast() }
     }
 
     fn body(&mut self) -> &mut [u8] {
         assert!(self.is_my_turn(), "a mailbox was used out of turn");
-        let Mapping { base, len, .. } = self.mapping;
+        let (base, len) = (self.mapping.memory.as_mut_ptr(), self.mapping.memory.len());
         // SAFETY: it is this side's turn, so the other side leaves the body alone.
         unsafe { std::slice::from_raw_parts_mut(base.add(HEADER_BYTES), len - HEADER_BYTES) }
     }
-}
-
-fn futex(word: &AtomicU32, operation: libc::c_int, value: u32) {
-    // SAFETY: both pointers are live. Callers look at the word again, so errors do not matter.
-    unsafe { libc::syscall(libc::SYS_futex, word.as_ptr(), operation, value, &NAP) };
 }

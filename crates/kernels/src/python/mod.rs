@@ -14,9 +14,7 @@ mod wire;
 use stencil_model::{CodeHash, Kernel, KernelError, KernelSpec, Task, messages};
 
 pub use host::interpreter;
-pub(crate) use host::{FAULTS, signal_name};
 pub use mailbox::Mailbox;
-pub(crate) use mapping::memory_file;
 pub use wire::*;
 
 use crate::signature::readers;
