@@ -40,7 +40,7 @@ class Plan:
     workspace: str
     names: tuple[str, ...]
     tiling: Tiling
-    wet: Array
+    sea: Array
     """Whether each tile is in the job."""
 
 
@@ -107,7 +107,7 @@ def _save(plan: Plan, partition: int, stamp: Array, tiles: Sequence[Array]) -> N
             return
         for folder, tile in zip(folders, tiles, strict=False):
             _write_tile(plan, folder, records - 1, partition, tile)
-        if partition == plan.wet.argmax():
+        if partition == plan.sea.argmax():
             chunk, at = divmod(records - 1, TIME_CHUNK)
             for folder, item in zip(
                 folders[-2:], (stamp[2:], stamp[1:2].astype("int64")), strict=True
@@ -136,7 +136,7 @@ def _land_in(plan: Plan, chunk: Box) -> Iterator[Box]:
     """The parts of `chunk` that no tile of the job holds."""
     tiling = plan.tiling
     for tile in itertools.product(*(tiling.covering(*each) for each in enumerate(chunk))):
-        if not plan.wet[tile]:
+        if not plan.sea[tile]:
             yield _within(tuple(tiling.span(*each) for each in enumerate(tile)), chunk)
 
 

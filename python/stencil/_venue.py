@@ -14,7 +14,7 @@ _named = itertools.count(1)
 
 
 @dataclass(frozen=True)
-class Wishes:
+class Spec:
     """What a job asks of its cluster."""
 
     name: str

@@ -69,8 +69,8 @@ class Job:
             self._native = _native.Job.reference(self.name)
         else:
             lost_ms = round(work_lost_max * 1000)
-            wishes = _venue.Wishes(self.name, workers, spares, iterations, every_ms, lost_ms)
-            self._native = self._cluster.open(wishes)
+            spec = _venue.Spec(self.name, workers, spares, iterations, every_ms, lost_ms)
+            self._native = self._cluster.open(spec)
         self._launcher = Launcher(self._native)
         self._outputs: builtins.list[Output] = []
         self._is_open = True

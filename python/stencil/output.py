@@ -59,7 +59,7 @@ class Output:
         cluster = job._cluster
         identity = f"{cluster.id()}-{job._native.id()}" if cluster else secrets.token_hex(8)
         if job.is_catching_up:
-            # It may have been resumed from restart files, under a new id.
+            # It may have been resumed from an export, under a new id.
             identity = _store.owner(path)
         arrays = _store.describe(self._grid._tiling, fields, dims, coords, attrs)
         self._store = _store.Store(path, identity, arrays, coords, overwrite)
@@ -103,10 +103,10 @@ class Output:
 
     def _launches(self) -> tuple[Any, Any]:
         if self._kernels is None:
-            wet = np.zeros(self._grid.tiles, bool)
-            wet.flat[self._grid.partitions] = True
+            sea = np.zeros(self._grid.tiles, bool)
+            sea.flat[self._grid.partitions] = True
             names = tuple(field.name for field in self._fields)
-            plan = _records.Plan(self.path, self._store.workspace, names, self._grid._tiling, wet)
+            plan = _records.Plan(self.path, self._store.workspace, names, self._grid._tiling, sea)
             self._kernels = (
                 partial(_records.write_output, plan),
                 partial(_records.flush_output, plan),

@@ -61,17 +61,17 @@ class Grid(Topology):
         if halo < 0:
             raise BadInput(f"a halo cannot be {halo} cells deep")
         wraps = [periodic] * len(self.tiles) if isinstance(periodic, bool) else list(periodic)
-        self._handle = job._native.grid(self.tiles, wraps, halo, corners, self._wet_tiles(mask))
+        self._handle = job._native.grid(self.tiles, wraps, halo, corners, self._sea_tiles(mask))
 
-    def _wet_tiles(self, mask: ArrayLike | None) -> list[bool]:
+    def _sea_tiles(self, mask: ArrayLike | None) -> list[bool]:
         if mask is None:
             return [True] * prod(self.tiles)
-        wet = np.asarray(mask, bool)
-        if wet.shape == self.shape:
-            return [bool(wet[self.index(tile)].any()) for tile in range(prod(self.tiles))]
-        if wet.shape != self.tiles:
-            raise BadInput(f"the mask has shape {wet.shape}, not {self.shape} or {self.tiles}")
-        return [bool(tile) for tile in wet.flat]
+        sea = np.asarray(mask, bool)
+        if sea.shape == self.shape:
+            return [bool(sea[self.index(tile)].any()) for tile in range(prod(self.tiles))]
+        if sea.shape != self.tiles:
+            raise BadInput(f"the mask has shape {sea.shape}, not {self.shape} or {self.tiles}")
+        return [bool(tile) for tile in sea.flat]
 
     @property
     def partitions(self) -> list[int]:

@@ -3,7 +3,7 @@
 //! The owner opens a [`Log`], hands it the connections of other controllers, and reads
 //! [`Update`]s in order. Its state is a function of those updates alone, so it needs no locks.
 //!
-//! - `store`: the folder, the log and the snapshot.
+//! - `store`: the folder, the log and the snapshot; `compaction` says when one is taken.
 //! - `rpc`: what members say to each other.
 //! - `machine`, `tenure`, `proposer`: from proposals to updates.
 //! - `admission`, `standing`, `roster`: who may vote, given that any disk may be empty or old
@@ -11,6 +11,7 @@
 //! - `member`: ties these together.
 
 mod admission;
+mod compaction;
 mod config;
 mod error;
 #[cfg(any(test, fuzzing))]
@@ -34,6 +35,6 @@ pub use config::{Compaction, Config, Timing};
 pub use error::{OpenError, ProposeError, ReplaceError};
 pub use log::Log;
 pub use status::{MemberStatus, Role, Status, Waiting};
-pub use tenure::MAX_COMMAND_BYTES;
+pub use tenure::COMMAND_BYTES_MAX;
 pub use types::{Address, MemberId, Term};
 pub use update::{SnapshotReply, Update};

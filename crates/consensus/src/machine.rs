@@ -10,9 +10,10 @@ use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::sync::oneshot;
 
+use crate::compaction::Compactor;
 use crate::store::Snapshots;
 use crate::tenure::Tenure;
-use crate::types::{Entry, Image, LogId, Membership, Metrics, Raft, Record, Snapshot};
+use crate::types::{Entry, Image, LogId, Membership, Record, Snapshot};
 use crate::types::{SnapshotMeta, Types, entry_weight};
 use crate::{Compaction, SnapshotReply, Term, Update};
 
@@ -36,12 +37,8 @@ impl Machine {
     }
 
     pub fn compactor(&self, limits: Compaction) -> Compactor {
-        Compactor {
-            limits,
-            snapshots: self.snapshots.clone(),
-            bytes_since_snapshot: self.bytes_since_snapshot.clone(),
-            newest: self.applied.last_log_id,
-        }
+        let (snapshots, bytes) = (self.snapshots.clone(), self.bytes_since_snapshot.clone());
+        Compactor::new(limits, snapshots, bytes, self.applied.last_log_id)
     }
 
     async fn restore(&mut self, Snapshot { meta, snapshot }: Snapshot) {
@@ -131,31 +128,5 @@ impl RaftSnapshotBuilder<Types> for PendingSnapshot {
         let snapshot = Snapshot { meta: self.meta.clone(), snapshot: image };
         self.snapshots.save(snapshot.clone()).await?;
         Ok(snapshot)
-    }
-}
-
-/// Decides when to take snapshots and drop entries.
-pub(crate) struct Compactor {
-    limits: Compaction,
-    snapshots: Arc<Snapshots>,
-    bytes_since_snapshot: Arc<AtomicU64>,
-    newest: Option<LogId>,
-}
-
-impl Compactor {
-    /// Call often. Errors mean that Raft has stopped, which the caller sees in the metrics.
-    pub async fn poll(&mut self, raft: &Raft, metrics: &Metrics) {
-        if metrics.snapshot > self.newest
-            && let Some(previous) = std::mem::replace(&mut self.newest, metrics.snapshot)
-        {
-            let _ = raft.trigger().purge_log(previous.index()).await;
-        }
-        let entries = metrics.last_applied.next_index().saturating_sub(self.newest.next_index());
-        let snapshot_bytes = self.snapshots.newest().map_or(0, |s| s.snapshot.state.len() as u64);
-        let bytes = self.bytes_since_snapshot.load(Ordering::Relaxed);
-        if entries > self.limits.entries || bytes > self.limits.bytes.max(snapshot_bytes) {
-            // Ignored while one is being built.
-            let _ = raft.trigger().snapshot().await;
-        }
     }
 }

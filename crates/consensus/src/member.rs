@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::admission::Report;
-use crate::machine::{Compactor, Machine};
+use crate::compaction::Compactor;
+use crate::machine::Machine;
 use crate::rpc::{Dialer, Network};
 use crate::store::{Identity, LogStore, Snapshots};
 use crate::tenure::{Proposal, Sighting, Tenure};

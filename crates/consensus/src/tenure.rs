@@ -14,9 +14,9 @@ use crate::types::Record;
 use crate::{Address, ProposeError, Term, Update};
 
 /// The largest command that can be proposed.
-pub const MAX_COMMAND_BYTES: usize = 48 << 20;
+pub const COMMAND_BYTES_MAX: usize = 48 << 20;
 /// The most that may be proposed and not yet applied.
-const MAX_BACKLOG_BYTES: usize = 1 << 30;
+const BACKLOG_BYTES_MAX: usize = 1 << 30;
 
 /// A record, to be appended in this Raft term or not at all.
 pub(crate) struct Proposal {
@@ -50,7 +50,7 @@ pub(crate) enum Sighting {
 
 pub(crate) struct Tenure {
     state: Mutex<State>,
-    /// Bounded by [`MAX_BACKLOG_BYTES`].
+    /// Bounded by [`BACKLOG_BYTES_MAX`].
     proposals: mpsc::UnboundedSender<Proposal>,
     /// Locked before `state`, and held from a change of it until the owner is told.
     outbox: tokio::sync::Mutex<Outbox>,
@@ -118,9 +118,9 @@ impl Tenure {
         let length = bytes.len();
         let record = Record::Command { term: wanted, bytes };
         *backlog_bytes += record.weight();
-        let refusal = if length > MAX_COMMAND_BYTES {
+        let refusal = if length > COMMAND_BYTES_MAX {
             ProposeError::TooLarge(length)
-        } else if *backlog_bytes > MAX_BACKLOG_BYTES {
+        } else if *backlog_bytes > BACKLOG_BYTES_MAX {
             ProposeError::Backlog
         } else {
             let proposal = Proposal { raft_term: *raft_term, record };

@@ -194,16 +194,16 @@ impl Schema {
         Buffer::zeroed(self.stored_bytes(field, partition).unwrap_or(0))
     }
 
-    /// The stored form of an uploaded value, whose size has been checked.
-    pub fn import(&self, field: FieldId, partition: PartitionId, value: &[u8]) -> Buffer {
-        let Some(tile) = self.tile(field, partition) else { return value.into() };
+    /// The stored form of an uploaded piece, whose size has been checked.
+    pub fn stored(&self, field: FieldId, partition: PartitionId, piece: &[u8]) -> Buffer {
+        let Some(tile) = self.tile(field, partition) else { return piece.into() };
         let mut stored = Buffer::zeroed(tile.stored_bytes());
-        tile.write_interior(&mut stored, value);
+        tile.write_interior(&mut stored, piece);
         stored
     }
 
     /// A stored field as the driver fetches it: without margins.
-    pub fn export(&self, field: FieldId, partition: PartitionId, stored: &[u8]) -> Bytes {
+    pub fn piece(&self, field: FieldId, partition: PartitionId, stored: &[u8]) -> Bytes {
         let Some(tile) = self.tile(field, partition) else { return Bytes::copy_from_slice(stored) };
         let mut interior = Buffer::default();
         tile.read_interior(stored, &mut interior);

@@ -134,13 +134,13 @@ proptest! {
         let schema = structure.schema();
         let interiors: Vec<_> = (0..world.grid.count() as u32).map(|id| world.interior(PartitionId(id))).collect();
         for partition in world.partitions() {
-            let import = |id: PartitionId| schema.import(CHANNEL.field, id, &interiors[id.index()]);
-            let mut stored = import(partition);
+            let store = |id: PartitionId| schema.stored(CHANNEL.field, id, &interiors[id.index()]);
+            let mut stored = store(partition);
             let items = stored.as_mut_slice::<u32>().iter_mut();
             items.filter(|item| **item == 0).for_each(|item| *item = UNTOUCHED);
-            halo::fill_margins(schema, CHANNEL, partition, &mut stored, &receive(&structure, partition, import));
+            halo::fill_margins(schema, CHANNEL, partition, &mut stored, &receive(&structure, partition, store));
             prop_assert_eq!(stored.as_slice::<u32>(), world.with_margins(partition));
-            prop_assert_eq!(&schema.export(CHANNEL.field, partition, &stored), &interiors[partition.index()]);
+            prop_assert_eq!(&schema.piece(CHANNEL.field, partition, &stored), &interiors[partition.index()]);
         }
     }
 }

@@ -107,7 +107,7 @@ impl Inputs<'_> {
         let Some(tile) = schema.tile(field, partition) else {
             return self.take(field, versions, partition, stored);
         };
-        self.take(field, versions, partition, &schema.export(field, partition, stored))?;
+        self.take(field, versions, partition, &schema.piece(field, partition, stored))?;
         let Some(channel) = launch.halos.iter().find(|halo| halo.field == field) else {
             return Ok(());
         };

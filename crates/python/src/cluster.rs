@@ -1,29 +1,20 @@
-//! Clusters, and the `stencil` command.
+//! Clusters, running or temporary.
 
 use std::ffi::OsString;
 use std::path::PathBuf;
 
 use pyo3::prelude::*;
-use stencil_cli::{Program, Registry, Shape, TemporaryCluster};
+use stencil_cli::{Shape, TemporaryCluster};
 use stencil_client::{self as client, Key, job_spec};
 use stencil_model::Iteration;
 
+use crate::command::program;
 use crate::convert::{blocking, exception, on_signal};
 use crate::job::Job;
 
-fn program(python: OsString) -> Program {
-    Program::new([python, "-P".into(), "-m".into(), "stencil".into()])
-}
-
-/// Runs the command line `args`. Copies of the command are started through `python`.
-#[pyfunction]
-pub fn main(py: Python<'_>, python: OsString, args: Vec<OsString>) -> u8 {
-    py.detach(|| stencil_cli::main_as(program(python), args, Registry::default()))
-}
-
 /// What a job asks for, as attributes.
 #[derive(FromPyObject)]
-pub struct Wishes {
+pub struct Spec {
     name: String,
     workers: Option<u32>,
     spares: u32,
@@ -61,13 +52,13 @@ impl Cluster {
         self.cluster.id()
     }
 
-    fn open(&self, py: Python<'_>, wishes: Wishes) -> PyResult<Job> {
-        let mut spec = job_spec(&wishes.name);
-        (spec.workers, spec.spares) = (wishes.workers, wishes.spares);
-        spec.iterations = wishes.iterations.map(Iteration);
-        spec.checkpoint_every_ms = wishes.checkpoint_every_ms;
-        spec.work_lost_max_ms = wishes.work_lost_max_ms;
-        Ok(Job::new(&wishes.name, blocking(py, || self.cluster.open(spec))?))
+    fn open(&self, py: Python<'_>, asked: Spec) -> PyResult<Job> {
+        let mut spec = job_spec(&asked.name);
+        (spec.workers, spec.spares) = (asked.workers, asked.spares);
+        spec.iterations = asked.iterations.map(Iteration);
+        spec.checkpoint_every_ms = asked.checkpoint_every_ms;
+        spec.work_lost_max_ms = asked.work_lost_max_ms;
+        Ok(Job::new(&asked.name, blocking(py, || self.cluster.open(spec))?))
     }
 
     fn cancel(&self, py: Python<'_>, name: &str) -> PyResult<()> {

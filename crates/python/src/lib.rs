@@ -1,11 +1,12 @@
 //! `stencil._native`, the native half of the Python package. Users see only the Python half.
 #![cfg(feature = "extension")]
 
+mod cluster;
+mod command;
 mod convert;
 mod host;
 mod job;
 mod launch;
-mod venue;
 
 use pyo3::prelude::*;
 
@@ -15,6 +16,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<host::Host>()?;
     module.add_class::<job::Job>()?;
     module.add_class::<launch::Launch>()?;
-    module.add_class::<venue::Cluster>()?;
-    module.add_function(wrap_pyfunction!(venue::main, module)?)
+    module.add_class::<cluster::Cluster>()?;
+    module.add_function(wrap_pyfunction!(command::main, module)?)
 }

@@ -68,7 +68,7 @@ impl Reference {
         let piece = |id| {
             self.structure.check_partition(id)?;
             let stored = &self.partitions[&id].fields[field.index()];
-            Ok((id, self.structure.schema().export(field, id, stored)))
+            Ok((id, self.structure.schema().piece(field, id, stored)))
         };
         partitions.map_or_else(all, <[_]>::to_vec).into_iter().map(piece).collect()
     }
@@ -103,7 +103,7 @@ impl Reference {
     fn upload(&mut self, field: FieldId, pieces: &Pieces) {
         for (id, piece) in pieces {
             let partition = self.partitions.get_mut(id).expect("the upload was checked");
-            let stored = self.structure.schema().import(field, *id, piece);
+            let stored = self.structure.schema().stored(field, *id, piece);
             partition.fields[field.index()] = Arc::new(stored);
         }
     }

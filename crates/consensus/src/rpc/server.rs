@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::raft::{StreamAppendResult, VoteRequest};
-use serde::de::DeserializeOwned;
 use stencil_net::Connection;
 
 use super::link::PATIENCE;
@@ -12,6 +11,9 @@ use super::{Joined, Message, Request};
 use crate::member::{Fault, Member};
 use crate::types::{Image, Raft, Snapshot, Types};
 use crate::{ReplaceError, roster};
+
+/// How long a snapshot's sender may be silent.
+const CHUNK_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Returns only with the reason for hanging up.
 pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result<(), Fault> {
@@ -82,14 +84,10 @@ fn above_floor(member: &Member, request: VoteRequest<Types>) -> Result<VoteReque
 async fn download(connection: &mut Connection) -> Result<Bytes, Fault> {
     let mut state = Vec::new();
     loop {
-        let chunk: Bytes = recv_soon(connection).await?;
+        let chunk: Bytes = tokio::time::timeout(CHUNK_PATIENCE, connection.recv()).await??;
         if chunk.is_empty() {
             return Ok(state.into());
         }
         state.extend_from_slice(&chunk);
     }
-}
-
-async fn recv_soon<T: DeserializeOwned>(connection: &mut Connection) -> Result<T, Fault> {
-    Ok(tokio::time::timeout(Duration::from_secs(30), connection.recv()).await??)
 }

@@ -47,10 +47,10 @@ pub(super) enum Change {
     Purge(LogId),
 }
 
-/// Work for the writer, done in order.
-pub(super) enum Job {
+/// What the writer is given. It is done in order.
+pub(super) enum Work {
     Write(Change),
-    /// Reports when all earlier jobs are durable.
+    /// Reports when all earlier work is durable.
     Notify(IOFlushed<Types>),
     /// Closes the file, then drops the sender.
     Close(oneshot::Sender<()>),
@@ -108,18 +108,18 @@ impl Disk {
 
     /// Commits whatever has queued up with one sync, again and again. After one failure nothing
     /// is written or confirmed any more, because later changes build on the lost one.
-    pub fn write_until_closed(self, jobs: Receiver<Job>) {
+    pub fn write_until_closed(self, queue: Receiver<Work>) {
         let mut outcome = Ok(());
         let mut closers = Vec::new();
         while closers.is_empty()
-            && let Ok(first) = jobs.recv()
+            && let Ok(first) = queue.recv()
         {
             let (mut changes, mut waiters) = (Vec::new(), Vec::new());
-            for job in std::iter::once(first).chain(jobs.try_iter()) {
-                match job {
-                    Job::Write(change) => changes.push(change),
-                    Job::Notify(waiter) => waiters.push(waiter),
-                    Job::Close(closer) => closers.push(closer),
+            for work in std::iter::once(first).chain(queue.try_iter()) {
+                match work {
+                    Work::Write(change) => changes.push(change),
+                    Work::Notify(waiter) => waiters.push(waiter),
+                    Work::Close(closer) => closers.push(closer),
                 }
             }
             if outcome.is_ok() && !changes.is_empty() {

@@ -12,7 +12,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::disk::{Change, Contents, Disk, Identity, Job};
+use super::disk::{Change, Contents, Disk, Identity, Work};
 use crate::types::{Entry, LogId, Membership, Types, Vote, entry_weight};
 
 /// A replication message stops growing at this size.
@@ -25,17 +25,17 @@ struct Shared {
     /// Changes are queued under this lock, so a flush covers all that was seen here before it.
     contents: Mutex<Contents>,
     /// Bounded by the leader's backlog limit, and on followers by one message at a time.
-    jobs: mpsc::Sender<Job>,
+    work: mpsc::Sender<Work>,
     election_settled_at: Mutex<Instant>,
 }
 
 impl LogStore {
     pub(super) fn start(disk: Disk, contents: Contents) -> io::Result<Self> {
-        let (jobs, queue) = mpsc::channel();
+        let (work, queue) = mpsc::channel();
         let writer = std::thread::Builder::new().name("log-writer".into());
         writer.spawn(move || disk.write_until_closed(queue))?;
         let election_settled_at = Mutex::new(Instant::now());
-        Ok(Self(Arc::new(Shared { contents: Mutex::new(contents), jobs, election_settled_at })))
+        Ok(Self(Arc::new(Shared { contents: Mutex::new(contents), work, election_settled_at })))
     }
 
     pub fn identity(&self) -> Option<Identity> {
@@ -47,7 +47,7 @@ impl LogStore {
         let mut contents = self.0.contents.lock();
         let identity = update(contents.identity);
         contents.identity = Some(identity);
-        self.queue(Job::Write(Change::Identity(identity)));
+        self.queue(Work::Write(Change::Identity(identity)));
         identity
     }
 
@@ -77,19 +77,19 @@ impl LogStore {
     /// Waits until every change made so far is durable.
     pub async fn flush(&self) -> io::Result<()> {
         let (done, outcome) = Types::oneshot();
-        self.queue(Job::Notify(IOFlushed::signal(done)));
+        self.queue(Work::Notify(IOFlushed::signal(done)));
         outcome.await.map_err(|_| io::Error::other("the log is closed"))?
     }
 
     /// Releases the file.
     pub async fn close(&self) {
         let (closer, closed) = oneshot::channel();
-        self.queue(Job::Close(closer));
+        self.queue(Work::Close(closer));
         let _ = closed.await;
     }
 
-    fn queue(&self, job: Job) {
-        if let Err(mpsc::SendError(Job::Notify(waiter))) = self.0.jobs.send(job) {
+    fn queue(&self, work: Work) {
+        if let Err(mpsc::SendError(Work::Notify(waiter))) = self.0.work.send(work) {
             waiter.io_completed(Err(io::Error::other("the log is closed")));
         }
     }
@@ -139,7 +139,7 @@ impl RaftLogStorage<Types> for LogStore {
         let began = Instant::now();
         let earlier = {
             let mut contents = self.0.contents.lock();
-            self.queue(Job::Write(Change::Vote(*vote)));
+            self.queue(Work::Write(Change::Vote(*vote)));
             contents.vote.replace(*vote)
         };
         // Only learning who won a term is no promise: if that is lost, the vote cast in the term
@@ -163,15 +163,15 @@ impl RaftLogStorage<Types> for LogStore {
         let batch: Vec<Entry> = entries.into_iter().collect();
         let mut contents = self.0.contents.lock();
         contents.entries.extend(batch.iter().map(|entry| (entry.log_id.index(), entry.clone())));
-        self.queue(Job::Write(Change::Append(batch)));
-        self.queue(Job::Notify(flushed));
+        self.queue(Work::Write(Change::Append(batch)));
+        self.queue(Work::Notify(flushed));
         Ok(())
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         let mut contents = self.0.contents.lock();
         contents.entries.split_off(&last.next_index());
-        self.queue(Job::Write(Change::TruncateFrom(last.next_index())));
+        self.queue(Work::Write(Change::TruncateFrom(last.next_index())));
         Ok(())
     }
 
@@ -179,7 +179,7 @@ impl RaftLogStorage<Types> for LogStore {
         let mut contents = self.0.contents.lock();
         contents.entries = contents.entries.split_off(&(last.index() + 1));
         contents.purged = Some(last);
-        self.queue(Job::Write(Change::Purge(last)));
+        self.queue(Work::Write(Change::Purge(last)));
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Failover, restarts and compaction, with intact disks.
 
 use super::cluster::Cluster;
-use crate::{Compaction, MAX_COMMAND_BYTES, ProposeError, Role};
+use crate::{COMMAND_BYTES_MAX, Compaction, ProposeError, Role};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn commands_survive_a_restart_of_every_member() {
@@ -75,7 +75,7 @@ async fn a_leader_that_regains_its_quorum_starts_a_new_term_and_leaves_no_gap() 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_refused_command_ends_its_term() {
     let cluster = Cluster::running(1).await;
-    let (term, _) = cluster.propose(0, MAX_COMMAND_BYTES).unwrap();
+    let (term, _) = cluster.propose(0, COMMAND_BYTES_MAX).unwrap();
     assert_eq!(cluster.log(0).propose(term, vec![]), Err(ProposeError::NotLeading));
     assert!(cluster.commit(1, 0).await.0 > term);
 }

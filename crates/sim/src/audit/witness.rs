@@ -83,7 +83,7 @@ fn hash_inputs(task: &Task<'_>) -> u64 {
     (partition, iteration, launch, params).hash(&mut hasher);
     let buffers = task.reads.iter().map(|buffer| &**buffer).chain(task.writes.iter());
     for (&field, buffer) in launch.reads.iter().chain(&launch.writes).zip(buffers) {
-        schema.export(field, *partition, buffer).hash(&mut hasher);
+        schema.piece(field, *partition, buffer).hash(&mut hasher);
     }
     for halo in task.halos.iter().flatten() {
         (halo.key(), &halo.data[..]).hash(&mut hasher);

@@ -108,7 +108,7 @@ impl Run {
                 ));
                 bytes = 0;
             }
-            part.push((id, self.context.schema.export(field, id, &stored)));
+            part.push((id, self.context.schema.piece(field, id, &stored)));
             bytes += stored.len();
         }
         self.tell(FromWorker::Fetched(self.seat(), position, part, true));

@@ -110,7 +110,7 @@ impl Run {
             Work::Upload(field, pieces) => {
                 if let Ok(index) = pieces.binary_search_by_key(&id, |&(partition, _)| partition) {
                     self.burden.remove(partition.load());
-                    partition.set_field(*field, schema.import(*field, id, &pieces[index].1));
+                    partition.set_field(*field, schema.stored(*field, id, &pieces[index].1));
                     self.burden.add(partition.load());
                 }
             }
