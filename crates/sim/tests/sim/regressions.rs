@@ -3,6 +3,7 @@
 
 use stencil_checkpoint::pack;
 use stencil_protocol::client::{Moves, Request};
+use stencil_sim::Entry;
 
 use crate::*;
 
@@ -141,4 +142,31 @@ fn a_worker_that_was_leaving_takes_over_from_the_last_that_was_staying() {
     world.request(|key| Request::Drain(key, leaving.machine_name(), true));
     wait_for_event(&mut world, |kind| matches!(kind, EventKind::Patched { .. }));
     assert_eq!(conclude(world)["a job finishes"], 1);
+}
+
+/// Seed 631583.
+#[test]
+fn a_job_whose_copies_are_destroyed_names_more_than_a_machine_that_never_had_one() {
+    let mut world = cluster(0, 4);
+    world.add_job(JobSpec { workers: Some(1), ..spec(NAME) }, ring(2, 50_000), false);
+    let worker = wait_for_task(&mut world, 0);
+    wait_for_event(&mut world, is_saved);
+    let (_, meant) = world.holders(JOB).pop_first().expect("it has a pack");
+    let absent = meant.into_iter().find(|&host| host != world.host_of(worker)).unwrap();
+    // It is to hold a copy of the next one too, but a repair has to stand in for it.
+    wait(&mut world, |moment| matches!(moment, Moment::Committed(Entry::Checkpoint)).then_some(()));
+    world.scrap(absent);
+    wait_for_event(&mut world, is_saved);
+    world.kill(worker);
+    let (pack, holders) = world.holders(JOB).pop_first().expect("it has a pack");
+    holders.iter().for_each(|&host| world.corrupt(host, &pack::file_name(pack)));
+
+    let waiting = wait_for_event(&mut world, |kind| matches!(kind, EventKind::Waiting { .. }));
+    let EventKind::Waiting { machines } = waiting.kind else { unreachable!() };
+    assert!(
+        machines.contains(&absent.machine_name()),
+        "it was not meant to hold one: {machines:?}"
+    );
+    assert!(holders.iter().all(|host| machines.contains(&host.machine_name())), "{machines:?}");
+    assert_eq!(conclude(world)["a job waits for good, since every copy was destroyed"], 1);
 }
