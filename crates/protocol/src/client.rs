@@ -237,6 +237,8 @@ pub enum FromDriver {
     Fail(String),
     /// Answer with [`ToDriver::Traffic`].
     Count,
+    /// This many more parts of a fetch have come, not counting its last. That makes room for others.
+    Taken(u32),
 }
 
 /// To a job's driver.

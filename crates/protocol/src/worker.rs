@@ -38,6 +38,8 @@ pub enum ToWorker {
     Trace(JobId, u64, Window, u32),
     /// Take part in local recovery.
     Mend(Seat, Mend),
+    /// Send the part that was offered of the fetch at this position.
+    Pull(Seat, Position),
 }
 
 /// What a worker needs before its first grant.
@@ -106,7 +108,7 @@ pub enum Order {
     Instantiate(Instance),
     /// Overwrite a field in these of the worker's partitions.
     Upload(FieldId, Pieces),
-    /// Answer with [`FromWorker::Fetched`], for these partitions (ascending) or else for all.
+    /// Answer with [`FromWorker::Offer`], for these partitions (ascending) or else for all.
     Fetch(FieldId, Option<Vec<PartitionId>>),
     /// Change the share.
     Patch(Box<Patch>),
@@ -173,7 +175,7 @@ pub enum FromWorker {
     /// How far it has come.
     Report(Report),
     /// Part of the answer to the fetch at this position, and whether it is the last part. Sent
-    /// once: if it is lost, fetch again.
+    /// once: if it is lost, fetch again. Only an empty part is sent without being pulled.
     Fetched(Seat, Position, Pieces, bool),
     /// Something is wrong. Sent again in each new session, while the seat lasts.
     Trouble(Seat, Trouble),
@@ -185,6 +187,8 @@ pub enum FromWorker {
     Traced(u64, Box<Trace>),
     /// How its part in a local recovery went.
     Mended(Seat, Mended),
+    /// The next part of the fetch at this position has this many bytes, and waits to be pulled.
+    Offer(Seat, Position, u64),
 }
 
 /// Who a worker is, and where it stands.

@@ -155,7 +155,9 @@ impl Link {
             progress.cores = session.cores();
             progress.ended |= session.end().is_some();
         });
-        if session.unsent() > 0 {
+        if session.owes_receipt() {
+            self.send_now();
+        } else if session.unsent() > 0 {
             self.send_soon();
         }
         drop(session);

@@ -16,6 +16,8 @@ pub(super) struct Fetcher {
     /// Issued only when another statement follows, so a job's final results never enter the log.
     record: Option<Statement>,
     recorded_bytes: usize,
+    /// How many parts have come that the leader has not heard of.
+    taken: u32,
 }
 
 #[derive(Debug)]
@@ -40,13 +42,21 @@ impl Fetcher {
 
     /// Makes the fetch due to be asked again.
     pub fn restart(&mut self) {
+        self.taken = 0;
         if let Some(waiting) = &mut self.waiting {
             waiting.is_sent = false;
             waiting.parts.clear();
         }
     }
 
+    pub fn owes_receipt(&self) -> bool {
+        self.taken > 0
+    }
+
     pub fn poll(&mut self) -> Option<FromDriver> {
+        if self.owes_receipt() {
+            return Some(FromDriver::Taken(std::mem::take(&mut self.taken)));
+        }
         let waiting = self.waiting.as_mut().filter(|waiting| !waiting.is_sent)?;
         waiting.is_sent = true;
         Some(FromDriver::Fetch(waiting.at, waiting.field, waiting.partitions.clone()))
@@ -57,6 +67,7 @@ impl Fetcher {
             return;
         };
         waiting.parts.extend(pieces);
+        self.taken = if is_last { 0 } else { self.taken + 1 };
         if let Some(Waiting { field, parts, .. }) = self.waiting.take_if(|_| is_last) {
             let answer: Pieces = parts.into_iter().collect();
             self.record = Some(self.record_of(field, &answer));

@@ -107,6 +107,11 @@ impl Session {
         if self.stream.unsent() == 0 { self.fetcher.poll() } else { None }
     }
 
+    /// Whether the leader should hear at once that parts of a fetch have come.
+    pub fn owes_receipt(&self) -> bool {
+        self.fetcher.owes_receipt()
+    }
+
     /// Whether the driver may issue or fetch: it is not too far ahead, nor waiting for a fetch.
     pub fn has_room(&self) -> bool {
         self.has_room_for(1)

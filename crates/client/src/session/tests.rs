@@ -112,6 +112,7 @@ fn a_fetch_is_assembled_and_recorded_unless_the_finish_follows() {
         session.on_message(ToDriver::Fetched(at, vec![piece(2, "c"), piece(0, "a")], false));
         session.on_message(ToDriver::Fetched(StatementId(0), vec![piece(7, "stale")], true));
         assert!(session.fetched().is_none() && !session.has_room());
+        assert_eq!(sent(&mut session), [FromDriver::Taken(1)]);
         session.on_message(ToDriver::Fetched(at, vec![piece(1, "b"), piece(2, "c")], true));
         let answer = vec![piece(0, "a"), piece(1, "b"), piece(2, "c")];
         assert_eq!(session.fetched(), Some(answer.clone()));

@@ -120,6 +120,7 @@ impl Conductor {
         self.keep_ledger(scene);
         self.log_statements(scene);
         self.serve_fetch(scene);
+        self.pull_parts(scene);
         self.report_progress(scene);
     }
 

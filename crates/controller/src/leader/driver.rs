@@ -205,6 +205,7 @@ impl Conductor {
             FromDriver::Fetch(after, field, partitions) => {
                 session.fetch = Some(Fetching::new(Fetch { after, field, partitions }));
             }
+            FromDriver::Taken(parts) => session.fetch.iter_mut().for_each(|f| f.on_taken(parts)),
             FromDriver::Fail(why) => {
                 self.log_statements(scene);
                 let failure = Failure::Driver(super::limits::shorten(why));

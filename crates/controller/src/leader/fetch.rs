@@ -1,9 +1,12 @@
-//! Gets a field from the workers to the driver.
+//! Gets a field from the workers to the driver, no faster than the driver takes it.
+//!
+//! Workers offer parts, and keep them until they are pulled (`journal/fetches.md`).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stencil_model::{Pieces, StatementId};
 use stencil_protocol::client::{Refusal, ToDriver};
+use stencil_protocol::worker::ToWorker;
 use stencil_protocol::{MemberId, Position};
 
 use super::{Conductor, Output, Scene};
@@ -12,23 +15,59 @@ use crate::state::{AttemptOp, Fetch};
 
 /// Small enough that heartbeats get through between parts.
 const PART_BYTES: usize = 4 << 20;
+/// The most that may be pulled and not yet taken by the driver. A larger part travels alone.
+const WINDOW_BYTES: u64 = 32 << 20;
 
 /// A fetch that is not answered yet.
 pub(super) struct Fetching {
     fetch: Fetch,
     stage: Stage,
+    /// The sizes of the parts that were sent on to the driver, and that it has yet to take.
+    untaken: VecDeque<u64>,
 }
 
 enum Stage {
     Wanted,
     Proposed,
-    /// It has this position, and these members have yet to answer.
-    Ordered(Position, BTreeSet<MemberId>),
+    Ordered(Gathering),
+}
+
+#[derive(Default)]
+struct Gathering {
+    position: Position,
+    /// The members that have yet to send their last part.
+    owing: BTreeSet<MemberId>,
+    /// The size of each part that waits to be pulled.
+    offered: BTreeMap<MemberId, u64>,
+    /// And of each that is on its way.
+    pulled: BTreeMap<MemberId, u64>,
 }
 
 impl Fetching {
     pub fn new(fetch: Fetch) -> Self {
-        Self { fetch, stage: Stage::Wanted }
+        Self { fetch, stage: Stage::Wanted, untaken: VecDeque::new() }
+    }
+
+    pub fn on_taken(&mut self, parts: u32) {
+        self.untaken.drain(..self.untaken.len().min(parts as usize));
+    }
+
+    /// The offers that there is room for, which count as pulled from now on.
+    fn accept_offers(&mut self) -> Vec<(MemberId, Position)> {
+        let Stage::Ordered(Gathering { position, offered, pulled, .. }) = &mut self.stage else {
+            return Vec::new();
+        };
+        let mut held: u64 = pulled.values().chain(&self.untaken).sum();
+        let mut accepted = Vec::new();
+        while let Some(offer) = offered.first_entry()
+            && (held == 0 || held + offer.get() <= WINDOW_BYTES)
+        {
+            let (member, bytes) = offer.remove_entry();
+            held += bytes;
+            pulled.insert(member, bytes);
+            accepted.push((member, *position));
+        }
+        accepted
     }
 }
 
@@ -36,10 +75,10 @@ impl Conductor {
     pub fn serve_fetch(&mut self, scene: &mut Scene) {
         let (job, history) = (scene.job, &scene.job.history);
         let (Some(session), Some(driver)) = (&mut self.driver, job.driver) else { return };
-        let Some(Fetching { fetch, stage }) = &mut session.fetch else { return };
+        let Some(Fetching { fetch, stage, .. }) = &mut session.fetch else { return };
         let refusal = match stage {
             // As in the reference run, a failure before the fetch comes first.
-            Stage::Ordered(_, owing)
+            Stage::Ordered(Gathering { owing, .. })
                 if owing.is_empty() && job.committed.statement >= fetch.after =>
             {
                 scene
@@ -74,12 +113,27 @@ impl Conductor {
         self.dismiss_driver(scene, ToDriver::Refused(Refusal::Invalid(refusal)));
     }
 
-    pub fn on_fetching(&mut self, fetch: &Fetch, position: Position, members: BTreeSet<MemberId>) {
+    pub fn pull_parts(&mut self, scene: &mut Scene) {
+        for (member, position) in self.fetching().map(Fetching::accept_offers).unwrap_or_default() {
+            self.tell_member(scene, member, ToWorker::Pull(scene.job.seat(member), position));
+        }
+    }
+
+    /// An earlier session may have had the same fetch ordered. Workers keep only the latest.
+    pub fn on_fetching(&mut self, fetch: &Fetch, position: Position, owing: BTreeSet<MemberId>) {
         if let Some(fetching) = self.fetching()
             && fetching.fetch == *fetch
-            && matches!(fetching.stage, Stage::Proposed)
+            && !matches!(fetching.stage, Stage::Wanted)
         {
-            fetching.stage = Stage::Ordered(position, members);
+            fetching.stage = Stage::Ordered(Gathering { position, owing, ..Gathering::default() });
+        }
+    }
+
+    pub fn on_offer(&mut self, member: MemberId, position: Position, bytes: u64) {
+        if let Some(Fetching { stage: Stage::Ordered(gathering), .. }) = self.fetching()
+            && gathering.position == position
+        {
+            gathering.offered.insert(member, bytes);
         }
     }
 
@@ -92,13 +146,16 @@ impl Conductor {
         last: bool,
     ) {
         let Some(session) = &mut self.driver else { return };
-        if let Some(Fetching { fetch, stage: Stage::Ordered(at, owing) }) = &mut session.fetch
-            && *at == position
+        if let Some(Fetching { fetch, stage: Stage::Ordered(gathering), untaken }) =
+            &mut session.fetch
+            && gathering.position == position
         {
+            gathering.pulled.remove(&member);
             if last {
-                owing.remove(&member);
+                gathering.owing.remove(&member);
             }
             if !pieces.is_empty() {
+                untaken.push_back(pieces.iter().map(|piece| piece.1.len() as u64).sum());
                 scene.out.tell_driver(session.conn, ToDriver::Fetched(fetch.after, pieces, false));
             }
         }
@@ -109,10 +166,10 @@ impl Conductor {
         self.fetching().into_iter().for_each(|fetching| fetching.stage = Stage::Wanted);
     }
 
-    /// Orders the fetch again if this member's answer may have been lost with its session.
+    /// Orders the fetch again if this member's answer may have been lost with its session or seat.
     pub fn refetch_from(&mut self, member: MemberId) {
         let stage = self.fetching().map(|fetching| &fetching.stage);
-        if matches!(stage, Some(Stage::Ordered(_, owing)) if owing.contains(&member)) {
+        if matches!(stage, Some(Stage::Ordered(gathering)) if gathering.owing.contains(&member)) {
             self.refetch();
         }
     }

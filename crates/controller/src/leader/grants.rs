@@ -97,6 +97,7 @@ impl Conductor {
         {
             seats.absent.remove(&seat.member);
             seats.state_bytes = seats.state_bytes.wrapping_sub(view.state_bytes);
+            self.refetch_from(seat.member);
         }
     }
 

@@ -25,6 +25,7 @@ impl Leader {
             }
             FromWorker::Report(report) => report.seat,
             FromWorker::Fetched(seat, ..)
+            | FromWorker::Offer(seat, ..)
             | FromWorker::Trouble(seat, _)
             | FromWorker::Loads(seat, _)
             | FromWorker::Mended(seat, _)
@@ -45,6 +46,9 @@ impl Leader {
                 }
                 FromWorker::Fetched(_, position, pieces, last) => {
                     job.on_fetched(scene, seat.member, position, pieces, last);
+                }
+                FromWorker::Offer(_, position, bytes) => {
+                    job.on_offer(seat.member, position, bytes.min(MEASURE_MAX));
                 }
                 FromWorker::Trouble(_, trouble) => job.on_trouble(scene, seat.member, trouble),
                 FromWorker::Loads(_, loads) => {

@@ -11,7 +11,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use super::turn::Input;
 use crate::ConnId;
 
-/// A peer that is this far behind is cut off. A fetched field may be in a driver's all at once.
+/// A peer that is this far behind is cut off. The leader's windows keep honest ones far below it.
 const BACKLOG_BYTES_MAX: usize = 4 << 30;
 /// Twice the jobs that may be live. Any more could use up the files that workers need.
 const CLIENTS_MAX: usize = 8192;

@@ -121,6 +121,7 @@ impl Engine {
                 self.in_seat(seat, |run| run.tell_loads(most as usize))
             }
             ToWorker::Explain(seat) => self.in_seat(seat, Run::tell_waits),
+            ToWorker::Pull(seat, position) => self.in_seat(seat, |run| run.on_pull(position)),
             ToWorker::Mend(seat, mend) => self.on_mend(seat, mend),
         }
     }

@@ -137,9 +137,16 @@ impl Crew {
         self.grant(vec![Order::Fetch(FIELD, None)]);
         self.settle();
         let mut pieces = Pieces::new();
-        for message in self.workers.iter_mut().flat_map(|worker| worker.told.drain(..)) {
-            if let FromWorker::Fetched(_, _, part, _) = message {
-                pieces.extend(part);
+        for worker in &mut self.workers {
+            while let Some(message) = worker.told.pop() {
+                match message {
+                    FromWorker::Fetched(_, _, part, _) => pieces.extend(part),
+                    FromWorker::Offer(seat, position, _) => {
+                        worker.engine.on_leader(ToWorker::Pull(seat, position));
+                        worker.work();
+                    }
+                    _ => {}
+                }
             }
         }
         pieces.sort();

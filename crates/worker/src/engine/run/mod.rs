@@ -4,6 +4,7 @@
 //! [`tasks`] gives them; steps that all have passed are [retired](retire), which makes the reports.
 
 mod explain;
+mod fetch;
 mod moves;
 mod ready;
 mod reduce;
@@ -24,6 +25,7 @@ use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, Grant, Join, Trouble};
 use stencil_protocol::{MemberId, PackId, Position, Seat, Tick};
 
+use self::fetch::Answer;
 use self::ready::ReadyQueue;
 use self::reduce::Reduction;
 use self::retire::Watermark;
@@ -53,6 +55,7 @@ pub struct Run {
     pool: Pool,
     burden: Burden,
     watermark: Watermark,
+    answer: Option<Answer>,
     /// `None` until the checkpoint has been read; then what partitions have not yet claimed of it.
     restored: Option<BTreeMap<PartitionId, Vec<(FieldId, Buffer)>>>,
     /// If the job recovers locally, and this is no guest.
@@ -94,6 +97,7 @@ impl Run {
             pool: Pool::default(),
             burden: Burden::new(cores),
             watermark: Watermark::new(position),
+            answer: None,
             restored: (!restores).then(BTreeMap::new),
             sent: log_bytes_max.map(|bytes| SentLog::new(bytes as usize)),
             heirs: BTreeSet::new(),

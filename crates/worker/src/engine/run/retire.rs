@@ -9,10 +9,7 @@ use stencil_protocol::worker::{FromWorker, Report};
 
 use super::Run;
 use crate::engine::Action;
-use crate::engine::tape::{Cursor, Fetch, Mark, TapeStep, Work};
-
-/// Fetched data goes to the leader in messages of about this size.
-const FETCH_PART_BYTES: usize = 8 << 20;
+use crate::engine::tape::{Cursor, Mark, TapeStep, Work};
 
 /// What the worker reports.
 pub struct Watermark {
@@ -93,24 +90,5 @@ impl Run {
             ungranted_us: 0,
             state_bytes,
         }));
-    }
-
-    fn answer_fetch(&mut self, position: Position, Fetch { field, mut found, .. }: Fetch) {
-        found.sort_unstable_by_key(|&(id, _)| id);
-        let (mut part, mut bytes) = (Vec::new(), 0);
-        for (id, stored) in found {
-            if bytes >= FETCH_PART_BYTES {
-                self.tell(FromWorker::Fetched(
-                    self.seat(),
-                    position,
-                    std::mem::take(&mut part),
-                    false,
-                ));
-                bytes = 0;
-            }
-            part.push((id, self.context.schema.piece(field, id, &stored)));
-            bytes += stored.len();
-        }
-        self.tell(FromWorker::Fetched(self.seat(), position, part, true));
     }
 }
