@@ -79,6 +79,8 @@ pub enum JobFact {
     Ended(Outcome),
     /// The test cancelled the job, or tried to.
     Cancelled,
+    /// The test lost messages without breaking their connection, which no fault does.
+    Sabotaged,
     /// Instrumented kernels checked the inputs of this many tasks, and these were wrong.
     Inputs { checked: u64, wrong: Vec<String> },
     /// A task of this attempt ran in this iteration. Only each attempt's earliest matters.

@@ -3,11 +3,12 @@
 
 mod support;
 
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use libtest_mimic::{Arguments, Trial};
-use rustix::process::Signal;
+use rustix::process::{Signal, getpid, kill_process};
 use stencil_cli::{Program, Registry, Shape, TemporaryCluster};
 use stencil_client::{Cluster, Error, Job, Launch, job_spec};
 use stencil_model::{Dtype, Failure, Grid, Task};
@@ -15,7 +16,15 @@ use support::*;
 
 const AS_STENCIL: &str = "as-stencil";
 
-const DEATHS: [(&str, fn(), &str); 4] = [
+/// The same, inside the control group that the next argument names.
+const CONFINED: &str = "confined";
+const MEMORY_LIMIT: usize = 512 << 20;
+
+const DEATHS: [(&str, fn(), &str); 8] = [
+    ("kill", || kill_self(Signal::KILL), "it sent itself signal 9"),
+    ("raise", raise, "it sent itself signal 9"),
+    ("terminate", || kill_self(Signal::TERM), "it sent itself signal 15"),
+    ("kill_from_a_thread", kill_from_a_thread, "it sent itself signal 9"),
     ("segfault", segfault, "segmentation fault"),
     ("abort", || std::process::abort(), "aborted"),
     ("exit", || std::process::exit(0), "exit code 0"),
@@ -25,6 +34,13 @@ const DEATHS: [(&str, fn(), &str); 4] = [
 fn main() -> ExitCode {
     if std::env::args().nth(1).as_deref() == Some(AS_STENCIL) {
         return stencil_cli::main_as(this_program(), std::env::args_os().skip(1), kernels()).into();
+    }
+    if let [_, mode, group, ..] = &std::env::args().collect::<Vec<_>>()[..]
+        && mode == CONFINED
+    {
+        std::fs::write(Path::new(group).join("cgroup.procs"), "0").unwrap();
+        let args = std::env::args_os().skip(2);
+        return stencil_cli::main_as(confined(Path::new(group)), args, kernels()).into();
     }
     let trial = |name: String, test: Box<dyn FnOnce() + Send>| {
         Trial::test(name, || {
@@ -37,6 +53,7 @@ fn main() -> ExitCode {
     });
     let others = [
         trial("kills_from_outside_blame_no_kernel".into(), Box::new(kills_blame_no_kernel)),
+        trial("running_out_of_memory_fails_the_job_by_name".into(), Box::new(hogs_are_named)),
         trial("what_a_kernel_prints_is_kept".into(), Box::new(printing_is_kept)),
     ];
     libtest_mimic::run(&Arguments::from_args(), named.into_iter().chain(others).collect())
@@ -47,6 +64,22 @@ fn main() -> ExitCode {
 fn segfault() {
     // SAFETY: none. Crashing is the point.
     unsafe { std::ptr::without_provenance_mut::<u64>(8).write_volatile(1) };
+}
+
+fn kill_self(signal: Signal) {
+    kill_process(getpid(), signal).unwrap();
+}
+
+#[allow(unsafe_code)]
+fn raise() {
+    // SAFETY: it takes no pointers.
+    unsafe { libc::raise(libc::SIGKILL) };
+}
+
+fn kill_from_a_thread() {
+    // Every running task is suspected, so this lets the others get out of the way.
+    std::thread::sleep(Duration::from_secs(2));
+    std::thread::spawn(|| kill_self(Signal::KILL)).join().unwrap();
 }
 
 fn recurse(depth: u64) {
@@ -65,6 +98,19 @@ fn kernels() -> Registry {
             std::thread::sleep(Duration::from_millis(5));
             if task.partition.0 == 5 && task.iteration.0 == 3 {
                 die();
+            }
+            Ok(())
+        });
+    }
+    for (name, stalls) in [("hog", false), ("hog_in_company", true)] {
+        kernels.add(name, move |task: &mut Task<'_>| {
+            match (task.partition.0, task.iteration.0) {
+                (4, 3) if stalls => std::thread::sleep(Duration::from_secs(1000)),
+                (5, 3) => {
+                    std::thread::sleep(Duration::from_secs(1));
+                    std::hint::black_box(vec![1_u8; 2 * MEMORY_LIMIT]);
+                }
+                _ => {}
             }
             Ok(())
         });
@@ -113,6 +159,60 @@ fn is_named(kernel: &str, expected_how: &str) {
 
     let next = "bench ring --grid 4x4 --steps 20 --task-us 10";
     assert_eq!(lab.start(next).digest(), reference(next));
+}
+
+fn confined(group: &Path) -> Program {
+    Program::new([std::env::current_exe().unwrap(), CONFINED.into(), group.into()])
+}
+
+/// A control group with little memory, inside this process's own.
+struct MemoryGroup(PathBuf);
+
+impl MemoryGroup {
+    fn new() -> std::io::Result<Self> {
+        let groups = std::fs::read_to_string("/proc/self/cgroup")?;
+        let own = |kind: &str| groups.lines().find_map(|line| Some(line.split_once(kind)?.1));
+        let (parent, limit) = match own(":memory:") {
+            Some(own) => (format!("/sys/fs/cgroup/memory{own}"), "memory.limit_in_bytes"),
+            None => (format!("/sys/fs/cgroup{}", own("0::").unwrap_or_default()), "memory.max"),
+        };
+        let path = Path::new(&parent).join(format!("stencil-test-{}", std::process::id()));
+        std::fs::create_dir(&path)?;
+        let group = Self(path);
+        let set = |name: &str, value: usize| {
+            let mut file = std::fs::File::options().write(true).open(group.0.join(name))?;
+            std::io::Write::write_all(&mut file, value.to_string().as_bytes())
+        };
+        set(limit, MEMORY_LIMIT)?;
+        set("memory.swap.max", 0).or_else(|_| set("memory.swappiness", 0))?;
+        Ok(group)
+    }
+}
+
+impl Drop for MemoryGroup {
+    fn drop(&mut self) {
+        eventually("the group is empty", || std::fs::remove_dir(&self.0).is_ok());
+    }
+}
+
+fn hogs_are_named() {
+    let group = match MemoryGroup::new() {
+        Ok(group) => group,
+        Err(error) => return eprintln!("WARNING: skipped, for lack of a control group: {error}"),
+    };
+    let cluster = TemporaryCluster::start(&confined(&group.0), &Shape::new(1, 1, 4)).unwrap();
+    for (kernel, partitions) in [("hog", &[5][..]), ("hog_in_company", &[4, 5])] {
+        let outcome = issue(Lab(cluster.folder()), kernel, 12).and_then(|mut job| job.finish());
+        let (places, how) = match outcome {
+            Err(Error::Failed(Failure::Crashes { place, how, .. })) => (vec![place], how),
+            Err(Error::Failed(Failure::CrashesAmong { places, how, .. })) => (places, how),
+            other => panic!("{other:?}"),
+        };
+        let expected =
+            partitions.iter().map(|p| format!("kernel `{kernel}` in partition {p} at iteration 3"));
+        assert!(places.iter().map(ToString::to_string).eq(expected), "{places:?}");
+        assert_eq!(how, "killed, probably for lack of memory");
+    }
 }
 
 fn await_print(lab: Lab, wanted: &str) {

@@ -23,6 +23,7 @@ pub fn event(kind: &EventKind) -> String {
         EventKind::Exported { folder, .. } => format!("exported to {folder}"),
         EventKind::ExportFailed { reason, .. } => format!("no export: {reason}"),
         EventKind::Imported { folder } => format!("read from {folder}"),
+        EventKind::Hung { reason } => format!("hung: {reason}"),
         EventKind::Finished => "finished".to_owned(),
         EventKind::Failed { reason } => format!("failed: {reason}"),
     }

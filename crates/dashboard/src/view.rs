@@ -91,7 +91,7 @@ fn group(kind: &EventKind) -> &'static str {
         Patched { .. } => "patch",
         Resumed { .. } | Waiting { .. } => "recovery",
         LeaderChanged { .. } => "leader",
-        CheckpointFailed { .. } | ExportFailed { .. } | Failed { .. } => "trouble",
+        CheckpointFailed { .. } | ExportFailed { .. } | Hung { .. } | Failed { .. } => "trouble",
         _ => "job",
     }
 }

@@ -89,4 +89,15 @@ pub enum Failure {
     Driver(String),
     #[error("the job cannot be recovered: {0}")]
     Unrecoverable(String),
+    #[error(
+        "a worker ended {times} times ({how}) while all of these tasks were running, and nothing \
+         tells which is to blame: {}; workers with one core each would tell",
+        .places.iter().map(Place::to_string).collect::<Vec<_>>().join(", ")
+    )]
+    CrashesAmong { places: Vec<Place>, times: u32, how: String },
+    #[error(
+        "the job hung {times} times in iteration {iteration}: {reason}; if the network between \
+         its workers is sound, this is a bug in Stencil"
+    )]
+    Hangs { iteration: Iteration, times: u32, reason: String },
 }

@@ -2,11 +2,11 @@
 
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
-use std::sync::OnceLock;
+use std::sync::{Once, OnceLock};
 
-use libc::c_int;
+use libc::{c_int, c_void, siginfo_t};
 
-use crate::Scoreboard;
+use crate::{Scoreboard, oom, tripwire};
 
 /// The signals that a thread brings on itself.
 const FAULTS: [(c_int, &str); 7] = [
@@ -31,12 +31,24 @@ pub(crate) fn confess_on_death(board: Scoreboard) {
     // only async-signal-safe calls.
     unsafe {
         let mut action: libc::sigaction = std::mem::zeroed();
-        action.sa_sigaction = on_fault as extern "C" fn(c_int) as usize;
-        action.sa_flags = libc::SA_ONSTACK | libc::SA_RESETHAND;
+        action.sa_sigaction = on_fault as *const () as usize;
+        action.sa_flags = libc::SA_ONSTACK | libc::SA_SIGINFO;
         for (signal, _) in FAULTS {
             libc::sigaction(signal, &action, std::ptr::null_mut());
         }
         libc::atexit(confess);
+    }
+}
+
+/// Does the same for fatal signals that the calling thread sends, if this process is a worker.
+pub(crate) fn confess_on_kill() {
+    static WARNING: Once = Once::new();
+    if BOARD.get().is_some()
+        && let Err(error) = tripwire::arm()
+    {
+        WARNING.call_once(
+            || tracing::warn!(%error, "a kernel that kills this worker will go unnamed"),
+        );
     }
 }
 
@@ -47,10 +59,18 @@ extern "C" fn confess() {
 }
 
 #[allow(unsafe_code)]
-extern "C" fn on_fault(signal: c_int) {
+extern "C" fn on_fault(signal: c_int, info: &siginfo_t, _: *mut c_void) {
+    if let Some(wanted) = tripwire::tripped(info) {
+        // A thread with no task of its own was started by a kernel, and nobody knows by which.
+        BOARD.get().filter(|board| !board.confess()).into_iter().for_each(Scoreboard::blame_all);
+        return tripwire::send_anyway(wanted);
+    }
     confess();
-    // SAFETY: `raise` is async-signal-safe. The handler has been reset, so this ends the process.
-    unsafe { libc::raise(signal) };
+    // SAFETY: both calls are async-signal-safe. With the handler reset, this ends the process.
+    unsafe {
+        libc::signal(signal, libc::SIG_DFL);
+        libc::raise(signal);
+    }
 }
 
 /// How a process ended.
@@ -64,19 +84,30 @@ pub(crate) struct Death {
 
 /// Watches one process's life for kills by the system's out-of-memory handler.
 pub(crate) struct Coroner {
+    /// A count from when the process had certainly not been killed.
     oom_kills_before: Option<u64>,
+    /// The count at its last sign of life, which it may have given just before it was killed.
+    oom_kills_latest: Option<u64>,
 }
 
 impl Coroner {
     pub fn new() -> Self {
-        Self { oom_kills_before: oom_kills() }
+        let kills = oom::kills();
+        Self { oom_kills_before: kills, oom_kills_latest: kills }
     }
 
-    pub fn examine(&self, status: ExitStatus) -> Death {
+    /// Notes a sign of life, so that another's kill long before its own is not held against it.
+    pub fn on_alive(&mut self) {
+        self.oom_kills_before = std::mem::replace(&mut self.oom_kills_latest, oom::kills());
+    }
+
+    /// `confessed` says whether one of its tasks took the blame.
+    pub fn examine(&self, status: ExitStatus, confessed: bool) -> Death {
         let fault = FAULTS.iter().find(|(signal, _)| Some(*signal) == status.signal());
         let (how, self_inflicted) = match (status.signal(), fault) {
             (_, Some((_, words))) => ((*words).to_owned(), true),
-            (Some(libc::SIGKILL), _) if oom_kills() > self.oom_kills_before => {
+            (Some(signal), _) if confessed => (format!("it sent itself signal {signal}"), true),
+            (Some(libc::SIGKILL), _) if oom::kills() > self.oom_kills_before => {
                 ("killed, probably for lack of memory".to_owned(), true)
             }
             (Some(signal), _) => (format!("killed by signal {signal}"), false),
@@ -86,22 +117,32 @@ impl Coroner {
     }
 }
 
-/// The machine's count, which includes kills for a control group's limit.
-fn oom_kills() -> Option<u64> {
-    let counters = std::fs::read_to_string("/proc/vmstat").ok()?;
-    counters.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn blames(coroner: &Coroner, signal: c_int) -> bool {
+        coroner.examine(ExitStatus::from_raw(signal), false).self_inflicted
+    }
+
+    fn counted(kills: Option<u64>) -> Coroner {
+        Coroner { oom_kills_before: kills, oom_kills_latest: kills }
+    }
+
     #[test]
     fn a_kill_is_blamed_on_tasks_only_if_memory_ran_out() {
-        let killed = ExitStatus::from_raw(libc::SIGKILL);
-        assert!(!Coroner { oom_kills_before: Some(u64::MAX) }.examine(killed).self_inflicted);
-        assert!(Coroner { oom_kills_before: None }.examine(killed).self_inflicted);
-        assert!(!Coroner::new().examine(ExitStatus::from_raw(libc::SIGTERM)).self_inflicted);
-        assert!(Coroner::new().examine(ExitStatus::from_raw(libc::SIGSEGV)).self_inflicted);
+        assert!(!blames(&counted(Some(u64::MAX)), libc::SIGKILL));
+        assert!(blames(&counted(None), libc::SIGKILL));
+        assert!(!blames(&Coroner::new(), libc::SIGTERM));
+        assert!(blames(&Coroner::new(), libc::SIGSEGV));
+    }
+
+    #[test]
+    fn memory_that_ran_out_two_answers_ago_was_not_this_workers() {
+        let mut coroner = counted(None);
+        coroner.on_alive();
+        assert!(blames(&coroner, libc::SIGKILL));
+        coroner.on_alive();
+        assert!(!blames(&coroner, libc::SIGKILL));
     }
 }

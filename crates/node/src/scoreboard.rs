@@ -35,7 +35,13 @@ pub struct Scoreboard {
     slots: &'static [[AtomicU64; SLOT_WORDS]],
 }
 
-thread_local!(static THIS_THREAD: u64 = thread_id());
+thread_local! {
+    /// First read as a core begins its first task.
+    static THIS_THREAD: u64 = {
+        crate::crash::confess_on_kill();
+        thread_id()
+    };
+}
 
 fn thread_id() -> u64 {
     rustix::thread::gettid().as_raw_pid() as u64
@@ -83,13 +89,20 @@ impl Scoreboard {
         self.slots[core][STATE].store(IDLE, Relaxed);
     }
 
-    /// Blames the calling thread's task, if it has one. Safe in a signal handler.
-    pub(crate) fn confess(&self) {
+    /// Blames the calling thread's task, and says whether it has one. Safe in a signal handler.
+    pub(crate) fn confess(&self) -> bool {
         let thread = thread_id();
-        for slot in self.slots.iter().filter(|slot| slot[THREAD].load(Relaxed) == thread) {
-            let _ = slot[STATE].compare_exchange(RUNNING, GUILTY, Relaxed, Relaxed);
-        }
+        self.slots.iter().filter(|slot| slot[THREAD].load(Relaxed) == thread).any(blame)
     }
+
+    /// Blames every running task. Safe in a signal handler.
+    pub(crate) fn blame_all(&self) {
+        self.slots.iter().for_each(|slot| _ = blame(slot));
+    }
+}
+
+fn blame(slot: &[AtomicU64; SLOT_WORDS]) -> bool {
+    slot[STATE].compare_exchange(RUNNING, GUILTY, Relaxed, Relaxed).is_ok()
 }
 
 /// Makes a blank board.
@@ -99,15 +112,15 @@ pub(crate) fn create(cores: u32) -> io::Result<File> {
     Ok(file)
 }
 
-/// The tasks that confessed, or else all that were running.
-pub(crate) fn suspects(file: &File, cores: u32) -> Vec<(JobId, Place)> {
+/// The tasks that confessed, or else all that were running; and whether they confessed.
+pub(crate) fn suspects(file: &File, cores: u32) -> (Vec<(JobId, Place)>, bool) {
     let mut slots = vec![[[0; 8]; SLOT_WORDS]; cores as usize];
     if file.read_exact_at(slots.as_flattened_mut().as_flattened_mut(), 0).is_err() {
-        return Vec::new();
+        return (Vec::new(), false);
     }
     let in_state = |state: u64| slots.iter().filter(move |slot| slot[STATE] == state.to_le_bytes());
-    let state = if in_state(GUILTY).next().is_some() { GUILTY } else { RUNNING };
-    in_state(state).map(task).collect()
+    let confessed = in_state(GUILTY).next().is_some();
+    (in_state(if confessed { GUILTY } else { RUNNING }).map(task).collect(), confessed)
 }
 
 fn task(slot: &[[u8; 8]; SLOT_WORDS]) -> (JobId, Place) {
@@ -131,7 +144,8 @@ mod tests {
         let board = Scoreboard::map(&file).unwrap();
         let begin =
             move |core, name| board.begin(core, JobId(7), name, PartitionId(5), Iteration(9));
-        let names = || suspects(&file, 3).into_iter().map(|(_, at)| at.kernel).collect::<Vec<_>>();
+        let names =
+            || suspects(&file, 3).0.into_iter().map(|(_, at)| at.kernel).collect::<Vec<_>>();
         begin(0, "a name that is longer than its successor");
         board.end(0);
         assert_eq!(names(), [""; 0]);
@@ -141,7 +155,7 @@ mod tests {
         assert_eq!(names(), ["advect_tracers", "bystander"]);
 
         board.confess();
-        let [(job, place)] = &suspects(&file, 3)[..] else { panic!("{:?}", names()) };
+        let [(job, place)] = &suspects(&file, 3).0[..] else { panic!("{:?}", names()) };
         assert_eq!(*job, JobId(7));
         assert_eq!(place.to_string(), "kernel `advect_tracers` in partition 5 at iteration 9");
     }
@@ -152,6 +166,6 @@ mod tests {
         let board = Scoreboard::map(&file).unwrap();
         board.begin(0, JobId(1), &"é".repeat(500), PartitionId(0), Iteration(0));
         board.slots[0][NAME_BYTES].store(u64::MAX, Relaxed);
-        assert_eq!(suspects(&file, 1)[0].1.kernel.len(), NAME_BYTES_MAX);
+        assert_eq!(suspects(&file, 1).0[0].1.kernel.len(), NAME_BYTES_MAX);
     }
 }

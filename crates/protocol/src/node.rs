@@ -85,7 +85,7 @@ pub struct WorkerEnd {
     /// The signal or exit code, in words.
     pub how: String,
     /// The tasks that may have caused it: the one that raised the signal if that is known, else all
-    /// that were running. None if the node or anyone else killed it.
+    /// that were running. None if the node or an operator killed it.
     pub suspects: Vec<(JobId, Place)>,
 }
 

@@ -181,6 +181,8 @@ pub enum EventKind {
     Finished,
     /// The job failed or was cancelled.
     Failed { reason: String },
+    /// Every worker is alive and waits for something that is not coming. A rollback follows.
+    Hung { reason: String },
 }
 
 /// Lines that a job's kernels or submitted driver printed.

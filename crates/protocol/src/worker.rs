@@ -40,6 +40,8 @@ pub enum ToWorker {
     Mend(Seat, Mend),
     /// Send the part that was offered of the fetch at this position.
     Pull(Seat, Position),
+    /// Answer with [`FromWorker::Pulse`], even without this seat.
+    Probe(Seat),
 }
 
 /// What a worker needs before its first grant.
@@ -189,6 +191,21 @@ pub enum FromWorker {
     Mended(Seat, Mended),
     /// The next part of the fetch at this position has this many bytes, and waits to be pulled.
     Offer(Seat, Position, u64),
+    /// Whether it is getting anywhere.
+    Pulse(Seat, Box<Pulse>),
+}
+
+/// A worker that is not busy, and whose pulse stays the same, has done nothing in between.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// Whether a task is running or ready, or a checkpoint is being read.
+    pub is_busy: bool,
+    /// How many tasks it has finished and frames it has been sent.
+    pub deeds: u64,
+    /// What its links have yet to send.
+    pub unsent_bytes: u64,
+    /// What it waits for, furthest back. `None` if it lacks the seat.
+    pub wait: Option<Wait>,
 }
 
 /// Who a worker is, and where it stands.

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::fmt::Arguments;
 
 use stencil_checker::{Fact, History};
-use stencil_model::id_type;
+use stencil_model::{Iteration, id_type};
+use stencil_protocol::Attempt;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::audit::Audit;
@@ -98,6 +99,8 @@ pub struct World {
     pub(crate) fingerprint: u64,
     /// Whether messages and tasks may be held up, lost or repeated at random.
     pub(crate) is_stormy: bool,
+    /// What tasks of this iteration send is lost, in attempts before this one.
+    pub(crate) sabotage: Option<(Iteration, Attempt)>,
     /// The live ones.
     pub(crate) processes: BTreeMap<Pid, Process>,
     pub(crate) network: Network,
@@ -128,6 +131,7 @@ impl World {
             complaints: Vec::new(),
             fingerprint: 0,
             is_stormy: false,
+            sabotage: None,
             processes: BTreeMap::new(),
             network: Network::default(),
             log: Log::default(),

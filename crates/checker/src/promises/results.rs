@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use stencil_protocol::client::Outcome;
+use stencil_protocol::status::{Event, EventKind};
 
 use crate::{JobFact, Promise::Results, Verdict};
 
 pub(super) fn check(job: &str, facts: &[&JobFact], verdict: &mut Verdict) {
+    check_hangs(job, facts, verdict);
     let reference = facts.iter().find_map(|fact| match fact {
         JobFact::Reference(answers) => Some(answers),
         _ => None,
@@ -51,4 +53,14 @@ pub(super) fn check(job: &str, facts: &[&JobFact], verdict: &mut Verdict) {
     // Whether it may wait is for promise 2 to say.
     let settled = facts.iter().any(|fact| matches!(fact, JobFact::Ended(_) | JobFact::Waiting(_)));
     verdict.require(Results, settled, || format!("`{job}` never ended, and did not say why"));
+}
+
+/// The rollback that ends a hang gives the right answer, and so would hide the bug behind it.
+fn check_hangs(job: &str, facts: &[&JobFact], verdict: &mut Verdict) {
+    let sabotaged = facts.iter().any(|fact| matches!(fact, JobFact::Sabotaged));
+    for fact in facts {
+        if let JobFact::Event { event: Event { kind: EventKind::Hung { reason }, .. }, .. } = fact {
+            verdict.require(Results, sabotaged, || format!("`{job}` hung: {reason}"));
+        }
+    }
 }

@@ -68,6 +68,7 @@ impl InstantWorker {
             ToWorker::NotLeader(_)
             | ToWorker::Measure(..)
             | ToWorker::Mend(..)
+            | ToWorker::Probe(_)
             | ToWorker::Pull(..)
             | ToWorker::Trace(..) => {}
         }

@@ -20,6 +20,7 @@ use super::replay::Mending;
 use super::roster::Roster;
 use super::staffing::Staffing;
 use super::survey::Gauge;
+use super::watchdog::Watchdog;
 use super::{Output, Proposal};
 use crate::State;
 use crate::state::Job;
@@ -71,6 +72,7 @@ pub(super) struct View {
     pub pacer: Pacer,
     pub exposure: Exposure,
     pub alarm: Alarm,
+    pub watchdog: Watchdog,
     pub mending: Mending,
     pub balancer: Balancer,
 }
@@ -129,6 +131,7 @@ impl Conductor {
         self.host_driver(scene);
         if self.view.attempt.is_some() {
             self.review_checkpoints(scene);
+            self.watch_for_hang(scene);
             self.recover(scene);
             self.balance(scene);
         }

@@ -145,6 +145,7 @@ impl Conductor {
         pieces: Pieces,
         last: bool,
     ) {
+        self.view.watchdog = Default::default();
         let Some(session) = &mut self.driver else { return };
         if let Some(Fetching { fetch, stage: Stage::Ordered(gathering), untaken }) =
             &mut session.fetch
@@ -172,6 +173,13 @@ impl Conductor {
         if matches!(stage, Some(Stage::Ordered(gathering)) if gathering.owing.contains(&member)) {
             self.refetch();
         }
+    }
+
+    /// The position of a fetch that waits for members, and not for the driver.
+    pub fn awaited_fetch(&self) -> Option<Position> {
+        let Fetching { stage, untaken, .. } = self.driver.as_ref()?.fetch.as_ref()?;
+        let Stage::Ordered(Gathering { position, owing, .. }) = stage else { return None };
+        (untaken.is_empty() && !owing.is_empty()).then_some(*position)
     }
 
     fn fetching(&mut self) -> Option<&mut Fetching> {

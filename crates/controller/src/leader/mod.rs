@@ -30,6 +30,7 @@ mod staffing;
 mod status;
 mod survey;
 mod traces;
+mod watchdog;
 mod why;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

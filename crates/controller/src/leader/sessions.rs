@@ -26,6 +26,7 @@ impl Leader {
             FromWorker::Report(report) => report.seat,
             FromWorker::Fetched(seat, ..)
             | FromWorker::Offer(seat, ..)
+            | FromWorker::Pulse(seat, _)
             | FromWorker::Trouble(seat, _)
             | FromWorker::Loads(seat, _)
             | FromWorker::Mended(seat, _)
@@ -50,6 +51,7 @@ impl Leader {
                 FromWorker::Offer(_, position, bytes) => {
                     job.on_offer(seat.member, position, bytes.min(MEASURE_MAX));
                 }
+                FromWorker::Pulse(_, pulse) => job.view.watchdog.on_pulse(seat.member, *pulse),
                 FromWorker::Trouble(_, trouble) => job.on_trouble(scene, seat.member, trouble),
                 FromWorker::Loads(_, loads) => {
                     job.gauge.on_loads(seat.member, &loads, scene.now_ms);

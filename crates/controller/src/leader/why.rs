@@ -41,15 +41,6 @@ impl Leader {
     }
 
     pub(super) fn on_waits(&mut self, seat: Seat, waits: Vec<Wait>) {
-        // At one tick, what is running or queued holds up what waits for it.
-        let rank = |wait: &Wait| {
-            let cause = match wait.cause {
-                Cause::Running | Cause::Restore => 0,
-                Cause::Core | Cause::Move(_) => 1,
-                _ => 2,
-            };
-            (wait.cause == Cause::Grant, wait.tick, cause)
-        };
         for inquiry in self.requests.inquiries.values_mut().filter(|each| each.job == seat.job) {
             if inquiry.silent.remove(&seat.member) {
                 let waits = waits.iter().map(|wait| (seat.member, wait.clone()));
@@ -69,7 +60,10 @@ impl Leader {
                     let names = list(inquiry.silent.iter().map(|&id| name_of(job, id)));
                     format!("The job waits for {names}, which did not answer.")
                 }
-                Some((member, wait)) => describe(job, *member, wait),
+                Some((member, wait)) => {
+                    let (iteration, who) = (wait.iteration, describe(job, *member, wait));
+                    format!("Furthest behind, in iteration {iteration}, is {who}.")
+                }
                 None => "The job is not held up: its workers have just finished a grant.".into(),
             });
             self.answer(conn, Reply::Why(sentence.unwrap_or_else(|| "The job has ended.".into())));
@@ -122,11 +116,22 @@ impl Conductor {
     }
 }
 
-fn name_of(job: &Job, member: MemberId) -> String {
+/// The lowest is nearest to the root of a delay. At one tick, what is running or queued holds up
+/// what waits for it.
+pub(super) fn rank(wait: &Wait) -> impl Ord + use<> {
+    let cause = match wait.cause {
+        Cause::Running | Cause::Restore => 0,
+        Cause::Core | Cause::Move(_) => 1,
+        _ => 2,
+    };
+    (wait.cause == Cause::Grant, wait.tick, cause)
+}
+
+pub(super) fn name_of(job: &Job, member: MemberId) -> String {
     job.crew.get(member).map_or("a former worker".into(), |member| member.info.name.to_string())
 }
 
-fn describe(job: &Job, member: MemberId, wait: &Wait) -> String {
+pub(super) fn describe(job: &Job, member: MemberId, wait: &Wait) -> String {
     let name = |member: &MemberId| name_of(job, *member);
     let who = match wait.partition {
         Some(partition) => format!("partition {partition} on worker {}", name(&member)),
@@ -145,5 +150,5 @@ fn describe(job: &Job, member: MemberId, wait: &Wait) -> String {
         Cause::Restore => "is being restored from the checkpoint".into(),
         Cause::Grant => "waits for the controller's next grant".into(),
     };
-    format!("Furthest behind, in iteration {}, is {who}, which {what}.", wait.iteration)
+    format!("{who}, which {what}")
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Copysets;
 use stencil_model::{
-    Failure, FieldId, PartitionId, Place, Scalar, Statement, StatementId, ValueId,
+    Failure, FieldId, Iteration, PartitionId, Place, Scalar, Statement, StatementId, ValueId,
 };
 use stencil_placement::Rearrangement;
 use stencil_protocol::client::{Exporting, JobSpec, Refusal, RetryKey};
@@ -118,6 +118,8 @@ pub enum AttemptOp {
     Replace(Box<Replacement>),
     /// The heirs have their partitions.
     Replayed,
+    /// It has hung in this iteration, in this way.
+    Hung(Iteration, String),
 }
 
 /// How far ahead of the committed position blocks are sequenced.

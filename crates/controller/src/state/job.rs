@@ -1,16 +1,15 @@
 //! One job, from its opening to its end.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Manifest;
-use stencil_model::{Failure, Place};
+use stencil_model::Failure;
 use stencil_placement::Placement;
 use stencil_protocol::client::{JobSpec, Outcome};
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::{EventKind, JobState, JobStatus, Traffic};
 use stencil_protocol::*;
 
+use super::blame::Blame;
 use super::checkpoints::Cut;
 use super::crew::Crew;
 use super::driver::DriverRecord;
@@ -55,7 +54,7 @@ pub(crate) struct Job {
     /// When the core-time in `traffic` was logged.
     pub accounted_ms: u64,
     pub outcome: Option<Outcome>,
-    pub(super) crashes: BTreeMap<Place, u32>,
+    pub(super) blame: Blame,
     /// The furthest that any attempt has sequenced.
     pub(super) sequenced_max: Mark,
     /// The status as the job ended.
@@ -95,7 +94,7 @@ impl Job {
             traffic: Traffic::default(),
             accounted_ms: 0,
             outcome: None,
-            crashes: BTreeMap::new(),
+            blame: Blame::default(),
             sequenced_max: Mark::default(),
             last_status: None,
         }
@@ -183,6 +182,7 @@ impl Job {
             AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, cx),
             AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
             AttemptOp::Replace(replacement) => self.replace(*replacement, cx),
+            AttemptOp::Hung(iteration, reason) => self.count_hang(iteration, reason, cx),
             AttemptOp::Replayed => self.run.replaying = None,
         }
     }

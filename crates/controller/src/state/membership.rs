@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use stencil_model::{Channel, Failure, Place};
+use stencil_model::{Channel, Failure};
 use stencil_placement::{Members, Patches};
 use stencil_protocol::MemberId;
 use stencil_protocol::client::Recovery;
@@ -14,16 +14,7 @@ use super::local::Past;
 use super::orders::{Joining, Run};
 use super::{Applying, Batch, Effect, Job, Reshape, Rollback};
 
-/// A task that has ended its worker this often would go on doing so.
-const CRASHES_MAX: u32 = 3;
-const CRASH_PLACES_MAX: usize = 4096;
-
 impl Job {
-    /// Whether a worker has ended while it ran one of these before.
-    pub fn has_crashed_at(&self, places: &[Place]) -> bool {
-        places.iter().any(|place| self.crashes.contains_key(place))
-    }
-
     pub(super) fn start(
         &mut self,
         workers: Vec<WorkerInfo>,
@@ -118,23 +109,6 @@ impl Job {
         self.events.push(cx.time_ms, base.iteration, resumed);
         if self.saved.is_some() {
             self.place(cx);
-        }
-    }
-
-    pub(super) fn count_crash(&mut self, places: Vec<Place>, how: String, cx: &Applying) {
-        // A task that has once run to its end is not to blame.
-        let iteration = self.committed.iteration;
-        self.crashes.retain(|place, _| place.iteration >= iteration);
-        let places: BTreeSet<_> = places.into_iter().filter(|p| p.iteration >= iteration).collect();
-        for place in places {
-            if self.crashes.len() == CRASH_PLACES_MAX {
-                self.crashes.pop_last();
-            }
-            let times = self.crashes.entry(place.clone()).or_default();
-            *times += 1;
-            if *times == CRASHES_MAX {
-                return self.fail(Failure::Crashes { place, times: CRASHES_MAX, how }, cx);
-            }
         }
     }
 

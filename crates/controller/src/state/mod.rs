@@ -1,5 +1,6 @@
 //! The replicated state: a function of the log alone, and so the same on every controller.
 
+mod blame;
 mod checkpoints;
 mod command;
 mod commit;

@@ -158,6 +158,26 @@ fn three_crashes_at_one_place_fail_the_job_and_spare_the_machine() {
 }
 
 #[test]
+fn every_task_that_ran_at_all_three_crashes_is_named_and_no_other() {
+    let (mut world, mut driver) = running(3, |_| ());
+    let place = |p| Place {
+        kernel: "step".into(),
+        partition: Some(PartitionId(p)),
+        iteration: Iteration(75),
+    };
+    for passer_by in [0, 1, 0] {
+        world.kill_worker(0, [passer_by, 2, 3].map(|p| (JobId(0), place(p))).into());
+        world.run(1000);
+    }
+    driver.listen(&mut world);
+    let (places, how) = (vec![place(2), place(3)], "a signal".into());
+    assert_eq!(
+        driver.outcome,
+        Some(Outcome::Failed(Failure::CrashesAmong { places, times: 3, how }))
+    );
+}
+
+#[test]
 fn a_flapping_machine_is_quarantined_for_a_while_unless_it_is_the_last() {
     for (machines, quarantined) in [(1, vec![]), (4, vec!["m0".to_owned()])] {
         let (mut world, mut driver) = running(machines, |_| ());

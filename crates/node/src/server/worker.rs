@@ -79,11 +79,12 @@ impl Run {
         let cores = self.shared.config.cores;
         let board = scoreboard::create(cores)?;
         let setup = self.setup(&board);
-        let coroner = Coroner::new();
+        let mut coroner = Coroner::new();
         let (child, tie) = self.spawn(&setup.name).await?;
-        let death = coroner.examine(self.supervise(child, tie, &setup, orders).await?);
-        let suspects = death.self_inflicted.then(|| scoreboard::suspects(&board, cores));
-        Ok((death.how, suspects.unwrap_or_default()))
+        let status = self.supervise(child, tie, &setup, orders, &mut coroner).await?;
+        let (suspects, confessed) = scoreboard::suspects(&board, cores);
+        let death = coroner.examine(status, confessed);
+        Ok((death.how, if death.self_inflicted { suspects } else { Vec::new() }))
     }
 
     fn setup(&self, board: &File) -> WorkerSetup {
@@ -122,6 +123,7 @@ impl Run {
         mut tie: UnixStream,
         setup: &WorkerSetup,
         orders: mpsc::Receiver<Order>,
+        coroner: &mut Coroner,
     ) -> io::Result<ExitStatus> {
         let pid = child.id().unwrap_or_default();
         tracing::info!(index = self.index, pid, "started a worker");
@@ -129,7 +131,8 @@ impl Run {
         let (reader, writer) = tie.split();
         // A broken tie is no event in itself: the worker's exit or its silence follows.
         let converse = async {
-            let _ = tokio::join!(instruct(writer, setup, orders), self.listen(reader, pid));
+            let listen = self.listen(reader, pid, coroner);
+            let _ = tokio::join!(instruct(writer, setup, orders), listen);
             std::future::pending().await
         };
         tokio::select! {
@@ -141,14 +144,20 @@ impl Run {
         child.wait().await
     }
 
-    async fn listen(&self, mut reader: ReadHalf<'_>, pid: u32) -> io::Result<()> {
+    async fn listen(
+        &self,
+        mut reader: ReadHalf<'_>,
+        pid: u32,
+        coroner: &mut Coroner,
+    ) -> io::Result<()> {
         let thread = reader.read_i32().await?;
         loop {
             self.shared.tell(Event::WorkerAnswered(self.index)).await;
             let mut answers = [0; 64];
             tokio::select! {
-                count = reader.read(&mut answers) => if count? == 0 {
-                    return Ok(());
+                count = reader.read(&mut answers) => match count? {
+                    0 => return Ok(()),
+                    _ => coroner.on_alive(),
                 },
                 () = self.found_runnable(pid, thread) => {}
             }

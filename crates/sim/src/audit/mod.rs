@@ -229,6 +229,7 @@ fn describe(event: &Event) -> &'static str {
         EventKind::CheckpointFailed { .. } => "a checkpoint is given up",
         EventKind::Waiting { .. } => "a job waits for machines",
         EventKind::LeaderChanged { .. } => "a job gets a new leader",
+        EventKind::Hung { .. } => "a job hangs",
         EventKind::Finished => "a job finishes",
         EventKind::Failed { .. } => "a job is cancelled",
         _ => "a job makes progress",

@@ -160,6 +160,9 @@ impl World {
         core.execute(|address, header, payload| frames.push((address, [header, payload].concat())));
         if let Some((_, _, iteration)) = core.place() {
             self.audit.note_task(seat, iteration, self.now - time, self.now);
+            if self.sabotage.is_some_and(|(at, until)| at == iteration && seat.attempt < until) {
+                frames.clear();
+            }
         }
         let is_current = self.seat_of(pid) == Some(seat);
         if !is_current {

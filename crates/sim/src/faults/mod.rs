@@ -4,8 +4,10 @@ mod losses;
 mod random;
 mod storm;
 
-use stencil_checker::Fact;
+use stencil_checker::{Fact, JobFact};
 use stencil_checkpoint::MemoryDisk;
+use stencil_model::Iteration;
+use stencil_protocol::Attempt;
 use stencil_protocol::node::DriverEnd;
 
 pub(crate) use self::storm::Storm;
@@ -131,6 +133,14 @@ impl World {
         let others = self.hosts_but(hosts);
         self.cut(hosts, &others, false, duration);
         self.cut(&others, hosts, false, duration);
+    }
+
+    /// Loses the halos that tasks of an iteration send to other workers, in the first `attempts`
+    /// of the jobs that exist. No link breaks, so this stands for a bug and not for a fault.
+    pub fn sabotage(&mut self, iteration: Iteration, attempts: u32) {
+        self.note_fault(format!("lose the halos of iteration {iteration}"));
+        self.status().jobs.iter().for_each(|job| self.note(job, JobFact::Sabotaged));
+        self.sabotage = Some((iteration, Attempt(attempts)));
     }
 
     /// Makes a controller's wall clock wrong by this much.

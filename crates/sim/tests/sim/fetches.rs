@@ -33,7 +33,8 @@ fn stalled_fetch() -> (World, Pid) {
 fn a_driver_that_does_not_read_holds_back_the_workers_parts() {
     let (mut world, _) = stalled_fetch();
     let mut pulled = 0;
-    world.run_until(10 * SECOND, |world| {
+    // Long enough to be taken for a hang.
+    world.run_until(120 * SECOND, |world| {
         let parts = world.moments.iter().filter(|moment| matches!(moment, Moment::Control(MIB..)));
         pulled += parts.count();
         false

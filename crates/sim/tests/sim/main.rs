@@ -2,6 +2,7 @@
 
 mod costs;
 mod fetches;
+mod hangs;
 mod lasting;
 mod local;
 mod regressions;

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use stencil_model::{Buffer, FieldId, KernelLoader, PartitionId};
 use stencil_protocol::worker::{
-    FromWorker, Hello, Join, PackRead, ShardWrite, ToWorker, Trouble, WorkerInfo,
+    FromWorker, Hello, Join, PackRead, Pulse, ShardWrite, ToWorker, Trouble, WorkerInfo,
 };
 use stencil_protocol::{CheckpointId, PackId, Seat, Term};
 
@@ -73,6 +73,8 @@ pub struct Engine {
     guest: Option<Guest>,
     /// Rises with each run, and each [`Action::Redial`].
     wiring: u64,
+    /// How many tasks have ended, and frames have come.
+    deeds: u64,
     waiting_room: WaitingRoom,
     actions: VecDeque<Action>,
 }
@@ -88,6 +90,7 @@ impl Engine {
             run: None,
             guest: None,
             wiring: 0,
+            deeds: 0,
             waiting_room: WaitingRoom::default(),
             actions: VecDeque::new(),
         }
@@ -122,12 +125,14 @@ impl Engine {
             }
             ToWorker::Explain(seat) => self.in_seat(seat, Run::tell_waits),
             ToWorker::Pull(seat, position) => self.in_seat(seat, |run| run.on_pull(position)),
+            ToWorker::Probe(seat) => self.tell_pulse(seat),
             ToWorker::Mend(seat, mend) => self.on_mend(seat, mend),
         }
     }
 
     /// Takes a frame from another worker.
     pub fn on_peer(&mut self, frame: &[u8]) {
+        self.deeds += 1;
         let Some((header, payload)) = frame::decode(frame) else {
             return tracing::warn!("dropped a frame from a peer that could not be decoded");
         };
@@ -167,6 +172,7 @@ impl Engine {
 
     /// Takes back a core that has executed its task, which took `elapsed`.
     pub fn finish(&mut self, core: &mut Core, elapsed: Duration) {
+        self.deeds += 1;
         match self.find_run(|run| run.has_started(core)) {
             Some(run) => run.finish(core, elapsed),
             // The task slept through a rollback. All that it wrote is in the core.
@@ -208,6 +214,15 @@ impl Engine {
             Some(run) => act(run),
             None => tracing::debug!(?seat, "ignored a message for another seat"),
         }
+    }
+
+    fn tell_pulse(&mut self, seat: Seat) {
+        let (own, guest) = (self.run.as_deref(), self.guest.as_ref().map(|guest| &*guest.run));
+        let is_busy = own.into_iter().chain(guest).any(Run::is_busy);
+        let waits = own.filter(|run| run.seat() == seat).map(Run::waits).unwrap_or_default();
+        let (deeds, wait) = (self.deeds, waits.into_iter().next());
+        let pulse = Box::new(Pulse { is_busy, deeds, unsent_bytes: 0, wait });
+        self.actions.push_back(Action::Tell(FromWorker::Pulse(seat, pulse)));
     }
 
     fn on_welcome(&mut self, term: Term) {

@@ -99,7 +99,14 @@ impl Shared {
     pub fn dispatch(self: &Arc<Self>, state: &mut State, unflushed: &mut Unflushed) {
         while let Some(action) = state.engine.poll() {
             match action {
-                Action::Tell(message) => drop(state.to_leader.as_ref().map(|to| to.send(message))),
+                Action::Tell(mut message) => {
+                    // One large frame on a slow link is progress that the engine cannot see.
+                    if let FromWorker::Pulse(_, pulse) = &mut message {
+                        let links = state.links.backlogged();
+                        pulse.unsent_bytes = links.iter().map(|link| link.backlog() as u64).sum();
+                    }
+                    drop(state.to_leader.as_ref().map(|to| to.send(message)));
+                }
                 Action::HangUp => state.to_leader = None,
                 Action::Send(address, frame) => {
                     unflushed.push(state.links.get(&self.mesh, address), &[&frame])

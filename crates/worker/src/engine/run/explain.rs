@@ -21,12 +21,23 @@ impl Run {
     }
 
     pub fn tell_waits(&mut self) {
+        self.tell(FromWorker::Waits(self.seat(), self.waits()));
+    }
+
+    /// Whether it will get further without another message.
+    pub fn is_busy(&self) -> bool {
+        let has_task = |slot: &Slot| matches!(slot.state, State::Running(..) | State::Ready);
+        self.restored.is_none() || self.slots.values().any(has_task)
+    }
+
+    /// The hindmost first.
+    pub fn waits(&self) -> Vec<Wait> {
         let mut waits: Vec<_> =
             self.slots.iter().filter_map(|(&id, slot)| self.wait_of(id, slot)).collect();
         waits.push(self.own_wait());
         waits.sort_unstable_by_key(|wait| (wait.tick, wait.partition));
         waits.truncate(WAITS_MAX);
-        self.tell(FromWorker::Waits(self.seat(), waits));
+        waits
     }
 
     /// What the worker as a whole waits for.

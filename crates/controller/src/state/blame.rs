@@ -1,0 +1,65 @@
+//! Fails a job that crashes or hangs at one place again and again, instead of looping.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{Failure, Iteration, Place};
+use stencil_protocol::Attempt;
+use stencil_protocol::status::EventKind;
+
+use super::{Applying, Job};
+
+/// What has happened this often at one place would go on happening.
+const TIMES_MAX: u32 = 3;
+const PLACES_MAX: usize = 4096;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Blame {
+    crashes: BTreeMap<Place, u32>,
+    hangs: BTreeMap<Iteration, u32>,
+    /// Two leaders may find the same hang.
+    last_hung: Option<Attempt>,
+}
+
+/// Counts one more time at `place`, and says whether that is too many.
+fn strike<P: Ord>(counts: &mut BTreeMap<P, u32>, place: P) -> bool {
+    if counts.len() >= PLACES_MAX && !counts.contains_key(&place) {
+        counts.pop_last();
+    }
+    let times = counts.entry(place).or_default();
+    *times += 1;
+    *times >= TIMES_MAX
+}
+
+impl Job {
+    /// Whether a worker has ended while it ran one of these before.
+    pub fn has_crashed_at(&self, places: &[Place]) -> bool {
+        places.iter().any(|place| self.blame.crashes.contains_key(place))
+    }
+
+    pub(super) fn count_crash(&mut self, places: Vec<Place>, how: String, cx: &Applying) {
+        // A task that has once run to its end is not to blame.
+        let (iteration, crashes) = (self.committed.iteration, &mut self.blame.crashes);
+        crashes.retain(|place, _| place.iteration >= iteration);
+        let places: BTreeSet<_> = places.into_iter().filter(|p| p.iteration >= iteration).collect();
+        let places: Vec<_> = places.into_iter().filter(|p| strike(crashes, p.clone())).collect();
+        let failure = match &places[..] {
+            [] => return,
+            [place] => Failure::Crashes { place: place.clone(), times: TIMES_MAX, how },
+            _ => Failure::CrashesAmong { places, times: TIMES_MAX, how },
+        };
+        self.fail(failure, cx);
+    }
+
+    /// Unlike a crash, it counts in a replay too: it says nothing of any task.
+    pub(super) fn count_hang(&mut self, iteration: Iteration, reason: String, cx: &Applying) {
+        if self.blame.last_hung.replace(self.attempt) == Some(self.attempt) {
+            return;
+        }
+        self.events.push(cx.time_ms, iteration, EventKind::Hung { reason: reason.clone() });
+        self.blame.hangs.retain(|&at, _| at >= self.history.base.iteration);
+        if strike(&mut self.blame.hangs, iteration) {
+            self.fail(Failure::Hangs { iteration, times: TIMES_MAX, reason }, cx);
+        }
+    }
+}

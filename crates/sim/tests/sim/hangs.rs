@@ -1,0 +1,70 @@
+//! Hangs in which every worker is alive, and delays that only look like them.
+
+use stencil_checker::{Fact, JobFact, check};
+use stencil_model::Failure;
+use stencil_protocol::client::Outcome;
+use stencil_protocol::status::JobState;
+
+use crate::*;
+
+fn sabotaged(attempts: u32) -> World {
+    let mut world = running_ring(0, 400);
+    wait_for_task(&mut world, 0);
+    world.sabotage(Iteration(200), attempts);
+    world
+}
+
+fn wait_for_hang(world: &mut World) -> String {
+    match wait_for_event(world, |kind| matches!(kind, EventKind::Hung { .. })).kind {
+        EventKind::Hung { reason } => reason,
+        _ => unreachable!(),
+    }
+}
+
+#[test]
+fn a_lost_halo_is_mended_by_a_rollback_which_the_checker_allows_only_for_sabotage() {
+    let mut world = sabotaged(2);
+    let reason = wait_for_hang(&mut world);
+    assert!(reason.contains("waits for a halo of `state`"), "{reason}");
+    let mut report = world.conclude();
+    assert_eq!(report.problems, [""; 0]);
+    assert_eq!((report.counts["a job hangs"], report.counts["a job finishes"]), (2, 1));
+
+    report.history.facts.retain(|(_, fact)| !matches!(fact, Fact::Job(_, JobFact::Sabotaged)));
+    assert!(check(&report.history).to_string().contains("hung"));
+}
+
+#[test]
+fn the_third_hang_at_one_place_fails_the_job_though_leaders_change() {
+    let mut world = sabotaged(u32::MAX);
+    for _ in 0..2 {
+        wait_for_hang(&mut world);
+        // Before the rollback, so the next leader finds the same hang again.
+        world.power_cycle(leader_host(&world), SECOND);
+        wait_for_event(&mut world, is_resumed);
+    }
+    wait_for_hang(&mut world);
+    let JobState::Ended(Outcome::Failed(failure)) = world.status().jobs.remove(0).state else {
+        panic!("it goes on")
+    };
+    assert!(
+        matches!(failure, Failure::Hangs { iteration: Iteration(201), times: 3, .. }),
+        "{failure}"
+    );
+}
+
+#[test]
+fn a_long_kernel_is_no_hang_though_most_workers_wait_for_it() {
+    let mut world = World::new(Setup { task_time: 300 * SECOND, ..setup(0, 4) });
+    world.run_for(2 * SECOND);
+    world.add_job(spec(NAME), ring(2, 2), false);
+    assert_eq!(conclude(world)["a job finishes"], 1);
+}
+
+#[test]
+fn nor_is_a_driver_that_stops_for_long() {
+    let mut world = running_ring(0, 100);
+    world.hold(NAME, true);
+    world.run_for(200 * SECOND);
+    assert_eq!(conclude(world)["a job finishes"], 1);
+}
