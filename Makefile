@@ -1,7 +1,7 @@
 STENCIL := target/release/stencil
 PYTHON_SOURCES := python crates/dashboard/tests examples bench
 
-.PHONY: demo test debug-build lint test-rust test-planted test-slurm toolchain test-python test-dashboard chromium fuzz python gfortran network-tools
+.PHONY: demo formats test debug-build lint test-rust test-planted test-slurm toolchain test-python test-dashboard chromium fuzz python gfortran network-tools
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
@@ -13,6 +13,10 @@ test: lint test-rust test-python test-dashboard test-planted
 lint: toolchain
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --all-features --locked -- -D warnings
+
+# Run it after changing a type that is sent or stored. The versions follow from what it writes.
+formats: toolchain
+	STENCIL_WRITE_FORMATS=1 cargo test -q -p stencil-formats --test listings
 
 test-rust: toolchain network-tools
 	cargo test --workspace --locked --no-fail-fast

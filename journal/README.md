@@ -33,3 +33,6 @@ One file for each key design decision: the problem, the options with their numbe
 - [small-tasks.md](small-tasks.md): tasks of microseconds: flat combining halved the lock's cost and gained nothing; when to send matters more.
 - [baseline.md](baseline.md): the commit that later versions are measured against, and its figures.
 - [lost-work-cap.md](lost-work-cap.md): the cap is kept by holding back commits, which the late checkpoint then makes.
+- [fetches.md](fetches.md): workers offer parts and the leader pulls them, so a slow driver cannot fill its memory.
+- [hangs.md](hangs.md): a watchdog for jobs whose workers are all alive and idle, which tests count as a failure.
+- [formats.md](formats.md): versions are hashes of listings of the types, since nobody raised them by hand.

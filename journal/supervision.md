@@ -21,9 +21,28 @@ would cost a system call a task, and a report from a signal handler would miss S
 A thread that faults or calls `exit` marks its own slot, so innocent tasks on other cores are cleared.
 After a SIGKILL nobody can. Our first plan was to suspect every running task then, as that is how
 running out of memory looks. But so does an operator's `kill -9`, and with long tasks three of those
-land in the same one. So a SIGKILL counts only if the machine's count of out-of-memory kills rose
-during that worker's life. The price: a kernel that kills itself, or is killed by a user-space memory
-watchdog, is retried for ever, visibly in `stencil events`.
+land in the same one. So a SIGKILL counts only on evidence, of which there are two kinds.
+
+**The kernel sent it.** At first this was retried for ever. We weighed three ways to tell:
+
+| Option | Verdict |
+|---|---|
+| Count kills that come at the same place, and equally long into the task | A script that kills a worker whenever it prints a line looks exactly so, and one of our tests does that. No threshold makes chance *never* fail a job |
+| Define `kill` and `raise` in the worker | Misses raw system calls, and does nothing when the worker is a Python extension |
+| **A seccomp filter on the threads that run kernels** | Chosen. It turns a fatal signal to the worker's own process into a SIGSYS on the sender, which marks its task and then sends the signal |
+
+The filter costs a system call SECCOMP_COST. It needs `no_new_privs` unless the worker is
+privileged. Where it is refused, the worker says so and runs without. It does not see `sigqueue` or a
+signal to the process group, and a child of a kernel that tries to kill the worker dies itself.
+
+**Memory ran out.** The count of out-of-memory kills must have risen since the worker's last answer but one,
+under a second before, and the count is the node's control group's if there is one. At first it was the
+machine's, over the worker's whole life, so a neighbour's kill could turn an operator's into an accusation.
+Nothing says which task took the memory. We used to name the first that had been running three times, which
+could be a bystander. Now all of those are named. `cli/tests/crashes.rs` has real kills in a group of 512 MiB.
+
+Still retried for ever: kills by a user-space memory watchdog, and memory that runs out outside any task.
+A Python kernel's process is another matter: [any kill of it counts](python-kernels.md#when-a-host-dies).
 
 ## Leaving nothing behind
 

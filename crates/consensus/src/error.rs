@@ -21,8 +21,11 @@ pub enum OpenError {
          replace that controller"
     )]
     OtherAddress { dir: PathBuf, address: Address },
-    #[error("{dir} has format {found}, and this program reads format {known}; upgrade it")]
-    NewerFormat { dir: PathBuf, found: u32, known: u32 },
+    #[error(
+        "{dir} has format {found}, and this program reads format {known}; run the release that \
+         wrote it, or export its jobs with that one and start a new cluster"
+    )]
+    OtherFormat { dir: PathBuf, found: u32, known: u32 },
     #[error(
         "{dir} is damaged ({reason}); if the other controllers are well, move it away and start \
          again, and this one will copy their log"

@@ -5,8 +5,10 @@
 
 use crate::{Error, Role, frame};
 
-/// Raise this whenever the encoding or meaning of any message changes.
-pub const PROTOCOL_VERSION: u32 = 2;
+/// It changes with the shape of any message, once `make formats` has been run. Versions have no order.
+pub const PROTOCOL_VERSION: u32 = stencil_formats::WIRE.wrapping_add(FRAMING);
+/// Raise this when what no type describes changes, such as how the mesh uses its connections.
+const FRAMING: u32 = 2;
 
 const MAGIC: [u8; 7] = *b"stencil";
 const ACCEPTED: u8 = 0;

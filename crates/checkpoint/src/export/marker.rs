@@ -7,8 +7,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Manifest;
 
-/// It ends in the format's version, which must rise when anything in a marker is encoded otherwise.
-const MAGIC: &[u8] = b"STENCIL-EXPORT-1\n";
+/// What a marker starts with. The version covers the controller's record too.
+fn magic() -> Vec<u8> {
+    format!("STENCIL-EXPORT-{}\n", stencil_formats::EXPORT).into()
+}
 
 /// Everything about an exported checkpoint but its packs' bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,7 +28,7 @@ pub struct Marker {
 impl Marker {
     /// The file's bytes.
     pub fn encode(&self) -> Bytes {
-        let mut bytes = postcard::to_extend(self, MAGIC.to_vec()).expect("a marker can be encoded");
+        let mut bytes = postcard::to_extend(self, magic()).expect("a marker can be encoded");
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes.into()
     }
@@ -36,7 +38,7 @@ impl Marker {
         let sealed =
             bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
         let (body, _) = sealed.ok_or("its marker does not match its checksum")?;
-        let marker = body.strip_prefix(MAGIC).and_then(|body| postcard::from_bytes(body).ok());
+        let marker = body.strip_prefix(&*magic()).and_then(|body| postcard::from_bytes(body).ok());
         let marker = marker.filter(|marker: &Self| marker.manifest.is_restorable());
         marker.ok_or("its marker is from another release, which must be run to read it")
     }

@@ -6,8 +6,8 @@ use std::path::Path;
 
 use crate::OpenError;
 
-/// The version of every record in the folder. Raise it when any of their encodings changes.
-const FORMAT: u32 = 1;
+/// The version of every record in the folder.
+const FORMAT: u32 = stencil_formats::LOG;
 const HEADING: &str = "stencil controller log, format ";
 
 /// Marks a new folder as ours, or checks that an existing one is.
@@ -33,8 +33,8 @@ fn check(dir: &Path, text: &str, cluster: &str, address: &str) -> Result<(), Ope
     let mut lines = text.lines();
     let found = lines.next().and_then(|line| line.strip_prefix(HEADING)?.parse::<u32>().ok());
     match (found, lines.next(), lines.next()) {
-        (Some(found), ..) if found > FORMAT => {
-            Err(OpenError::NewerFormat { dir: dir.into(), found, known: FORMAT })
+        (Some(found), ..) if found != FORMAT => {
+            Err(OpenError::OtherFormat { dir: dir.into(), found, known: FORMAT })
         }
         (Some(FORMAT), Some(owner), _) if owner != cluster => {
             Err(OpenError::OtherCluster(dir.into()))

@@ -62,8 +62,8 @@ async fn a_folder_that_is_not_ours_is_refused_and_left_alone() {
     assert!(matches!(refusal(&moved).await, OpenError::OtherAddress { .. }));
     let format = config.dir.join("format");
     let text = std::fs::read_to_string(&format).unwrap();
-    std::fs::write(&format, text.replace("format 1", "format 2")).unwrap();
-    assert!(matches!(refusal(&config).await, OpenError::NewerFormat { found: 2, .. }));
+    std::fs::write(&format, text.replace(&stencil_formats::LOG.to_string(), "2")).unwrap();
+    assert!(matches!(refusal(&config).await, OpenError::OtherFormat { found: 2, .. }));
     std::fs::write(&format, text).unwrap();
 
     assert!(files(&config.dir) == before);

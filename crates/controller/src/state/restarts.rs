@@ -15,9 +15,6 @@ use super::history::{History, Summary};
 use super::orders::Run;
 use super::{Applying, Job, State};
 
-/// Rises whenever anything in a [`Summary`] is encoded otherwise, or statements are.
-const RECORD_VERSION: u8 = 1;
-
 /// A job's dealings with shared storage.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Restarts {
@@ -73,8 +70,7 @@ impl State {
         }
         let refuse = |why| Refusal::Invalid(format!("cannot resume from {folder}: {why}"));
         let marker = Marker::decode(marker).map_err(refuse)?;
-        let summary = marker.record.strip_prefix(&[RECORD_VERSION]);
-        let summary = summary.and_then(|bytes| postcard::from_bytes::<Summary>(bytes).ok());
+        let summary = postcard::from_bytes::<Summary>(&marker.record).ok();
         let (history, checkpoint) = summary
             .and_then(History::from_summary)
             .zip(marker.manifest.saved())
@@ -108,7 +104,7 @@ impl Job {
     /// The marker for an export of the saved checkpoint.
     pub fn marker(&self) -> Option<Marker> {
         let iteration = self.saved.as_ref()?.mark.iteration;
-        let record = postcard::to_extend(&self.history.summary(), vec![RECORD_VERSION]).ok()?;
+        let record = postcard::to_stdvec(&self.history.summary()).ok()?;
         let (name, mut manifest) = (self.spec.name.clone(), self.manifest.clone());
         manifest.roll_back();
         Some(Marker { name, iteration, manifest, record: Bytes::from(record) })

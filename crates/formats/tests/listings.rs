@@ -1,0 +1,185 @@
+//! Holds the listings against the source. It reads the source, and not a list of types, so that a
+//! new type cannot be forgotten.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use syn::visit_mut::VisitMut;
+use syn::{Attribute, Ident, Item, Visibility, parse_quote};
+
+/// What these encode is read by people, or by the same build.
+const PRIVATE_CRATES: [&str; 8] =
+    ["checker", "cli", "dashboard", "faults", "programs", "python", "sim", "workloads"];
+const TEST_MODULES: [&str; 3] = ["bench", "fuzzing", "tests"];
+
+/// An item that may bear on an encoding.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Definition {
+    krate: String,
+    name: String,
+    text: String,
+    file: PathBuf,
+    /// If not, it is an alias or a constant, and matters only if something that is encoded names it.
+    is_encoded: bool,
+}
+
+/// Drops what has no bearing on an encoding.
+struct Strip;
+
+impl VisitMut for Strip {
+    fn visit_attributes_mut(&mut self, attributes: &mut Vec<Attribute>) {
+        attributes
+            .retain(|each| ["serde", "cfg", "cfg_attr"].iter().any(|n| each.path().is_ident(n)));
+    }
+
+    fn visit_visibility_mut(&mut self, visibility: &mut Visibility) {
+        *visibility = Visibility::Inherited;
+    }
+}
+
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| !word.is_empty())
+}
+
+fn is_serde(name: &str) -> bool {
+    matches!(name, "Serialize" | "Deserialize")
+}
+
+fn derives_serde(attributes: &[Attribute]) -> bool {
+    let mut lists = attributes.iter().filter_map(|each| each.meta.require_list().ok());
+    lists.any(|list| words(&list.tokens.to_string()).any(is_serde))
+}
+
+/// Reads `id_type! { Name(u32) }` as the struct that it makes.
+fn id_type(input: syn::parse::ParseStream) -> syn::Result<Item> {
+    input.call(Attribute::parse_outer)?;
+    let (name, fields): (Ident, syn::FieldsUnnamed) = (input.parse()?, input.parse()?);
+    Ok(parse_quote!(#[derive(Serialize)] struct #name #fields;))
+}
+
+/// An item's name, and whether it is encoded.
+fn classify(item: &Item) -> Option<(String, bool)> {
+    let last = |path: &syn::Path| Some(path.segments.last()?.ident.to_string());
+    match item {
+        Item::Struct(it) if derives_serde(&it.attrs) => Some((it.ident.to_string(), true)),
+        Item::Enum(it) if derives_serde(&it.attrs) => Some((it.ident.to_string(), true)),
+        Item::Impl(it) if is_serde(&last(&it.trait_.as_ref()?.1)?) => match &*it.self_ty {
+            syn::Type::Path(ty) => Some((last(&ty.path)?, true)),
+            _ => None,
+        },
+        Item::Macro(it) if last(&it.mac.path)? == "declare_raft_types" => {
+            Some(("Raft".into(), true))
+        }
+        Item::Type(it) => Some((it.ident.to_string(), false)),
+        Item::Const(it) => Some((it.ident.to_string(), false)),
+        _ => None,
+    }
+}
+
+fn define(krate: &str, file: &Path, items: Vec<Item>, all: &mut Vec<Definition>) {
+    for item in items {
+        let mut item = match item {
+            Item::Mod(module) if !TEST_MODULES.iter().any(|name| module.ident == name) => {
+                define(krate, file, module.content.unwrap_or_default().1, all);
+                continue;
+            }
+            Item::Macro(it)
+                if it.mac.path.segments.last().is_some_and(|s| s.ident == "id_type") =>
+            {
+                it.mac.parse_body_with(id_type).unwrap()
+            }
+            item => item,
+        };
+        let Some((name, is_encoded)) = classify(&item) else { continue };
+        Strip.visit_item_mut(&mut item);
+        let text = prettyplease::unparse(&parse_quote!(#item));
+        all.push(Definition { krate: krate.into(), name, text, file: file.into(), is_encoded });
+    }
+}
+
+fn stem(path: &Path) -> &str {
+    path.file_stem().unwrap().to_str().unwrap()
+}
+
+fn children(folder: &Path) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path())
+}
+
+fn scan(krate: &str, folder: &Path, all: &mut Vec<Definition>) {
+    for path in children(folder).filter(|path| !TEST_MODULES.contains(&stem(path))) {
+        if path.extension().is_some_and(|extension| extension == "rs") {
+            let source = syn::parse_file(&fs::read_to_string(&path).unwrap()).unwrap();
+            define(krate, &path, source.items, all);
+        } else {
+            scan(krate, &path, all);
+        }
+    }
+}
+
+/// The roots, and all that they name. A name that its own file does not define stands for every
+/// definition of it, since listing too much is safe.
+fn listing(all: &[Definition], is_root: impl Fn(&Definition) -> bool) -> String {
+    let mut next: Vec<_> = all.iter().filter(|each| each.is_encoded && is_root(each)).collect();
+    assert!(!next.is_empty(), "the roots of a listing have been renamed");
+    let mut found = BTreeSet::new();
+    while let Some(definition) = next.pop() {
+        if found.insert(definition) {
+            for word in words(&definition.text) {
+                let named = all.iter().filter(|each| each.name == word);
+                let is_local = named.clone().any(|each| each.file == definition.file);
+                next.extend(named.filter(|each| !is_local || each.file == definition.file));
+            }
+        }
+    }
+    found.iter().map(|each| format!("\n// {}\n{}", each.krate, each.text)).collect()
+}
+
+#[test]
+fn the_listings_are_those_of_the_source() {
+    let here = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let mut all = Vec::new();
+    for krate in children(&here.join("..")).filter(|path| !PRIVATE_CRATES.contains(&stem(path))) {
+        scan(stem(&krate), &krate.join("src"), &mut all);
+    }
+    // Its own types are sent and stored too, and it promises nothing of their encoding.
+    let lock = fs::read_to_string(here.join("../../Cargo.lock")).unwrap();
+    let raft = lock.lines().skip_while(|line| *line != r#"name = "openraft""#).nth(1).unwrap();
+    let raft = format!("// openraft {raft}\n");
+    let is = |it: &Definition, krate, name| it.krate == krate && it.name == name;
+    let is_logged = |it: &Definition| {
+        it.krate == "consensus" || is(it, "controller", "Command") || is(it, "controller", "State")
+    };
+    // An export holds hashes of encoded statements.
+    let is_exported = |it: &_| {
+        is(it, "checkpoint", "Marker")
+            || is(it, "controller", "Summary")
+            || is(it, "model", "Statement")
+    };
+    let listings = [
+        ("wire", raft.clone() + &listing(&all, |_| true)),
+        ("log", raft + &listing(&all, is_logged)),
+        ("export", listing(&all, is_exported)),
+    ];
+    for (name, listing) in listings {
+        let path = here.join(format!("listings/{name}.txt"));
+        let listing = format!("// Written by `make formats`.\n{listing}");
+        if fs::read_to_string(&path).unwrap() != listing {
+            let is_asked = std::env::var_os("STENCIL_WRITE_FORMATS").is_some();
+            assert!(is_asked, "the {name} format has changed; run `make formats`, and commit that");
+            fs::write(path, listing).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_listing_changes_with_a_nested_type_and_not_with_a_comment() {
+    let list = |source: &str| {
+        let mut all = Vec::new();
+        define("a", Path::new("a.rs"), syn::parse_file(source).unwrap().items, &mut all);
+        listing(&all, |each| each.name == "Outer")
+    };
+    let source = "#[derive(Serialize)] struct Outer(Ids); type Ids = Vec<Id>; id_type! { Id(u32) }";
+    assert_ne!(list(source), list(&source.replace("u32", "u64")));
+    assert_eq!(list(source), list(&format!("/// Words.\n{source} id_type! {{ Other(u8) }}")));
+}
