@@ -91,5 +91,6 @@ The last is seed 631583. A job whose every copy was destroyed named only an abse
 never had the pack. The manifest lists a shard's intended holders, and never strikes off one that a
 repair stood in for. Striking it off at the acknowledgement would mend this, but would hide a holder
 whose copy came late. So the present holders are named too, unless the leader saw an absent one with the pack.
+Its scenario in `regressions.rs` destroys a holder-to-be just as a checkpoint is ordered.
 
 The last 70,500 seeds found only that, after about one bug in 10,000 before. Expect more.

@@ -25,6 +25,7 @@ pub(crate) fn run(cluster: &Cluster, name: &str, context: &Context) -> Result<()
             }
             EventKind::CheckpointFailed { .. }
             | EventKind::ExportFailed { .. }
+            | EventKind::Hung { .. }
             | EventKind::Resumed { .. }
             | EventKind::Waiting { .. } => bar.note(&to_text(event)),
             _ => {}
