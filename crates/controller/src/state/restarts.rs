@@ -32,6 +32,13 @@ pub(crate) struct Restarts {
     requests: u64,
 }
 
+impl Restarts {
+    /// Periodic exports go on. Whoever waited for one was told that the job had ended.
+    pub(super) fn for_retry(&self) -> Self {
+        Self { request: None, origin: None, ..self.clone() }
+    }
+}
+
 /// An export that someone waits for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ExportRequest {

@@ -80,6 +80,7 @@ impl Job {
         (job.placement, job.submitted) = (self.placement.clone(), self.submitted.clone());
         (job.manifest, job.saved) = (self.manifest.clone(), self.saved.clone());
         job.manifest.roll_back();
+        job.restarts = self.restarts.for_retry();
         job.events = self.events.emptied();
         job
     }

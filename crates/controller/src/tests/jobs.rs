@@ -1,9 +1,9 @@
 //! Requests, the queue, and drivers that the cluster runs.
 
 use stencil_model::Failure;
-use stencil_protocol::client::{FromDriver, Outcome, Refusal, Reply, Request, RetryKey};
+use stencil_protocol::client::{Exporting, FromDriver, Outcome, Refusal, Reply, Request, RetryKey};
 use stencil_protocol::node::{self, DriverEnd, FromNode};
-use stencil_protocol::status::JobState;
+use stencil_protocol::status::{EventKind, JobState};
 use stencil_protocol::{JobId, MachineName};
 
 use super::*;
@@ -145,6 +145,27 @@ fn a_failed_job_can_be_retried_from_its_checkpoint_with_a_mended_driver() {
     mended.finish(&mut world);
     assert_eq!(world.rollbacks("job"), [(saved, "it was retried".into())]);
     assert!(world.order(|key| Request::Retry(key, "job".into())).is_err());
+}
+
+#[test]
+fn a_job_that_is_retried_is_still_exported_from_time_to_time() {
+    let (mut world, mut driver) = running(3, |_| ());
+    let exports_while = |driver: &mut Driver, world: &mut World| {
+        for _ in 0..20 {
+            driver.run(world, 300);
+            world.run_errands();
+        }
+        let is_periodic = |kind| matches!(kind, EventKind::Exported { requested: false, .. });
+        world.events("job").into_iter().any(|event| is_periodic(event.kind))
+    };
+    world.send(Request::Export(RetryKey(9001), "job".into(), "/x".into(), Exporting::Every(0)));
+    assert!(exports_while(&mut driver, &mut world));
+    driver.say(&mut world, FromDriver::Fail("a mistake".into()));
+
+    world.order(|key| Request::Retry(key, "job".into())).unwrap();
+    let mut mended = Driver::open(&mut world, spec("job"), 6);
+    mended.iterate(&mut world, 7500 / crate::TICK_MS);
+    assert!(exports_while(&mut mended, &mut world), "the exports stopped");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use stencil_model::Place;
-use stencil_protocol::node::{FromNode, ToNode, WorkerEnd};
+use stencil_protocol::node::{ErrandId, FromNode, ToNode, WorkerEnd};
 use stencil_protocol::worker::ToWorker;
 use stencil_protocol::{JobId, PackId};
 
@@ -22,6 +22,8 @@ pub struct Machine {
     pub worker: Worker,
     pub packs: BTreeSet<PackId>,
     pub drivers: BTreeSet<JobId>,
+    /// They wait here until a test has them done.
+    errands: Vec<ErrandId>,
 }
 
 pub struct Worker {
@@ -42,8 +44,8 @@ impl Worker {
 
 impl Machine {
     pub fn new(worker: Worker) -> Self {
-        let (packs, drivers) = Default::default();
-        Self { is_up: true, is_full: false, unsynced: None, conn: None, worker, packs, drivers }
+        let (conn, unsynced, packs, drivers, errands) = Default::default();
+        Self { is_up: true, is_full: false, unsynced, conn, worker, packs, drivers, errands }
     }
 
     pub fn obey(&mut self, message: ToNode) {
@@ -51,6 +53,7 @@ impl Machine {
             ToNode::Delete(packs) => self.packs.retain(|pack| !packs.contains(pack)),
             ToNode::StartDriver(job, ..) => _ = self.drivers.insert(job),
             ToNode::StopDriver(job) => _ = self.drivers.remove(&job),
+            ToNode::Errand(id, _) => self.errands.push(id),
             _ => {}
         }
     }
@@ -93,6 +96,15 @@ impl World {
         } else if machine.is_up {
             machine.packs.insert(pack);
             self.node_says(index, FromNode::Stored(pack, 1));
+        }
+    }
+
+    /// Has every errand so far succeed.
+    pub fn run_errands(&mut self) {
+        for index in 0..self.machines.len() {
+            for id in std::mem::take(&mut self.machines[index].errands) {
+                self.node_says(index, FromNode::ErrandDone(id, Ok(())));
+            }
         }
     }
 
