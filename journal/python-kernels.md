@@ -50,9 +50,10 @@ the neighbours' doing needs a quiet host. (It is not: unpinned on a quiet one, t
 
 ## When a host dies
 
-A fault signal or an exit is the kernel's doing, and fails the job with its place. Any other signal came
-from outside and left fields half written, so the worker aborts and the job rolls back. The abort marks
-the task, so one that is killed every time, as for lack of memory, fails by name on the third. A host that
+A fault signal or an exit is the kernel's doing, and fails the job with its place. Any other signal left
+fields half written, so the worker ends too and the job rolls back. If the kernel sent the signal itself, or
+memory ran out, the worker aborts, which marks the task and fails the job by name the third time. At first it
+always did, so three kills by an operator during one long task failed the job. A host that
 dies before it opens a request is just replaced.
 
 Testing Ctrl-C showed that a kernel which never returns kept its core from the next job for ever. A worker

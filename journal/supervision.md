@@ -43,7 +43,7 @@ Nothing says which task took the memory. We used to name the first that had been
 could be a bystander. Now all of those are named. `cli/tests/crashes.rs` has real kills in a group of 512 MiB.
 
 Still retried for ever: kills by a user-space memory watchdog, and memory that runs out outside any task.
-A Python kernel's process is another matter: [any kill of it counts](python-kernels.md#when-a-host-dies).
+A Python kernel's own process is [judged on the same evidence](python-kernels.md#when-a-host-dies).
 
 ## Leaving nothing behind
 

@@ -139,7 +139,7 @@ def test_a_library_that_does_not_fit(fails, tmp_path, source, phrase):
         job.launch(stencil.build(tmp_path / "old.c").kernel)
 
 
-def test_a_kernel_whose_python_is_always_killed_as_if_for_lack_of_memory(own_cluster):
+def test_a_kernel_that_always_kills_its_python(own_cluster):
     def greedy(task):
         if task.partition == 1:
             os.kill(os.getpid(), signal.SIGKILL)

@@ -12,6 +12,8 @@ import pytest
 import xarray
 from support import HERE, Cluster, children, finish, is_running, run, start, wait_for
 
+import stencil
+
 SCRIPT, NAME = HERE / "long_job.py", "long"
 
 
@@ -116,6 +118,31 @@ def test_killed_python_processes(victim):
         victim.let_it_progress()
         kill(*(host for worker in victim.cluster.pids("worker") for host in children(worker)))
     victim.check()
+
+
+def test_killing_the_python_of_one_task_again_and_again_fails_no_job(own_cluster, tmp_path):
+    folder, kills = str(tmp_path), 5
+
+    def waits_to_be_killed(task):
+        started = Path(folder, f"{os.getpid()}.pid")
+        if len(list(Path(folder).glob("*.pid"))) < kills:
+            started.touch()
+            time.sleep(1000)
+
+    def drive():
+        with stencil.Job(cluster=own_cluster.folder) as job:
+            job.graph(1)
+            job.launch(waits_to_be_killed, stencil.TASK)
+
+    killed = set()
+    with ThreadPoolExecutor() as pool:
+        driver = pool.submit(drive)
+        while len(killed) < kills and not driver.done():
+            for started in set(tmp_path.glob("*.pid")) - killed:
+                kill(int(started.stem))
+                killed.add(started)
+            time.sleep(0.05)
+        driver.result()
 
 
 def test_a_killed_driver_and_leader_and_machine(victim):

@@ -14,6 +14,6 @@ pub fn signal_name(signal: c_int) -> &'static str {
         libc::SIGFPE => "arithmetic fault",
         libc::SIGILL => "illegal instruction",
         libc::SIGABRT => "abort",
-        _ => "killed from outside, perhaps for lack of memory",
+        _ => "killed from outside",
     }
 }

@@ -5,8 +5,9 @@ use std::process::ExitStatus;
 use std::sync::{Once, OnceLock};
 
 use libc::{c_int, c_void, siginfo_t};
+use stencil_forensics::{oom, tripwire};
 
-use crate::{Scoreboard, oom, tripwire};
+use crate::Scoreboard;
 
 /// The signals that a thread brings on itself.
 const FAULTS: [(c_int, &str); 7] = [

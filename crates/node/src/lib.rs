@@ -8,11 +8,9 @@
 
 mod crash;
 mod logic;
-mod oom;
 mod scoreboard;
 mod server;
 mod supervised;
-mod tripwire;
 
 pub use logic::{Action, CallId, Node, Order, Settings, TICK_MS};
 pub use scoreboard::Scoreboard;

@@ -41,6 +41,8 @@ impl Host {
             _ = lifeline.read_to_end(&mut Vec::new());
             std::process::exit(0);
         });
+        // Where this is refused, the worker has said so already.
+        _ = stencil_forensics::tripwire::arm();
         let numpy = py.import("numpy")?;
         let dtype = |&dtype| numpy.call_method1("dtype", (stencil_kernels::dtype_name(dtype),));
         let views = Views {

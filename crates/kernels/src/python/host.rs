@@ -5,6 +5,7 @@ use std::ffi::OsString;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
+use stencil_forensics::{oom, tripwire};
 use stencil_model::KernelError;
 
 use super::{Mailbox, Reply, Request, WIRE_VERSION, arena};
@@ -24,6 +25,8 @@ struct Host {
     /// It ends itself when its standard input closes, as it does when the worker dies.
     process: Child,
     mailbox: Mailbox,
+    /// As it started.
+    oom_kills: Option<u64>,
 }
 
 /// The Python to run: `STENCIL_PYTHON`, or else the `python3` on the path.
@@ -49,10 +52,11 @@ pub fn ask<T>(
             let Err(status) = host.wait() else {
                 return accept(host.mailbox.read().map_err(broken)?);
             };
-            let had_begun = host.mailbox.was_read();
+            let (had_begun, memory_ran_out) =
+                (host.mailbox.was_read(), oom::kills() > host.oom_kills);
             *slot = None;
             if had_begun {
-                return Err(died_in_task(status, role));
+                return Err(died_in_task(status, memory_ran_out, role));
             }
             if is_new && let Some(status) = status.filter(|status| status.code().is_some()) {
                 return Err(cannot_start(status));
@@ -62,17 +66,25 @@ pub fn ask<T>(
     })
 }
 
-fn died_in_task(status: Option<ExitStatus>, role: Role) -> KernelError {
+fn died_in_task(status: Option<ExitStatus>, memory_ran_out: bool, role: Role) -> KernelError {
     let Some(signal) = status.and_then(|status| status.signal()) else {
         return "it made its Python process exit".into();
     };
+    let (how, is_to_blame) = match signal {
+        libc::SIGSYS => ("killed by the kernel itself", true),
+        libc::SIGKILL if memory_ran_out => ("killed, probably for lack of memory", true),
+        _ => (signal_name(signal), false),
+    };
     if role == Role::Worker && !FAULTS.contains(&signal) {
-        // Its fields are half written, which only a rollback mends. Aborting on this thread marks
-        // the task, so one that runs out of memory every time fails the job by name.
-        eprintln!("a kernel's Python process was {}", signal_name(signal));
+        // Its fields are half written, which only a rollback mends, so the worker ends too.
+        eprintln!("a kernel's Python process was {how}");
+        if !is_to_blame {
+            tripwire::send_anyway(libc::SIGKILL);
+        }
+        // This marks the thread's task, so the third time fails the job by name.
         std::process::abort();
     }
-    format!("its Python process crashed ({})", signal_name(signal)).into()
+    format!("its Python process crashed ({how})").into()
 }
 
 fn cannot_start(why: impl std::fmt::Display) -> KernelError {
@@ -92,7 +104,8 @@ impl Host {
         command.args([mailbox.path(), arena::path()?]);
         command.envs(THREAD_COUNTS.map(|name| (name, "1"))).env("PYTHONHASHSEED", "0");
         command.stdin(Stdio::piped());
-        Ok(Self { process: command.spawn().map_err(cannot_start)?, mailbox })
+        let oom_kills = oom::kills();
+        Ok(Self { process: command.spawn().map_err(cannot_start)?, mailbox, oom_kills })
     }
 
     /// Waits for the reply, or else says how the process ended, if that can be known.

@@ -1,7 +1,8 @@
-//! Catches a kernel that sends its own worker a fatal signal (`journal/supervision.md`).
+//! Catches a kernel that sends its own process a fatal signal (`journal/supervision.md`).
 //!
 //! Nobody can tell afterwards who sent a SIGKILL. So a seccomp filter turns that one system call
 //! into a SIGSYS on the calling thread, whose handler marks its task and then sends the signal.
+//! A process with no handler dies of the SIGSYS, which tells its parent as much.
 
 use std::io;
 
@@ -13,7 +14,7 @@ const SYS_SECCOMP: c_int = 1;
 
 /// Sets the wire for the calling thread, and the threads and processes that it starts.
 #[allow(unsafe_code)]
-pub(crate) fn arm() -> io::Result<()> {
+pub fn arm() -> io::Result<()> {
     let mut filter = filter();
     let program = sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
     // Without the flag, older kernels slow a filtered thread down with guards against speculation.
@@ -33,14 +34,14 @@ pub(crate) fn arm() -> io::Result<()> {
 }
 
 /// The signal that the thread was about to send, if the wire raised this one.
-pub(crate) fn tripped(info: &libc::siginfo_t) -> Option<c_int> {
+pub fn tripped(info: &libc::siginfo_t) -> Option<c_int> {
     let is_ours = info.si_signo == libc::SIGSYS && info.si_code == SYS_SECCOMP;
     Some(info.si_errno).filter(|signal| is_ours && FATAL.contains(signal))
 }
 
 /// Sends this process a signal by a call that the wire lets through. Safe in a signal handler.
 #[allow(unsafe_code)]
-pub(crate) fn send_anyway(signal: c_int) {
+pub fn send_anyway(signal: c_int) {
     // SAFETY: both calls are async-signal-safe, and the value is never read as a pointer.
     unsafe {
         libc::sigqueue(libc::getpid(), signal, libc::sigval { sival_ptr: std::ptr::null_mut() })

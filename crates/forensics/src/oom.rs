@@ -11,7 +11,8 @@ static COUNTER: LazyLock<PathBuf> = LazyLock::new(|| {
     own.unwrap_or_else(|| "/proc/vmstat".into())
 });
 
-pub(crate) fn kills() -> Option<u64> {
+/// How many there have been, if Linux says.
+pub fn kills() -> Option<u64> {
     read(&COUNTER)
 }
 
