@@ -12,7 +12,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [replicated-log.md](replicated-log.md): a term of our own, one sync a commit, and elections that stalled on slow disks.
 - [old-disks.md](old-disks.md): why every restarted controller is treated as an old copy, and when that makes a cluster wait.
 - [checkpoint-io.md](checkpoint-io.md): direct I/O against the page cache; the lowest priority starves checkpoints.
-- [checkpoint-copies.md](checkpoint-copies.md): copysets on a ring, deletion that is safe from a deposed leader, and restart files.
+- [checkpoint-copies.md](checkpoint-copies.md): copysets on a ring, deletion that is safe from a deposed leader, and exports.
 - [client.md](client.md): a statement stream that never depends on timing; dial every controller but ask one; reading a lagged reduction costs messages, not time.
 - [grants.md](grants.md): grants are sized by count and run ahead by time; what the controller costs at 1,200 and 12,000 workers.
 - [recovery.md](recovery.md): a clock that stops with the leader, no stored verdicts, and whom to quarantine.
@@ -26,7 +26,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [native-kernels.md](native-kernels.md): calls that do not return on a mistake, so C and Fortran need no error handling.
 - [zarr-output.md](zarr-output.md): stage, settle, then publish; writes that need only be repeatable.
 - [latency.md](latency.md): halos between machines: merging packets within slack, task order, pinning, and the bound that latency sets.
-- [localized-recovery.md](localized-recovery.md): replaying only the lost partitions saves a quarter to a half of the loss; its log is why it is not the default.
+- [local-recovery.md](local-recovery.md): replaying only the lost partitions saves a quarter to a half of the loss; its log is why it is not the default.
 - [lost-time.md](lost-time.md): the leader accounts for every core-second by subtraction; two baselines that misled.
 - [dashboard.md](dashboard.md): a client that asks only while somebody looks, and what that costs.
 - [fuzzing.md](fuzzing.md): hostile messages that decode; a forged export panicked the controllers.

@@ -29,7 +29,7 @@ leader reaches both, each retry then picks the same set and fails for ever. So t
 whoever is left, repair covers pending packs too, and a holder that was late is passed over for a while.
 Only the inventory says that a checkpoint is safe, so nothing is weaker for it.
 
-## Restart files
+## Exports
 
 Nodes write their own packs to shared storage, since 3 TB through one client would outlast a batch
 system's warning. The leader's part is not replicated, not even its hold on the packs: a new leader

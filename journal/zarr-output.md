@@ -29,7 +29,7 @@ Instead each driver drafts in a folder of its own, and the next removes that fol
 
 **Two things that the first version got wrong.**
 
-- The store was tied to the job's id, which changes when a job resumes from restart files. A driver that is
+- The store was tied to the job's id, which changes when a job resumes from an export. A driver that is
   catching up now takes the identity that the store has.
 - A retried job may differ after its last commit, but the notes said that its uncommitted record was written. A
   driver that takes over now clears the notes. The test for it fails without that line.

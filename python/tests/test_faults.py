@@ -184,7 +184,7 @@ def test_a_submitted_driver_is_run_again(victim):
     victim.check()
 
 
-def test_restart_files_carry_the_job_and_its_output_to_another_cluster(victim):
+def test_an_export_carries_the_job_and_its_output_to_another_cluster(victim):
     victim.drive()
     victim.let_it_progress()
     victim.cluster.run("export", NAME, victim.folder / "restart")

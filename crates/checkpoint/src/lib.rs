@@ -5,7 +5,7 @@
 //! - For the node: the [`StoreServer`]. It serves a [`Store`], which holds the rules and runs on
 //!   any [`Disk`] without threads or sockets.
 //! - For the worker: [`write_shard`] and [`read_packs`], which stream the [`pack`] format.
-//! - For all three: restart files, in [`export`].
+//! - For all three: exports, in [`export`].
 //!
 //! `docs/checkpoints.md` describes the whole, and what is on disk.
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use stencil_client::model::PartitionId;
 use stencil_client::protocol::status::{Event, EventKind};
-use stencil_client::protocol::watch::{Map, Survey};
+use stencil_client::protocol::survey::{Map, Survey};
 use stencil_client::{Cluster, Status};
 
 /// A little under the second that a page waits between its looks.

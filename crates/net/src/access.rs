@@ -19,7 +19,7 @@ const FILE_BYTES_MAX: u64 = 64 << 10;
 pub enum Role {
     /// A controller, node or worker: may listen, and may open any service.
     Cluster,
-    /// A user's program: may only open [`Service::Driver`](crate::Service::Driver).
+    /// A user's program: may only open [`Service::Client`](crate::Service::Client).
     Client,
 }
 

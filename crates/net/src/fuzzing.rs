@@ -12,7 +12,7 @@ pub fn stream(input: &[u8]) {
     let mut partial = PartialGreeting::default();
     let Some(greeting) = partial.absorb(&mut stream) else { return };
     if let Ok(service) = greeting::judge(greeting, Role::Client, &Service::ALL) {
-        assert_eq!(service, Service::Driver, "a client was let in as something else");
+        assert_eq!(service, Service::Client, "a client was let in as something else");
     }
     drop(greeting::check_answer(greeting, Service::Peer));
     let frames = |piece| {

@@ -24,30 +24,21 @@ pub enum Service {
     /// Consensus among controllers.
     Raft = 1,
     /// A client to a controller. The only service open to [`Role::Client`].
-    Driver = 2,
+    Client = 2,
     /// A worker to a controller.
     Worker = 3,
     /// A node to a controller.
     Node = 4,
     /// To a node's checkpoint store.
     Store = 5,
-    /// A worker to the node that supervises it.
-    Supervisor = 6,
     /// A worker to another worker.
     Peer = 7,
 }
 
 impl Service {
     /// Every service.
-    pub const ALL: [Self; 7] = [
-        Self::Raft,
-        Self::Driver,
-        Self::Worker,
-        Self::Node,
-        Self::Store,
-        Self::Supervisor,
-        Self::Peer,
-    ];
+    pub const ALL: [Self; 6] =
+        [Self::Raft, Self::Client, Self::Worker, Self::Node, Self::Store, Self::Peer];
 }
 
 /// A greeting that may arrive in pieces.
@@ -82,7 +73,7 @@ pub(crate) fn judge(request: &Greeting, role: Role, offered: &[Service]) -> Resu
         .into_iter()
         .find(|service| *service as u8 == code)
         .ok_or_else(|| Error::Garbage(format!("unknown service {code}")))?;
-    if role != Role::Cluster && service != Service::Driver {
+    if role != Role::Cluster && service != Service::Client {
         return Err(Error::Forbidden);
     }
     if !offered.contains(&service) {

@@ -10,7 +10,7 @@
 //!
 //! let (cluster, client) = Access::generate()?;
 //! let mut listener = Listener::bind("127.0.0.1:0", &cluster).await?;
-//! let mut driver = connect(&listener.local_addr().to_string(), &client, Service::Driver).await?;
+//! let mut driver = connect(&listener.local_addr().to_string(), &client, Service::Client).await?;
 //! driver.send(&42_u32).await?;
 //! assert_eq!(listener.accept().await.recv::<u32>().await?, 42);
 //! # Ok(()) }

@@ -8,11 +8,12 @@ mod core_time;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod ids;
+pub mod local_recovery;
 pub mod node;
 pub mod peer;
-pub mod replay;
 pub mod status;
-pub mod watch;
+pub mod survey;
+pub mod trace;
 pub mod worker;
 
 pub use core_time::CoreTime;

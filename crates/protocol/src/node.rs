@@ -124,7 +124,7 @@ pub enum ToNode {
     StartDriver(JobId, String, Driver),
     /// Kill this job's driver.
     StopDriver(JobId),
-    /// Write or read restart files.
+    /// Write or read part of an export.
     Errand(ErrandId, Errand),
 }
 

@@ -23,7 +23,7 @@ id_type! {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Service {
-    Driver,
+    Client,
     Worker,
     Node,
     Mesh,

@@ -1,4 +1,4 @@
-//! Writing and reading restart files.
+//! Writing and reading an export's files.
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};

@@ -1,4 +1,4 @@
-//! Restart files: a saved checkpoint on shared storage, from which any cluster can resume.
+//! An export is a saved checkpoint on shared storage, from which any cluster can resume.
 //!
 //! An export is a folder of packs and a marker. Nodes write the packs side by side, and then one of
 //! them checks that all are there and writes the marker. A folder with no sound marker is no export.
@@ -16,7 +16,7 @@ pub(crate) use self::files::run_errand;
 pub use self::marker::Marker;
 pub use self::plans::{Export, Import, Step};
 
-/// Why restart files could not be written or read.
+/// Why an export could not be written or read.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum ExportError {

@@ -143,7 +143,7 @@ impl<D: Disk> Store<D> {
         self.state.lock().report(FromNode::NotStored(pack, why.to_string()));
     }
 
-    /// Writes or reads restart files, and reports `ErrandDone`.
+    /// Writes or reads part of an export, and reports `ErrandDone`.
     pub fn run_errand(&self, id: ErrandId, errand: &Errand) {
         let outcome = crate::export::run_errand(self, &id, errand).map_err(|why| why.to_string());
         self.state.lock().report(FromNode::ErrandDone(id, outcome));

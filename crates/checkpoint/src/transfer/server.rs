@@ -85,7 +85,7 @@ impl StoreServer {
         self.order(Order::Delete(packs));
     }
 
-    /// Starts to write or read restart files. It ends in `ErrandDone`.
+    /// Starts to write or read part of an export. It ends in `ErrandDone`.
     pub fn run_errand(&self, id: ErrandId, errand: Errand) {
         self.order(Order::Errand(id, errand));
     }

@@ -1,4 +1,4 @@
-//! Restart files: the leader's plans carried out by real stores, into a real folder.
+//! Exports: the leader's plans carried out by real stores, into a real folder.
 
 use std::path::Path;
 use std::sync::mpsc;

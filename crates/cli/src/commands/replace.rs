@@ -30,7 +30,7 @@ pub(crate) fn run(Args { old, new, cluster }: Args, context: &Context) -> Result
     let request = Request::ReplaceController(old.clone(), new.clone());
     let reply = roles::runtime()?.block_on(async {
         let mut connection =
-            connect(&leader, &access, Service::Driver).await.map_err(Error::refused)?;
+            connect(&leader, &access, Service::Client).await.map_err(Error::refused)?;
         connection.send(&request).await.map_err(Error::unknown)?;
         let reply = tokio::time::timeout(PATIENCE, connection.recv()).await;
         reply.map_err(Error::unknown)?.map_err(Error::unknown)

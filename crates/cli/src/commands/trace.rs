@@ -8,7 +8,7 @@ use serde_json::json;
 use stencil_client::words::count;
 use stencil_model::Iteration;
 use stencil_protocol::WorkerName;
-use stencil_protocol::watch::{TRACE_MS_MAX, Trace, Window};
+use stencil_protocol::trace::{TRACE_MS_MAX, Trace, Window};
 
 use crate::{ClusterArg, Context, Error, Result};
 

@@ -73,7 +73,7 @@ async fn probe(membership: &Membership) -> Result<()> {
     for address in membership.controllers.clone() {
         let access = membership.access.clone();
         dials.spawn(async move {
-            (connect_within(&address, &access, Service::Driver, PROBE_TIMEOUT).await, address)
+            (connect_within(&address, &access, Service::Client, PROBE_TIMEOUT).await, address)
         });
     }
     let mut verdict = Ok(());

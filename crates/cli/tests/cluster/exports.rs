@@ -1,4 +1,4 @@
-//! Restart files: exporting from one cluster, and resuming on another.
+//! Exporting from one cluster, and resuming on another.
 
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};

@@ -34,7 +34,7 @@ async fn hostile_peers_are_dropped_and_logged_while_a_job_goes_on() {
             assert!(connect(address, &client, service).await.is_err(), "{process}");
         }
         if process["role"] == "controller" {
-            let mut connection = connect(address, &client, Service::Driver).await.unwrap();
+            let mut connection = connect(address, &client, Service::Client).await.unwrap();
             connection
                 .send(&Request::ReplaceController(address.into(), "evil:1".into()))
                 .await

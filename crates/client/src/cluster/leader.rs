@@ -88,7 +88,7 @@ impl Controllers {
     }
 
     pub async fn dial(&self, to: &str, limit: Duration) -> Result<Connection, stencil_net::Error> {
-        connect_within(to, &self.access, Service::Driver, limit).await
+        connect_within(to, &self.access, Service::Client, limit).await
     }
 
     /// Sends `request` until a leader answers or `patience` runs out. With `was_sent`, it is in

@@ -2,7 +2,8 @@
 
 use stencil_protocol::WorkerName;
 use stencil_protocol::client::{Reply, Request};
-use stencil_protocol::watch::{Known, Survey, Trace, Window};
+use stencil_protocol::survey::{Known, Survey};
+use stencil_protocol::trace::{Trace, Window};
 
 use super::{Cluster, unexpected};
 use crate::Result;

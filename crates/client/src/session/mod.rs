@@ -102,7 +102,7 @@ impl Session {
             return Some(FromDriver::Issue(first, batch));
         }
         if self.is_counting && first_time(&mut sent.count) {
-            return Some(FromDriver::Count);
+            return Some(FromDriver::AskTraffic);
         }
         if self.stream.unsent() == 0 { self.fetcher.poll() } else { None }
     }

@@ -51,7 +51,7 @@ fn a_new_connection_gets_only_what_was_not_accepted() {
     let expected = [
         FromDriver::Watch(ValueId(2)),
         FromDriver::Issue(StatementId(3), vec![block(); 2]),
-        FromDriver::Count,
+        FromDriver::AskTraffic,
         FromDriver::Fetch(StatementId(5), FIELD, None),
     ];
     assert_eq!(sent(&mut session), expected);

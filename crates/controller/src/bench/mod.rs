@@ -96,7 +96,7 @@ pub fn control(
     let measure = async {
         let leader = find_leader(&addresses, access).await;
         start_peers(&addresses[leader])?;
-        run(bench, connect(&addresses[leader], access, Service::Driver).await?, leader).await
+        run(bench, connect(&addresses[leader], access, Service::Client).await?, leader).await
     };
     let report = runtime.block_on(async { tokio::time::timeout(limit, measure).await });
     drop(stop);
@@ -127,7 +127,7 @@ async fn run(bench: &ControlBench, connection: Connection, leader: usize) -> Res
 
 async fn find_leader(addresses: &[String], access: &Access) -> usize {
     for (index, address) in addresses.iter().enumerate().cycle() {
-        if let Ok(mut connection) = connect(address, access, Service::Driver).await
+        if let Ok(mut connection) = connect(address, access, Service::Client).await
             && connection.send(&Request::Status).await.is_ok()
             && matches!(connection.recv().await, Ok(Reply::Status(status)) if status.controller.leader)
         {
@@ -214,7 +214,7 @@ impl Driver {
         let end = Instant::now() + duration;
         while !(self.step().await? && Instant::now() >= end) {}
         let (at, iterations, cpu) = (Instant::now(), self.committed, cpu::of_controller(leader));
-        self.connection.send(&FromDriver::Count).await?;
+        self.connection.send(&FromDriver::AskTraffic).await?;
         loop {
             self.step().await?;
             if let Some(traffic) = self.traffic.take() {

@@ -67,7 +67,7 @@ impl InstantWorker {
             ToWorker::Explain(seat) => answers.push(FromWorker::Waits(seat, Vec::new())),
             ToWorker::NotLeader(_)
             | ToWorker::Measure(..)
-            | ToWorker::Mend(..)
+            | ToWorker::Recover(..)
             | ToWorker::Probe(_)
             | ToWorker::Pull(..)
             | ToWorker::Trace(..) => {}

@@ -4,7 +4,7 @@ use stencil_placement::{Advice, Pace};
 use stencil_protocol::worker::ToWorker;
 
 use super::{Conductor, Scene};
-use crate::state::{AttemptOp, Reshape};
+use crate::state::{AttemptOp, PlannedPatch};
 
 impl Conductor {
     pub fn balance(&mut self, scene: &mut Scene) {
@@ -27,8 +27,8 @@ impl Conductor {
                 }
             }
             Some(Advice::Rearrange { base, plan, reason }) => {
-                let reshape = Box::new(Reshape { base, plan, recruits: Vec::new(), reason });
-                self.reshaping = scene.out.propose_for_attempt(job, AttemptOp::Reshape(reshape));
+                let patch = Box::new(PlannedPatch { base, plan, recruits: Vec::new(), reason });
+                self.rearranging = scene.out.propose_for_attempt(job, AttemptOp::Patch(patch));
             }
         }
     }

@@ -111,8 +111,8 @@ impl Conductor {
     /// What commits the orders before `until`, which are finished. The caller must propose it.
     pub fn advance_to(&mut self, scene: &Scene, until: Position) -> Option<Advance> {
         let (job, from) = (scene.job, self.committing(scene.job));
-        let View { watermark: mark, pacer, alarm, mending, .. } = &mut self.view;
-        if !scene.out.is_applied(mending.proposal) {
+        let View { watermark: mark, pacer, alarm, local_recovery, .. } = &mut self.view;
+        if !scene.out.is_applied(local_recovery.proposal) {
             return None;
         }
         let finished = job.run.batches_after(from).take_while(|batch| batch.until <= until);

@@ -5,18 +5,19 @@ use stencil_placement::Balancer;
 use stencil_protocol::Attempt;
 use stencil_protocol::status::Traffic;
 
+use super::alarm::Alarm;
 use super::cap::Exposure;
 use super::checkpoints::Checkpoints;
 use super::commit::Watermark;
-use super::driver::{Notices, Session};
+use super::driver::Session;
 use super::grants::Seats;
 use super::health::Health;
 use super::hosting::Hosting;
 use super::ledger::Ledger;
+use super::local_recovery::LocalRecovery;
+use super::notices::Notices;
 use super::pace::Pacer;
 use super::printing::Transcript;
-use super::recovery::Alarm;
-use super::replay::Mending;
 use super::roster::Roster;
 use super::staffing::Staffing;
 use super::survey::Gauge;
@@ -58,7 +59,7 @@ pub(super) struct Conductor {
     /// How many attempts in a row have committed nothing.
     pub futile_attempts: u32,
     /// The latest proposal to change members or placement. Only one is in flight.
-    pub reshaping: Proposal,
+    pub rearranging: Proposal,
     pub view: View,
 }
 
@@ -73,7 +74,7 @@ pub(super) struct View {
     pub exposure: Exposure,
     pub alarm: Alarm,
     pub watchdog: Watchdog,
-    pub mending: Mending,
+    pub local_recovery: LocalRecovery,
     pub balancer: Balancer,
 }
 

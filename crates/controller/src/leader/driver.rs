@@ -1,6 +1,6 @@
 //! A driver's session: its statements in, and its job's progress out.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use stencil_model::{Failure, Statement, StatementId, ValueId};
 use stencil_protocol::client::{
@@ -9,6 +9,7 @@ use stencil_protocol::client::{
 use stencil_protocol::node::HEARTBEAT_MS;
 
 use super::fetch::Fetching;
+use super::notices::Topic;
 use super::{Conductor, Leader, Proposal, Scene};
 use crate::action::encoded_len;
 use crate::state::{Fetch, JobOp};
@@ -39,34 +40,6 @@ pub(super) struct Session {
     throttled: bool,
 }
 
-/// A standing condition that a driver hears of once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Topic {
-    Workers,
-    Machines,
-    Checkpoints,
-    Cap,
-    History,
-}
-
-/// The text of each condition that holds, and whether the driver has heard it.
-#[derive(Default)]
-pub(super) struct Notices(BTreeMap<Topic, (String, bool)>);
-
-impl Notices {
-    pub fn set(&mut self, topic: Topic, text: Option<&str>) {
-        match text {
-            None => drop(self.0.remove(&topic)),
-            Some(text) if self.get(topic) == Some(text) => {}
-            Some(text) => drop(self.0.insert(topic, (text.into(), false))),
-        }
-    }
-
-    pub fn get(&self, topic: Topic) -> Option<&str> {
-        self.0.get(&topic).map(|(text, _)| &**text)
-    }
-}
-
 impl Leader {
     pub fn on_driver(&mut self, state: &State, conn: ConnId, message: FromDriver) {
         self.unsettled = true;
@@ -84,7 +57,7 @@ impl Conductor {
     pub fn attach_driver(&mut self, scene: &mut Scene, conn: ConnId, key: RetryKey) {
         self.dismiss_replaced_driver(scene);
         self.driver.take().into_iter().for_each(|earlier| scene.out.close(earlier.conn));
-        self.notices.0.values_mut().for_each(|(_, heard)| *heard = false);
+        self.notices.repeat_all();
         self.driver = Some(Session {
             conn,
             key,
@@ -151,10 +124,8 @@ impl Conductor {
             .set(Topic::History, (job.history.bytes() > HISTORY_BYTES_MAX).then_some(overfull));
         let (Some(session), Some(driver)) = (&mut self.driver, job.driver) else { return };
         let Some(next_value) = &mut session.watch else { return };
-        for (text, heard) in self.notices.0.values_mut() {
-            if !std::mem::replace(heard, true) {
-                scene.out.tell_driver(session.conn, ToDriver::Notice(text.clone()));
-            }
+        for text in self.notices.take_unheard() {
+            scene.out.tell_driver(session.conn, ToDriver::Notice(text));
         }
         let news = (driver.accepted, job.committed.statement, job.crew.cores);
         let mut due = session.told.replace(news) != Some(news)
@@ -211,7 +182,7 @@ impl Conductor {
                 let failure = Failure::Driver(super::limits::shorten(why));
                 scene.out.propose_for_job(scene.job, JobOp::Fail(failure));
             }
-            FromDriver::Count => {
+            FromDriver::AskTraffic => {
                 let traffic = self.traffic(scene.job, scene.out);
                 scene.out.tell_driver(conn, ToDriver::Traffic(traffic));
             }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use stencil_model::{PartitionId, ValueId};
 use stencil_placement::{Branch, Patches, SharePatch};
-use stencil_protocol::replay::{NOBODY, Replay};
+use stencil_protocol::local_recovery::{NOBODY, Replay};
 use stencil_protocol::worker::{Entry, Grant, Order, Patch, WorkerInfo};
 use stencil_protocol::{Epoch, MemberId, Position};
 
@@ -116,7 +116,7 @@ impl<'a> Script<'a> {
     /// Of the lost members' own orders, only uploads leave a trace in their partitions.
     fn replay(&self, guest: MemberId, batch: &Batch) -> Grant {
         let mut grant = batch.grant(self.job.seat(guest), batch.from);
-        grant.entries.iter_mut().for_each(|entry| self.job.history.fill_in(entry));
+        grant.entries.iter_mut().for_each(|entry| self.job.history.fill_in_entry(entry));
         let private = self.plan.heirs.keys().filter_map(|heir| batch.private.get(heir)).flatten();
         for Entry { position, epoch, order } in private {
             if let Order::Upload(field, pieces) = order {

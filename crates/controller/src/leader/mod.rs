@@ -3,29 +3,35 @@
 //! Most of it is level-triggered: it compares the state with what it has sent and heard, and
 //! proposes what is missing. So a proposal that turns out stale is simply made again.
 
+mod alarm;
 mod balance;
 mod cap;
 mod checkpoints;
+mod closing;
 mod commit;
 mod conductor;
 mod driver;
+mod exports;
 mod fetch;
 mod grants;
 mod guests;
 mod health;
 mod hosting;
+mod judge;
 mod ledger;
 mod limits;
 mod links;
+mod local_recovery;
+mod nodes;
+mod notices;
 mod output;
 mod pace;
 mod printing;
 mod recovery;
-mod replay;
 mod requests;
-mod restarts;
 mod roster;
-mod sessions;
+mod workers;
+
 mod staffing;
 mod status;
 mod survey;
@@ -67,7 +73,7 @@ pub(crate) struct Leader {
     health: health::Health,
     staffing: staffing::Staffing,
     requests: requests::Requests,
-    restarts: restarts::Restarts,
+    exports: exports::Exports,
     traces: traces::Traces,
     jobs: BTreeMap<JobId, Conductor>,
     drivers: BTreeMap<ConnId, JobId>,
@@ -92,7 +98,7 @@ impl Leader {
             health: Default::default(),
             staffing: Default::default(),
             requests: Default::default(),
-            restarts: Default::default(),
+            exports: Default::default(),
             traces: Default::default(),
             jobs: state.live.keys().map(|&id| (id, Conductor::inherited())).collect(),
             drivers: BTreeMap::new(),
@@ -178,7 +184,7 @@ impl Leader {
         if now >= self.next_heartbeat_ms {
             self.next_heartbeat_ms = now + HEARTBEAT_MS - TICK_MS;
             self.roster.node_conns().for_each(|conn| self.out.tell_node(conn, ToNode::Heartbeat));
-            self.tend_restarts(state);
+            self.tend_exports(state);
             self.tend_stores(state);
             self.jobs.retain(|&id, job| job.driver.is_some() || state.job(id).is_some());
         }

@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_protocol::node::WorkerEnd;
-use stencil_protocol::worker::{Trouble, WorkerInfo};
-use stencil_protocol::{MachineName, MemberId, WorkerName};
+use stencil_protocol::worker::WorkerInfo;
+use stencil_protocol::{MachineName, MemberId};
 
-use super::driver::Topic;
 use super::health::{Incident, Verdict};
+use super::notices::Topic;
 use super::roster::SILENCE_MS;
-use super::{Conductor, Proposal, Scene, list};
+use super::{Conductor, Scene, list};
 use crate::state::{AttemptOp, JobOp, Rollback};
 
 /// Failures this close together share one recovery.
@@ -21,96 +20,11 @@ const DOUBT_MS: u64 = 700;
 /// How often a recovery that lacks machines or workers looks again.
 const RETRY_MS: u64 = 100;
 
-/// What has gone wrong in one attempt.
-#[derive(Default)]
-pub(super) struct Alarm {
-    /// The first thing that only a rollback can mend.
-    reason: Option<String>,
-    /// Whether it is more than broken links.
-    is_grave: bool,
-    /// Since when a rollback has been called for.
-    since_ms: Option<u64>,
-    next_try_ms: u64,
-    /// Who complained of a link, and to whom it led.
-    broken: BTreeSet<(MemberId, MemberId)>,
-    accused: BTreeSet<MemberId>,
-    /// Members that failed at their part, though they are alive.
-    failed: BTreeSet<MemberId>,
-    /// How members ended, and whether a kernel is known to be the cause.
-    ends: BTreeMap<WorkerName, (String, bool)>,
-    waiting: Proposal,
-}
-
-impl Alarm {
-    pub fn raise(&mut self, reason: String) {
-        self.reason.get_or_insert(reason);
-        self.is_grave = true;
-    }
-
-    /// Whether the loss of these members explains all that has gone wrong.
-    pub fn is_only_about(&self, lost: &BTreeSet<MemberId>) -> bool {
-        !self.is_grave && self.broken.iter().all(|(a, b)| lost.contains(a) || lost.contains(b))
-    }
-
-    /// Starts afresh once these members have heirs, unless something else has gone wrong.
-    pub fn stand_down(&mut self, lost: &BTreeSet<MemberId>) {
-        if self.is_only_about(lost) {
-            *self = Self::default();
-        }
-    }
-
-    pub fn is_raised(&self) -> bool {
-        self.reason.is_some() || self.since_ms.is_some()
-    }
-}
-
 impl Conductor {
-    pub fn on_trouble(&mut self, scene: &mut Scene, member: MemberId, trouble: Trouble) {
-        if matches!(trouble, Trouble::LinkBroken(peer) if self.is_about_replaced(scene, member, peer))
-        {
-            return;
-        }
-        let (job, alarm) = (scene.job, &mut self.view.alarm);
-        let name = |id| job.crew.get(id).map(|member| &member.info.name);
-        let Some(worker) = name(member) else { return };
-        match trouble {
-            Trouble::Failed(failure) => drop(scene.out.propose_for_job(job, JobOp::Fail(failure))),
-            Trouble::LinkBroken(peer) => {
-                let Some(other) = name(peer) else { return };
-                alarm.reason.get_or_insert(format!("the link from {worker} to {other} broke"));
-                alarm.broken.insert((member, peer));
-                alarm.accused.insert(peer);
-            }
-            Trouble::Unreadable(pack) => {
-                alarm.raise(format!("{worker} could not read checkpoint {}", pack.checkpoint));
-                alarm.failed.insert(member);
-            }
-            Trouble::Inconsistent(what) => alarm.raise(format!("{worker} stopped, since {what}")),
-            Trouble::NotSaved(id, why) => self.give_up_checkpoint(
-                scene,
-                id,
-                Some(&worker.machine),
-                format!("{worker}: {why}"),
-            ),
-        }
-    }
-
-    pub fn on_worker_ended(&mut self, scene: &mut Scene, name: WorkerName, end: WorkerEnd) {
-        let job = scene.job;
-        let places: Vec<_> =
-            end.suspects.into_iter().filter(|s| s.0 == job.id).map(|s| s.1).collect();
-        if job.crew.id_of(&name).is_some() {
-            self.view.alarm.ends.insert(name, (end.how.clone(), job.has_crashed_at(&places)));
-        }
-        if !places.is_empty() {
-            scene.out.propose_for_job(job, JobOp::Crashed(places, end.how));
-        }
-    }
-
     /// Nothing is decided until the rollback is proposed: a member that returns by then is kept.
     pub fn recover(&mut self, scene: &mut Scene) {
         let now = scene.now_ms;
-        if now < self.view.alarm.next_try_ms || !scene.out.is_applied(self.reshaping) {
+        if now < self.view.alarm.next_try_ms || !scene.out.is_applied(self.rearranging) {
             return;
         }
         let lost = self.lost_members(scene);
@@ -223,11 +137,11 @@ impl Conductor {
         if scene.job.run.replaying.is_some() {
             rollback.reason += ", during a local recovery";
         } else if scene.job.run.past.is_some() {
-            let Err(why) = self.mend(scene, &rollback) else { return true };
+            let Err(why) = self.recover_locally(scene, &rollback) else { return true };
             rollback.reason += &format!("; every partition rolls back, since {why}");
         }
         let rollback = AttemptOp::Rollback(Box::new(rollback));
-        self.reshaping = scene.out.propose_for_attempt(scene.job, rollback);
+        self.rearranging = scene.out.propose_for_attempt(scene.job, rollback);
         true
     }
 

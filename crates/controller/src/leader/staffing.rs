@@ -5,11 +5,11 @@ use std::collections::{BTreeSet, VecDeque};
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{MemberId, WorkerName};
 
-use super::driver::Topic;
+use super::notices::Topic;
 use super::roster::SILENCE_MS;
 use super::{Conductor, Leader, Proposal, Scene, list};
 use crate::State;
-use crate::state::{AttemptOp, Job, JobOp, Reshape};
+use crate::state::{AttemptOp, Job, JobOp, PlannedPatch};
 
 /// Workers that connect within this of each other join a job in one patch.
 const ARRIVALS_MS: u64 = 300;
@@ -69,7 +69,7 @@ impl Leader {
     fn admit(&mut self, state: &State, idle: &[WorkerInfo]) -> Queue {
         let mut queue = Queue::Empty;
         let mut total = None;
-        let is_ready = |job: &&Job| job.driver.is_some() && !job.restarts.is_importing;
+        let is_ready = |job: &&Job| job.driver.is_some() && !job.exports.is_importing;
         for job in state.live.values().filter(|job| !job.started).filter(is_ready) {
             let spares = job.spec.spares as usize;
             let wanted =
@@ -142,10 +142,10 @@ impl Conductor {
                 scene.staffing.stir();
                 return None;
             }
-            let reshape = self.plan_crew(scene, evicted, recruits)?;
-            self.reshaping =
-                scene.out.propose_for_attempt(job, AttemptOp::Reshape(Box::new(reshape)));
-            return Some(self.reshaping);
+            let patch = self.plan_crew(scene, evicted, recruits)?;
+            self.rearranging =
+                scene.out.propose_for_attempt(job, AttemptOp::Patch(Box::new(patch)));
+            return Some(self.rearranging);
         }
         // A spare that is away may only be restarting, or finding the new leader.
         let settled = scene.now_ms >= scene.roster.changed_ms + SILENCE_MS;
@@ -162,7 +162,7 @@ impl Conductor {
             && self.view.seats.absent.is_empty()
             && self.view.seats.held_back.is_empty()
             && !self.view.alarm.is_raised()
-            && scene.out.is_applied(self.reshaping)
+            && scene.out.is_applied(self.rearranging)
     }
 
     fn plan_crew(
@@ -170,7 +170,7 @@ impl Conductor {
         scene: &Scene,
         evicted: BTreeSet<MemberId>,
         recruits: Vec<WorkerInfo>,
-    ) -> Option<Reshape> {
+    ) -> Option<PlannedPatch> {
         let job: &Job = scene.job;
         let held = |member| self.view.seats.state_bytes_of(member);
         let planner = job.placement.planner(&job.run.structure, &held);
@@ -183,6 +183,6 @@ impl Conductor {
             let machines = list(machines.collect::<BTreeSet<_>>());
             (planner.drain(&evicted, &joining), format!("{machines} must be left without work"))
         };
-        Some(Reshape { base: job.placement.epoch(), plan: plan.ok()?, recruits, reason })
+        Some(PlannedPatch { base: job.placement.epoch(), plan: plan.ok()?, recruits, reason })
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use stencil_model::{PartitionId, Topology};
 use stencil_protocol::MemberId;
-use stencil_protocol::watch::{Known, Map, Survey};
+use stencil_protocol::survey::{Known, Map, Survey};
 use stencil_protocol::worker::{Loads, ToWorker};
 
 use super::{Conductor, Leader, Scene};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stencil_protocol::client::{Refusal, Reply};
-use stencil_protocol::watch::{SPANS_MAX, TRACE_MS_MAX, Trace, Window};
+use stencil_protocol::trace::{SPANS_MAX, TRACE_MS_MAX, Trace, Window};
 use stencil_protocol::worker::ToWorker;
 use stencil_protocol::{JobId, WorkerName};
 

@@ -6,7 +6,7 @@ use stencil_protocol::client::{Outcome, Reply};
 use stencil_protocol::worker::{Cause, ToWorker, Wait};
 use stencil_protocol::{JobId, MemberId, Seat};
 
-use super::driver::Topic;
+use super::notices::Topic;
 use super::{Conductor, Leader, Scene, list};
 use crate::state::Job;
 use crate::{ConnId, State};

@@ -21,7 +21,7 @@ const UNTAKEN_BYTES_MAX: usize = 256 << 20;
 const LINGER: Duration = Duration::from_secs(5);
 
 /// Something to do to a connection.
-pub(super) enum Order {
+pub(super) enum Instruction {
     Send(Frame),
     /// What comes from now on is a driver's stream.
     ExpectDriver,
@@ -98,13 +98,13 @@ impl Connections {
         }
     }
 
-    pub fn carry_out(&mut self, conn: ConnId, order: Order) {
+    pub fn carry_out(&mut self, conn: ConnId, instruction: Instruction) {
         let Some(open) = self.open.get(&conn) else { return };
-        match order {
-            Order::Send(frame) => drop(open.outbox.push(frame)),
-            Order::ExpectDriver => open.mode.send_modify(|mode| mode.is_driver = true),
-            Order::Throttle(on) => open.mode.send_modify(|mode| mode.throttled = on),
-            Order::Close => drop(self.open.remove(&conn)),
+        match instruction {
+            Instruction::Send(frame) => drop(open.outbox.push(frame)),
+            Instruction::ExpectDriver => open.mode.send_modify(|mode| mode.is_driver = true),
+            Instruction::Throttle(on) => open.mode.send_modify(|mode| mode.throttled = on),
+            Instruction::Close => drop(self.open.remove(&conn)),
         }
     }
 }
@@ -122,7 +122,7 @@ async fn read(
         let input = match service {
             Service::Worker => Input::Worker(conn, receiver.recv().await?),
             Service::Node => Input::Node(conn, receiver.recv().await?),
-            Service::Driver => {
+            Service::Client => {
                 modes.wait_for(|mode| !mode.throttled).await.ok();
                 let frame = receiver.recv_bytes().await?;
                 let bytes = frame.len().min(UNTAKEN_BYTES_MAX) as u32;

@@ -17,7 +17,7 @@ use stencil_protocol::MachineName;
 use stencil_protocol::status::{Process, Role};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
-use turn::{Input, Task};
+use turn::{Chore, Input};
 
 use crate::{Controller, Now, TICK_MS};
 
@@ -134,21 +134,21 @@ async fn run(
         (controller, tasks) = turn.await??;
         for task in tasks {
             match task {
-                Task::Confirm(term, ticket) => {
+                Chore::Confirm(term, ticket) => {
                     let (log, sender) = (log.clone(), sender.clone());
                     tokio::spawn(async move {
                         let held = log.confirm(term.0).await;
                         sender.send(Input::Confirmed(term, ticket, held)).await.ok();
                     });
                 }
-                Task::Replace(conn, old, new) => {
+                Chore::Replace(conn, old, new) => {
                     let (log, sender) = (log.clone(), sender.clone());
                     tokio::spawn(async move {
                         let answer = replace::replace(&log, &old, &new).await;
                         sender.send(Input::Replaced(conn, answer)).await.ok();
                     });
                 }
-                Task::Connection(conn, order) => connections.carry_out(conn, order),
+                Chore::Connection(conn, instruction) => connections.carry_out(conn, instruction),
             }
         }
     }

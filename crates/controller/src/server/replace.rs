@@ -4,14 +4,14 @@ use stencil_consensus::{Log, ReplaceError};
 use stencil_net::Frame;
 use stencil_protocol::client::{Refusal, Reply};
 
-use super::connections::Order;
+use super::connections::Instruction;
 
 /// The answer to the operator. If the seat may have moved, that is a hang-up: an unknown outcome.
-pub(super) async fn replace(log: &Log, old: &str, new: &str) -> Order {
+pub(super) async fn replace(log: &Log, old: &str, new: &str) -> Instruction {
     let reply = match log.replace(old, new).await {
         Ok(()) => Reply::Accepted,
-        Err(ReplaceError::NotLeading) => return Order::Close,
+        Err(ReplaceError::NotLeading) => return Instruction::Close,
         Err(error) => Reply::Refused(Refusal::Invalid(error.to_string())),
     };
-    Frame::encode(&reply).map_or(Order::Close, Order::Send)
+    Frame::encode(&reply).map_or(Instruction::Close, Instruction::Send)
 }

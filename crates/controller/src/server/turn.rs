@@ -9,7 +9,7 @@ use stencil_protocol::worker::FromWorker;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::ServeError;
-use super::connections::Order;
+use super::connections::Instruction;
 use crate::{Action, ConnId, Controller, Now, Outgoing, Ticket};
 
 pub(super) enum Input {
@@ -22,13 +22,13 @@ pub(super) enum Input {
     Node(ConnId, FromNode),
     Closed(ConnId),
     Replace(ConnId, String, String),
-    Replaced(ConnId, Order),
+    Replaced(ConnId, Instruction),
 }
 
 /// What is left for the runtime to do.
-pub(super) enum Task {
+pub(super) enum Chore {
     Confirm(Term, Ticket),
-    Connection(ConnId, Order),
+    Connection(ConnId, Instruction),
     Replace(ConnId, String, String),
 }
 
@@ -37,9 +37,9 @@ pub(super) fn take(
     now: Now,
     inputs: Vec<Input>,
     log: &Log,
-) -> Result<Vec<Task>, ServeError> {
+) -> Result<Vec<Chore>, ServeError> {
     controller.on_tick(now);
-    let mut tasks = Vec::new();
+    let mut chores = Vec::new();
     for input in inputs {
         match input {
             Input::Log(update) => apply(controller, update)?,
@@ -49,8 +49,8 @@ pub(super) fn take(
             Input::Worker(conn, message) => controller.on_worker(conn, message),
             Input::Node(conn, message) => controller.on_node(conn, message),
             Input::Closed(conn) => controller.on_closed(conn),
-            Input::Replace(conn, old, new) => tasks.push(Task::Replace(conn, old, new)),
-            Input::Replaced(conn, answer) => tasks.push(Task::Connection(conn, answer)),
+            Input::Replace(conn, old, new) => chores.push(Chore::Replace(conn, old, new)),
+            Input::Replaced(conn, answer) => chores.push(Chore::Connection(conn, answer)),
         }
     }
     while let Some(action) = controller.poll() {
@@ -61,7 +61,7 @@ pub(super) fn take(
                     tracing::debug!(%error, "a proposal was refused");
                 }
             }
-            Action::Confirm(term, ticket) => tasks.push(Task::Confirm(term, ticket)),
+            Action::Confirm(term, ticket) => chores.push(Chore::Confirm(term, ticket)),
             Action::Send(conn, mut message) => {
                 if let Outgoing::Reply(Reply::Status(status)) = &mut message {
                     status.waiting = log.status().waiting.map(|waiting| waiting.to_string());
@@ -71,16 +71,21 @@ pub(super) fn take(
                     traffic.leader_cpu_ms = cpu_ms();
                 }
                 if matches!(message, Outgoing::Reply(Reply::Opened(_))) {
-                    tasks.push(Task::Connection(conn, Order::ExpectDriver));
+                    chores.push(Chore::Connection(conn, Instruction::ExpectDriver));
                 }
                 let frame = Frame::encode(&message).inspect_err(|error| tracing::error!(%error));
-                tasks.push(Task::Connection(conn, frame.map_or(Order::Close, Order::Send)));
+                chores.push(Chore::Connection(
+                    conn,
+                    frame.map_or(Instruction::Close, Instruction::Send),
+                ));
             }
-            Action::Close(conn) => tasks.push(Task::Connection(conn, Order::Close)),
-            Action::Throttle(conn, on) => tasks.push(Task::Connection(conn, Order::Throttle(on))),
+            Action::Close(conn) => chores.push(Chore::Connection(conn, Instruction::Close)),
+            Action::Throttle(conn, on) => {
+                chores.push(Chore::Connection(conn, Instruction::Throttle(on)))
+            }
         }
     }
-    Ok(tasks)
+    Ok(chores)
 }
 
 fn cpu_ms() -> u64 {

@@ -95,7 +95,7 @@ impl Job {
         }
         self.note(EventKind::CheckpointFailed { reason: reason.clone() }, cx);
         self.not_saved = Some(reason);
-        self.restarts.request.iter_mut().for_each(|request| request.from = None);
+        self.exports.request.iter_mut().for_each(|request| request.from = None);
     }
 
     pub(super) fn forget(&mut self) {

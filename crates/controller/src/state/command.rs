@@ -54,7 +54,7 @@ pub enum Ask {
     /// End the named job.
     Cancel(String),
     /// Move partitions, as the leader planned.
-    Move(JobId, Attempt, Reshape),
+    Move(JobId, Attempt, PlannedPatch),
     /// Drain a machine, or let it back.
     Drain(MachineName, bool),
     /// Export the named job to this folder.
@@ -106,7 +106,7 @@ pub enum AttemptOp {
     /// Order a fetch for the driver with this key.
     Fetch(RetryKey, Fetch),
     /// Order a patch.
-    Reshape(Box<Reshape>),
+    Patch(Box<PlannedPatch>),
     /// Order a checkpoint, written over about this many milliseconds, and whether it must be
     /// whole: with the fields that have not changed, too.
     Checkpoint(Box<Copysets>, u32, bool),
@@ -142,9 +142,9 @@ pub struct Fetch {
     pub partitions: Option<Vec<PartitionId>>,
 }
 
-/// A change of placement.
+/// A change of placement, as it is logged. Applying it gives each member its own patch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Reshape {
+pub struct PlannedPatch {
     /// The epoch that it was planned in.
     pub base: Epoch,
     /// What moves, who joins and who leaves.

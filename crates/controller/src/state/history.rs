@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    FieldId, Iteration, ModelError, Pieces, Scalar, Statement, StatementId, Structure, ValueId,
+    Arg, FieldId, Iteration, ModelError, Pieces, Scalar, Statement, StatementId, Structure, ValueId,
 };
 use stencil_protocol::client::RECORDED_BYTES_MAX;
 use xxhash_rust::xxh3::xxh3_64;
@@ -63,7 +63,7 @@ pub(crate) struct History {
     fetched_bytes: usize,
 }
 
-/// A history that ends at its base, as restart files keep it.
+/// A history that ends at its base, as an export keeps it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Summary {
     mark: Mark,
@@ -75,6 +75,17 @@ pub(crate) struct Summary {
 }
 
 impl History {
+    /// Makes literals of the values that are logged, since a new member never saw them.
+    pub fn fill_in(&self, args: &mut [Arg]) {
+        for arg in args {
+            if let Arg::Value(value) = *arg
+                && let Some(&logged) = self.values.get(value.0)
+            {
+                *arg = Arg::Literal(logged);
+            }
+        }
+    }
+
     /// What a driver did and was told up to the base. It is free to do otherwise from there.
     pub fn summary(&self) -> Summary {
         let Mark { statement, value, .. } = self.base;

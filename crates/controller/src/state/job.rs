@@ -14,9 +14,9 @@ use super::checkpoints::Cut;
 use super::crew::Crew;
 use super::driver::DriverRecord;
 use super::events::Events;
+use super::exports::Exports;
 use super::history::{History, Mark};
 use super::orders::Run;
-use super::restarts::Restarts;
 use super::{Applying, AttemptOp, Effect, JobOp};
 
 /// A job. Its methods are spread over this module's siblings, by topic.
@@ -46,7 +46,7 @@ pub(crate) struct Job {
     pub not_saved: Option<String>,
     /// When the next checkpoint is due and why, as of the last one saved.
     pub policy: String,
-    pub restarts: Restarts,
+    pub exports: Exports,
     /// It needs one of these to resume.
     pub waiting: Vec<MachineName>,
     /// How it ran its blocks. The leader fills in the rest.
@@ -89,7 +89,7 @@ impl Job {
             saved: None,
             not_saved: None,
             policy: String::new(),
-            restarts: Restarts::default(),
+            exports: Exports::default(),
             waiting: Vec::new(),
             traffic: Traffic::default(),
             accounted_ms: 0,
@@ -175,7 +175,7 @@ impl Job {
         match op {
             AttemptOp::Commit(until, values, horizon) => self.commit(until, &values, horizon, cx),
             AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),
-            AttemptOp::Reshape(reshape) => drop(self.reshape(*reshape, cx)),
+            AttemptOp::Patch(patch) => drop(self.apply_patch(*patch, cx)),
             AttemptOp::Checkpoint(copysets, pace_ms, is_whole) => {
                 self.checkpoint(&copysets, pace_ms, is_whole, cx)
             }

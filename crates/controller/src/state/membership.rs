@@ -1,18 +1,18 @@
-//! Who runs a job: its start, its patches and its rollbacks.
+//! Who runs a job: its first members, and those of each attempt after a rollback.
 
 use std::collections::BTreeSet;
 
-use stencil_model::{Channel, Failure};
-use stencil_placement::{Members, Patches};
+use stencil_model::Failure;
+use stencil_placement::Members;
 use stencil_protocol::MemberId;
 use stencil_protocol::client::Recovery;
 use stencil_protocol::status::EventKind;
-use stencil_protocol::worker::{Order, Patch, WorkerInfo};
+use stencil_protocol::worker::WorkerInfo;
 
 use super::crew::capacity;
-use super::local::Past;
+use super::local_recovery::Past;
 use super::orders::{Joining, Run};
-use super::{Applying, Batch, Effect, Job, Reshape, Rollback};
+use super::{Applying, Batch, Effect, Job, Rollback};
 
 impl Job {
     pub(super) fn start(
@@ -50,36 +50,6 @@ impl Job {
         self.close_batch(batch);
     }
 
-    /// Returns false, having changed nothing, if the plan is stale.
-    pub(super) fn reshape(&mut self, reshape: Reshape, cx: &Applying) -> bool {
-        let Reshape { base, plan, recruits, reason } = reshape;
-        let current = self.run.placed
-            && self.run.replaying.is_none()
-            && base == self.placement.epoch()
-            && plan.join == self.crew.capacities(&recruits)
-            && recruits.iter().all(|worker| self.crew.id_of(&worker.name).is_none());
-        if !current {
-            return false;
-        }
-        let Ok(patches) = self.placement.rearrange(&self.run.structure, &plan) else {
-            return false;
-        };
-        if patches.is_empty() {
-            return true;
-        }
-        let mut batch = self.open_batch();
-        if !recruits.is_empty() {
-            recruits.into_iter().for_each(|worker| self.crew.add(worker, batch.from));
-            self.welcome(plan.join.keys().copied().collect(), false, &mut batch);
-        }
-        self.order_patches(patches, Vec::new(), &mut batch);
-        batch.leavers = plan.leave.into_iter().collect();
-        batch.leavers.iter().for_each(|&member| self.crew.dismiss(member, batch.until));
-        self.close_batch(batch);
-        self.note_patch(plan.moves.len(), reason, cx);
-        true
-    }
-
     pub(super) fn roll_back(&mut self, rollback: Rollback, cx: &mut Applying) {
         let Rollback { lost, recruits, reason } = rollback;
         let gone = self.crew.iter().filter(|(id, m)| m.left.is_some() || lost.contains(id));
@@ -112,31 +82,12 @@ impl Job {
         }
     }
 
-    pub(super) fn order_patches(
+    pub(super) fn welcome(
         &mut self,
-        patches: Patches,
-        refresh: Vec<Channel>,
+        members: BTreeSet<MemberId>,
+        restores: bool,
         batch: &mut Batch,
     ) {
-        if patches.is_empty() {
-            return;
-        }
-        let address = |id| Some((id, self.crew.get(id)?.info.address));
-        let orders = patches.into_iter().map(|(member, share)| {
-            let addresses = share.members().into_iter().filter_map(address).collect();
-            (member, Order::Patch(Box::new(Patch { share, addresses, refresh: refresh.clone() })))
-        });
-        batch.push_private(self.placement.epoch(), orders);
-        self.run.patched = batch.until;
-    }
-
-    pub(super) fn note_patch(&mut self, partitions: usize, reason: String, cx: &Applying) {
-        let (epoch, partitions) = (self.placement.epoch(), partitions as u64);
-        let patched = EventKind::Patched { epoch, partitions, reason };
-        self.events.push(cx.time_ms, self.run.sequenced.iteration, patched);
-    }
-
-    fn welcome(&mut self, members: BTreeSet<MemberId>, restores: bool, batch: &mut Batch) {
         let (schema, templates) = (self.run.structure.schema().clone(), self.run.cache.templates());
         batch.joining = Some(Joining { members, schema, templates, restores });
         self.run.values_unseen = self.run.sequenced.value;

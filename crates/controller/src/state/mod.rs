@@ -7,14 +7,15 @@ mod commit;
 mod crew;
 mod driver;
 mod events;
+mod exports;
 mod history;
 mod job;
 mod keys;
-mod local;
+mod local_recovery;
 mod membership;
 mod orders;
+mod patches;
 mod requests;
-mod restarts;
 mod retry;
 mod rope;
 mod sequencer;
@@ -25,15 +26,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub(crate) use checkpoints::Cut;
 pub use command::{
-    Acknowledgement, Advance, Ask, AttemptOp, Command, Fetch, Horizon, JobOp, Op, Replacement,
-    Reshape, Rollback,
+    Acknowledgement, Advance, Ask, AttemptOp, Command, Fetch, Horizon, JobOp, Op, PlannedPatch,
+    Replacement, Rollback,
 };
 pub(crate) use command::{Applying, Effect};
+pub use exports::Exported;
 pub(crate) use job::Job;
 pub(crate) use keys::Answer;
-pub(crate) use local::{Known, Replaying};
+pub(crate) use local_recovery::{Known, Replaying};
 pub(crate) use orders::Batch;
-pub use restarts::Exported;
 use serde::{Deserialize, Serialize};
 use stencil_protocol::status::EventKind;
 use stencil_protocol::{JobId, MachineName, WorkerName};
@@ -96,7 +97,7 @@ impl State {
             }
             Op::Attempt(id, attempt, op) => {
                 let possible = match &op {
-                    AttemptOp::Reshape(reshape) => self.are_free(id, &reshape.recruits),
+                    AttemptOp::Patch(patch) => self.are_free(id, &patch.recruits),
                     AttemptOp::Rollback(rollback) => self.are_free(id, &rollback.recruits),
                     AttemptOp::Replace(replacement) => {
                         replacement.heirs.values().all(|heir| self.is_free(id, &heir.name))

@@ -12,7 +12,7 @@ use stencil_template::{Cache, CurrentHalos, Template};
 use super::checkpoints::Cut;
 use super::crew::Member;
 use super::history::Mark;
-use super::local::{Past, Replaying};
+use super::local_recovery::{Past, Replaying};
 use super::{Fetch, Horizon};
 
 /// The state of one attempt. A rollback replaces all of it.

@@ -28,7 +28,7 @@ impl State {
 
     pub(super) fn ask(&mut self, key: RetryKey, ask: Ask, cx: &mut Applying) {
         if self.answer(key).is_none()
-            && let Some(answer) = self.grant(key, ask, cx).transpose()
+            && let Some(answer) = self.judge(key, ask, cx).transpose()
         {
             self.keys.insert(key, answer.unwrap_or_else(Answer::Refused));
         }
@@ -36,7 +36,7 @@ impl State {
     }
 
     /// `None` means that the leader's plan was stale, and nothing happened.
-    fn grant(
+    fn judge(
         &mut self,
         key: RetryKey,
         ask: Ask,
@@ -68,10 +68,10 @@ impl State {
                 Err(refusal) => drop(self.unshelve(&name).ok_or(refusal)?),
             },
             Ask::Retry(name) => self.retry(name, cx)?,
-            Ask::Move(id, attempt, reshape) => {
+            Ask::Move(id, attempt, patch) => {
                 let mut moved = false;
                 self.change_job(id, cx, |job, cx| {
-                    moved = job.attempt == attempt && job.reshape(reshape, cx);
+                    moved = job.attempt == attempt && job.apply_patch(patch, cx);
                 });
                 return Ok(moved.then_some(Answer::Accepted));
             }

@@ -27,7 +27,7 @@ impl State {
     pub(super) fn shelve(&mut self, job: &Job) {
         let keeps = matches!(job.outcome, Some(Outcome::Failed(_)))
             && job.saved.is_some()
-            && !job.restarts.is_importing;
+            && !job.exports.is_importing;
         if keeps || job.outcome == Some(Outcome::Finished) {
             self.unshelve(&job.spec.name);
         }
@@ -80,7 +80,7 @@ impl Job {
         (job.placement, job.submitted) = (self.placement.clone(), self.submitted.clone());
         (job.manifest, job.saved) = (self.manifest.clone(), self.saved.clone());
         job.manifest.roll_back();
-        job.restarts = self.restarts.for_retry();
+        job.exports = self.exports.for_retry();
         job.events = self.events.emptied();
         job
     }

@@ -126,13 +126,7 @@ impl Job {
                 (Plan::Installed(id), template)
             }
         };
-        for arg in &mut args {
-            if let Arg::Value(value) = *arg
-                && let Some(&logged) = self.history.values.get(value.0)
-            {
-                *arg = Arg::Literal(logged);
-            }
-        }
+        self.history.fill_in(&mut args);
         template.writes.iter().for_each(|&field| self.manifest.mark_written(field));
         let fixups = self.run.halos.run(&template);
         self.traffic.fixups += fixups.len() as u64;

@@ -73,7 +73,7 @@ impl World {
     /// Pretends that the nodes have read every export that a job waits for.
     fn import_everything(&mut self) {
         let state = self.controller.snapshot();
-        for job in state.live.values().filter(|job| job.restarts.is_importing) {
+        for job in state.live.values().filter(|job| job.exports.is_importing) {
             for pack in job.manifest.saved_packs().take(64) {
                 (0..3).for_each(|machine| self.store_pack(machine, pack));
             }
@@ -87,7 +87,7 @@ impl World {
 mod seeded {
     use stencil_model::*;
     use stencil_protocol::client::{Exporting, Moves};
-    use stencil_protocol::watch::Window;
+    use stencil_protocol::trace::Window;
 
     use super::super::fixtures;
     use super::*;

@@ -8,7 +8,7 @@ mod hostile;
 mod jobs;
 mod machine;
 mod patches;
-mod replay;
+mod statements;
 mod world;
 
 use driver::Driver;

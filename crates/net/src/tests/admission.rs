@@ -91,12 +91,12 @@ async fn a_listener_admits_only_honest_dialers() {
     intrude(addr, &ours, &client);
 
     let name = format!("localhost:{}", addr.port());
-    let stranger = connect(&name, &cluster(), Service::Driver).await;
+    let stranger = connect(&name, &cluster(), Service::Client).await;
     assert!(matches!(stranger, Err(Error::Unauthenticated(_))));
     for service in Service::ALL {
         for access in [&client, &ours] {
             let outcome = connect(&name, access, service).await;
-            if access.role() == Role::Client && service != Service::Driver {
+            if access.role() == Role::Client && service != Service::Client {
                 assert!(matches!(outcome, Err(Error::Forbidden)));
                 continue;
             }
@@ -115,8 +115,8 @@ async fn a_mesh_admits_only_honest_dialers() {
     let silent = patient_socket(peer.addr());
     intrude(peer.addr(), &ours, &client);
 
-    let outcome = connect(&peer.addr().to_string(), &client, Service::Driver).await;
-    assert!(matches!(outcome, Err(Error::NotOffered(Service::Driver))));
+    let outcome = connect(&peer.addr().to_string(), &client, Service::Client).await;
+    assert!(matches!(outcome, Err(Error::NotOffered(Service::Client))));
     let stranger = Polled::new(&cluster());
     stranger.send(peer.addr(), b"halo");
     assert_eq!(stranger.next(), Seen::Broken(peer.addr()));

@@ -36,14 +36,14 @@ proptest! {
 
     #[test]
     fn only_one_greeting_admits_a_client(changes in vec((0..12_usize, any::<u8>()), 0..3)) {
-        let honest = greeting::request(Service::Driver);
+        let honest = greeting::request(Service::Client);
         let mut request = honest;
         for (index, byte) in changes {
             request[index] = byte;
         }
         let verdict = greeting::judge(&request, Role::Client, &Service::ALL);
         prop_assert_eq!(verdict.is_ok(), request == honest);
-        let heard = greeting::check_answer(&greeting::answer(&verdict), Service::Driver);
+        let heard = greeting::check_answer(&greeting::answer(&verdict), Service::Client);
         prop_assert_eq!(heard.is_ok(), request == honest);
     }
 

@@ -82,7 +82,7 @@ pub enum Action {
     Copy(PackId, Vec<SocketAddr>),
     /// Have the store delete packs.
     Delete(Vec<PackId>),
-    /// Have the store write or read restart files.
+    /// Have the store write or read part of an export.
     Errand(ErrandId, Errand),
     /// Run the driver of the job with this id and name, and call [`Node::on_driver_ended`] in the end.
     StartDriver(JobId, String, Driver),

@@ -38,7 +38,7 @@ impl Asker {
         self.note(world, Answer::Unknown);
         let any = world.dice.pick(world.controller_hosts().map(Host::controller_address));
         let address = self.hint.take().or(any).and_then(|address| address.parse().ok());
-        self.connection = Some(world.dial(pid, address.expect("an address"), Service::Driver));
+        self.connection = Some(world.dial(pid, address.expect("an address"), Service::Client));
         self.deadline = world.now + world.dice.scale(300 * MS..=8 * SECOND);
         true
     }

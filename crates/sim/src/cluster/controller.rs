@@ -48,7 +48,7 @@ pub(crate) fn kind_of(command: &Command) -> Entry {
     match &command.op {
         Op::Ask(_, ask) if matches!(**ask, Ask::Move(..)) => Entry::Patch,
         Op::Ask(..) => Entry::Request,
-        Op::Attempt(_, _, AttemptOp::Reshape(_)) => Entry::Patch,
+        Op::Attempt(_, _, AttemptOp::Patch(_)) => Entry::Patch,
         Op::Attempt(_, _, AttemptOp::Checkpoint(..)) => Entry::Checkpoint,
         Op::Attempt(_, _, AttemptOp::Acknowledge(_)) => Entry::Acknowledge,
         Op::Attempt(_, _, AttemptOp::Rollback(_)) => Entry::Rollback,
@@ -95,10 +95,10 @@ impl World {
             Incoming::Data(Service::Worker, bytes) => {
                 self.tell_controller(pid, |logic| logic.on_worker(conn, decode(&bytes)));
             }
-            Incoming::Data(Service::Driver, bytes) if process.drivers.contains(&id) => {
+            Incoming::Data(Service::Client, bytes) if process.drivers.contains(&id) => {
                 self.tell_controller(pid, |logic| logic.on_driver(conn, decode(&bytes)));
             }
-            Incoming::Data(Service::Driver, bytes) => {
+            Incoming::Data(Service::Client, bytes) => {
                 self.tell_controller(pid, |logic| logic.on_request(conn, decode(&bytes)));
             }
         }

@@ -9,8 +9,8 @@ use stencil_model::{
     Accumulator, Buffer, Failure, Halo, Iteration, KernelError, Launch, PartitionId, Place, Scalar,
     Task, halo,
 };
+use stencil_protocol::local_recovery::NOBODY;
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::replay::NOBODY;
 use stencil_protocol::worker::Trouble;
 use stencil_protocol::{MemberId, Seat, Tick};
 

@@ -5,8 +5,8 @@ mod core;
 mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
+mod guest;
 mod handover;
-mod hosting;
 mod inbox;
 mod load;
 mod partition;
@@ -28,7 +28,7 @@ use stencil_protocol::worker::{
 use stencil_protocol::{CheckpointId, PackId, Seat, Term};
 
 pub use self::core::Core;
-use self::hosting::Guest;
+use self::guest::Guest;
 use self::run::Run;
 use self::waiting_room::WaitingRoom;
 
@@ -126,7 +126,7 @@ impl Engine {
             ToWorker::Explain(seat) => self.in_seat(seat, Run::tell_waits),
             ToWorker::Pull(seat, position) => self.in_seat(seat, |run| run.on_pull(position)),
             ToWorker::Probe(seat) => self.tell_pulse(seat),
-            ToWorker::Mend(seat, mend) => self.on_mend(seat, mend),
+            ToWorker::Recover(seat, mend) => self.on_recovery_step(seat, mend),
         }
     }
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stencil_model::{Iteration, PartitionId};
 use stencil_protocol::JobId;
-use stencil_protocol::watch::{Span, Trace, Window};
+use stencil_protocol::trace::{Span, Trace, Window};
 use stencil_protocol::worker::FromWorker;
 use tokio::sync::Notify;
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use stencil_model::{Accumulator, Failure, Iteration, KernelError, Launch, Place, Scalar, Schema};
 use stencil_placement::Branch;
+use stencil_protocol::local_recovery::NOBODY;
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::replay::NOBODY;
 use stencil_protocol::worker::Trouble;
 use stencil_protocol::{MemberId, Tick};
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use stencil_protocol::local_recovery::{NOBODY, Part, RecoveryAnswer, Replay};
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::replay::{Mended, NOBODY, Part, Replay};
 use stencil_protocol::worker::{FromWorker, Trouble};
 use stencil_protocol::{MemberId, Position, Tick};
 
@@ -22,8 +22,8 @@ impl Run {
         self.sent.iter_mut().for_each(|sent| sent.forget_before(position));
     }
 
-    pub fn tell_mended(&mut self, answer: Mended) {
-        self.tell(FromWorker::Mended(self.seat(), answer));
+    pub fn answer_recovery(&mut self, answer: RecoveryAnswer) {
+        self.tell(FromWorker::Recovering(self.seat(), answer));
     }
 
     /// Turns to the heirs, and sends them and the guests what the lost members were sent.
@@ -46,7 +46,7 @@ impl Run {
         self.wanted_from = self.oldest_wanted();
         match self.bundles(replay) {
             Some(sends) => self.actions.extend(sends),
-            None => self.tell_mended(Mended::Overflowed),
+            None => self.answer_recovery(RecoveryAnswer::Overflowed),
         }
     }
 

@@ -1,4 +1,4 @@
-//! What the leader and the workers say during a local recovery (`journal/localized-recovery.md`).
+//! What the leader and the workers say during a local recovery (`journal/local-recovery.md`).
 //!
 //! An *heir* takes a lost member's seat. *Guests*, which members *host* on their idle cores, replay
 //! the lost partitions from the saved checkpoint to the committed position, and hand them to it.
@@ -17,7 +17,7 @@ pub const NOBODY: MemberId = MemberId(u32::MAX);
 
 /// From the leader, to a member of a job that recovers locally.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Mend {
+pub enum RecoveryStep {
     /// No replay will begin before this position.
     Forget(Position),
     /// Turn to the heirs, and send again what the lost members were sent.
@@ -25,7 +25,7 @@ pub enum Mend {
     /// Run this guest beside your own seat, until it has finished the orders before this position.
     /// Its grants follow.
     Host(Box<Join>, Position),
-    /// Answer with [`Mended::Ready`].
+    /// Answer with [`RecoveryAnswer::Ready`].
     Confirm,
 }
 
@@ -58,9 +58,9 @@ pub enum Part {
     Subtree,
 }
 
-/// A member's answer to [`Mend::Confirm`], or its refusal of [`Mend::Replay`].
+/// A member's answer to [`RecoveryStep::Confirm`], or its refusal of [`RecoveryStep::Replay`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Mended {
+pub enum RecoveryAnswer {
     /// It has acted on all that it was told.
     Ready,
     /// Its log no longer reaches back far enough.

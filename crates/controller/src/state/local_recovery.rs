@@ -1,14 +1,14 @@
 //! What a local recovery needs of the past, and when it is possible
-//! (`journal/localized-recovery.md`).
+//! (`journal/local-recovery.md`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Arg, Schema};
+use stencil_model::Schema;
 use stencil_placement::Branch;
 use stencil_protocol::client::Recovery;
-use stencil_protocol::replay::{Part, Replay};
+use stencil_protocol::local_recovery::{Part, Replay};
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::{Entry, Order, WorkerInfo};
 use stencil_protocol::{MemberId, Position};
@@ -88,15 +88,10 @@ impl Past {
 }
 
 impl History {
-    /// Makes literals of the logged values that an order names, for a run that never saw them.
-    pub fn fill_in(&self, entry: &mut Entry) {
-        let Order::Instantiate(instance) = &mut entry.order else { return };
-        for arg in &mut instance.args {
-            if let Arg::Value(value) = *arg
-                && let Some(&logged) = self.values.get(value.0)
-            {
-                *arg = Arg::Literal(logged);
-            }
+    /// For a guest or an heir, which is given orders that were sequenced for others.
+    pub fn fill_in_entry(&self, entry: &mut Entry) {
+        if let Order::Instantiate(instance) = &mut entry.order {
+            self.fill_in(&mut instance.args);
         }
     }
 }
@@ -109,7 +104,7 @@ impl Job {
     }
 
     /// A survivor that has seen every total since the saved checkpoint, if the loss of these
-    /// members can be mended locally; or else why it cannot.
+    /// members can be recovered from locally; or else why it cannot.
     pub fn witness(&self, lost: &BTreeSet<MemberId>) -> Result<MemberId, &'static str> {
         let run = &self.run;
         let past = run.past.as_ref().filter(|past| past.from > Position(0));
@@ -199,7 +194,7 @@ impl Job {
             self.manifest.abandon(cut.id);
         }
         for batch in self.run.batches.iter_mut().map(Arc::make_mut) {
-            batch.common.iter_mut().for_each(|entry| self.history.fill_in(entry));
+            batch.common.iter_mut().for_each(|entry| self.history.fill_in_entry(entry));
             for (_, entries) in batch.private.iter_mut().filter(|(id, _)| heirs.contains(id)) {
                 entries.retain(|entry| !matches!(entry.order, Order::Checkpoint(_)));
             }

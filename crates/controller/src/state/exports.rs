@@ -1,4 +1,4 @@
-//! Restart files: the exports that are wanted, and jobs that begin from one.
+//! The exports that are wanted, and jobs that begin from one.
 
 use std::path::Path;
 
@@ -17,7 +17,7 @@ use super::{Applying, Job, State};
 
 /// A job's dealings with shared storage.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Restarts {
+pub(crate) struct Exports {
     pub request: Option<ExportRequest>,
     /// The folder to export to from time to time, and how often.
     pub periodic: Option<(String, u64)>,
@@ -32,7 +32,7 @@ pub(crate) struct Restarts {
     requests: u64,
 }
 
-impl Restarts {
+impl Exports {
     /// Periodic exports go on. Whoever waited for one was told that the job had ended.
     pub(super) fn for_retry(&self) -> Self {
         Self { request: None, origin: None, ..self.clone() }
@@ -72,7 +72,7 @@ impl State {
             let beside = |(origin, _): &(String, JobId)| {
                 Path::new(origin).parent() == Path::new(&folder).parent()
             };
-            let is_resumed = job.restarts.origin.as_ref().is_some_and(beside);
+            let is_resumed = job.exports.origin.as_ref().is_some_and(beside);
             return if is_resumed { Ok(()) } else { Err(Refusal::NameTaken(spec.name)) };
         }
         let refuse = |why| Refusal::Invalid(format!("cannot resume from {folder}: {why}"));
@@ -89,8 +89,8 @@ impl State {
             (job.history, job.committed, job.sequenced_max) = (history, mark, mark);
             job.manifest.adopt(&marker.manifest);
             job.saved = Some(Cut { id: checkpoint, mark, until: Position(0), began_ms });
-            job.restarts.origin = Some((folder, marker.manifest.job()));
-            job.restarts.is_importing = true;
+            job.exports.origin = Some((folder, marker.manifest.job()));
+            job.exports.is_importing = true;
         });
         Ok(())
     }
@@ -99,12 +99,12 @@ impl State {
 impl Job {
     /// Whether it was made from an export, and nobody has come to drive it yet.
     pub(super) fn awaits_first_driver(&self) -> bool {
-        self.restarts.origin.is_some() && self.driver.is_none() && self.submitted.is_none()
+        self.exports.origin.is_some() && self.driver.is_none() && self.submitted.is_none()
     }
 
     /// Whether an export waits for a checkpoint newer than the saved one.
     pub fn export_needs_checkpoint(&self) -> bool {
-        let from = self.restarts.request.as_ref().and_then(|request| request.from);
+        let from = self.exports.request.as_ref().and_then(|request| request.from);
         from.is_some_and(|from| self.saved.as_ref().is_none_or(|cut| cut.mark.statement < from))
     }
 
@@ -118,34 +118,34 @@ impl Job {
     }
 
     pub(super) fn want_export(&mut self, folder: String, when: Exporting) -> Result<(), Refusal> {
-        let restarts = &mut self.restarts;
+        let exports = &mut self.exports;
         if when == Exporting::Stop {
-            restarts.periodic = None;
+            exports.periodic = None;
             return Ok(());
         }
         if !folder.starts_with('/') {
             return Err(Refusal::Invalid(format!("`{folder}` is not an absolute path")));
         }
-        if let Some(other) = restarts.request.as_ref().filter(|other| other.folder != folder) {
+        if let Some(other) = exports.request.as_ref().filter(|other| other.folder != folder) {
             let why = format!("an export to {} is under way; wait for it to end", other.folder);
             return Err(Refusal::Invalid(why));
         }
         if let Exporting::Every(every_ms) = when {
-            restarts.periodic = Some((folder.clone(), every_ms));
+            exports.periodic = Some((folder.clone(), every_ms));
         }
-        restarts.requests += 1;
-        let (number, from) = (restarts.requests, Some(self.committed.statement));
-        restarts.request = Some(ExportRequest { number, folder, from });
+        exports.requests += 1;
+        let (number, from) = (exports.requests, Some(self.committed.statement));
+        exports.request = Some(ExportRequest { number, folder, from });
         Ok(())
     }
 
     pub(super) fn end_export(&mut self, Exported { request, outcome }: Exported, cx: &Applying) {
-        let restarts = &mut self.restarts;
-        let requested = restarts.request.take_if(|each| Some(each.number) == request).is_some();
-        restarts.last_ms = cx.time_ms;
+        let exports = &mut self.exports;
+        let requested = exports.request.take_if(|each| Some(each.number) == request).is_some();
+        exports.last_ms = cx.time_ms;
         match outcome {
             Ok((checkpoint, iteration, folder)) => {
-                restarts.exported = Some(checkpoint);
+                exports.exported = Some(checkpoint);
                 self.events.push(cx.time_ms, iteration, EventKind::Exported { folder, requested });
             }
             Err(reason) => self.note(EventKind::ExportFailed { reason, requested }, cx),
@@ -153,8 +153,8 @@ impl Job {
     }
 
     pub(super) fn end_import(&mut self, cx: &Applying) {
-        if std::mem::take(&mut self.restarts.is_importing)
-            && let Some((folder, _)) = self.restarts.origin.clone()
+        if std::mem::take(&mut self.exports.is_importing)
+            && let Some((folder, _)) = self.exports.origin.clone()
         {
             self.note(EventKind::Imported { folder }, cx);
         }

@@ -1,9 +1,9 @@
-//! Leads a local recovery (`journal/localized-recovery.md`). Whatever else goes wrong meanwhile,
+//! Leads a local recovery (`journal/local-recovery.md`). Whatever else goes wrong meanwhile,
 //! a change of leader included, raises the alarm, and the job rolls back after all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_protocol::replay::{Mend, Mended, Replay};
+use stencil_protocol::local_recovery::{RecoveryAnswer, RecoveryStep, Replay};
 use stencil_protocol::worker::{Join, ToWorker};
 use stencil_protocol::{MemberId, Position};
 
@@ -12,9 +12,9 @@ use super::guests::{Script, before, divide};
 use super::{Conductor, Proposal, Scene};
 use crate::state::{AttemptOp, Known, Replacement, Replaying, Rollback};
 
-/// How far the leader has come with a replay.
+/// How far the leader has come with a local recovery.
 #[derive(Default)]
-pub(super) struct Mending {
+pub(super) struct LocalRecovery {
     stage: Stage,
     /// The members that have yet to confirm this stage.
     unconfirmed: BTreeSet<MemberId>,
@@ -36,7 +36,11 @@ enum Stage {
 
 impl Conductor {
     /// Proposes to put `rollback`'s recruits in the lost members' seats, or says why not.
-    pub fn mend(&mut self, scene: &mut Scene, rollback: &Rollback) -> Result<(), &'static str> {
+    pub fn recover_locally(
+        &mut self,
+        scene: &mut Scene,
+        rollback: &Rollback,
+    ) -> Result<(), &'static str> {
         let (job, Rollback { lost, recruits, reason }) = (scene.job, rollback);
         job.witness(lost)?;
         let is_absent = |id| self.view.seats.absent.contains_key(id);
@@ -53,69 +57,75 @@ impl Conductor {
         let guests = divide(job, &self.view.seats, &heirs);
         let (base, reason) = (job.placement.epoch(), reason.clone());
         let replace = AttemptOp::Replace(Box::new(Replacement { base, heirs, guests, reason }));
-        self.reshaping = scene.out.propose_for_attempt(job, replace);
-        (self.view.mending.stage, self.view.mending.proposal) = (Stage::Proposed, self.reshaping);
+        self.rearranging = scene.out.propose_for_attempt(job, replace);
+        (self.view.local_recovery.stage, self.view.local_recovery.proposal) =
+            (Stage::Proposed, self.rearranging);
         Ok(())
     }
 
     /// Catches up with a command.
     pub fn follow_replay(&mut self, scene: &mut Scene) {
         let Some(past) = &scene.job.run.past else { return };
-        match (&scene.job.run.replaying, self.view.mending.stage) {
+        match (&scene.job.run.replaying, self.view.local_recovery.stage) {
             (Some(_), Stage::Idle) => self.view.alarm.raise("the leader changed".into()),
             (Some(replaying), Stage::Proposed) => self.seat_heirs(scene, replaying),
             (None, Stage::Replaying) => {
-                self.view.mending.stage = Stage::Idle;
+                self.view.local_recovery.stage = Stage::Idle;
                 (self.view.balancer, self.view.pacer) = Default::default();
             }
             _ => {}
         }
-        if std::mem::replace(&mut self.view.mending.forgotten, past.from) < past.from {
+        if std::mem::replace(&mut self.view.local_recovery.forgotten, past.from) < past.from {
             for (member, _) in scene.job.crew.iter() {
-                self.tell_mend(scene, member, Mend::Forget(past.from));
+                self.tell_recovery_step(scene, member, RecoveryStep::Forget(past.from));
             }
         }
     }
 
-    pub fn on_mended(&mut self, scene: &mut Scene, member: MemberId, answer: Mended) {
-        let (job, mending) = (scene.job, &mut self.view.mending);
+    pub fn on_recovery_answer(
+        &mut self,
+        scene: &mut Scene,
+        member: MemberId,
+        answer: RecoveryAnswer,
+    ) {
+        let (job, local_recovery) = (scene.job, &mut self.view.local_recovery);
         let (Some(replaying), Some(worker)) = (&job.run.replaying, job.crew.get(member)) else {
             return;
         };
-        if answer == Mended::Overflowed {
+        if answer == RecoveryAnswer::Overflowed {
             return self.view.alarm.raise(format!("the log of {} overflowed", worker.info.name));
         }
-        mending.unconfirmed.remove(&member);
-        if mending.unconfirmed.is_empty() && mending.stage == Stage::Seating {
+        local_recovery.unconfirmed.remove(&member);
+        if local_recovery.unconfirmed.is_empty() && local_recovery.stage == Stage::Seating {
             self.begin_replay(scene, &replaying.plan);
         }
     }
 
     /// Ends the replay once every heir has its partitions.
     pub fn review_replay(&mut self, scene: &mut Scene) {
-        let (job, View { mending, seats, alarm, .. }) = (scene.job, &self.view);
+        let (job, View { local_recovery, seats, alarm, .. }) = (scene.job, &self.view);
         let Some(Replaying { plan, .. }) = &job.run.replaying else { return };
         let has_inherited = |heir| seats.all.get(heir).is_some_and(|view| view.done >= plan.until);
-        if mending.stage == Stage::Replaying
-            && mending.unconfirmed.is_empty()
+        if local_recovery.stage == Stage::Replaying
+            && local_recovery.unconfirmed.is_empty()
             && plan.heirs.keys().all(has_inherited)
             && !alarm.is_raised()
-            && scene.out.is_applied(self.reshaping)
+            && scene.out.is_applied(self.rearranging)
         {
-            self.reshaping = scene.out.propose_for_attempt(job, AttemptOp::Replayed);
+            self.rearranging = scene.out.propose_for_attempt(job, AttemptOp::Replayed);
         }
     }
 
     /// Whether a complaint of the link to `peer` is about the worker that had its seat before.
     pub fn is_about_replaced(&self, scene: &Scene, member: MemberId, peer: MemberId) -> bool {
-        let Mending { stage, unconfirmed, .. } = &self.view.mending;
+        let LocalRecovery { stage, unconfirmed, .. } = &self.view.local_recovery;
         scene.job.run.replaying.as_ref().is_some_and(|r| r.plan.heirs.contains_key(&peer))
             && (*stage == Stage::Seating || unconfirmed.contains(&member))
     }
 
     /// Whether a member with a new session may have missed its part in a replay.
     pub fn has_missed_replay(&self, scene: &Scene, member: MemberId) -> bool {
-        let Mending { stage, unconfirmed, .. } = &self.view.mending;
+        let LocalRecovery { stage, unconfirmed, .. } = &self.view.local_recovery;
         scene.job.run.replaying.is_some()
             && (*stage != Stage::Replaying || unconfirmed.contains(&member))
     }
@@ -125,9 +135,9 @@ impl Conductor {
         let Some(past) = &job.run.past else { return };
         let mut known = past.known.clone();
         past.batches.iter().for_each(|batch| known.learn(batch));
-        self.view.mending.stage = Stage::Seating;
-        self.view.mending.unconfirmed = plan.heirs.keys().copied().collect();
-        self.view.alarm.stand_down(&self.view.mending.unconfirmed);
+        self.view.local_recovery.stage = Stage::Seating;
+        self.view.local_recovery.unconfirmed = plan.heirs.keys().copied().collect();
+        self.view.alarm.stand_down(&self.view.local_recovery.unconfirmed);
         self.checkpoints.on_new_attempt(scene);
         scene.staffing.stir();
         for (id, worker) in replaced {
@@ -138,7 +148,7 @@ impl Conductor {
             self.refetch_from(*id);
             let join = join(scene, *id, plan.until, &known);
             self.tell_member(scene, *id, ToWorker::Join(join));
-            self.tell_mend(scene, *id, Mend::Confirm);
+            self.tell_recovery_step(scene, *id, RecoveryStep::Confirm);
         }
     }
 
@@ -147,10 +157,10 @@ impl Conductor {
         let Some(past) = job.run.past.as_ref().filter(|_| !self.view.alarm.is_raised()) else {
             return;
         };
-        self.view.mending.stage = Stage::Replaying;
-        self.view.mending.unconfirmed = job.crew.iter().map(|(id, _)| id).collect();
+        self.view.local_recovery.stage = Stage::Replaying;
+        self.view.local_recovery.unconfirmed = job.crew.iter().map(|(id, _)| id).collect();
         for (member, _) in job.crew.iter() {
-            self.tell_mend(scene, member, Mend::Replay(Box::new(plan.clone())));
+            self.tell_recovery_step(scene, member, RecoveryStep::Replay(Box::new(plan.clone())));
         }
         for (&guest, &(host, _)) in &plan.guests {
             let Some(machine) = job.crew.get(host).map(|m| &m.info.name.machine) else { continue };
@@ -161,7 +171,7 @@ impl Conductor {
                 Ok(reads) => (join.restore, join.log_bytes_max) = (reads, None),
                 Err(_) => return self.view.alarm.raise("a copy of the checkpoint went".into()),
             }
-            self.tell_mend(scene, host, Mend::Host(join, plan.until));
+            self.tell_recovery_step(scene, host, RecoveryStep::Host(join, plan.until));
             for grant in script.for_guest(guest) {
                 self.tell_member(scene, host, ToWorker::Grant(grant));
             }
@@ -173,12 +183,12 @@ impl Conductor {
             }
         }
         for (member, _) in job.crew.iter() {
-            self.tell_mend(scene, member, Mend::Confirm);
+            self.tell_recovery_step(scene, member, RecoveryStep::Confirm);
         }
     }
 
-    fn tell_mend(&mut self, scene: &mut Scene, member: MemberId, mend: Mend) {
-        self.tell_member(scene, member, ToWorker::Mend(scene.job.seat(member), mend));
+    fn tell_recovery_step(&mut self, scene: &mut Scene, member: MemberId, step: RecoveryStep) {
+        self.tell_member(scene, member, ToWorker::Recover(scene.job.seat(member), step));
     }
 }
 

@@ -1,6 +1,6 @@
 //! Runs a guest beside the worker's own seat, during a local recovery.
 
-use stencil_protocol::replay::{Mend, Mended};
+use stencil_protocol::local_recovery::{RecoveryAnswer, RecoveryStep};
 use stencil_protocol::worker::{FromWorker, Join};
 use stencil_protocol::{Position, Seat};
 
@@ -16,13 +16,13 @@ pub struct Guest {
 }
 
 impl Engine {
-    pub(super) fn on_mend(&mut self, seat: Seat, mend: Mend) {
+    pub(super) fn on_recovery_step(&mut self, seat: Seat, step: RecoveryStep) {
         let Some(run) = self.run.as_mut().filter(|run| run.seat() == seat) else { return };
-        match mend {
-            Mend::Forget(position) => run.forget_sent_before(position),
-            Mend::Replay(replay) => run.on_replay(&replay),
-            Mend::Host(join, until) => self.host(*join, seat, until),
-            Mend::Confirm => run.tell_mended(Mended::Ready),
+        match step {
+            RecoveryStep::Forget(position) => run.forget_sent_before(position),
+            RecoveryStep::Replay(replay) => run.on_replay(&replay),
+            RecoveryStep::Host(join, until) => self.host(*join, seat, until),
+            RecoveryStep::Confirm => run.answer_recovery(RecoveryAnswer::Ready),
         }
     }
 

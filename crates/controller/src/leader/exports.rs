@@ -1,4 +1,4 @@
-//! Has nodes write and read restart files.
+//! Has nodes write exports to shared storage, and read them back.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,7 @@ use stencil_model::{Failure, Iteration};
 use stencil_protocol::node::ErrandId;
 use stencil_protocol::{CheckpointId, JobId, MachineName};
 
-use super::driver::Topic;
+use super::notices::Topic;
 use super::roster::SILENCE_MS;
 use super::{Leader, Proposal};
 use crate::State;
@@ -16,7 +16,7 @@ use crate::state::{Exported, Job, JobOp};
 
 /// At most one thing is under way for each job.
 #[derive(Default)]
-pub(super) struct Restarts(BTreeMap<JobId, Work>);
+pub(super) struct Exports(BTreeMap<JobId, Work>);
 
 enum Work {
     Importing(Import),
@@ -26,7 +26,7 @@ enum Work {
     Ending(Proposal),
 }
 
-impl Restarts {
+impl Exports {
     pub fn on_done(&mut self, machine: &MachineName, id: &ErrandId, outcome: &Result<(), String>) {
         match self.0.get_mut(&id.job) {
             Some(Work::Importing(import)) => import.on_done(machine, id, outcome),
@@ -38,8 +38,8 @@ impl Restarts {
 
 impl Leader {
     /// Must come before the stores are tended, so that an export's packs are kept.
-    pub(super) fn tend_restarts(&mut self, state: &State) {
-        let mut before = std::mem::take(&mut self.restarts.0);
+    pub(super) fn tend_exports(&mut self, state: &State) {
+        let mut before = std::mem::take(&mut self.exports.0);
         // Until the nodes have found a new leader, it would take every pack for missing.
         if self.inherited && self.now_ms() < SILENCE_MS {
             return;
@@ -49,30 +49,29 @@ impl Leader {
                 Some(Work::Ending(proposal)) if self.out.is_applied(proposal) => None,
                 work => work,
             };
-            if let Some(work) = work.or_else(|| self.begin_restart_work(job)) {
+            if let Some(work) = work.or_else(|| self.begin_export_or_import(job)) {
                 let work = self.advance(state, job, work);
-                self.restarts.0.insert(job.id, work);
+                self.exports.0.insert(job.id, work);
             }
         }
-        self.inventory.keep_for(self.restarts.0.values().filter_map(|work| match work {
+        self.inventory.keep_for(self.exports.0.values().filter_map(|work| match work {
             Work::Exporting(export, ..) => Some(&**export),
             _ => None,
         }));
     }
 
-    fn begin_restart_work(&mut self, job: &Job) -> Option<Work> {
-        let restarts = &job.restarts;
-        if let Some((folder, exporter)) = restarts.origin.as_ref().filter(|_| restarts.is_importing)
-        {
+    fn begin_export_or_import(&mut self, job: &Job) -> Option<Work> {
+        let exports = &job.exports;
+        if let Some((folder, exporter)) = exports.origin.as_ref().filter(|_| exports.is_importing) {
             return Some(Work::Importing(Import::new(job.id, folder, *exporter)));
         }
         let can_save = self.roster.node_conns().len() >= COPIES;
-        let (folder, request) = match (&restarts.request, &restarts.periodic) {
+        let (folder, request) = match (&exports.request, &exports.periodic) {
             (Some(_), _) if can_save && job.export_needs_checkpoint() => return None,
             (Some(request), _) => (&request.folder, Some(request.number)),
             (None, Some((folder, every_ms)))
-                if self.out.wall_ms.saturating_sub(restarts.last_ms) >= *every_ms
-                    && job.manifest.saved() > restarts.exported =>
+                if self.out.wall_ms.saturating_sub(exports.last_ms) >= *every_ms
+                    && job.manifest.saved() > exports.exported =>
             {
                 (folder, None)
             }
@@ -91,7 +90,7 @@ impl Leader {
         let now = self.now_ms();
         let step = match &mut work {
             Work::Importing(import) => {
-                let text = "the job waits for its restart files to be read onto three machines";
+                let text = "the job waits for its export to be read onto three machines";
                 self.conduct(state, job.id, |job, _| job.notices.set(Topic::Workers, Some(text)));
                 import.poll(&mut self.inventory, &job.manifest, now)
             }

@@ -1,0 +1,143 @@
+//! Nodes' sessions: takes what they say, notices when they fall silent, and tends their stores.
+
+use stencil_checkpoint::Owner;
+use stencil_protocol::client::Outcome;
+use stencil_protocol::node::{self, FromNode, HEARTBEAT_MS, ToNode, WorkerEnd};
+use stencil_protocol::{JobId, MachineName, WorkerName};
+
+use super::Leader;
+use super::roster::{Node, SILENCE_MS};
+use crate::state::{JobOp, Op};
+use crate::{ConnId, State};
+
+impl Leader {
+    pub fn on_node(&mut self, state: &State, conn: ConnId, message: FromNode) {
+        self.unsettled = true;
+        if let FromNode::Hello(hello) = message {
+            return self.greet_node(state, conn, *hello);
+        }
+        let Some(machine) = self.roster.machine_on(conn).cloned() else {
+            return self.out.close(conn);
+        };
+        let now = self.now_ms();
+        self.inventory.on_message(&machine, &message, now);
+        let Some(node) = self.roster.nodes.get_mut(&machine) else { return };
+        node.heard_ms = now;
+        match message {
+            FromNode::Workers(workers) => {
+                (node.workers, self.roster.changed_ms) = (workers, now);
+                self.drop_ended_workers(state, &machine);
+            }
+            FromNode::WorkerEnded(end) => {
+                node.workers.retain(|worker| worker.incarnation != end.process.incarnation);
+                self.on_worker_ended(state, &machine, end);
+            }
+            FromNode::NotStored(pack, why) => {
+                let reason = format!("{machine} could not store its copy: {why}");
+                self.conduct(state, pack.job, |job, scene| {
+                    job.give_up_checkpoint(scene, pack.checkpoint, None, reason);
+                });
+            }
+            FromNode::ErrandDone(id, outcome) => self.exports.on_done(&machine, &id, &outcome),
+            FromNode::DriverEnded(id, end) => {
+                node.drivers.remove(&id);
+                self.conduct(state, id, |job, scene| job.on_driver_ended(scene, &machine, end));
+            }
+            FromNode::Printed(by, text) => self.on_printed(state, machine, by, text),
+            FromNode::Hello(_) | FromNode::Heartbeat | FromNode::Stored(..) | FromNode::Lost(_) => {
+            }
+        }
+    }
+
+    fn greet_node(&mut self, state: &State, conn: ConnId, mut hello: node::Hello) {
+        let (machine, now) = (hello.machine.clone(), self.now_ms());
+        if self.roster.machine_on(conn).is_some() {
+            return self.hang_up(state, conn);
+        }
+        if let Some(other) = self.roster.nodes.get(&machine)
+            && let Some(earlier) = other.conn
+        {
+            // A folder is locked by its node, so a successor in the same one is no impostor.
+            let succeeds = other.incarnation == hello.incarnation
+                || (other.store.ip() == hello.store.ip() && other.data_dir == hello.data_dir);
+            if !succeeds && now - other.heard_ms < 3 * HEARTBEAT_MS {
+                let why = format!(
+                    "the node at {} is called `{machine}` already; give each machine its own name",
+                    other.store
+                );
+                self.out.tell_node(conn, ToNode::Rejected(why));
+                return self.out.close(conn);
+            }
+            self.hang_up(state, earlier);
+        }
+        self.out.tell_node(conn, ToNode::Welcome(self.out.term));
+        // Those that are stopped must not count as running, in case their jobs come back here.
+        for id in hello.drivers.extract_if(.., |&mut id| !may_host(state, id, &machine)) {
+            self.out.tell_node(conn, ToNode::StopDriver(id));
+        }
+        self.inventory.connect(&hello);
+        self.inventory.set_drained(&machine, state.is_drained(&machine));
+        self.roster.add_node(conn, hello, now);
+        self.drop_ended_workers(state, &machine);
+    }
+
+    /// Ends the sessions of a machine whose heartbeats have stopped. If it wakes, it starts afresh.
+    pub(super) fn drop_silent_machines(&mut self, state: &State) {
+        let now = self.now_ms();
+        let is_silent = |node: &Node| now - node.heard_ms >= SILENCE_MS;
+        let silent = self.roster.nodes.iter().filter(|(_, node)| is_silent(node));
+        let conns =
+            silent.flat_map(|(name, n)| n.conn.into_iter().chain(self.roster.sessions_on(name)));
+        conns.collect::<Vec<_>>().into_iter().for_each(|conn| self.hang_up(state, conn));
+    }
+
+    /// Has packs rebuilt and deleted.
+    pub(super) fn tend_stores(&mut self, state: &State) {
+        let owner = |id| match state.manifest(id) {
+            Some(manifest) => Owner::Live(manifest),
+            None if id < state.next_job => Owner::Ended,
+            None => Owner::Unknown,
+        };
+        for (machine, message) in self.inventory.tend(self.now_ms(), owner) {
+            if let Some(conn) = self.roster.node_conn(&machine) {
+                self.out.tell_node(conn, message);
+            }
+        }
+        let mut repaired = self.inventory.take_repaired();
+        repaired.sort();
+        for copies in repaired.chunk_by(|a, b| a.0.job == b.0.job) {
+            self.out.propose(Op::Job(copies[0].0.job, JobOp::Repaired(copies.to_vec())));
+        }
+    }
+
+    /// Ends the sessions of members that their node no longer lists.
+    fn drop_ended_workers(&mut self, state: &State, machine: &MachineName) {
+        self.staffing.stir();
+        let members = state.live.values().flat_map(|job| job.crew.members_on(machine));
+        for worker in members {
+            if let Some(conn) =
+                self.roster.session(worker).filter(|_| self.roster.has_ended(worker))
+            {
+                self.hang_up(state, conn);
+            }
+        }
+    }
+
+    fn on_worker_ended(&mut self, state: &State, machine: &MachineName, end: WorkerEnd) {
+        self.drop_ended_workers(state, machine);
+        let name = WorkerName { machine: machine.clone(), index: end.process.index };
+        let Some(id) = end.suspects.first().map(|s| s.0).or(state.holder(&name).map(|job| job.id))
+        else {
+            return;
+        };
+        self.conduct(state, id, |job, scene| job.on_worker_ended(scene, name, end));
+    }
+}
+
+/// The driver of a job that has finished may still be writing its results.
+fn may_host(state: &State, id: JobId, machine: &MachineName) -> bool {
+    state.job(id).is_some_and(|job| {
+        matches!(job.outcome, None | Some(Outcome::Finished))
+            && job.submitted.as_ref().is_some_and(|s| s.host.as_ref() == Some(machine))
+    })
+}

@@ -1,0 +1,64 @@
+//! Applies a logged change of placement, and orders each member that it touches to make its part.
+
+use stencil_model::Channel;
+use stencil_placement::Patches;
+use stencil_protocol::status::EventKind;
+use stencil_protocol::worker::{Order, Patch};
+
+use super::{Applying, Batch, Job, PlannedPatch};
+
+impl Job {
+    /// Returns false, having changed nothing, if the plan is stale.
+    pub(super) fn apply_patch(&mut self, patch: PlannedPatch, cx: &Applying) -> bool {
+        let PlannedPatch { base, plan, recruits, reason } = patch;
+        let current = self.run.placed
+            && self.run.replaying.is_none()
+            && base == self.placement.epoch()
+            && plan.join == self.crew.capacities(&recruits)
+            && recruits.iter().all(|worker| self.crew.id_of(&worker.name).is_none());
+        if !current {
+            return false;
+        }
+        let Ok(patches) = self.placement.rearrange(&self.run.structure, &plan) else {
+            return false;
+        };
+        if patches.is_empty() {
+            return true;
+        }
+        let mut batch = self.open_batch();
+        if !recruits.is_empty() {
+            recruits.into_iter().for_each(|worker| self.crew.add(worker, batch.from));
+            self.welcome(plan.join.keys().copied().collect(), false, &mut batch);
+        }
+        self.order_patches(patches, Vec::new(), &mut batch);
+        batch.leavers = plan.leave.into_iter().collect();
+        batch.leavers.iter().for_each(|&member| self.crew.dismiss(member, batch.until));
+        self.close_batch(batch);
+        self.note_patch(plan.moves.len(), reason, cx);
+        true
+    }
+
+    pub(super) fn order_patches(
+        &mut self,
+        patches: Patches,
+        refresh: Vec<Channel>,
+        batch: &mut Batch,
+    ) {
+        if patches.is_empty() {
+            return;
+        }
+        let address = |id| Some((id, self.crew.get(id)?.info.address));
+        let orders = patches.into_iter().map(|(member, share)| {
+            let addresses = share.members().into_iter().filter_map(address).collect();
+            (member, Order::Patch(Box::new(Patch { share, addresses, refresh: refresh.clone() })))
+        });
+        batch.push_private(self.placement.epoch(), orders);
+        self.run.patched = batch.until;
+    }
+
+    pub(super) fn note_patch(&mut self, partitions: usize, reason: String, cx: &Applying) {
+        let (epoch, partitions) = (self.placement.epoch(), partitions as u64);
+        let patched = EventKind::Patched { epoch, partitions, reason };
+        self.events.push(cx.time_ms, self.run.sequenced.iteration, patched);
+    }
+}

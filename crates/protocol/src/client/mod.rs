@@ -1,0 +1,154 @@
+//! Between a client and a controller.
+//!
+//! A client sends one [`Request`] and reads its [`Reply`]. Once a job is open, the connection is
+//! that job's: the client streams [`FromDriver`] and the leader streams [`ToDriver`].
+
+mod driver;
+mod spec;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stencil_model::PartitionId;
+
+use crate::node::Driver;
+use crate::status::{ClusterStatus, Event, Printed};
+use crate::survey::{Known, Survey};
+use crate::trace::{Trace, Window};
+use crate::*;
+
+pub use driver::{
+    FromDriver, Opened, Outcome, Progress, RECORDED_BYTES_MAX, RUN_AHEAD_MAX, ToDriver,
+};
+pub use spec::{JobSpec, Recovery};
+
+/// Makes a request safe to repeat: it is applied once, and a repeat gets the first reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RetryKey(pub u128);
+
+impl std::fmt::Display for RetryKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
+}
+
+impl std::str::FromStr for RetryKey {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(hexadecimal: &str) -> Result<Self, Self::Err> {
+        u128::from_str_radix(hexadecimal, 16).map(Self)
+    }
+}
+
+/// What a client asks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Become the driver of the live job of this name, or else of a new one. The key is the
+    /// driver's identity: repeating it reconnects, and another key takes the job over.
+    Open(RetryKey, JobSpec),
+    /// Start a job whose driver the cluster runs. Answered by `Accepted`.
+    Submit(RetryKey, JobSpec, Driver),
+    /// End the named job, or free its checkpoint if it has failed. Answered by `Accepted`.
+    Cancel(RetryKey, String),
+    /// Take up the named job again from its last checkpoint, after it has failed. It then waits for
+    /// a driver, which is held to what was committed. Answered by `Accepted`.
+    Retry(RetryKey, String),
+    /// Move partitions of the named job. Answered by `Accepted` once the patch is logged.
+    Move(RetryKey, String, Moves),
+    /// Take all work off a machine and keep it off (`true`), or let it back. Answered by `Accepted`.
+    Drain(RetryKey, MachineName, bool),
+    /// Export the named job to this folder. Answered by `Accepted`; an event says how it went.
+    Export(RetryKey, String, String, Exporting),
+    /// Make a job from the export in this folder, which has this marker. Answered by `Accepted`.
+    /// The job then waits for a driver, which is held to the record as if it were run again.
+    Resume(RetryKey, JobSpec, String, Bytes),
+    /// Answered by `Status`, from any controller; only the leader's lists nodes and workers.
+    Status,
+    /// The named job's events from this index. Answered by `Events`; with `follow`, again and again
+    /// until the job ends.
+    Events {
+        /// The job's name.
+        name: String,
+        /// The first [`Event::index`] wanted.
+        from: u64,
+        /// Whether to wait for more.
+        follow: bool,
+    },
+    /// What the named job waits for. Answered by `Why`.
+    Why(String),
+    /// What the named job has printed lately, from this [`Printed::index`] on. Answered by `Logs`.
+    Logs(String, u64),
+    /// Give the seat of the controller at the first address to the one at the second. It needs the
+    /// cluster's own credentials. Answered by `Accepted`.
+    ReplaceController(String, String),
+    /// The named job in detail, less what is known. Answered by `Survey`.
+    Survey(String, Option<Known>),
+    /// Record the named job's tasks, on these workers or else on all. Answered by `Tracing`, and
+    /// then by a `Traced` for each worker that lives to the window's end.
+    Trace(String, Window, Vec<WorkerName>),
+}
+
+/// When to export a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Exporting {
+    /// Now, from a fresh checkpoint; or from the saved one, if no fresh one can be saved.
+    Once,
+    /// Now, and then the newest checkpoint every so many milliseconds.
+    Every(u64),
+    /// No longer from time to time.
+    Stop,
+}
+
+/// Which partitions to move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Moves {
+    /// This many, of the controller's choosing.
+    Count(u32),
+    /// These, to this worker or else to workers of the controller's choosing.
+    Named(Vec<PartitionId>, Option<WorkerName>),
+}
+
+/// The answer to a request. If the connection breaks first, the outcome is unknown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// It is in the log, and applied once.
+    Accepted,
+    /// This sending of it was not applied, and never will be.
+    Refused(Refusal),
+    /// The job is open.
+    Opened(Opened),
+    /// The state of the cluster.
+    Status(Box<ClusterStatus>),
+    /// Events of this job, in order.
+    Events(JobId, Vec<Event>),
+    /// A sentence.
+    Why(String),
+    /// A job's output, in order.
+    Logs(Vec<Printed>),
+    /// A job in detail.
+    Survey(Box<Survey>),
+    /// These workers have been told to record their tasks.
+    Tracing(Vec<WorkerName>),
+    /// What one of them recorded.
+    Traced(WorkerName, Box<Trace>),
+}
+
+/// Why a request was refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Refusal {
+    /// With the leader's address, if known.
+    #[error(
+        "no controller leads; check that most of the controllers are up and can reach each other"
+    )]
+    NotLeader(Option<String>),
+    #[error("there is no job called `{0}`; `stencil status` lists them")]
+    UnknownJob(String),
+    #[error("a job called `{0}` has not ended; cancel it, or pick another name")]
+    NameTaken(String),
+    #[error("the job `{0}` has ended")]
+    Ended(String),
+    #[error("another driver has taken over the job `{0}`")]
+    Replaced(String),
+    #[error("{0}")]
+    Invalid(String),
+}

@@ -1,0 +1,66 @@
+//! What a job asks of the cluster.
+
+use serde::{Deserialize, Serialize};
+use stencil_model::Iteration;
+
+use crate::*;
+
+/// What a job asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobSpec {
+    /// Unique among jobs that have not ended.
+    pub name: String,
+    /// How many workers to wait for. If `None`, all that are idle, and any that join later.
+    pub workers: Option<u32>,
+    /// How many more to hold idle, to replace lost ones.
+    pub spares: u32,
+    /// How many iterations the driver expects, for progress bars.
+    pub iterations: Option<Iteration>,
+    /// A fixed time between checkpoints, in place of the Young/Daly interval.
+    pub checkpoint_every_ms: Option<u64>,
+    /// The most progress that a failure may undo.
+    pub work_lost_max_ms: u64,
+    /// Whether recurring blocks become templates.
+    pub templates: bool,
+    /// Whether partitions move to even out measured load.
+    pub balance: bool,
+    /// How the loss of a worker is mended. If `None`, by a rollback.
+    pub recovery: Option<Recovery>,
+    /// For a driver that the cluster runs, the job that it was started for, and where. It can open
+    /// no other job, and that one only while its machine is the job's host.
+    pub submission: Option<(JobId, MachineName)>,
+}
+
+/// How a job recovers from the loss of workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recovery {
+    /// Every partition goes back to the saved checkpoint.
+    Rollback,
+    /// Only the lost partitions do, whenever that is possible. Each worker keeps what it has sent
+    /// since the checkpoint, up to this many bytes, or else up to an eighth of its memory.
+    Local(Option<u64>),
+}
+
+impl std::fmt::Display for Recovery {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Rollback => f.write_str("rollback"),
+            Self::Local(None) => f.write_str("local"),
+            Self::Local(Some(bytes)) => write!(f, "local:{}", bytes >> 20),
+        }
+    }
+}
+
+impl std::str::FromStr for Recovery {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mebibytes = text.strip_prefix("local:").and_then(|size| size.parse::<u32>().ok());
+        match (text, mebibytes) {
+            ("rollback", _) => Ok(Self::Rollback),
+            ("local", _) => Ok(Self::Local(None)),
+            (_, Some(mebibytes)) => Ok(Self::Local(Some(u64::from(mebibytes) << 20))),
+            _ => Err("it must be `rollback`, `local`, or `local:N` to log at most N MiB a worker"),
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! Between a worker and the leader.
+//!
+//! The worker sends [`Hello`]. A controller that does not lead answers `NotLeader` and hangs up.
+
+mod orders;
+mod reports;
+
+pub use orders::{
+    Entry, Grant, Instance, Join, Order, PackRead, Patch, Plan, ShardWrite, ToWorker,
+};
+pub use reports::{
+    Cause, FromWorker, Hello, Loads, PartitionLoad, Pulse, Report, Trouble, Wait, WorkerInfo,
+};

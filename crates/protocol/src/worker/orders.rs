@@ -1,0 +1,167 @@
+//! What the leader tells a worker.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{
+    Arg, Channel, Declaration, FieldId, Iteration, PartitionId, Pieces, Schema, ValueId,
+};
+use stencil_placement::SharePatch;
+use stencil_template::{Fixup, Template, TemplateId};
+
+use crate::local_recovery::RecoveryStep;
+use crate::trace::Window;
+use crate::*;
+
+/// From the leader. Seats and grants follow from committed entries, so any leader would give the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToWorker {
+    /// Try this address, or else another controller.
+    NotLeader(Option<String>),
+    /// The first message of a session. A worker hangs up on a term below one that it has seen.
+    Welcome(Term),
+    /// Take this seat, dropping any other.
+    Join(Box<Join>),
+    /// Run these orders.
+    Grant(Grant),
+    /// Drop this seat.
+    Leave(Seat),
+    /// Answer with [`super::FromWorker::Loads`], for at most this many of the costliest partitions.
+    Measure(Seat, u32),
+    /// Answer with [`super::FromWorker::Waits`].
+    Explain(Seat),
+    /// Record this job's tasks, under this number, and at most this many; 0 stops the recording.
+    Trace(JobId, u64, Window, u32),
+    /// Take part in local recovery.
+    Recover(Seat, RecoveryStep),
+    /// Send the part that was offered of the fetch at this position.
+    Pull(Seat, Position),
+    /// Answer with [`super::FromWorker::Pulse`], even without this seat.
+    Probe(Seat),
+}
+
+/// What a worker needs before its first grant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join {
+    /// The seat.
+    pub seat: Seat,
+    /// Where its first grant begins.
+    pub position: Position,
+    /// What was declared before that.
+    pub schema: Schema,
+    /// What was installed before that, by [`TemplateId`].
+    pub templates: Vec<Arc<Template>>,
+    /// Where to find the data of the partitions that its first patch brings.
+    pub restore: Vec<PackRead>,
+    /// How much of what it sends it is to keep, if the job recovers locally.
+    pub log_bytes_max: Option<u64>,
+}
+
+/// Part of a saved checkpoint to read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackRead {
+    /// The pack.
+    pub pack: PackId,
+    /// What is wanted from it.
+    pub partitions: Vec<PartitionId>,
+    /// The stores that hold it, the nearest first.
+    pub holders: Vec<SocketAddr>,
+}
+
+/// Leave to run up to a position. In steady state it is the only message that a worker gets, and
+/// it answers each with one [`Report`]. Each grant begins where the one before ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// Whose it is.
+    pub seat: Seat,
+    /// The first position that it covers.
+    pub from: Position,
+    /// The first that it does not.
+    pub until: Position,
+    /// The job's values below this are in the log. No later grant names them, so they can be forgotten.
+    pub values_logged: ValueId,
+    /// In ascending order. Positions that do not concern this worker are left out.
+    pub entries: Vec<Entry>,
+}
+
+/// An order in its place.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The place.
+    pub position: Position,
+    /// The epoch in force there; for a patch, the one that it begins.
+    pub epoch: Epoch,
+    /// The order.
+    pub order: Order,
+}
+
+/// One thing for a worker to do, after all earlier orders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Add to the schema.
+    Declare(Declaration),
+    /// Keep a template in this slot.
+    Install(TemplateId, Arc<Template>),
+    /// Run a block.
+    Instantiate(Instance),
+    /// Overwrite a field in these of the worker's partitions.
+    Upload(FieldId, Pieces),
+    /// Answer with [`super::FromWorker::Offer`], for these partitions (ascending) or else for all.
+    Fetch(FieldId, Option<Vec<PartitionId>>),
+    /// Change the share.
+    Patch(Box<Patch>),
+    /// Save the worker's partitions.
+    Checkpoint(Box<ShardWrite>),
+}
+
+/// One run of a block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Instance {
+    /// Its steps.
+    pub plan: Plan,
+    /// Its fresh parameters. Values that are in the log have become literals.
+    pub args: Vec<Arg>,
+    /// The preconditions that failed.
+    pub fixups: Vec<Fixup>,
+    /// The value that its first register becomes.
+    pub first_value: ValueId,
+    /// The iteration that it belongs to.
+    pub iteration: Iteration,
+}
+
+/// Where a block's steps are found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Plan {
+    /// In the cache.
+    Installed(TemplateId),
+    /// Here, and not to be kept.
+    Once(Arc<Template>),
+}
+
+/// A worker's part in a patch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Patch {
+    /// What changes.
+    pub share: SharePatch,
+    /// Where each member that `share` names can be reached.
+    pub addresses: Vec<(MemberId, SocketAddr)>,
+    /// After a change of structure, the halos that are current: they are sent over the new links
+    /// alone, and so stay current. Empty for a move, since partitions take their halos along.
+    pub refresh: Vec<Channel>,
+}
+
+/// A worker's part in a checkpoint: one pack for each field, sent to every holder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardWrite {
+    /// The checkpoint.
+    pub checkpoint: CheckpointId,
+    /// The shard.
+    pub shard: ShardId,
+    /// The fields written since the last saved checkpoint.
+    pub fields: Vec<FieldId>,
+    /// The stores to write to.
+    pub holders: Vec<SocketAddr>,
+    /// Spread the writing over about this long, to stay out of the halos' way.
+    pub pace_ms: u32,
+}

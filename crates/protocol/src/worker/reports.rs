@@ -1,0 +1,165 @@
+//! What a worker tells the leader.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{Failure, Iteration, PartitionId, Pieces, Scalar, ValueId};
+
+use crate::local_recovery::RecoveryAnswer;
+use crate::trace::Trace;
+use crate::*;
+
+/// From a worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromWorker {
+    /// The first message of a session.
+    Hello(Box<Hello>),
+    /// How far it has come.
+    Report(Report),
+    /// Part of the answer to the fetch at this position, and whether it is the last part. Sent
+    /// once: if it is lost, fetch again. Only an empty part is sent without being pulled.
+    Fetched(Seat, Position, Pieces, bool),
+    /// Something is wrong. Sent again in each new session, while the seat lasts.
+    Trouble(Seat, Trouble),
+    /// What its partitions cost since it was last asked.
+    Loads(Seat, Loads),
+    /// What its hindmost partitions wait for.
+    Waits(Seat, Vec<Wait>),
+    /// The trace with this number.
+    Traced(u64, Box<Trace>),
+    /// How its part in a local recovery went.
+    Recovering(Seat, RecoveryAnswer),
+    /// The next part of the fetch at this position has this many bytes, and waits to be pulled.
+    Offer(Seat, Position, u64),
+    /// Whether it is getting anywhere.
+    Pulse(Seat, Box<Pulse>),
+}
+
+/// A worker that is not busy, and whose pulse stays the same, has done nothing in between.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// Whether a task is running or ready, or a checkpoint is being read.
+    pub is_busy: bool,
+    /// How many tasks it has finished and frames it has been sent.
+    pub deeds: u64,
+    /// What its links have yet to send.
+    pub unsent_bytes: u64,
+    /// What it waits for, furthest back. `None` if it lacks the seat.
+    pub wait: Option<Wait>,
+}
+
+/// Who a worker is, and where it stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// Who it is.
+    pub worker: WorkerInfo,
+    /// The kernels compiled into it.
+    pub builtins: Vec<String>,
+    /// Its seat, and the end of its grants. After `Welcome` it sends a report that repeats every
+    /// value that it has not seen logged.
+    pub seated: Option<(Seat, Position)>,
+}
+
+/// One run of a worker process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerInfo {
+    /// Its name.
+    pub name: WorkerName,
+    /// Which run this is.
+    pub incarnation: Incarnation,
+    /// Where other workers reach it.
+    pub address: SocketAddr,
+    /// How many tasks it runs at once.
+    pub cores: u32,
+    /// How much it may hold.
+    pub memory_bytes: u64,
+}
+
+/// A worker's watermark.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Whose it is.
+    pub seat: Seat,
+    /// It has finished every order before this. Always the end of a grant, or where it joined.
+    pub done: Position,
+    /// From the root of the reduction tree: the values of the blocks finished since its last report.
+    pub values: Vec<(ValueId, Scalar)>,
+    /// Time spent in tasks since it took the seat, over all cores, in microseconds.
+    #[serde(with = "postcard::fixint::le")]
+    pub busy_us: u64,
+    /// How long it had nothing granted, since its last report, in microseconds.
+    #[serde(with = "postcard::fixint::le")]
+    pub ungranted_us: u64,
+    /// The size of its partitions' fields.
+    #[serde(with = "postcard::fixint::le")]
+    pub state_bytes: u64,
+}
+
+/// What a worker cannot mend by itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// The job cannot go on.
+    Failed(Failure),
+    /// Messages to this member may have been lost. Only a rollback mends that.
+    LinkBroken(MemberId),
+    /// No holder gave a sound copy of this pack.
+    Unreadable(PackId),
+    /// A holder did not take this checkpoint, and why. The job goes on.
+    NotSaved(CheckpointId, String),
+    /// A stamp or another invariant did not hold. The worker has stopped, and needs a rollback.
+    Inconsistent(String),
+}
+
+/// Measured task times.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loads {
+    /// The costliest first.
+    pub partitions: Vec<PartitionLoad>,
+}
+
+/// What one partition costs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionLoad {
+    /// The partition.
+    pub partition: PartitionId,
+    /// Its task time in a recent iteration: a moving average over about eight, in nanoseconds.
+    pub iteration_ns: u64,
+    /// The size of its fields.
+    pub state_bytes: u64,
+}
+
+/// Why a partition, or a whole worker, is not further on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    /// How far it has come.
+    pub tick: Tick,
+    /// The iteration there.
+    pub iteration: Iteration,
+    /// The partition, unless the whole worker waits.
+    pub partition: Option<PartitionId>,
+    /// The kernel that it runs, or will run next.
+    pub kernel: Option<String>,
+    /// The reason.
+    pub cause: Cause,
+}
+
+/// What is waited for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// Its task is running.
+    Running,
+    /// Its task is ready, and waits for a core.
+    Core,
+    /// A halo of the named field, from this partition on this member.
+    Halo(String, PartitionId, MemberId),
+    /// A reduced value.
+    Value,
+    /// This member's part of a reduction, or its result.
+    Reduction(MemberId),
+    /// Its own data, from this member.
+    Move(MemberId),
+    /// Data from a checkpoint.
+    Restore,
+    /// The next grant.
+    Grant,
+}
