@@ -25,7 +25,11 @@ leader pulls parts while those on their way, and those that the driver has yet t
 leave with parts unsent, and the fetch is then ordered again.
 
 In the simulator, a driver that is stopped during a fetch of 96 MiB leaves at most 32 MiB in the leader
-(`sim/tests/sim/fetches.rs`).
+(`sim/tests/sim/fetches.rs`). Without the window, all of it went there.
+
+Real, development build, a host at load 160 to 300: four fetches of 1 GiB from four stand-in machines raised the
+leader's peak memory from 28 to 88 MB. They took 5.2 to 6.0 s, and 10.6 s with the driver stopped for 5 s.
+The earlier design was not measured.
 
 ## What is left
 
