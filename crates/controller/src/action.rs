@@ -53,8 +53,3 @@ pub enum Outgoing {
     Worker(ToWorker),
     Node(ToNode),
 }
-
-/// The size of a message on the wire, without framing.
-pub(crate) fn encoded_len(message: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default()).unwrap_or(0)
-}

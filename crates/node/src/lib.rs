@@ -12,7 +12,7 @@ mod scoreboard;
 mod server;
 mod supervised;
 
-pub use logic::{Action, CallId, Node, Order, Settings, TICK_MS};
+pub use logic::{Action, CallId, Directive, Node, Settings, TICK_MS};
 pub use scoreboard::Scoreboard;
 pub use server::{Config, ServeError, serve};
 pub use supervised::{Supervised, WorkerSetup};

@@ -1,7 +1,7 @@
 //! A worker's side of its tie to the node.
 //!
 //! The tie is a socket on the worker's standard input. The node writes lines of JSON: a
-//! [`WorkerSetup`], then [`Order`]s. The worker answers each with the id of its answering thread.
+//! [`WorkerSetup`], then [`Directive`]s. The worker answers each with its answering thread's id.
 //! That thread does nothing else, so no kernel, however long, can look like silence.
 
 use std::fs::File;
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use stencil_protocol::{Incarnation, WorkerName};
 use tokio::sync::watch;
 
-use crate::{Order, Scoreboard, crash};
+use crate::{Directive, Scoreboard, crash};
 
 /// All that a worker needs to know to start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,7 +81,7 @@ fn obey(mut tie: BufReader<UnixStream>, leader: &watch::Sender<Option<String>>) 
     let answer = rustix::thread::gettid().as_raw_pid().to_be_bytes();
     loop {
         tie.get_mut().write_all(&answer)?;
-        if let Order::Leader(address) = read(&mut tie)? {
+        if let Directive::Leader(address) = read(&mut tie)? {
             leader.send_replace(Some(address));
         }
     }

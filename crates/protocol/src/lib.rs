@@ -19,3 +19,8 @@ pub mod worker;
 pub use core_time::CoreTime;
 pub use ids::*;
 pub use stencil_placement::{Epoch, MemberId};
+
+/// The size of a message on the wire, without framing.
+pub fn encoded_len(message: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default()).unwrap_or(0)
+}

@@ -101,7 +101,7 @@ impl Schedule {
         }
     }
 
-    /// Takes in the job's state. Call it at each commit.
+    /// Takes in the job's state. Call it regularly.
     pub fn observe(&mut self, now_ms: u64, load: Load) {
         (self.now_ms, self.load) = (now_ms, load);
         self.meter.observe(now_ms, load.iterations, self.pending_began_ms.is_some());

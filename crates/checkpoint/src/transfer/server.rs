@@ -16,7 +16,7 @@ use crate::{Folder, Store, StoreError};
 
 /// How many transfers run at once. More wait to be accepted.
 const SESSIONS_MAX: usize = 256;
-const ORDERS_MAX: usize = 4096;
+const CHORES_MAX: usize = 4096;
 const EVENTS_MAX: usize = 65_536;
 
 /// Serves a [`Store`] from threads of its own, and scrubs it. Dropping it stops them.
@@ -25,10 +25,10 @@ const EVENTS_MAX: usize = 65_536;
 pub struct StoreServer {
     store: Arc<Store<Folder>>,
     local_addr: SocketAddr,
-    orders: mpsc::Sender<Order>,
+    chores: mpsc::Sender<Chore>,
 }
 
-enum Order {
+enum Chore {
     Copy(PackId, Vec<SocketAddr>),
     Delete(Vec<PackId>),
     Errand(ErrandId, Errand),
@@ -77,22 +77,22 @@ impl StoreServer {
 
     /// Starts to copy a pack from one of these stores. It ends in `Stored` or `NotStored`.
     pub fn copy(&self, pack: PackId, sources: Vec<SocketAddr>) {
-        self.order(Order::Copy(pack, sources));
+        self.assign(Chore::Copy(pack, sources));
     }
 
     /// Starts to delete packs.
     pub fn delete(&self, packs: Vec<PackId>) {
-        self.order(Order::Delete(packs));
+        self.assign(Chore::Delete(packs));
     }
 
     /// Starts to write or read part of an export. It ends in `ErrandDone`.
     pub fn run_errand(&self, id: ErrandId, errand: Errand) {
-        self.order(Order::Errand(id, errand));
+        self.assign(Chore::Errand(id, errand));
     }
 
-    fn order(&self, order: Order) {
+    fn assign(&self, chore: Chore) {
         // The leader repeats a copy after a while, and a deletion in the node's next session.
-        if self.orders.try_send(order).is_err() {
+        if self.chores.try_send(chore).is_err() {
             tracing::error!("the store is too far behind to take an order; check its disk");
         }
     }
@@ -108,8 +108,8 @@ async fn run(
         Ok(opened) => opened,
         Err(error) => return drop(started.send(Err(error))),
     };
-    let (orders, mut inbox) = mpsc::channel(ORDERS_MAX);
-    let server = StoreServer { store: store.clone(), local_addr: listener.local_addr(), orders };
+    let (chores, mut inbox) = mpsc::channel(CHORES_MAX);
+    let server = StoreServer { store: store.clone(), local_addr: listener.local_addr(), chores };
     drop(started.send(Ok(server)));
     let mut sessions = Sessions { store, threads: JoinSet::new(), alive: watch::Sender::new(()) };
     sessions.spawn(async |store| session::scrub(store).await);
@@ -122,13 +122,13 @@ async fn run(
                     sessions.spawn(async |store| session::serve(store, connection).await);
                 }
             }
-            order = inbox.recv(), if has_room => match order {
-                Some(Order::Copy(pack, from)) => {
+            chore = inbox.recv(), if has_room => match chore {
+                Some(Chore::Copy(pack, from)) => {
                     let access = access.clone();
                     sessions.spawn(async move |store| session::copy(store, &access, pack, &from).await);
                 }
-                Some(Order::Delete(packs)) => sessions.spawn(async move |store| store.delete(&packs)),
-                Some(Order::Errand(id, errand)) => {
+                Some(Chore::Delete(packs)) => sessions.spawn(async move |store| store.delete(&packs)),
+                Some(Chore::Errand(id, errand)) => {
                     sessions.spawn(async move |store| store.run_errand(id, &errand));
                 }
                 None => break,

@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 use serde_json::json;
 use stencil_net::Access;
 
-use crate::local::Reservation;
+use crate::local::{CONTROLLER_COUNTS, Reservation};
 use crate::{ClusterArg, Context, Error, Result, address, folder};
 
 #[derive(clap::Args)]
@@ -21,7 +21,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(Args { cluster, controllers }: Args, context: &Context) -> Result<()> {
     let distinct = controllers.iter().collect::<BTreeSet<_>>().len();
-    if distinct != controllers.len() || ![1, 3, 5].contains(&distinct) {
+    if distinct != controllers.len() || !CONTROLLER_COUNTS.contains(&(distinct as u32)) {
         return Err(Error::bad_input("give 1, 3 or 5 different addresses for the controllers"));
     }
     let path = folder::create(&cluster.folder)?;

@@ -10,6 +10,7 @@ mod temporary;
 pub(crate) use census::Census;
 pub(crate) use layout::Layout;
 pub(crate) use ports::Reservation;
+pub(crate) use shape::CONTROLLER_COUNTS;
 pub use shape::Shape;
 pub(crate) use start::{Lifetime, up};
 pub use temporary::TemporaryCluster;

@@ -37,6 +37,12 @@ impl Shape {
     }
 }
 
+/// An even number would survive no more losses than one fewer.
+pub(crate) const CONTROLLER_COUNTS: [u32; 3] = [1, 3, 5];
+
 fn controller_count(text: &str) -> Result<u32, &'static str> {
-    text.parse().ok().filter(|count| [1, 3, 5].contains(count)).ok_or("it must be 1, 3 or 5")
+    text.parse()
+        .ok()
+        .filter(|count| CONTROLLER_COUNTS.contains(count))
+        .ok_or("it must be 1, 3 or 5")
 }

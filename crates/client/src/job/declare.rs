@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use stencil_model::*;
+use stencil_protocol::encoded_len;
 
-use super::{check_size, size_of};
+use super::check_size;
 use crate::{FieldRef, Job, KernelRef, Misuse, Result, SetRef, TopologyRef};
 
 /// The most bytes that a partition's id takes in a statement.
@@ -136,7 +137,7 @@ impl Job {
     fn change(&mut self, change: Change, action: &'static str) -> Result<()> {
         self.structure.check_change(&change)?;
         let statement = Statement::Change(change.clone());
-        check_size(size_of(&statement) as u64, || format!("this call to {action}"))?;
+        check_size(encoded_len(&statement) as u64, || format!("this call to {action}"))?;
         // A loop may be a kernel's first use. Its declaration then goes ahead of the whole block.
         let is_code =
             matches!(change, Change::Declare(Declaration::Code(_) | Declaration::Kernel(_)));

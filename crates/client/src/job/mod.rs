@@ -171,12 +171,6 @@ impl Drop for Job {
     }
 }
 
-/// The encoded size of `statement`.
-pub(crate) fn size_of(statement: &Statement) -> usize {
-    postcard::serialize_with_flavor(statement, postcard::ser_flavors::Size::default())
-        .expect("statements are plain data")
-}
-
 fn check_size(bytes: u64, what: impl FnOnce() -> String) -> Result<(), Misuse> {
     let fits = bytes <= STATEMENT_BYTES_MAX as u64;
     if fits { Ok(()) } else { Err(Misuse::TooLarge { what: what(), bytes }) }

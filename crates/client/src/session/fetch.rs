@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use stencil_model::{FieldId, PartitionId, Pieces, Statement, StatementId};
 use stencil_protocol::client::{FromDriver, RECORDED_BYTES_MAX};
+use stencil_protocol::encoded_len;
 
 use crate::STATEMENT_BYTES_MAX;
-use crate::job::size_of;
 
 #[derive(Debug, Default)]
 pub(super) struct Fetcher {
@@ -87,7 +87,7 @@ impl Fetcher {
 
     fn record_of(&mut self, field: FieldId, answer: &Pieces) -> Statement {
         let record = Statement::Fetched(field, Some(answer.clone()));
-        let bytes = size_of(&record);
+        let bytes = encoded_len(&record);
         if bytes > STATEMENT_BYTES_MAX.min(RECORDED_BYTES_MAX - self.recorded_bytes) {
             return Statement::Fetched(field, None);
         }

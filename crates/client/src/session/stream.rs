@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 
 use stencil_model::{Statement, StatementId, ValueId};
 use stencil_protocol::client::RUN_AHEAD_MAX;
-
-use crate::job::size_of;
+use stencil_protocol::encoded_len;
 
 /// A driver waits once its uncommitted statements hold this many bytes.
 pub const RUN_AHEAD_BYTES_MAX: usize = 32 << 20;
@@ -51,7 +50,7 @@ impl Stream {
     }
 
     pub fn push(&mut self, statement: Statement) {
-        let bytes = size_of(&statement);
+        let bytes = encoded_len(&statement);
         self.unsettled_bytes += bytes;
         self.unsettled.push_back((statement, bytes));
     }

@@ -83,7 +83,7 @@ impl Conductor {
     }
 
     /// The reason for the user, while the job is held back.
-    pub fn hold(&self, job: &Job) -> Option<String> {
+    pub fn why_held(&self, job: &Job) -> Option<String> {
         self.view.exposure.is_held.then(|| {
             let cap = span(job.spec.work_lost_max_ms);
             format!(

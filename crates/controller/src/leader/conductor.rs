@@ -152,6 +152,6 @@ impl Conductor {
     /// Counts a message to or from one of the job's workers.
     pub fn count(&mut self, message: &impl serde::Serialize) {
         self.messages += 1;
-        self.bytes += crate::action::encoded_len(message) as u64;
+        self.bytes += stencil_protocol::encoded_len(message) as u64;
     }
 }

@@ -11,9 +11,9 @@ use stencil_protocol::node::HEARTBEAT_MS;
 use super::fetch::Fetching;
 use super::notices::Topic;
 use super::{Conductor, Leader, Proposal, Scene};
-use crate::action::encoded_len;
 use crate::state::{Fetch, JobOp};
 use crate::{Action, ConnId, State, TICK_MS};
+use stencil_protocol::encoded_len;
 
 /// Reading stops while this much of a driver's input is not yet logged, or not yet committed.
 const UNLOGGED_BYTES_MAX: usize = 32 << 20;
@@ -115,7 +115,7 @@ impl Conductor {
         let unsaved = job.not_saved.as_deref().or(self.checkpoints.impossible.as_deref());
         self.notices.set(Topic::Checkpoints, unsaved);
         // It stands from the first hold on, so that a driver hears it once.
-        if let Some(hold) = self.hold(job) {
+        if let Some(hold) = self.why_held(job) {
             self.notices.set(Topic::Cap, Some(&hold));
         }
         let overfull = "the driver is held back until a checkpoint is saved, since the controllers \

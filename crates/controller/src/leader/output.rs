@@ -8,9 +8,9 @@ use stencil_protocol::client::{Reply, ToDriver};
 use stencil_protocol::node::ToNode;
 use stencil_protocol::worker::ToWorker;
 
-use crate::action::encoded_len;
 use crate::state::{AttemptOp, Job, JobOp, Op};
 use crate::{Action, Command, ConnId, Outgoing};
+use stencil_protocol::encoded_len;
 
 /// A larger op is logged in parts.
 const ENTRY_BYTES_MAX: usize = 16 << 20;

@@ -78,7 +78,7 @@ impl Leader {
         {
             status.checkpoint_policy = schedule.policy().reason;
         }
-        if let Some(hold) = conductor.hold(job) {
+        if let Some(hold) = conductor.why_held(job) {
             status.checkpoint_policy = hold;
         }
     }

@@ -88,7 +88,7 @@ impl Conductor {
                 format!("the job waits for {names} to reconnect, and otherwise will roll back")
             }
             None if self.view.alarm.is_raised() => "the job is about to roll back".into(),
-            None if self.view.exposure.is_held => self.hold(job)?,
+            None if self.view.exposure.is_held => self.why_held(job)?,
             None if !job.run.batches.is_empty() => return None,
             None if self.driver.is_some() => {
                 format!("the job waits for its driver, in iteration {}", job.committed.iteration)

@@ -51,7 +51,7 @@ pub struct Settings {
 
 /// What a node tells a worker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Order {
+pub enum Directive {
     /// Connect to the leader, at this address.
     Leader(String),
     /// Show that you are alive.
@@ -73,7 +73,7 @@ pub enum Action {
     /// [`Node::on_worker_ended`] in the end either way.
     StartWorker(u32, Incarnation),
     /// Pass an order to the worker with this index.
-    TellWorker(u32, Order),
+    TellWorker(u32, Directive),
     /// This worker is late to answer. If it only waits for a core, answer in its place.
     InspectWorker(u32),
     /// Kill this worker.

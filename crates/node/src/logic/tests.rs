@@ -67,7 +67,7 @@ fn count(actions: &[Action], wanted: impl Fn(&Action) -> bool) -> usize {
 }
 
 fn is_routine(action: &Action) -> bool {
-    matches!(action, Action::Send(_, FromNode::Heartbeat) | Action::TellWorker(_, Order::Ping))
+    matches!(action, Action::Send(_, FromNode::Heartbeat) | Action::TellWorker(_, Directive::Ping))
 }
 
 fn is_start(action: &Action) -> bool {
@@ -96,7 +96,7 @@ fn a_silent_leader_is_kept_until_another_answers() {
     assert!(!actions.contains(&Action::HangUp(CallId(0))));
     assert_eq!(
         rig.hear(2, ToNode::Welcome(Term(6))),
-        [Action::HangUp(CallId(0)), Action::TellWorker(0, Order::Leader("c:1".into()))]
+        [Action::HangUp(CallId(0)), Action::TellWorker(0, Directive::Leader("c:1".into()))]
     );
 }
 

@@ -3,7 +3,7 @@
 use stencil_protocol::Incarnation;
 use stencil_protocol::node::{WorkerEnd, WorkerProcess};
 
-use super::{Action, Actions, Order};
+use super::{Action, Actions, Directive};
 
 const PING_MS: u64 = 400;
 /// From here on, the operating system is asked whether the worker only lacks a core.
@@ -80,7 +80,7 @@ impl Workers {
 
     pub fn tell_leader(&self, index: u32, actions: &mut Actions) {
         if let Some(address) = &self.leader {
-            actions.push_back(Action::TellWorker(index, Order::Leader(address.clone())));
+            actions.push_back(Action::TellWorker(index, Directive::Leader(address.clone())));
         }
     }
 
@@ -144,7 +144,7 @@ impl Slot {
             actions.push_back(Action::KillWorker(index));
             return Some(end);
         }
-        actions.push_back(Action::TellWorker(index, Order::Ping));
+        actions.push_back(Action::TellWorker(index, Directive::Ping));
         if silence_ms >= SILENCE_TO_INSPECT_MS {
             actions.push_back(Action::InspectWorker(index));
         }

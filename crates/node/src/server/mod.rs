@@ -193,7 +193,7 @@ impl Server {
             Action::StartWorker(index, incarnation) => {
                 self.workers.insert(index, worker::start(shared(), index, incarnation));
             }
-            Action::TellWorker(index, order) => self.workers[&index].tell(order),
+            Action::TellWorker(index, directive) => self.workers[&index].tell(directive),
             Action::InspectWorker(index) => self.workers[&index].inspect(),
             Action::KillWorker(index) => self.workers[&index].kill(),
             Action::Copy(pack, sources) => self.store.copy(pack, sources),

@@ -18,10 +18,10 @@ use tokio::sync::{Notify, mpsc};
 
 use super::{Config, Event, Shared, Task, output};
 use crate::crash::Coroner;
-use crate::{Order, WorkerSetup, scoreboard};
+use crate::{Directive, WorkerSetup, scoreboard};
 
 /// A worker that falls this far behind is about to be killed for its silence.
-const ORDERS_MAX: usize = 64;
+const DIRECTIVES_MAX: usize = 64;
 
 #[derive(Default)]
 struct Bells {
@@ -31,14 +31,14 @@ struct Bells {
 
 /// The loop's hold on a worker. No call waits.
 pub(super) struct Handle {
-    orders: mpsc::Sender<Order>,
+    directives: mpsc::Sender<Directive>,
     bells: Arc<Bells>,
     _task: Task,
 }
 
 impl Handle {
-    pub fn tell(&self, order: Order) {
-        let _ = self.orders.try_send(order);
+    pub fn tell(&self, directive: Directive) {
+        let _ = self.directives.try_send(directive);
     }
 
     pub fn inspect(&self) {
@@ -51,7 +51,7 @@ impl Handle {
 }
 
 pub(super) fn start(shared: Arc<Shared>, index: u32, incarnation: Incarnation) -> Handle {
-    let (orders, queue) = mpsc::channel(ORDERS_MAX);
+    let (directives, queue) = mpsc::channel(DIRECTIVES_MAX);
     let bells = Arc::<Bells>::default();
     let run = Run { shared, index, incarnation, bells: bells.clone() };
     let task = Task::spawn(async move {
@@ -61,7 +61,7 @@ pub(super) fn start(shared: Arc<Shared>, index: u32, incarnation: Incarnation) -
         });
         run.shared.tell(Event::WorkerEnded(index, how, suspects)).await;
     });
-    Handle { orders, bells, _task: task }
+    Handle { directives, bells, _task: task }
 }
 
 struct Run {
@@ -74,14 +74,14 @@ struct Run {
 impl Run {
     async fn live(
         &self,
-        orders: mpsc::Receiver<Order>,
+        directives: mpsc::Receiver<Directive>,
     ) -> io::Result<(String, Vec<(JobId, Place)>)> {
         let cores = self.shared.config.cores;
         let board = scoreboard::create(cores)?;
         let setup = self.setup(&board);
         let mut coroner = Coroner::new();
         let (child, tie) = self.spawn(&setup.name).await?;
-        let status = self.supervise(child, tie, &setup, orders, &mut coroner).await?;
+        let status = self.supervise(child, tie, &setup, directives, &mut coroner).await?;
         let (suspects, confessed) = scoreboard::suspects(&board, cores);
         let death = coroner.examine(status, confessed);
         Ok((death.how, if death.self_inflicted { suspects } else { Vec::new() }))
@@ -122,7 +122,7 @@ impl Run {
         mut child: Child,
         mut tie: UnixStream,
         setup: &WorkerSetup,
-        orders: mpsc::Receiver<Order>,
+        directives: mpsc::Receiver<Directive>,
         coroner: &mut Coroner,
     ) -> io::Result<ExitStatus> {
         let pid = child.id().unwrap_or_default();
@@ -132,7 +132,7 @@ impl Run {
         // A broken tie is no event in itself: the worker's exit or its silence follows.
         let converse = async {
             let listen = self.listen(reader, pid, coroner);
-            let _ = tokio::join!(instruct(writer, setup, orders), listen);
+            let _ = tokio::join!(instruct(writer, setup, directives), listen);
             std::future::pending().await
         };
         tokio::select! {
@@ -179,11 +179,11 @@ impl Run {
 async fn instruct(
     mut writer: WriteHalf<'_>,
     setup: &WorkerSetup,
-    mut orders: mpsc::Receiver<Order>,
+    mut directives: mpsc::Receiver<Directive>,
 ) -> io::Result<()> {
     writer.write_all(&line(setup)?).await?;
-    while let Some(order) = orders.recv().await {
-        writer.write_all(&line(&order)?).await?;
+    while let Some(directive) = directives.recv().await {
+        writer.write_all(&line(&directive)?).await?;
     }
     Ok(())
 }

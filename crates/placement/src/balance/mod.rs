@@ -10,6 +10,7 @@
 //! checkpoints, and counts what longer *borders* cost. Each patch is on *trial*, and is undone if
 //! the job runs slower for it. The poorer its *record*, the more a patch must promise.
 
+mod advice;
 mod borders;
 mod chains;
 mod drift;
@@ -26,6 +27,7 @@ mod watch;
 
 use std::collections::BTreeSet;
 
+pub use advice::{Advice, Cost, Pace};
 use drift::Drift;
 use episodes::Episodes;
 use model::Model;
@@ -33,7 +35,7 @@ use record::Record;
 use rest::Rest;
 use speeds::Speeds;
 use spells::Baseline;
-use stencil_model::{PartitionId, Structure};
+use stencil_model::Structure;
 use survey::Survey;
 use trial::{Trial, Verdict};
 use watch::{Reading, Watch};
@@ -51,46 +53,6 @@ const PEAK_GROSS: f64 = 1.35;
 /// If checkpoints have left no calm for this long, then they are the job's normal state.
 const CALM_WAIT_MAX_MS: u64 = 30_000;
 const ANSWER_WAIT_MS: u64 = 5_000;
-
-/// What one partition costs on the member that holds it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Cost {
-    /// The partition.
-    pub partition: PartitionId,
-    /// Its task time in a recent iteration.
-    pub iteration_ns: u64,
-    /// The size of its fields.
-    pub state_bytes: u64,
-}
-
-/// How far a job has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Pace {
-    /// How many iterations are committed.
-    pub iterations: u64,
-    /// How many more the driver expects, if it has said.
-    pub iterations_left: Option<u64>,
-    /// Whether every patch so far is committed, and none is on its way to the log.
-    pub settled: bool,
-    /// Whether a checkpoint is on its way to the stores.
-    pub saving: bool,
-}
-
-/// What the balancer wants done.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Advice {
-    /// Ask these members what all their partitions cost.
-    Measure(Vec<MemberId>),
-    /// Make a patch.
-    Rearrange {
-        /// The epoch that it was planned for. At any other, drop it.
-        base: Epoch,
-        /// The moves.
-        plan: Rearrangement,
-        /// Why, for the job's events.
-        reason: String,
-    },
-}
 
 /// Decides when and what to move. It is the leader's own, and may be replaced at any time by a
 /// new one, which must happen at a rollback.

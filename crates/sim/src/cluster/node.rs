@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 
 use stencil_checkpoint::{MemoryDisk, Store};
-use stencil_node::{Action, CallId, Node, Order, Settings, TICK_MS};
+use stencil_node::{Action, CallId, Directive, Node, Settings, TICK_MS};
 use stencil_protocol::node::{DriverEnd, FromNode};
 use stencil_protocol::{Incarnation, JobId};
 
@@ -161,11 +161,11 @@ impl World {
         }
     }
 
-    fn pass_order(&mut self, pid: Pid, index: u32, order: Order) {
+    fn pass_order(&mut self, pid: Pid, index: u32, order: Directive) {
         let Some(&worker) = self.node(pid).workers.get(&index) else { return };
         self.later(worker, 50, move |world| match order {
-            Order::Leader(address) => world.follow_leader(worker, &address),
-            Order::Ping => world.run_on(pid, move |world| {
+            Directive::Leader(address) => world.follow_leader(worker, &address),
+            Directive::Ping => world.run_on(pid, move |world| {
                 world.tell_node(pid, |logic| logic.on_worker_answer(index));
             }),
         });

@@ -6,6 +6,7 @@ use std::time::Duration;
 use stencil_controller::bench::{self, ControlBench, ControlReport};
 use stencil_net::{Access, Role};
 
+use crate::local::CONTROLLER_COUNTS;
 use crate::{Context, Error, Result, host};
 
 /// As many machines as the largest run that Stencil is built for.
@@ -44,7 +45,7 @@ struct Output {
 
 pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let Args { total_workers, seconds, machines, controllers, rate, peers_of } = args;
-    if ![1, 3, 5].contains(&controllers) {
+    if !CONTROLLER_COUNTS.contains(&controllers) {
         return Err(Error::bad_input("--controllers must be 1, 3 or 5"));
     }
     let machines = machines.unwrap_or(total_workers.min(MACHINES_DEFAULT_MAX));

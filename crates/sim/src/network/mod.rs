@@ -1,5 +1,7 @@
 //! Connections that behave as TCP's do: in order, stalled by a cut, and broken by a long one.
 
+mod delivery;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
@@ -9,8 +11,6 @@ use stencil_model::id_type;
 
 use crate::{Host, MS, Micros, Moment, Pid, SECOND, World};
 
-/// How often stalled connections are tried again.
-const RETRANSMIT: Micros = 100 * MS;
 /// How long a connection outlives a silent peer.
 const TCP_PATIENCE: Micros = 30 * SECOND;
 /// The mesh has heartbeats of its own, which a paused peer does not answer.
@@ -216,117 +216,7 @@ impl World {
         self.connection(id).ends[side].outgoing.iter_mut().for_each(|(at, _)| *at = now + delay);
     }
 
-    /// How long a packet takes, this time.
-    pub(crate) fn latency(&mut self, from: Host, to: Host) -> Micros {
-        let base = if from == to { 20 } else { self.setup.latency };
-        let delay = |host| self.network.delays.get(&host).copied().unwrap_or(0);
-        let usual = base + delay(from) + delay(to);
-        let is_unlucky = self.is_stormy && self.dice.one_in(500);
-        let spike = if is_unlucky { self.dice.scale(MS..=400 * MS) } else { 0 };
-        self.dice.within(usual..=2 * usual) + spike
-    }
-
-    /// Retransmits, and times connections out, for ever.
-    pub(crate) fn watch_connections(&mut self) {
-        for id in self.network.all().collect::<Vec<_>>() {
-            (0..2).for_each(|side| self.deliver(id, side));
-            let Some(connection) = self.network.connections.get(&id) else { continue };
-            let Connection { ends: [near, far], service, healthy_at, patience, .. } = connection;
-            let is_mesh = *service == Service::Mesh;
-            let answers = |pid| !is_mesh || self.is_running(pid);
-            let is_healthy = self.network.joins(near.host, far.host, is_mesh)
-                && near.holder.is_some()
-                && far.holder.is_some_and(answers);
-            if is_healthy {
-                self.connection(id).healthy_at = self.now;
-            } else if self.now - healthy_at > *patience {
-                self.sever(id);
-            }
-        }
-        self.after(RETRANSMIT, Self::watch_connections);
-    }
-
     fn connection(&mut self, id: ConnectionId) -> &mut Connection {
         self.network.connections.get_mut(&id).expect("the caller has looked it up")
-    }
-
-    fn lose_tail(&mut self, id: ConnectionId, side: usize) {
-        let queued = self.connection(id).ends[side].outgoing.len() as u64;
-        let kept = self.dice.within(0..=queued) as usize;
-        if side == 0 {
-            self.strand_frames(id, kept);
-        }
-        self.connection(id).ends[side].outgoing.truncate(kept);
-    }
-
-    /// Frames on a mesh link that is given up may still turn up, long after.
-    fn strand_frames(&mut self, id: ConnectionId, from: usize) {
-        let connection = self.connection(id);
-        if connection.service == Service::Mesh && from == 0 {
-            let frames =
-                connection.ends[0].outgoing.drain(..).filter_map(|(_, packet)| match packet {
-                    Packet::Data(frame) => Some(frame),
-                    _ => None,
-                });
-            let (frames, address) = (frames.collect(), connection.address);
-            self.deliver_late(address, frames);
-        }
-    }
-
-    fn transmit(&mut self, id: ConnectionId, side: usize, packet: Packet) {
-        let [a, b] = &self.connection(id).ends;
-        let (a, b) = (a.host, b.host);
-        let (latency, now) = (self.latency(a, b), self.now);
-        let outgoing = &mut self.connection(id).ends[side].outgoing;
-        let at = outgoing.back().map_or(0, |&(at, _)| at).max(now + latency);
-        outgoing.push_back((at, packet));
-        self.after(at - now, move |world| world.deliver(id, side));
-    }
-
-    /// Delivers what is due from one end.
-    fn deliver(&mut self, id: ConnectionId, side: usize) {
-        while let Some(connection) = self.network.connections.get(&id)
-            && !connection.ends[side].outgoing.is_empty()
-        {
-            let (near, far) = (&connection.ends[side], &connection.ends[1 - side]);
-            let (service, reader) = (connection.service, far.holder);
-            let is_mesh = service == Service::Mesh;
-            let is_open = match connection.is_accepted {
-                true => self.network.carries(near.host, far.host, is_mesh),
-                false => self.network.joins(near.host, far.host, is_mesh),
-            };
-            let now = self.now;
-            let outgoing = &mut self.connection(id).ends[side].outgoing;
-            let Some((_, packet)) = outgoing.pop_front_if(|(at, _)| is_open && *at <= now) else {
-                return;
-            };
-            let hand = move |world: &mut Self, pid, incoming| {
-                world.run_on(pid, move |world| world.receive(pid, id, incoming));
-            };
-            match (packet, reader) {
-                (Packet::Dial, _) => self.accept(id),
-                (Packet::Accept, Some(pid)) => hand(self, pid, Incoming::Connected),
-                (Packet::Data(bytes), Some(pid)) => hand(self, pid, Incoming::Data(service, bytes)),
-                (Packet::Close, _) => {
-                    self.network.connections.remove(&id);
-                    reader.into_iter().for_each(|pid| hand(self, pid, Incoming::Closed));
-                }
-                (_, None) => self.transmit(id, 1 - side, Packet::Close),
-            }
-        }
-    }
-
-    fn accept(&mut self, id: ConnectionId) {
-        let address = self.connection(id).address;
-        let Some(&pid) = self.network.listeners.get(&address) else {
-            return self.transmit(id, 1, Packet::Close);
-        };
-        let connection = self.connection(id);
-        (connection.is_accepted, connection.ends[1].holder) = (true, Some(pid));
-        self.run_on(pid, move |world| {
-            if world.network.side(id, pid).is_some() {
-                world.transmit(id, 1, Packet::Accept);
-            }
-        });
     }
 }
