@@ -2,37 +2,60 @@
 
 One file for each key design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 
-- [authentication.md](authentication.md): two certificates, no host names, no clock; default curves made handshakes five times slower.
-- [halo-transport.md](halo-transport.md): what a halo frame costs against bare TCP, and why each direction has its own connection.
+## Running tasks
+
 - [tape.md](tape.md): a worker's share is a tape and a cursor for each partition, not a task graph.
 - [exact-sums.md](exact-sums.md): the integer accumulator, and an oracle that was wrong.
-- [first-placement.md](first-placement.md): strips and bisection beat a Hilbert curve; try several orders and keep the best.
-- [balancer.md](balancer.md): direct trades with the idlest workers beat diffusion and recutting a curve.
-- [wary-balancer.md](wary-balancer.md): on noisy machines, wait out slow spells, price borders, and undo a patch that does harm.
-- [replicated-log.md](replicated-log.md): a term of our own, one sync a commit, and elections that stalled on slow disks.
-- [old-disks.md](old-disks.md): why every restarted controller is treated as an old copy, and when that makes a cluster wait.
-- [checkpoint-io.md](checkpoint-io.md): direct I/O against the page cache; the lowest priority starves checkpoints.
-- [checkpoint-copies.md](checkpoint-copies.md): copysets on a ring, deletion that is safe from a deposed leader, and exports.
+- [small-tasks.md](small-tasks.md): tasks of microseconds: flat combining halved the lock's cost and gained nothing; when to send matters more.
+- [halo-transport.md](halo-transport.md): what a halo frame costs against bare TCP, and why each direction has its own connection.
+- [latency.md](latency.md): halos between machines: merging packets within slack, task order, pinning, and the bound that latency sets.
+
+## Control
+
 - [client.md](client.md): a statement stream that never depends on timing; dial every controller but ask one; reading a lagged reduction costs messages, not time.
 - [grants.md](grants.md): grants are sized by count and run ahead by time; what the controller costs at 1,200 and 12,000 workers.
-- [recovery.md](recovery.md): a clock that stops with the leader, no stored verdicts, and whom to quarantine.
+- [fetches.md](fetches.md): workers offer parts and the leader pulls them, so a slow driver cannot fill its memory.
+- [replicated-log.md](replicated-log.md): a term of our own, one sync a commit, and elections that stalled on slow disks.
 - [finding-the-leader.md](finding-the-leader.md): 1,200 nodes that ask who leads stop the election; let followers tell them.
-- [supervision.md](supervision.md): dead or slow, which task to blame, and leaving no process behind.
-- [long-partitions.md](long-partitions.md): an even load left cores idle; spread costly partitions, and run them first.
+
+## Placement and patches
+
+- [first-placement.md](first-placement.md): strips and bisection beat a Hilbert curve; try several orders and keep the best.
 - [patch-cost.md](patch-cost.md): what a patch costs beside a rebuild, and where the time goes.
+- [balancer.md](balancer.md): direct trades with the idlest workers beat diffusion and recutting a curve.
+- [wary-balancer.md](wary-balancer.md): on noisy machines, wait out slow spells, price borders, and undo a patch that does harm.
+- [long-partitions.md](long-partitions.md): an even load left cores idle; spread costly partitions, and run them first.
+
+## Checkpoints
+
+- [checkpoint-copies.md](checkpoint-copies.md): copysets on a ring, deletion that is safe from a deposed leader, and exports.
+- [checkpoint-io.md](checkpoint-io.md): direct I/O against the page cache; the lowest priority starves checkpoints.
+- [lost-work-cap.md](lost-work-cap.md): the cap is kept by holding back commits, which the late checkpoint then makes.
+
+## Faults
+
+- [supervision.md](supervision.md): dead or slow, which task to blame, and leaving no process behind.
+- [recovery.md](recovery.md): a clock that stops with the leader, no stored verdicts, and whom to quarantine.
+- [local-recovery.md](local-recovery.md): replaying only the lost partitions saves a quarter to a half of the loss; its log is why it is not the default.
+- [hangs.md](hangs.md): a watchdog for jobs whose workers are all alive and idle, which tests count as a failure.
+- [old-disks.md](old-disks.md): why every restarted controller is treated as an old copy, and when that makes a cluster wait.
+
+## Kernels and output
+
+- [native-kernels.md](native-kernels.md): calls that do not return on a mistake, so C and Fortran need no error handling.
+- [python-kernels.md](python-kernels.md): a process for each core on shared memory; yielding beats spinning and sleeping.
+- [zarr-output.md](zarr-output.md): stage, settle, then publish; writes that need only be repeatable.
+
+## Operating
+
+- [authentication.md](authentication.md): two certificates, no host names, no clock; default curves made handshakes five times slower.
+- [formats.md](formats.md): versions are hashes of listings of the types, since nobody raised them by hand.
+- [dashboard.md](dashboard.md): a client that asks only while somebody looks, and what that costs.
+- [lost-time.md](lost-time.md): the leader accounts for every core-second by subtraction; two baselines that misled.
+
+## Testing and measuring
+
 - [simulator.md](simulator.md): an abstract log and one queue of closures; storms must wait for progress; the bugs that seeds found.
 - [fault-tests.md](fault-tests.md): auditing real processes from outside; the bugs that it found, and what faults cost.
-- [python-kernels.md](python-kernels.md): a process for each core on shared memory; yielding beats spinning and sleeping.
-- [native-kernels.md](native-kernels.md): calls that do not return on a mistake, so C and Fortran need no error handling.
-- [zarr-output.md](zarr-output.md): stage, settle, then publish; writes that need only be repeatable.
-- [latency.md](latency.md): halos between machines: merging packets within slack, task order, pinning, and the bound that latency sets.
-- [local-recovery.md](local-recovery.md): replaying only the lost partitions saves a quarter to a half of the loss; its log is why it is not the default.
-- [lost-time.md](lost-time.md): the leader accounts for every core-second by subtraction; two baselines that misled.
-- [dashboard.md](dashboard.md): a client that asks only while somebody looks, and what that costs.
 - [fuzzing.md](fuzzing.md): hostile messages that decode; a forged export panicked the controllers.
-- [small-tasks.md](small-tasks.md): tasks of microseconds: flat combining halved the lock's cost and gained nothing; when to send matters more.
 - [baseline.md](baseline.md): the commit that later versions are measured against, and its figures.
-- [lost-work-cap.md](lost-work-cap.md): the cap is kept by holding back commits, which the late checkpoint then makes.
-- [fetches.md](fetches.md): workers offer parts and the leader pulls them, so a slow driver cannot fill its memory.
-- [hangs.md](hangs.md): a watchdog for jobs whose workers are all alive and idle, which tests count as a failure.
-- [formats.md](formats.md): versions are hashes of listings of the types, since nobody raised them by hand.
