@@ -74,6 +74,7 @@ fn ocean_does_not_depend_on_timing() {
     let plain = digest(&ocean(|_| {}));
     assert_eq!(digest(&ocean(|ocean| ocean.steering = Steering::Read)), plain);
     assert_eq!(digest(&ocean(|ocean| ocean.drift = 500.0)), plain);
+    assert_eq!(digest(&ocean(|ocean| ocean.interior = 0.8)), plain);
     for burn in [Burn::Spin, Burn::Wait] {
         let pace = Pace { burn, task_us: 5.0 };
         assert_eq!(digest_with(&ocean(|_| {}), 20, pace, Arc::new(|_, _| {})), plain);

@@ -28,6 +28,8 @@ pub struct Config {
     pub pace: Pace,
     pub seed: u64,
     pub hot: HotSpots,
+    /// The share of a stage's time that is left to `ocean.interior`.
+    pub interior: f64,
 }
 
 pub fn register(registry: &mut Registry) {
@@ -43,6 +45,7 @@ pub fn register(registry: &mut Registry) {
     };
     add("ocean.start", start);
     add("ocean", stage);
+    add("ocean.interior", |config, task| take_time(config, task, config.interior));
     add("ocean.force", force);
     add("ocean.diagnose", diagnose);
     add("ocean.summarise", summarise);
@@ -67,19 +70,19 @@ fn stage(config: &Config, task: &mut Task<'_>) {
     INTERIOR.iter().for_each(|columns| stir(&mut water[words(columns)], inputs));
     stir(&mut deep[window], inputs);
     task.reductions.iter_mut().for_each(|energy| energy.add(fraction(inputs)));
-    take_time(config, task);
+    take_time(config, task, 1.0 - config.interior);
 }
 
 fn force(config: &Config, task: &mut Task<'_>) {
     let wind = task.writes[0].as_mut_slice();
     stir(wind, absorb(hash(&[task.params[2].u64(), task.partition.0.into()]), wind));
-    take_time(config, task);
+    take_time(config, task, 1.0);
 }
 
 fn diagnose(config: &Config, task: &mut Task<'_>) {
     let measure = fraction(absorb_columns(0, task.reads[0].as_slice(), &WITH_HALOS));
     task.reductions.iter_mut().for_each(|reduction| reduction.add(measure));
-    take_time(config, task);
+    take_time(config, task, 1.0);
 }
 
 fn summarise(_: &Config, task: &mut Task<'_>) {
@@ -87,9 +90,9 @@ fn summarise(_: &Config, task: &mut Task<'_>) {
     task.writes[0].assign(&xxh3_128_with_seed(&task.reads[1], water).to_le_bytes());
 }
 
-fn take_time(config: &Config, task: &Task<'_>) {
+fn take_time(config: &Config, task: &Task<'_>, share: f64) {
     let weather = Weather { shift: task.params[0].f64(), gain: task.params[1].f64() };
-    config.pace.pass(config.hot.cost(task.partition, weather));
+    config.pace.pass(share * config.hot.cost(task.partition, weather));
 }
 
 fn words(columns: &Range<usize>) -> Range<usize> {

@@ -42,6 +42,8 @@ pub struct Ocean {
     pub steering: Steering,
     /// How many tiles east the hot spots move in 1,000 steps.
     pub drift: f64,
+    /// The share of each stage that is a second launch, which runs while the halos travel.
+    pub interior: f64,
     size: Size,
     seed: u64,
     sea: Vec<bool>,
@@ -50,6 +52,7 @@ pub struct Ocean {
 /// The launches that make up the job, still without their parameters.
 struct Model {
     stage: Launch,
+    interior: Launch,
     force: Launch,
     diagnose: Launch,
     summarise: Launch,
@@ -60,7 +63,16 @@ impl Ocean {
     /// A world of this size, whose coasts, costs and data follow from `seed`.
     pub fn new(size: Size, seed: u64) -> Self {
         let sea = coast::sea(size, seed);
-        Self { state_mib: 1.0, lag: 4, steering: Steering::Unread, drift: 0.0, size, seed, sea }
+        Self {
+            state_mib: 1.0,
+            lag: 4,
+            steering: Steering::Unread,
+            drift: 0.0,
+            interior: 0.0,
+            size,
+            seed,
+            sea,
+        }
     }
 
     /// Declares the job, and fills its fields.
@@ -77,6 +89,7 @@ impl Ocean {
         let start = launch("ocean.start")?.writes(water).writes(deep);
         let model = Model {
             stage: launch("ocean")?.writes(water).writes(deep).reads(wind).halos(water, globe),
+            interior: launch("ocean.interior")?.reads(deep),
             force: launch("ocean.force")?.writes(wind),
             diagnose: launch("ocean.diagnose")?.reads(water).halos(water, globe),
             summarise: launch("ocean.summarise")?.reads(water).reads(deep).writes(summary),
@@ -84,6 +97,13 @@ impl Ocean {
         };
         job.launch(&start)?;
         Ok(model)
+    }
+
+    fn launch_interior(&self, job: &mut Job, launch: Option<Launch>) -> Result<()> {
+        match launch {
+            Some(launch) if self.interior > 0.0 => job.launch(&launch).map(drop),
+            _ => Ok(()),
+        }
     }
 
     /// What a step takes from the `energy` of an earlier one.
@@ -116,12 +136,14 @@ impl Workload for Ocean {
         steps: u64,
         reached: &mut dyn FnMut(&mut Job) -> Result<()>,
     ) -> Result<String> {
-        let config = Config { pace, seed: self.seed, hot: HotSpots::new(self.size, self.seed) };
+        let hot = HotSpots::new(self.size, self.seed);
+        let config = Config { pace, seed: self.seed, hot, interior: self.interior };
         let model = self.start(job, &config)?;
         reached(job)?;
         let mut weather = config.hot.weather(0.0, &self.sea);
         let mut energies = VecDeque::new();
         let (mut unread, mut diagnostics) = (Vec::new(), Vec::new());
+        let mut last_interior = None;
         for step in 0..steps {
             if self.drift != 0.0 && step % DRIFT_EVERY == 0 {
                 weather = config.hot.weather(self.drift * step as f64 / 1000.0, &self.sea);
@@ -129,13 +151,18 @@ impl Workload for Ocean {
             let timed = |launch: &Launch| launch.clone().param(weather.shift).param(weather.gain);
             let energy = if step < self.lag { None } else { energies.pop_front() };
             let steer = self.steer(job, energy.unwrap_or(Param::from(1.0)))?;
+            // A block sends halos only for its own launches, so the interior of a step's last
+            // stage opens the next step, where it covers that one's first exchange.
+            self.launch_interior(job, last_interior.take())?;
             if step % FORCING_EVERY == 0 {
                 job.launch(&timed(&model.force).param(hash(&[self.seed, step])))?;
             }
             let stage = |stage: u64| timed(&model.stage).param(stage).param(steer);
             for early in 0..STAGES - 1 {
                 job.launch(&stage(early))?;
+                self.launch_interior(job, Some(timed(&model.interior)))?;
             }
+            last_interior = Some(timed(&model.interior));
             energies.push_back(job.launch(&stage(STAGES - 1).reduce(Reduce::Sum))?[0].into());
             if (step + 1) % DIAGNOSTICS_EVERY == 0 {
                 // Reading the last period's, not this one's, keeps the workers supplied.
@@ -146,6 +173,7 @@ impl Workload for Ocean {
             job.end_iteration()?;
             reached(job)?;
         }
+        self.launch_interior(job, last_interior)?;
         job.launch(&model.summarise)?;
         let summaries = job.fetch(model.summary)?;
         read_into(job, &unread, &mut diagnostics)?;

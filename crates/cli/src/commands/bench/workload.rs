@@ -57,6 +57,10 @@ pub(crate) struct OceanArgs {
     /// Move the hot spots this many tiles east in 1,000 steps
     #[arg(long, value_name = "TILES", default_value_t = 0.0, value_parser = amount)]
     drift: f64,
+    /// Split each stage in two, and leave this share of it until after its halos are sent
+    #[arg(long, value_name = "PERCENT", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u8).range(..100))]
+    interior: u8,
     #[command(flatten)]
     common: Args,
 }
@@ -79,6 +83,7 @@ pub(crate) fn ring(args: RingArgs, context: &Context) -> Result<()> {
 pub(crate) fn ocean(args: OceanArgs, context: &Context) -> Result<()> {
     let mut ocean = Ocean::new(args.common.grid, args.seed);
     (ocean.state_mib, ocean.lag, ocean.drift) = (args.state_mib, args.lag, args.drift);
+    ocean.interior = f64::from(args.interior) / 100.0;
     ocean.steering = if args.read { Steering::Read } else { Steering::Unread };
     run(ocean, &args.common, context)
 }
