@@ -99,6 +99,9 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
     );
     let observer = Arc::new(overstay::Cores::new(cores, observer));
     let tracer = Arc::new(tracer::Tracer::new(observer.clone()));
+    if !config.cpus.is_empty() {
+        pin::lower_session();
+    }
     for index in 0..cores as usize {
         let (shared, observer) = (shared.clone(), tracer.clone());
         let cpu = config.cpus.get(index).copied();
