@@ -4,6 +4,7 @@
 //! its tasks at a time, away from it. [`serve`] gives them threads and sockets.
 
 mod engine;
+mod knobs;
 mod runtime;
 
 #[cfg(any(test, fuzzing))]

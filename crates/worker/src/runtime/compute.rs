@@ -94,6 +94,7 @@ impl<'a> Thread<'a> {
                 return self.unflushed.flush();
             }
             if is_awake || !self.unflushed.is_empty() {
+                self.vigil.is_keen = state.spinning < crate::knobs::knob(0) as usize;
                 state.spinning += 1;
                 drop(state);
                 let mail;

@@ -116,6 +116,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         loop {
             std::thread::sleep(BACKSTOP_INTERVAL);
             tended.tend_network();
+            crate::knobs::reload();
             let seated = tended.lock().engine.seat().map(|seat| seat.job);
             overstaying = observer.evict(seated, overstaying);
         }

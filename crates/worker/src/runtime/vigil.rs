@@ -14,6 +14,7 @@ const OFFER_TAKEN: Duration = Duration::from_micros(10);
 
 /// One core's waits.
 pub struct Vigil {
+    pub is_keen: bool,
     length: Duration,
     began: Instant,
     offered: Instant,
@@ -21,7 +22,7 @@ pub struct Vigil {
 
 impl Vigil {
     pub fn new() -> Self {
-        Self { length: LENGTH_STEP, began: Instant::now(), offered: Instant::now() }
+        Self { is_keen: false, length: LENGTH_STEP, began: Instant::now(), offered: Instant::now() }
     }
 
     pub fn begin(&mut self, now: Instant) {
@@ -30,6 +31,16 @@ impl Vigil {
 
     /// Whether the core should stay awake a little longer.
     pub fn goes_on(&mut self, now: Instant) -> bool {
+        if self.is_keen {
+            if now - self.offered >= OFFER_INTERVAL {
+                std::thread::yield_now();
+                self.offered = Instant::now();
+            }
+            return now - self.began < Duration::from_millis(20);
+        }
+        if crate::knobs::knob(3) == 1 {
+            return false;
+        }
         if now - self.began >= self.length {
             self.length = (self.length * 5 / 4 + LENGTH_STEP).min(LENGTH_MAX);
             return false;

@@ -22,6 +22,7 @@ pub struct ReadyQueue(BinaryHeap<Reverse<Urgency>>);
 struct Urgency {
     /// Sends and moves come before kernels: they are short, and others wait for them.
     runs_kernel: bool,
+    class: u8,
     /// Then the oldest.
     cursor: Cursor,
     /// Then those that can least afford to wait.
@@ -43,6 +44,12 @@ impl ReadyQueue {
         let peer = partition.peers().first().copied();
         self.0.push(Reverse(Urgency {
             runs_kernel: tape.get(cursor).is_some_and(|step| matches!(step.work, Work::Launch(..))),
+            class: match crate::knobs::knob(2) {
+                0 => 0,
+                1 => u8::from(burden.slack(&partition.luggage.load) >= TIGHT_SLACK),
+                _ if burden.slack(&partition.luggage.load) < TIGHT_SLACK => 0,
+                _ => 1 + u8::from(peer.is_none()),
+            },
             cursor,
             has_slack: burden.slack(&partition.luggage.load) >= TIGHT_SLACK,
             interior: peer.is_none(),
