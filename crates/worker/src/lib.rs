@@ -4,7 +4,6 @@
 //! its tasks at a time, away from it. [`serve`] gives them threads and sockets.
 
 mod engine;
-mod knobs;
 mod runtime;
 
 #[cfg(any(test, fuzzing))]

@@ -15,6 +15,7 @@ use stencil_protocol::worker::Trouble;
 use stencil_protocol::{MemberId, Seat, Tick};
 
 use super::context::Context;
+use super::load::TIGHT_SLACK;
 use super::partition::Partition;
 use super::tape::{Exchange, Stamp};
 use super::{frame, handover};
@@ -85,6 +86,11 @@ impl Core {
     /// How long the partition can wait after a task that took `elapsed`, before it holds others up.
     pub(crate) fn slack(&self, elapsed: Duration) -> Duration {
         Duration::from_nanos((elapsed.as_nanos() as f32 * self.slack) as u64)
+    }
+
+    /// Whether the partition can hardly wait at all.
+    pub(crate) fn is_tight(&self) -> bool {
+        self.slack < TIGHT_SLACK
     }
 
     /// Runs the task that [`Engine::start`](crate::Engine::start) gave. `send` takes frames for

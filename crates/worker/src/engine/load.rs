@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use stencil_model::{Iteration, KernelId};
 use stencil_protocol::worker::PartitionLoad;
 
+/// A partition with less [slack](Burden::slack) than this is *tight*: it sets the worker's pace.
+pub const TIGHT_SLACK: f32 = 0.6;
+
 /// One partition's measured task times.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Load {

@@ -91,13 +91,7 @@ impl Coalescer {
             self.running[core].to.clear();
         }
         let least = PATIENCE_MIN / self.running.len() as u32;
-        let due = now
-            + (least
-                + match crate::knobs::knob(1) {
-                    0 => slack / SLACK_DIVISOR,
-                    percent => slack * percent / 100,
-                })
-            .min(PATIENCE_MAX);
+        let due = now + (least + slack / SLACK_DIVISOR).min(PATIENCE_MAX);
         for address in to {
             match self.held.iter_mut().find(|held| held.address == address) {
                 Some(held) => held.due = due.min(held.due),

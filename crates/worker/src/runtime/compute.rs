@@ -32,7 +32,7 @@ struct Thread<'a> {
     shared: &'a Arc<Shared>,
     index: usize,
     cores: u32,
-    observer: Option<&'a dyn TaskObserver>,
+    observer: &'a dyn TaskObserver,
     core: Core,
     /// The links that this thread has used under `wiring`; `None` if the seat was gone by then.
     links: FxHashMap<SocketAddr, Option<Arc<Link>>>,
@@ -48,7 +48,8 @@ pub fn run(
     shared: &Arc<Shared>,
     index: usize,
     cores: u32,
-    observer: Option<&dyn TaskObserver>,
+    owns_cpu: bool,
+    observer: &dyn TaskObserver,
 ) -> ! {
     let mut thread = Thread {
         shared,
@@ -73,6 +74,9 @@ pub fn run(
         let slack = thread.core.slack(elapsed);
         state = shared.lock_with(thread.look_for_mail(ended));
         state.coalescer.on_ended(index, ended, slack, thread.fed.drain(..));
+        if owns_cpu && thread.core.is_tight() {
+            state.tight_task_ended = Some(ended);
+        }
         state.engine.finish(&mut thread.core, elapsed);
     }
 }
@@ -94,8 +98,8 @@ impl<'a> Thread<'a> {
                 return self.unflushed.flush();
             }
             if is_awake || !self.unflushed.is_empty() {
-                self.vigil.is_keen = state.spinning < crate::knobs::knob(0) as usize;
                 state.spinning += 1;
+                self.vigil.begin(now, state.tight_task_ended);
                 drop(state);
                 let mail;
                 (is_awake, mail) = self.spin(now);
@@ -135,7 +139,6 @@ impl<'a> Thread<'a> {
     /// Watches the engine and the network for a while. Returns whether that found anything.
     fn spin(&mut self, mut now: Instant) -> (bool, Option<MutexGuard<'a, Mail>>) {
         self.unflushed.flush();
-        self.vigil.begin(now);
         while !self.shared.claim_task() {
             if !self.vigil.goes_on(now) {
                 return (false, None);
@@ -164,10 +167,8 @@ impl<'a> Thread<'a> {
             self.wiring = self.core.wiring();
             self.links.clear();
         }
-        if let (Some(observer), Some(seat), Some((kernel, partition, iteration))) =
-            (self.observer, seat, self.core.place())
-        {
-            observer.begin(self.index, seat.job, kernel, partition, iteration);
+        if let (Some(seat), Some((kernel, partition, iteration))) = (seat, self.core.place()) {
+            self.observer.begin(self.index, seat.job, kernel, partition, iteration);
         }
         let began = Instant::now();
         self.core.execute(|address, header, payload| {
@@ -182,9 +183,7 @@ impl<'a> Thread<'a> {
             }
         });
         let ended = Instant::now();
-        if let Some(observer) = self.observer {
-            observer.end(self.index);
-        }
+        self.observer.end(self.index);
         (ended, ended - began)
     }
 }

@@ -99,15 +99,17 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
     );
     let observer = Arc::new(overstay::Cores::new(cores, observer));
     let tracer = Arc::new(tracer::Tracer::new(observer.clone()));
+    let pins = pin::Pins::new();
     if !config.cpus.is_empty() {
-        pin::lower_session();
+        let pins = pins.clone();
+        spawn("pins".to_owned(), move || pins.watch())?;
     }
     for index in 0..cores as usize {
-        let (shared, observer) = (shared.clone(), tracer.clone());
+        let (shared, observer, pins) = (shared.clone(), tracer.clone(), pins.clone());
         let cpu = config.cpus.get(index).copied();
         spawn(format!("core-{index}"), move || {
-            cpu.into_iter().for_each(pin::pin);
-            compute::run(&shared, index, cores, Some(&*observer))
+            cpu.into_iter().for_each(|cpu| pins.pin(cpu));
+            compute::run(&shared, index, cores, cpu.is_some(), &*observer)
         })?;
     }
     let tended = shared.clone();
@@ -116,7 +118,6 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         loop {
             std::thread::sleep(BACKSTOP_INTERVAL);
             tended.tend_network();
-            crate::knobs::reload();
             let seated = tended.lock().engine.seat().map(|seat| seat.job);
             overstaying = observer.evict(seated, overstaying);
         }

@@ -2,6 +2,9 @@
 //!
 //! Sleeping is dear: the core wakes tens of microseconds late, and whoever wakes it pays too. Staying
 //! awake is free only while no other thread wants the CPU, so that is what the length adapts to.
+//!
+//! On a virtual machine a sleeping CPU can take milliseconds to wake, for whoever needs it. So while
+//! a late halo would hold the job up, cores keep their own CPUs awake (`journal/giving-way.md`).
 
 use std::time::{Duration, Instant};
 
@@ -11,44 +14,43 @@ const LENGTH_STEP: Duration = Duration::from_micros(20);
 const OFFER_INTERVAL: Duration = Duration::from_micros(20);
 /// An offer that takes this long was taken.
 const OFFER_TAKEN: Duration = Duration::from_micros(10);
+/// How long cores stay awake after a task of a tight partition, whoever else wants the CPU.
+const ALERT: Duration = Duration::from_millis(20);
 
 /// One core's waits.
 pub struct Vigil {
-    pub is_keen: bool,
     length: Duration,
     began: Instant,
     offered: Instant,
+    alert_until: Option<Instant>,
 }
 
 impl Vigil {
     pub fn new() -> Self {
-        Self { is_keen: false, length: LENGTH_STEP, began: Instant::now(), offered: Instant::now() }
+        Self {
+            length: LENGTH_STEP,
+            began: Instant::now(),
+            offered: Instant::now(),
+            alert_until: None,
+        }
     }
 
-    pub fn begin(&mut self, now: Instant) {
+    pub fn begin(&mut self, now: Instant, tight_task_ended: Option<Instant>) {
+        self.alert_until = tight_task_ended.map(|ended| ended + ALERT);
         (self.began, self.offered) = (now, now);
     }
 
     /// Whether the core should stay awake a little longer.
     pub fn goes_on(&mut self, now: Instant) -> bool {
-        if self.is_keen {
-            if now - self.offered >= OFFER_INTERVAL {
-                std::thread::yield_now();
-                self.offered = Instant::now();
-            }
-            return now - self.began < Duration::from_millis(20);
-        }
-        if crate::knobs::knob(3) == 1 {
-            return false;
-        }
-        if now - self.began >= self.length {
+        let is_alert = self.alert_until.is_some_and(|until| now < until);
+        if !is_alert && now - self.began >= self.length {
             self.length = (self.length * 5 / 4 + LENGTH_STEP).min(LENGTH_MAX);
             return false;
         }
         if now - self.offered >= OFFER_INTERVAL {
             std::thread::yield_now();
             self.offered = Instant::now();
-            if self.offered - now >= OFFER_TAKEN {
+            if !is_alert && self.offered - now >= OFFER_TAKEN {
                 self.length /= 4;
                 return false;
             }

@@ -6,12 +6,9 @@ use std::collections::BinaryHeap;
 use stencil_model::PartitionId;
 use stencil_protocol::MemberId;
 
-use crate::engine::load::Burden;
+use crate::engine::load::{Burden, TIGHT_SLACK};
 use crate::engine::partition::Partition;
 use crate::engine::tape::{Cursor, Tape, Work};
-
-/// A partition with less [slack](Burden::slack) than this sets the worker's pace.
-const TIGHT_SLACK: f32 = 0.6;
 
 /// Partitions that need a core.
 #[derive(Default)]
@@ -22,7 +19,6 @@ pub struct ReadyQueue(BinaryHeap<Reverse<Urgency>>);
 struct Urgency {
     /// Sends and moves come before kernels: they are short, and others wait for them.
     runs_kernel: bool,
-    class: u8,
     /// Then the oldest.
     cursor: Cursor,
     /// Then those that can least afford to wait.
@@ -44,12 +40,6 @@ impl ReadyQueue {
         let peer = partition.peers().first().copied();
         self.0.push(Reverse(Urgency {
             runs_kernel: tape.get(cursor).is_some_and(|step| matches!(step.work, Work::Launch(..))),
-            class: match crate::knobs::knob(2) {
-                0 => 0,
-                1 => u8::from(burden.slack(&partition.luggage.load) >= TIGHT_SLACK),
-                _ if burden.slack(&partition.luggage.load) < TIGHT_SLACK => 0,
-                _ => 1 + u8::from(peer.is_none()),
-            },
             cursor,
             has_slack: burden.slack(&partition.luggage.load) >= TIGHT_SLACK,
             interior: peer.is_none(),

@@ -1,0 +1,86 @@
+//! Ties each core's thread to one CPU and makes it give way, on a machine that its workers fill
+//! (`journal/giving-way.md`).
+//!
+//! With every CPU busy, whatever carries halos through the system has to displace a task. Left to
+//! itself, Linux makes it wait for the next tick, which is longer than a halo can spare. But a core
+//! that gives way to everything is starved by any busy program, so a warden frees it then.
+
+mod starvation;
+mod system;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, gettid, sched_getaffinity};
+
+use self::starvation::{Change, Starvation};
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(40);
+
+/// The pinned threads of this process.
+pub struct Pins {
+    /// The CPUs that the process was given.
+    allowed: CpuSet,
+    pinned: Mutex<Vec<Pinned>>,
+}
+
+struct Pinned {
+    thread: Pid,
+    cpu: usize,
+    starvation: Starvation,
+}
+
+impl Pins {
+    pub fn new() -> Arc<Self> {
+        let allowed = sched_getaffinity(None).unwrap_or_default();
+        Arc::new(Self { allowed, pinned: Mutex::default() })
+    }
+
+    /// Pins the calling thread. If that is refused, it is only slower.
+    pub fn pin(&self, cpu: usize) {
+        let thread = gettid();
+        match system::confine(thread, &only(cpu)).and_then(|()| system::give_way()) {
+            Ok(()) => {
+                self.pinned.lock().push(Pinned { thread, cpu, starvation: Starvation::default() });
+            }
+            Err(error) => tracing::warn!(cpu, %error, "cannot pin a core's thread"),
+        }
+    }
+
+    /// Keeps the session's priority low, except while another program starves a core.
+    pub fn watch(&self) -> ! {
+        let mut session = system::Session::start();
+        loop {
+            let mut pinned = self.pinned.lock();
+            pinned.iter_mut().for_each(|pinned| self.look_at(pinned));
+            session.set_low(!pinned.iter().any(|pinned| pinned.starvation.is_free()));
+            drop(pinned);
+            std::thread::sleep(WATCH_INTERVAL);
+        }
+    }
+
+    fn look_at(&self, Pinned { thread, cpu, starvation }: &mut Pinned) {
+        let mut cpus = self.allowed;
+        match starvation.on_look(Instant::now(), system::usage(*thread)) {
+            None => return,
+            Some(Change::Pin) => cpus = only(*cpu),
+            Some(Change::Free) => {
+                tracing::info!(
+                    cpu,
+                    "another program is busy on a core's CPU, so the core leaves it"
+                );
+                cpus.unset(*cpu);
+            }
+        }
+        // It fails only if there is no other CPU.
+        let _ = system::confine(*thread, &cpus);
+    }
+}
+
+fn only(cpu: usize) -> CpuSet {
+    let mut only = CpuSet::new();
+    only.set(cpu);
+    only
+}

@@ -1,0 +1,85 @@
+//! Decides when a pinned core is starved, and when to try its CPU again.
+
+use std::time::{Duration, Instant};
+
+/// A core that wants its CPU, and gets less than one part in this many, is starved.
+const SHARE_DIVISOR: u32 = 5;
+/// Each try of a CPU that is still taken stalls the job, so the time between them doubles.
+const FREEDOM_FIRST: Duration = Duration::from_millis(500);
+const FREEDOM_MAX: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    /// CPU time so far.
+    pub ran: Duration,
+    /// Whether it is running or ready to.
+    pub wants_cpu: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Change {
+    Free,
+    Pin,
+}
+
+#[derive(Default)]
+pub struct Starvation {
+    previous: Option<(Instant, Usage)>,
+    /// When it was last freed, and for how long.
+    freed: Option<(Instant, Duration)>,
+    is_free: bool,
+}
+
+impl Starvation {
+    pub fn is_free(&self) -> bool {
+        self.is_free
+    }
+
+    pub fn on_look(&mut self, now: Instant, usage: Usage) -> Option<Change> {
+        let (then, before) = self.previous.replace((now, usage))?;
+        if self.is_free {
+            self.is_free = self.freed.is_some_and(|(at, length)| now < at + length);
+            return (!self.is_free).then_some(Change::Pin);
+        }
+        // The count falls when one of its processes ends.
+        let ran = usage.ran.checked_sub(before.ran)?;
+        self.is_free = before.wants_cpu && usage.wants_cpu && ran < (now - then) / SHARE_DIVISOR;
+        self.is_free.then(|| {
+            let recent = self.freed.filter(|&(at, length)| now < at + 2 * length);
+            let length = recent.map_or(FREEDOM_FIRST, |(_, length)| FREEDOM_MAX.min(2 * length));
+            self.freed = Some((now, length));
+            Change::Free
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The changes, by tenth of a second, for a core that gets this much of each.
+    fn changes(wants_cpu: bool, ran_ms: impl Fn(u64) -> u64) -> Vec<(u64, Change)> {
+        let (mut starvation, start, mut ran) =
+            (Starvation::default(), Instant::now(), Duration::ZERO);
+        let look = |tenth| {
+            ran += Duration::from_millis(ran_ms(tenth));
+            let now = start + Duration::from_millis(100 * tenth);
+            Some((tenth, starvation.on_look(now, Usage { ran, wants_cpu })?))
+        };
+        (0..60).filter_map(look).collect()
+    }
+
+    #[test]
+    fn a_busy_core_and_an_idle_one_stay_pinned() {
+        assert_eq!(changes(true, |_| 60), []);
+        assert_eq!(changes(false, |_| 0), []);
+    }
+
+    #[test]
+    fn a_starved_core_stays_away_longer_each_time_until_its_cpu_has_been_calm() {
+        use Change::{Free, Pin};
+        let starved = |tenth| if tenth < 10 || tenth == 50 { 1 } else { 100 };
+        let expected = [(1, Free), (6, Pin), (7, Free), (17, Pin), (50, Free), (55, Pin)];
+        assert_eq!(changes(true, starved), expected);
+    }
+}
