@@ -8,8 +8,6 @@ use std::time::{Duration, Instant};
 
 use stencil_protocol::Tick;
 
-/// Halos may wait for this share of their partition's slack. The rest is for the network.
-const SLACK_DIVISOR: u32 = 3;
 /// Between short tasks a system call costs more than a wait, so on one core halos may always wait
 /// this long. On many, the call holds up just one of them and the wait all, so they share it.
 const PATIENCE_MIN: Duration = Duration::from_micros(50);
@@ -17,6 +15,11 @@ const PATIENCE_MIN: Duration = Duration::from_micros(50);
 const PATIENCE_MAX: Duration = Duration::from_millis(2);
 /// A lone core holds halos for this host behind tasks up to this long (`journal/small-tasks.md`).
 const BATCHED_TASK_MAX: Duration = Duration::from_millis(4);
+
+/// How long halos may wait, out of their partition's slack. The rest is for the network.
+pub fn patience(slack: Duration, is_tight: bool) -> Duration {
+    if is_tight { slack / 3 } else { slack * 2 / 3 }
+}
 
 pub struct Coalescer {
     /// One for each core.
@@ -78,12 +81,12 @@ impl Coalescer {
         task.to.extend(to);
     }
 
-    /// A core's task has ended, having pushed frames for `to` that have `slack` to spare.
+    /// A core's task has ended, having pushed frames for `to` that may wait for `patience`.
     pub fn on_ended(
         &mut self,
         core: usize,
         now: Instant,
-        slack: Duration,
+        patience: Duration,
         to: impl Iterator<Item = SocketAddr>,
     ) {
         // Testing first keeps the line in every core's cache.
@@ -91,7 +94,7 @@ impl Coalescer {
             self.running[core].to.clear();
         }
         let least = PATIENCE_MIN / self.running.len() as u32;
-        let due = now + (least + slack / SLACK_DIVISOR).min(PATIENCE_MAX);
+        let due = now + (least + patience).min(PATIENCE_MAX);
         for address in to {
             match self.held.iter_mut().find(|held| held.address == address) {
                 Some(held) => held.due = due.min(held.due),
@@ -122,13 +125,13 @@ mod tests {
         ([127, 0, 0, 1], port).into()
     }
 
-    /// Whether a halo for peer 1 with 3 ms of slack leaves at once, while another core runs a task
+    /// Whether a halo for peer 1 that may wait 1 ms leaves at once, while another core runs a task
     /// for `other` that should take `other_us` more.
     fn leaves_at_once(other: u16, other_us: Option<u64>) -> bool {
         let (mut coalescer, now) = (Coalescer::new(2), Instant::now());
         let ends = other_us.map(|us| now + Duration::from_micros(us));
         coalescer.on_started(1, Tick::default(), ends, once(peer(other)));
-        coalescer.on_ended(0, now, Duration::from_millis(3), once(peer(1)));
+        coalescer.on_ended(0, now, Duration::from_millis(1), once(peer(1)));
         let at_once = coalescer.release(now).eq([peer(1)]);
         coalescer.on_ended(1, now, Duration::ZERO, std::iter::empty());
         assert_eq!(coalescer.release(now).count(), usize::from(!at_once), "it leaves exactly once");

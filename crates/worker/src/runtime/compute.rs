@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use stencil_net::Link;
 
 use super::TaskObserver;
-use super::coalesce::Coalescer;
+use super::coalesce::{self, Coalescer};
 use super::links::Unflushed;
 use super::mail::Mail;
 use super::shared::{Shared, State};
@@ -73,9 +73,13 @@ pub fn run(
         }
         let slack = thread.core.slack(elapsed);
         state = shared.lock_with(thread.look_for_mail(ended));
-        state.coalescer.on_ended(index, ended, slack, thread.fed.drain(..));
-        if owns_cpu && thread.core.is_tight() {
-            state.tight_task_ended = Some(ended);
+        let patience = coalesce::patience(slack, thread.core.is_tight());
+        state.coalescer.on_ended(index, ended, patience, thread.fed.drain(..));
+        if owns_cpu {
+            thread.vigil.on_task_ended(slack);
+            if thread.core.is_tight() {
+                state.tight_task_ended = Some(ended);
+            }
         }
         state.engine.finish(&mut thread.core, elapsed);
     }

@@ -16,6 +16,8 @@ const OFFER_INTERVAL: Duration = Duration::from_micros(20);
 const OFFER_TAKEN: Duration = Duration::from_micros(10);
 /// How long cores stay awake after a task of a tight partition, whoever else wants the CPU.
 const ALERT: Duration = Duration::from_millis(20);
+/// Partitions with this much slack lose nothing by a late wake, so their cores leave the CPU idle.
+const SLACK_AMPLE: Duration = Duration::from_millis(1);
 
 /// One core's waits.
 pub struct Vigil {
@@ -23,6 +25,7 @@ pub struct Vigil {
     began: Instant,
     offered: Instant,
     alert_until: Option<Instant>,
+    is_relaxed: bool,
 }
 
 impl Vigil {
@@ -32,7 +35,12 @@ impl Vigil {
             began: Instant::now(),
             offered: Instant::now(),
             alert_until: None,
+            is_relaxed: false,
         }
+    }
+
+    pub fn on_task_ended(&mut self, slack: Duration) {
+        self.is_relaxed = slack >= SLACK_AMPLE;
     }
 
     pub fn begin(&mut self, now: Instant, tight_task_ended: Option<Instant>) {
@@ -43,6 +51,9 @@ impl Vigil {
     /// Whether the core should stay awake a little longer.
     pub fn goes_on(&mut self, now: Instant) -> bool {
         let is_alert = self.alert_until.is_some_and(|until| now < until);
+        if !is_alert && self.is_relaxed {
+            return false;
+        }
         if !is_alert && now - self.began >= self.length {
             self.length = (self.length * 5 / 4 + LENGTH_STEP).min(LENGTH_MAX);
             return false;
