@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
-use crate::{Error, Frame, Receiver, Role, Sender, Service, halves, tls};
+use crate::{Error, Receiver, Role, Sender, Service, halves, tls};
 
 /// An ordered, two-way stream of frames to an authenticated peer. Dropping it closes it.
 pub struct Connection {
@@ -48,12 +48,6 @@ impl Connection {
         self.local_addr
     }
 
-    /// Sets the longest payload that this end sends or receives.
-    pub fn set_frame_limit(&mut self, bytes: usize) {
-        self.sender.limit = bytes;
-        self.receiver.deframer.limit = bytes;
-    }
-
     /// See [`Sender::send`].
     pub async fn send(&mut self, message: &(impl Serialize + ?Sized)) -> Result<(), Error> {
         self.sender.send(message).await
@@ -62,16 +56,6 @@ impl Connection {
     /// See [`Sender::send_bytes`].
     pub async fn send_bytes(&mut self, payload: &[u8]) -> Result<(), Error> {
         self.sender.send_bytes(payload).await
-    }
-
-    /// See [`Sender::queue`].
-    pub fn queue(&mut self, frame: Frame) -> Result<(), Error> {
-        self.sender.queue(frame)
-    }
-
-    /// See [`Sender::flush`].
-    pub async fn flush(&mut self) -> Result<(), Error> {
-        self.sender.flush().await
     }
 
     /// See [`Receiver::recv`].
@@ -87,6 +71,25 @@ impl Connection {
     /// Separates the directions, for use by different tasks. The socket closes when both are gone.
     pub fn split(self) -> (Sender, Receiver) {
         (self.sender, self.receiver)
+    }
+}
+
+#[cfg(test)]
+impl Connection {
+    /// Sets the longest payload that this end sends or receives.
+    pub(crate) fn set_frame_limit(&mut self, bytes: usize) {
+        self.sender.limit = bytes;
+        self.receiver.deframer.limit = bytes;
+    }
+
+    /// See [`Sender::queue`].
+    pub(crate) fn queue(&mut self, frame: crate::Frame) -> Result<(), Error> {
+        self.sender.queue(frame)
+    }
+
+    /// See [`Sender::flush`].
+    pub(crate) async fn flush(&mut self) -> Result<(), Error> {
+        self.sender.flush().await
     }
 }
 

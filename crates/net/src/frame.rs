@@ -26,7 +26,8 @@ impl Frame {
     }
 
     /// Copies a payload for [`Connection::recv_bytes`](crate::Connection::recv_bytes).
-    pub fn from_bytes(payload: &[u8]) -> Result<Self, Error> {
+    #[cfg(test)]
+    pub(crate) fn from_bytes(payload: &[u8]) -> Result<Self, Error> {
         Self::seal([&[0; HEADER_BYTES], payload].concat())
     }
 

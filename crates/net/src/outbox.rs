@@ -88,7 +88,8 @@ impl Outbox {
     }
 
     /// Bytes pushed and not yet handed to the operating system.
-    pub fn backlog(&self) -> usize {
+    #[cfg(test)]
+    pub(crate) fn backlog(&self) -> usize {
         self.shared.backlog.load(Relaxed)
     }
 

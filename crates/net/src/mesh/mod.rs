@@ -113,7 +113,8 @@ impl Mesh {
     }
 
     /// Like [`Self::poll`], but returns false at once if another thread is polling.
-    pub fn try_poll(
+    #[cfg(test)]
+    pub(crate) fn try_poll(
         &self,
         timeout: Option<Duration>,
         on_event: &mut impl FnMut(Event<'_>),
