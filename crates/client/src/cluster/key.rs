@@ -5,7 +5,7 @@ use stencil_protocol::client::RetryKey;
 /// The key under which a request is applied at most once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Key {
-    /// A random one, which [`Error::Unknown`] reveals.
+    /// A random one, which [`Error::Unknown`](crate::Error::Unknown) reveals.
     #[default]
     Fresh,
     /// One that the caller chose, and has never used.

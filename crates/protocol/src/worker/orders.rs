@@ -70,7 +70,7 @@ pub struct PackRead {
 }
 
 /// Leave to run up to a position. In steady state it is the only message that a worker gets, and
-/// it answers each with one [`Report`]. Each grant begins where the one before ended.
+/// it answers each with one [`super::Report`]. Each grant begins where the one before ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     /// Whose it is.
