@@ -51,7 +51,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         access: Access::load_from(&setup.cluster_dir, Role::Cluster)?,
         loader: Arc::new(Loader::for_worker(context.kernels.clone())),
         leader,
-        observer: Some(Arc::new(Observer(scoreboard))),
+        observer: Arc::new(Observer(scoreboard)),
     };
     runtime()?.block_on(stencil_worker::serve(config)).map_err(Error::failed)
 }

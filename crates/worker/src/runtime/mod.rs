@@ -56,7 +56,7 @@ pub struct Config {
     /// The leader's address, as the node knows it. The worker reconnects at each change.
     pub leader: watch::Receiver<Option<String>>,
     /// Told of each task, so that a crash can be pinned on one.
-    pub observer: Option<Arc<dyn TaskObserver>>,
+    pub observer: Arc<dyn TaskObserver>,
 }
 
 /// Watches kernels run. It is called on the core's own thread, and must be quick.

@@ -22,11 +22,11 @@ struct Running(AtomicU64);
 /// Notes which job each core works for, and passes the news on.
 pub struct Cores {
     running: Vec<Running>,
-    next: Option<Arc<dyn TaskObserver>>,
+    next: Arc<dyn TaskObserver>,
 }
 
 impl Cores {
-    pub fn new(cores: u32, next: Option<Arc<dyn TaskObserver>>) -> Self {
+    pub fn new(cores: u32, next: Arc<dyn TaskObserver>) -> Self {
         Self { running: (0..cores).map(|_| Running(IDLE.into())).collect(), next }
     }
 
@@ -51,15 +51,11 @@ impl Cores {
 impl TaskObserver for Cores {
     fn begin(&self, core: usize, job: JobId, kernel: &str, partition: PartitionId, at: Iteration) {
         self.running[core].0.store(job.0, Relaxed);
-        if let Some(next) = &self.next {
-            next.begin(core, job, kernel, partition, at);
-        }
+        self.next.begin(core, job, kernel, partition, at);
     }
 
     fn end(&self, core: usize) {
         self.running[core].0.store(IDLE, Relaxed);
-        if let Some(next) = &self.next {
-            next.end(core);
-        }
+        self.next.end(core);
     }
 }
