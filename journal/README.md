@@ -9,6 +9,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [small-tasks.md](small-tasks.md): tasks of microseconds: flat combining halved the lock's cost and gained nothing; when to send matters more.
 - [halo-transport.md](halo-transport.md): what a halo frame costs against bare TCP, and why each direction has its own connection.
 - [latency.md](latency.md): halos between machines: merging packets within slack, task order, pinning, and the bound that latency sets.
+- [giving-way.md](giving-way.md): late halos were waiting for CPUs; cores give way, stay awake for tight partitions, and are freed when starved.
 
 ## Control
 

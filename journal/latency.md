@@ -1,5 +1,7 @@
 # Halos between machines: hiding latency, and paying for packets
 
+This was the first attempt. [giving-way.md](giving-way.md) is the second, and overturns some of it.
+
 **Problem.** The first run on separate machines (8 workers x 8 cores, 20 partitions each, 2 ms tasks)
 gave efficiency 0.85-0.87 on the ring and 0.60-0.67 on the ocean. On one host the ring gives 0.98.
 

@@ -1,0 +1,86 @@
+# Late halos were waiting for CPUs, not for the network
+
+**Problem.** On eight machines the ocean ran at 0.57-0.70, and we had put that down to a network that
+takes 1.5-3 ms. A probe said otherwise: half a round trip is 0.65-1.2 ms, for 1 KB or 32 KB, idle or not.
+A trace showed where the rest went. Along the job's critical path, a stage was 4.0 ms of a hot task
+and 2.7 ms of waiting for a halo. Between hot tasks the median halo took 1.0 ms, but one in ten took
+over 3.7, mostly while the receiver had an idle core. With many such links, some halo is late at
+nearly every stage. So the tail sets the pace, and 4 ms is also the kernel's tick.
+
+**How it was measured.** These machines' speed wanders by ten points in a minute, so whole runs cannot be
+compared. One job ran on while every worker changed a setting every two seconds, by the wall clock; a
+figure is the efficiency over all of a setting's turns, 4 to 8 of them. All are **real**, on 8 machines of
+8 cores with no state. Compare only within a column. The settings are in commit 43f6295.
+
+## The threads that carry packets could not get a CPU
+
+By `/proc/*/schedstat`, the kernel threads that take packets in and out ran for 40 ms of each second,
+and *waited to run* for 265-375 ms. They are tied to one CPU, where they stood behind one of our tasks.
+Our cores were at nice 10, but that had little effect: Linux shares CPUs between sessions first, and it lets a running
+thread finish its slice.
+
+| Cores | Those threads' wait, ms/s | Ocean | Ring |
+|---|---|---|---|
+| Nice 10, as before | 265-374 | 0.608 | 0.877 |
+| The session at nice 19 | 251-308 | no change | |
+| A slice of 100 µs | 209-320 | 0.627 | 0.864 |
+| **Both** | 81-201 | 0.648 | 0.896 |
+| Both, with `SCHED_IDLE` | | 0.662 | 0.892 |
+| The session, with a slice of 100 ms | 134-221 | 0.654 | 0.894 |
+| Both, not pinned | 73-145, but the cores' own wait doubled | | |
+
+The last three with figures cannot be told apart. We took the one that asks for least.
+
+**What it costs elsewhere.** A pinned core that gives way to everything is starved by any busy program. With one
+such program on one machine, in single short runs, the ring gave 0.60 before and **0.47** after. So a warden looks
+at the cores 25 times a second. One that wants its CPU and gets under a fifth of it is let onto the others,
+and the session's priority is restored, for a time that doubles while the trouble lasts. That gives **0.85**.
+
+## Idle CPUs were slow to wake
+
+A virtual CPU that halts may have to queue for a real one. Stolen time was highest when the job was idlest.
+
+| Idle cores that stay awake | Ocean | Ring |
+|---|---|---|
+| As before: while nothing else wants the CPU | 0.575 | 0.906 |
+| One | 0.586 | 0.903 |
+| Three | 0.635 | |
+| All | **0.673** | 0.883 |
+| None | | **0.909** |
+
+The two jobs want opposite things. When all eight CPUs are busy, each machine loses a steady 2-4% to its host, in
+stalls of several milliseconds; we suppose that the host's work for packets counts against the same allowance. The
+ring has no use for a quick wake, so it only pays that. What differs is *slack*, which the worker already knows. So
+cores stay awake while a tight partition has run lately, and sleep at once after a task with a millisecond of slack.
+Both apply only to pinned cores.
+
+## Then packets
+
+With shorter tails, halos can wait longer for company. These are on top of the above, and of
+[one connection for both directions](halo-transport.md).
+
+| | Ocean | Ring |
+|---|---|---|
+| Halos wait for a third of their slack | 0.706 | 0.916 |
+| Two thirds, unless the partition is tight | 0.711 | 0.924 |
+| ...and cores with slack sleep at once | | 0.927, 0.934 |
+
+In other batches, 60% of the slack for tight partitions too cost the ocean two points, and no waiting at all cost it 2.5.
+
+## What failed, and wrong guesses
+
+- We believed that niceness had dealt with the system's threads, and that spinning idle cores did not
+  help ([latency.md](latency.md)). Both came from comparing whole runs, and spinning was tried while it
+  still blocked those threads.
+- Running tight and border partitions first whatever their age changed nothing: 0.661 against 0.668. The
+  hot ones are the oldest anyway.
+- The round-trip probe showed no difference between priorities, and nearly ended this search. It too ran in
+  the wrong session.
+
+## What is left
+
+A stage of the ocean is still about 7 ms: 4.2 of a hot task and the latest of several halos. No order of tasks or
+placement can mend that, since a hot region wider than a worker must be cut somewhere. Only the job can, by
+computing its edges first and its interior in a second launch, which runs while the halos travel. The engine needs
+nothing new for that. `stencil bench ocean --interior 80` does it, to the same digest, and gave **0.85** where the plain
+ocean gave 0.65. That is a different job, so we never report it as the ocean's figure.
