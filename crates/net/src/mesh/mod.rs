@@ -8,6 +8,7 @@ mod buffer;
 mod circuit;
 mod circuits;
 mod link;
+mod nearby;
 mod opening;
 mod outbound;
 mod poller;
