@@ -44,13 +44,3 @@ pub use listener::Listener;
 pub use mesh::{Event, LINK_TIMEOUT, Link, MESH_FRAME_LIMIT, Mesh};
 pub use outbox::Outbox;
 pub use socket::raise_file_limit;
-
-/// Experiment switches.
-pub fn trial(name: &str) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(k, v)| Some((k.strip_prefix("X_")?.to_owned(), v.parse().ok()?)))
-            .collect()
-    });
-    ALL.iter().find(|(k, _)| k == name).map_or(0, |(_, v)| *v)
-}

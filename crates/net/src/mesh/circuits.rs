@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use mio::Token;
-use socket2::Socket;
+use mio::net::TcpStream;
 
 use super::circuit::{Circuit, Duty};
 use super::opening::MeshId;
@@ -40,13 +40,13 @@ impl Circuits {
 
     pub fn dial(&mut self, token: Token) {
         let Some(link) = self.board.find(token).filter(|link| !link.is_broken()) else { return };
-        let socket = super::nearby::connect(link.addr()).map_err(Error::from);
+        let socket = TcpStream::connect(link.addr()).map_err(Error::from);
         if let Err(error) = socket.and_then(|it| self.add(token, it, link.addr(), Some(&link))) {
             link.fail(&error);
         }
     }
 
-    pub fn accept(&mut self, token: Token, socket: Socket, addr: SocketAddr) {
+    pub fn accept(&mut self, token: Token, socket: TcpStream, addr: SocketAddr) {
         if let Err(error) = self.add(token, socket, addr, None) {
             error.log_refusal(addr);
         }
@@ -105,7 +105,7 @@ impl Circuits {
     fn add(
         &mut self,
         token: Token,
-        socket: Socket,
+        socket: TcpStream,
         addr: SocketAddr,
         link: Option<&Arc<Link>>,
     ) -> Result<(), Error> {

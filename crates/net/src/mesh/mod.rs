@@ -8,7 +8,6 @@ mod buffer;
 mod circuit;
 mod circuits;
 mod link;
-mod nearby;
 mod opening;
 mod outbound;
 mod poller;

@@ -28,7 +28,6 @@ pub(super) struct Opening {
     greeting: PartialGreeting,
     peer: MeshId,
     peer_len: usize,
-    primed: usize,
 }
 
 impl Opening {
@@ -38,8 +37,7 @@ impl Opening {
 
     /// The other mesh, once the opening is over.
     pub fn peer(&self) -> Option<MeshId> {
-        (self.peer_len == self.peer.0.len() && self.primed == crate::trial("PAD") as usize)
-            .then_some(self.peer)
+        (self.peer_len == self.peer.0.len()).then_some(self.peer)
     }
 
     /// Consumes the front of `input`, and says what is due. A refusal is written before it is returned.
@@ -57,11 +55,9 @@ impl Opening {
                     return wire.write().and(Err(refusal));
                 }
             }
-            wire.say(Say::Data(&[&ours.0[..], &vec![0; crate::trial("PAD") as usize]].concat()))?;
+            wire.say(Say::Data(&ours.0))?;
         }
         self.peer_len += frame::fill(&mut self.peer.0[self.peer_len..], input);
-        let skipped = input.len().min(crate::trial("PAD") as usize - self.primed);
-        (self.primed, *input) = (self.primed + skipped, &input[skipped..]);
         Ok(())
     }
 }

@@ -13,12 +13,11 @@ pub(super) struct Outbound {
     batch_done: usize,
     /// How many of the frames' bytes are encrypted but perhaps not written.
     unwritten: usize,
-    last_len: usize,
 }
 
 impl Outbound {
     pub fn new(wire: Arc<Wire>) -> Self {
-        Self { wire, batch: Vec::new(), batch_done: 0, unwritten: 0, last_len: 0 }
+        Self { wire, batch: Vec::new(), batch_done: 0, unwritten: 0 }
     }
 
     /// Whether every frame that was taken has been written.
@@ -52,12 +51,7 @@ impl Outbound {
                 break;
             }
             let chunk = &rest[..rest.len().min(CHUNK_BYTES)];
-            let split = usize::from(chunk.len() == self.last_len && crate::trial("VARY") > 0);
-            self.last_len = chunk.len() + 22 * split;
-            if split > 0 {
-                self.wire.say(Say::Data(&chunk[..1]))?;
-            }
-            if !self.wire.say(Say::Data(&chunk[split..]))? {
+            if !self.wire.say(Say::Data(chunk))? {
                 return Err(Error::Closed);
             }
             self.batch_done += chunk.len();

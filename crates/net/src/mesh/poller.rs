@@ -29,7 +29,6 @@ pub(super) struct Poller {
 struct Sockets {
     board: Arc<Switchboard>,
     listener: TcpListener,
-    nearby: socket2::Socket,
     /// When to accept again, if dialers may be waiting that no event will announce.
     accept_at: Option<Instant>,
     circuits: Circuits,
@@ -46,11 +45,8 @@ impl Poller {
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        let nearby = super::nearby::listen(listener.local_addr()?)?;
-        let fd = std::os::fd::AsRawFd::as_raw_fd(&nearby);
-        poll.registry().register(&mut mio::unix::SourceFd(&fd), LISTENER, Interest::READABLE)?;
         let (circuits, deadlines) = (Circuits::new(board.clone()), VecDeque::new());
-        let sockets = Sockets { board, listener, nearby, accept_at: None, circuits, deadlines };
+        let sockets = Sockets { board, listener, accept_at: None, circuits, deadlines };
         Ok(Self { poll, events: Events::with_capacity(BATCH_MAX), sockets })
     }
 
@@ -105,11 +101,7 @@ impl Sockets {
     fn accept(&mut self) {
         let was_retrying = self.accept_at.take().is_some();
         for _ in 0..BATCH_MAX {
-            let far = || {
-                self.listener.accept().map(|(s, peer)| (std::os::fd::OwnedFd::from(s).into(), peer))
-            };
-            let near = self.nearby.accept().and_then(|(s, _)| s.set_nonblocking(true).map(|()| s));
-            match near.map(|s| (s, ([0, 0, 0, 0], 0).into())).or_else(|_| far()) {
+            match self.listener.accept() {
                 Ok((socket, peer)) => {
                     if self.deadlines.len() >= HANDSHAKES_MAX {
                         self.expire_oldest();

@@ -7,10 +7,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
 use std::time::Duration;
 
+use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use parking_lot::Mutex;
-use socket2::Socket;
 
 use super::buffer::Buffer;
 use super::session::{CHUNK_BYTES, Say, Session};
@@ -21,8 +21,7 @@ pub(super) const TURN_BYTES: usize = 1 << 20;
 const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
 pub(super) struct Wire {
-    socket: Socket,
-    is_tcp: bool,
+    socket: TcpStream,
     token: Token,
     registry: Arc<Registry>,
     /// Never held across a system call, which is where a thread is apt to lose its CPU.
@@ -47,23 +46,19 @@ impl Default for Scratch {
 
 impl Wire {
     pub fn new(
-        socket: Socket,
+        mut socket: TcpStream,
         session: Session,
         registry: Arc<Registry>,
         token: Token,
     ) -> io::Result<Arc<Self>> {
-        let is_tcp = !socket.local_addr()?.is_unix();
-        if is_tcp && crate::trial("RENO") > 0 {
-            socket2::SockRef::from(&socket).set_tcp_congestion(b"reno")?;
-        }
-        registry.register(&mut SourceFd(&socket.as_raw_fd()), token, INTEREST)?;
+        registry.register(&mut socket, token, INTEREST)?;
         let (session, writing, stalled) = (Mutex::new(session), Mutex::default(), false.into());
-        Ok(Arc::new(Self { socket, is_tcp, token, registry, session, writing, stalled }))
+        Ok(Arc::new(Self { socket, token, registry, session, writing, stalled }))
     }
 
     /// Makes the socket fail once the peer has taken nothing for this long.
     pub fn set_timeout(&self, silence_max: Duration) -> io::Result<()> {
-        if self.is_tcp { socket::tune(&self.socket, silence_max) } else { Ok(()) }
+        socket::tune(&self.socket, silence_max)
     }
 
     pub fn peer_role(&self) -> Role {

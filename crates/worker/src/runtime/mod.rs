@@ -90,7 +90,6 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
     let Config { name, incarnation, cores, memory_bytes, access, observer, .. } = config;
     let mesh = Mesh::bind(config.listen, &access)?;
     let address = SocketAddr::new(config.advertise, mesh.local_addr().port());
-    let nth = name.index as usize;
     let info = WorkerInfo { name, incarnation, address, cores, memory_bytes };
     let shared = Shared::new(
         Engine::new(info, config.loader),
@@ -110,21 +109,6 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         let cpu = config.cpus.get(index).copied();
         spawn(format!("core-{index}"), move || {
             cpu.into_iter().for_each(|cpu| pins.pin(cpu));
-            if stencil_net::trial("BATCH") > 0 {
-                let tid = rustix::thread::gettid().as_raw_nonzero().to_string();
-                let how: &[&str] = match stencil_net::trial("BATCH") {
-                    1 => &["-b", "-p", "0"],
-                    _ => &["-f", "-p", "1"],
-                };
-                std::process::Command::new("chrt").args(how).arg(tid).status().unwrap();
-            }
-            let home = stencil_net::trial("HOME") as usize;
-            if home > 0 {
-                let mut set = rustix::thread::CpuSet::new();
-                let first = (nth * 8 + index) / 20 / home * home;
-                (first..first + home).for_each(|cpu| set.set(cpu));
-                rustix::thread::sched_setaffinity(None, &set).unwrap();
-            }
             compute::run(&shared, index, cores, cpu.is_some(), &*observer)
         })?;
     }

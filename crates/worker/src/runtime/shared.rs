@@ -79,7 +79,7 @@ impl Shared {
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
-        for _ in 0..if stencil_net::trial("NOSPIN") > 1 { 20 } else { LOCK_SPINS } {
+        for _ in 0..LOCK_SPINS {
             if let Some(state) = self.state.try_lock() {
                 return state;
             }

@@ -50,9 +50,6 @@ impl Vigil {
 
     /// Whether the core should stay awake a little longer.
     pub fn goes_on(&mut self, now: Instant) -> bool {
-        if stencil_net::trial("NOSPIN") > 0 {
-            return false;
-        }
         let is_alert = self.alert_until.is_some_and(|until| now < until);
         if !is_alert && self.is_relaxed {
             return false;
