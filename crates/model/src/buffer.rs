@@ -33,6 +33,11 @@ impl Buffer {
         Self { words: vec![0; len.div_ceil(WORD)], len, shared: OnceLock::new() }
     }
 
+    /// No bytes, but memory for this many, which is not touched until it is filled.
+    pub fn reserved(len: usize) -> Self {
+        Self { words: Vec::with_capacity(len.div_ceil(WORD)), ..Self::default() }
+    }
+
     /// How long it can grow without allocating.
     pub fn capacity(&self) -> usize {
         self.words.len() * WORD

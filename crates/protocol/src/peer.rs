@@ -35,6 +35,7 @@ pub enum Content {
     /// Their results, from the parent.
     Totals(Vec<Scalar>),
     /// The bytes from this offset on, which follow, of one field of a moving partition.
+    /// An empty piece may come first, whose offset is the length.
     Piece(PartitionId, FieldId, u64),
     /// The rest of a moving partition, which follows. It comes after all the pieces.
     Handover(PartitionId),

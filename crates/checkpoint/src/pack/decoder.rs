@@ -121,9 +121,7 @@ impl Decoder {
         self.hasher.reset();
         let Some((partition, len)) = self.entries.pop() else { return (Stage::Whole, 0) };
         if let Some(kept) = &mut self.kept {
-            let mut data = Buffer::zeroed(len.min(RESERVE_BYTES_MAX) as usize);
-            data.clear();
-            kept.push((partition, data));
+            kept.push((partition, Buffer::reserved(len.min(RESERVE_BYTES_MAX) as usize)));
         }
         (Stage::Data(partition), len)
     }

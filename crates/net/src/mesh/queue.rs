@@ -2,6 +2,9 @@
 
 use std::collections::VecDeque;
 
+/// A backlog is kept in pieces of about this size, so that each is freed as soon as it is sent.
+const TAIL_BYTES_MAX: usize = 1 << 20;
+
 /// Encoded frames, oldest first. Usually they all lie in `tail`, which trades places with the
 /// sender's empty buffer, so that neither is ever allocated again.
 #[derive(Default)]
@@ -13,6 +16,9 @@ pub(super) struct Queue {
 
 impl Queue {
     pub fn push(&mut self, header: &[u8], parts: &[&[u8]]) {
+        if self.tail.len() >= TAIL_BYTES_MAX {
+            self.sealed.push_back(std::mem::take(&mut self.tail));
+        }
         self.tail.extend_from_slice(header);
         for part in parts {
             self.tail.extend_from_slice(part);

@@ -8,6 +8,8 @@ use super::partition::{Luggage, Partition};
 
 /// Small enough that taking one in does not hold up the receiver's engine.
 const PIECE_BYTES: usize = 256 << 10;
+/// The most memory that is reserved on a peer's word alone.
+const RESERVE_BYTES_MAX: u64 = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Closing {
@@ -20,9 +22,14 @@ struct Closing {
 pub fn send(partition: Partition, mut send: impl FnMut(Content, &[u8])) {
     let Partition { id, fields, luggage, .. } = partition;
     let lengths = fields.iter().map(|field| field.as_ref().map(|buffer| buffer.len())).collect();
-    for (field, buffer) in fields.into_iter().enumerate() {
-        for (index, piece) in buffer.iter().flat_map(|b| b.chunks(PIECE_BYTES)).enumerate() {
-            send(Content::Piece(id, FieldId(field as u32), (index * PIECE_BYTES) as u64), piece);
+    for (field, buffer) in (0..).map(FieldId).zip(fields) {
+        let Some(buffer) = buffer else { continue };
+        if buffer.len() > PIECE_BYTES {
+            // An empty piece at the end tells the receiver how much room to make.
+            send(Content::Piece(id, field, buffer.len() as u64), &[]);
+        }
+        for (index, piece) in buffer.chunks(PIECE_BYTES).enumerate() {
+            send(Content::Piece(id, field, (index * PIECE_BYTES) as u64), piece);
         }
     }
     let closing = postcard::to_stdvec(&Closing { lengths, luggage });
@@ -42,6 +49,9 @@ impl Parcel {
         match self.fields.iter_mut().find(|(other, _)| *other == field) {
             Some((_, buffer)) if buffer.len() as u64 == offset => buffer.append(piece),
             None if offset == 0 => self.fields.push((field, piece.into())),
+            None if piece.is_empty() => {
+                self.fields.push((field, Buffer::reserved(offset.min(RESERVE_BYTES_MAX) as usize)));
+            }
             _ => {}
         }
     }
