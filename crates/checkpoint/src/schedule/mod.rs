@@ -16,7 +16,7 @@ const PRIOR_WEIGHT: f64 = 0.01;
 const COST_FIXED_MS: f64 = 50.0;
 const COST_CORE_MS_PER_GIB: f64 = 4_000.0;
 /// How fast a machine sends its state when there is time to spare.
-const PACE_BYTES_PER_MS: u64 = 32 << 10;
+const PACE_BYTES_PER_MS: u64 = 80 << 10;
 /// A guess at the first checkpoint's duration: a slow disk that takes three machines' state.
 const SAVE_FIXED_MS: u64 = 1_000;
 const SAVE_BYTES_PER_MS: u64 = 32 << 10;
