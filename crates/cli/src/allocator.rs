@@ -9,8 +9,8 @@ use rustix::mm::{Advice, madvise};
 
 /// Left alone, mimalloc keeps freed fields for seconds, and may put their successors elsewhere.
 const LARGE_BYTES: usize = 4 << 20;
-/// A multiple of every ordinary size of page.
-const GRAIN_BYTES: usize = 64 << 10;
+/// Huge pages stay whole, or else the next field to use them would fault in 512 small ones.
+const GRAIN_BYTES: usize = 2 << 20;
 
 pub struct Allocator;
 
