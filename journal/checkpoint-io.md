@@ -47,7 +47,7 @@ scheduler does its job best. The CPU time is the same either way. We use 5.
 ## What made no difference
 
 Chunks of 64, 256 and 1,024 KiB took 4.8–5.9, 4.4–6.2 and 3.9–5.8 CPU s/GiB. I had guessed that the
-large ones would fall out of the cache and lose. We keep 256 KiB, which is a 4 ms step at the usual pace.
+large ones would fall out of the cache and lose. We keep 256 KiB, which is a 3 ms step at the usual pace.
 
 ## Not tried
 

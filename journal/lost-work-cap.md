@@ -28,3 +28,7 @@ lets go while work is leaving a machine that can reach no store: no checkpoint b
 **The check.** The simulator adds up the time in which a job's tasks really ran, and holds each commit
 against the cap. It skips seeds after a clock has jumped. Of seeds 0-599 none fail, and 1,420 of 7,822
 checkpoints held their job back. With the hold taken out, 76 of those seeds fail, the first with 7.1 s against a cap of 3.5.
+
+On real processes (a busy host, three workers, 16 MiB partitions, one run each), counting iterations at their median pace: with a cap of 5 s
+and a worker killed every 7 s, at most 3.3 s were unsaved, and the job was never held. With a node paused for 2.4 s three times, it was 4.4 s, and one hold.
+With a cap of 0.2 s, which is less than a checkpoint takes, it was 0.12 s: every checkpoint held the job, and it finished, twelve times slower.

@@ -64,5 +64,16 @@ to 109 to 175. Beside five other benchmarks the patch took 5.1 to 8.2 ms (`patch
 | Workers' growth over 1,000 patches | 3% | 11 to 12% |
 
 Without huge pages the 16 MiB peak was 2.5, but the patch took 6.4 to 10.2 ms against 5.4 to 6.8. With either allocator,
-**partitions of 16 MiB can peak above 2.2 times the state** when all of them move between back-to-back checkpoints, and their memory is returned slowly.
-Mapping large fields directly would be the thing to try. What is left of the patch is mostly cache misses, as each touched worker walks its partitions over it.
+partitions of 16 MiB peaked far above 2.2 times the state when all of them moved between back-to-back checkpoints. Later, on a busy host:
+
+| Each with those above it, but for the second | Peak, 20 x 16 MiB | Left after the job |
+|---|---|---|
+| As above | 2.70 | 2.5 |
+| mimalloc told to return all memory at once (not adopted, nor timed) | 2.35 | 0.3 |
+| Blocks of 4 MiB or more are given back when freed; a link's backlog is kept in pieces | 2.51, 2.52, 2.51 | 0.6-0.8 |
+| **A move announces each field's length,** so that its buffer does not grow by doubling | 2.44, 2.41, 2.45; again 2.46, 2.50, 2.50 | 0.6-0.7 |
+| Giving back parts of huge pages too (not adopted: it splits them, and one run between machines had up to 10,000 page faults a checkpoint, from 250) | 2.45, 2.40, 2.41 | 0.4 |
+
+So it is **still above 2.2**, by a fixed 60-100 MiB or so; a bare worker and one link's backlog are 73. With 125 MB partitions it is 2.08.
+
+What is left of the patch is mostly cache misses, as each touched worker walks its partitions over it.
