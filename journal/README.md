@@ -7,9 +7,10 @@ One file for each key design decision: the problem, the options with their numbe
 - [tape.md](tape.md): a worker's share is a tape and a cursor for each partition, not a task graph.
 - [exact-sums.md](exact-sums.md): the integer accumulator, and an oracle that was wrong.
 - [small-tasks.md](small-tasks.md): tasks of microseconds: flat combining halved the lock's cost and gained nothing; when to send matters more.
-- [halo-transport.md](halo-transport.md): what a halo frame costs against bare TCP, and why each direction has its own connection.
+- [halo-transport.md](halo-transport.md): what a halo frame costs against bare TCP, and how two links come to share a connection.
 - [latency.md](latency.md): halos between machines: merging packets within slack, task order, pinning, and the bound that latency sets.
 - [giving-way.md](giving-way.md): late halos were waiting for CPUs; cores give way, stay awake for tight partitions, and are freed when starved.
+- [crowded-machines.md](crowded-machines.md): with 20 workers on a machine, late wake-ups set the pace; Unix sockets and CPU homes gained nothing.
 
 ## Control
 

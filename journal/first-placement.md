@@ -34,3 +34,11 @@ A lost or drained worker's partitions are spread by water level: nobody rises ab
 perfectly even spread reaches, and within that each goes to the worker with most links to it. Counts
 mislead once the balancer has run, since the worker with the fewest partitions has the hottest ones. So a
 member carries a *fill*, which a balancing patch resets to the fair share.
+
+## Several workers on a machine
+
+Runs were dealt to members in order, so a machine's workers got a stretch of one strip. Now the runs are placed on machines by
+the same methods, with runs for vertices (`layout/machines.rs`). On a 200 x 120 torus with 60 machines of 20 workers, the worst
+machine had 42 pairs of neighbouring workers with other machines, and now has 18, the least possible. These are exact counts.
+With 4 or 8 machines it was 18 already, by luck, so the runs in [crowded-machines.md](crowded-machines.md) show no gain from it.
+If workers differ in cores, runs cannot change places, and are only dealt machine by machine.

@@ -65,6 +65,5 @@ batches a few minutes apart. Compare within a column.
   partitions cost about 1.5 s before and about 1.3 s after, which is within the noise: most of it is
   the tunnels' CPU for 640 MiB each way, whatever the pace.
 
-**Not tried.** One TCP connection for both directions, so that acknowledgements ride on halos. A relay
-for each machine, which would merge the packets of several workers. Shared memory between workers of
-one machine: the main job has one worker a machine.
+**Later.** One TCP connection now serves both directions (`halo-transport.md`). For several workers on
+a machine, see `crowded-machines.md`.

@@ -136,9 +136,10 @@ impl Circuits {
         let link = link.clone();
         self.all[&theirs].wire.set_timeout(LINK_TIMEOUT).ok()?;
         self.all.get_mut(&theirs)?.duty = Duty::Awaits(link.clone());
-        self.all.get_mut(&ours)?.duty = Duty::Releases { link: link.clone(), awaited: None };
         self.moved.insert(ours, theirs);
         link.leave_wire();
+        let old = self.all.get_mut(&ours)?;
+        old.duty = Duty::Releases { link, awaited: old.wire.said_goodbye().then(Instant::now) };
         Some(ours)
     }
 

@@ -122,6 +122,12 @@ impl Mesh {
         self.poller.try_lock().map(|mut poller| poller.poll(timeout, on_event)).is_some()
     }
 
+    /// Whether it is this mesh's link that moves, when the two have links to each other.
+    #[cfg(test)]
+    pub(crate) fn moves_to(&self, other: &Self) -> bool {
+        self.board.id > other.board.id
+    }
+
     /// Makes the poll that is waiting return, or the next one if none is.
     pub fn wake(&self) {
         self.board.wake();

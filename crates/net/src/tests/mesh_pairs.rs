@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
-use super::{Polled, Seen, cluster, pattern, wait_until};
-use crate::Link;
+use super::{Polled, Seen, any_port, cluster, pattern, wait_until};
+use crate::{Link, Mesh};
 
 /// How many TCP connections the listeners at these addresses have open.
 fn connections(listeners: [SocketAddr; 2]) -> usize {
@@ -38,7 +39,7 @@ fn frames_keep_their_order_while_a_link_moves() {
                     for frame in frames() {
                         from.link(to).push(&[frame]);
                         from.link(to).flush();
-                        std::thread::sleep(std::time::Duration::from_micros(20));
+                        std::thread::sleep(Duration::from_micros(20));
                     }
                 });
             }
@@ -109,4 +110,22 @@ fn what_arrives_does_not_flush_what_is_held() {
         link.flush();
         to.expect_frame(b"held");
     }
+}
+
+/// Frames wait while a link moves, so no timeout of the socket's would ever notice.
+#[test]
+fn a_link_breaks_if_its_peer_pauses_while_it_moves() {
+    let access = cluster();
+    let [one, other] = [(); 2].map(|()| Mesh::bind(any_port(), &access).unwrap());
+    let (a, b) = if one.moves_to(&other) { (one, other) } else { (other, one) };
+    let a = Polled::start(a);
+    let establish = |link: Arc<Link>| {
+        wait_until(|| {
+            b.poll(Some(Duration::ZERO), &mut |_| {});
+            link.is_established()
+        })
+    };
+    establish(a.mesh.link(b.local_addr()));
+    establish(b.link(a.addr()));
+    assert_eq!(a.next(), Seen::Broken(b.local_addr()));
 }
