@@ -77,6 +77,8 @@ pub enum JobFact {
     Data(String, u64),
     /// A client heard how the job ended.
     Ended(Outcome),
+    /// The job's loops ran this many rounds on the workers. It only shows what a test reached.
+    Rounds(u64),
     /// The test cancelled the job, or tried to.
     Cancelled,
     /// The test lost messages without breaking their connection, which no fault does.

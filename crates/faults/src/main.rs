@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use stencil_cli::Program;
@@ -21,7 +21,8 @@ enum Command {
         /// Where to write history-SEED.jsonl
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
-        /// When to stop making work. Every fault should be healed soon after
+        /// When to stop making work, unless a file `stop` appears in `--out` first. Every fault
+        /// should be healed soon after
         #[arg(long)]
         seconds: u64,
         #[command(flatten)]
@@ -47,6 +48,9 @@ enum Command {
         /// How far the machines' clocks may disagree
         #[arg(long, default_value_t = 100)]
         skew_ms: u64,
+        /// Some clocks were set wrong by whole days. The recording must be shorter than one
+        #[arg(long)]
+        wrong_days: bool,
     },
     /// Time a fault on a cluster of its own, on this host
     Measure {
@@ -69,14 +73,18 @@ fn main() -> anyhow::Result<ExitCode> {
     match Command::parse() {
         Command::Record { cluster, out, seconds, load } => {
             let recording = record::Recording::start(&cluster, &out, load)?;
-            std::thread::sleep(Duration::from_secs(seconds));
+            let end = Instant::now() + Duration::from_secs(seconds);
+            while Instant::now() < end && !out.join("stop").exists() {
+                std::thread::sleep(Duration::from_millis(100));
+            }
             recording.finish();
         }
         Command::Disks { data, machine, out } => {
             disks::watch(&data, &machine, &out, &AtomicBool::new(false))?;
         }
-        Command::Check { folders, skew_ms } => {
-            let report = check::check(&folders, skew_ms * 1000)?;
+        Command::Check { folders, skew_ms, wrong_days } => {
+            let report =
+                check::check(&folders, check::Clocks { skew_us: skew_ms * 1000, wrong_days })?;
             println!("{report}");
             return Ok(ExitCode::from(u8::from(!report.verdict.is_ok())));
         }

@@ -12,6 +12,8 @@ use crate::disks::Pack;
 
 /// How long a leader may go on counting the copies of a machine that has died.
 const NOTICE_US: u64 = 6_000_000;
+/// How long a copy that the test destroyed goes on counting. By then it must have been rebuilt.
+const REBUILD_US: u64 = 30_000_000;
 
 pub(super) struct Evidence<'a> {
     pub machines: &'a Machines,
@@ -25,7 +27,7 @@ pub(super) struct Evidence<'a> {
 
 impl Evidence<'_> {
     /// What the disks say about each checkpoint in `events`, which are in order.
-    pub fn testify(&mut self, job: JobId, events: &[&Event]) -> Vec<JobFact> {
+    pub fn testify(&mut self, job: JobId, events: &[Event]) -> Vec<JobFact> {
         let (mut facts, mut fields) = (Vec::new(), BTreeMap::<u32, Vec<Pack>>::new());
         for event in events {
             let at = event.time_ms * 1000;
@@ -71,8 +73,17 @@ impl Evidence<'_> {
 
     fn holders(&mut self, pack: Pack, at: u64) -> BTreeSet<MachineName> {
         let counts = |stay: &&Stay| {
-            let is_there = stay.lost_us.as_ref().is_none_or(|lost| lost.end() + self.skew_us >= at);
-            stay.from_us <= at + self.skew_us && (is_there || self.was_damaged(stay))
+            let is_there = match &stay.lost_us {
+                Some(lost) if self.was_damaged(stay) => lost.end() + REBUILD_US >= at,
+                Some(lost) => lost.end() + self.skew_us >= at,
+                // A destroyed machine's log just stops.
+                None => !self.faults.damaged(
+                    &stay.machine,
+                    stay.watched_us,
+                    at.saturating_sub(REBUILD_US),
+                ),
+            };
+            stay.from_us <= at + self.skew_us && is_there
         };
         let seen = self.stays(pack).filter(counts);
         let mut holders: BTreeSet<_> = seen.map(|stay| MachineName(stay.machine.clone())).collect();
@@ -81,6 +92,17 @@ impl Evidence<'_> {
             self.trusted += u64::from(holders.len() >= 3);
         }
         holders
+    }
+
+    /// How many packs got a new copy after the test had destroyed one.
+    pub fn rebuilt(&self, job: JobId) -> u64 {
+        let was_rebuilt = |stays: &[Stay]| {
+            let mut lost = stays.iter().filter(|stay| self.was_damaged(stay));
+            lost.any(|lost| stays.iter().any(|new| new.from_us > lost.watched_us))
+        };
+        let first = |job| Pack { job, checkpoint: 0, shard: 0, field: 0 };
+        let packs = self.machines.stays.range(first(job.0)..first(job.0 + 1));
+        packs.filter(|(_, stays)| was_rebuilt(stays)).count() as u64
     }
 
     /// The machines that may have been up at this time, and whose logs do not cover it.

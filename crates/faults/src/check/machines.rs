@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::Result;
 
+use super::calendar::Calendar;
 use crate::disks::{Pack, Sighting};
 use crate::log;
 
@@ -15,6 +16,8 @@ pub(super) struct Stay {
     pub from_us: u64,
     /// When it was last known to be there, and when it was first known to be gone.
     pub lost_us: Option<RangeInclusive<u64>>,
+    /// When it was last known to be there, even if it was never seen to go.
+    pub watched_us: u64,
 }
 
 #[derive(Default)]
@@ -39,13 +42,19 @@ struct Reading {
 }
 
 impl Machines {
-    pub fn add_file(&mut self, path: &Path) -> Result<()> {
+    pub fn add_file(&mut self, path: &Path, calendar: Calendar) -> Result<()> {
         let mut reading = Reading::default();
-        for (at, sighting) in log::read(path)? {
-            self.add(&mut reading, at, sighting);
+        for (at, mut sighting) in log::read(path)? {
+            if let Sighting::Watched(at) | Sighting::Sound(_, at) | Sighting::Glimpsed(_, at) =
+                &mut sighting
+            {
+                *at = calendar.correct(*at);
+            }
+            self.add(&mut reading, calendar.correct(at), sighting);
         }
         for (pack, from_us) in reading.held {
-            let stay = Stay { machine: reading.machine.clone(), from_us, lost_us: None };
+            let (machine, watched_us) = (reading.machine.clone(), reading.watched_us);
+            let stay = Stay { machine, from_us, lost_us: None, watched_us };
             self.stays.entry(pack).or_default().push(stay);
         }
         Ok(())
@@ -90,7 +99,8 @@ impl Machines {
     fn lose(&mut self, reading: &mut Reading, pack: Pack, at: u64) {
         if let Some(from_us) = reading.held.remove(&pack) {
             let (machine, lost_us) = (reading.machine.clone(), Some(reading.watched_us..=at));
-            self.stays.entry(pack).or_default().push(Stay { machine, from_us, lost_us });
+            let stay = Stay { machine, from_us, lost_us, watched_us: reading.watched_us };
+            self.stays.entry(pack).or_default().push(stay);
         }
     }
 }

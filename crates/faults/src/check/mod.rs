@@ -1,5 +1,6 @@
 //! Merges the logs of an audit into histories, and checks those.
 
+mod calendar;
 mod copies;
 mod faults;
 mod machines;
@@ -16,6 +17,7 @@ use stencil_client::protocol::MachineName;
 use stencil_client::protocol::status::{Event, EventKind};
 use stencil_programs::{FirstTask, WRONG_INPUT};
 
+use self::calendar::Calendar;
 use self::copies::Evidence;
 use self::faults::Faults;
 use self::machines::Machines;
@@ -30,22 +32,32 @@ pub struct Report {
     pub counts: BTreeMap<String, u64>,
 }
 
-/// Checks the logs in `folders`, from machines whose clocks agree within `skew_us`.
-pub fn check(folders: &[PathBuf], skew_us: u64) -> Result<Report> {
-    let (mut histories, mut machines, mut faults) =
-        (vec![], Machines::default(), Faults::default());
-    for path in folders.iter().flat_map(|folder| files_in(folder)) {
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
-        match (name.split(['-', '.']).next(), name.rsplit('.').next()) {
-            (Some("history"), Some("jsonl")) => {
-                histories.push(History { facts: log::read(&path)? })
-            }
-            (Some("disks"), Some("jsonl")) => machines.add_file(&path)?,
-            (Some("faults"), Some("log")) => faults.add_file(&path)?,
-            _ => {}
-        }
-    }
+/// How the machines' clocks may differ from the recorder's.
+#[derive(Clone, Copy)]
+pub struct Clocks {
+    /// By this much.
+    pub skew_us: u64,
+    /// By whole days as well.
+    pub wrong_days: bool,
+}
+
+/// Checks the logs in `folders`.
+pub fn check(folders: &[PathBuf], Clocks { skew_us, wrong_days }: Clocks) -> Result<Report> {
+    let files: Vec<_> = folders.iter().flat_map(|folder| files_in(folder)).collect();
+    let named = |start, end| {
+        files.iter().filter(move |path| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            (name.split(['-', '.']).next(), name.rsplit('.').next()) == (Some(start), Some(end))
+        })
+    };
+    let histories = named("history", "jsonl").map(|path| Ok(History { facts: log::read(path)? }));
+    let histories = histories.collect::<Result<Vec<_>>>()?;
     ensure!(!histories.is_empty(), "there is no history-*.jsonl in {folders:?}");
+    let ends = histories[0].facts.first().zip(histories[0].facts.last()).filter(|_| wrong_days);
+    let calendar = Calendar { middle_us: ends.map(|(first, last)| first.0.midpoint(last.0)) };
+    let (mut machines, mut faults) = (Machines::default(), Faults::default());
+    named("disks", "jsonl").try_for_each(|path| machines.add_file(path, calendar))?;
+    named("faults", "log").try_for_each(|path| faults.add_file(path, calendar))?;
     let mut report = Report::default();
     report.count("machines watched", machines.watched.len() as u64);
     report.count("copies seen", machines.stays.values().map(|stays| stays.len() as u64).sum());
@@ -56,8 +68,9 @@ pub fn check(folders: &[PathBuf], skew_us: u64) -> Result<Report> {
         let last = history.facts.last().map(|(_, fact)| fact);
         ensure!(last == Some(&Fact::Fault(record::END.into())), "a recording has not ended");
         history.facts.pop();
-        let (testimony, trusted) = testimony(&history, &machines, &faults, skew_us);
-        report.count("packs with a copy taken on trust, from an unwatched machine", trusted);
+        let (machines, faults) = (&machines, &faults);
+        let evidence = Evidence { machines, faults, connected: Vec::new(), skew_us, trusted: 0 };
+        let testimony = testimony(&history, evidence, calendar, &mut report);
         history.facts.extend(testimony.into_iter().map(|fact| (u64::MAX, fact)));
         report.count_all(&history);
         history.facts.extend(faults.facts());
@@ -86,26 +99,32 @@ fn machines_history(machines: &Machines, faults: &Faults, skew_us: u64) -> Histo
     history
 }
 
-/// What the machines saw of this history's jobs, and how many packs had to be trusted.
-fn testimony(
-    history: &History,
-    machines: &Machines,
-    faults: &Faults,
-    skew_us: u64,
-) -> (Vec<Fact>, u64) {
-    let mut evidence = Evidence { machines, faults, connected: Vec::new(), skew_us, trusted: 0 };
+/// What the machines saw of this history's jobs.
+fn testimony<'a>(
+    history: &'a History,
+    mut evidence: Evidence<'a>,
+    calendar: Calendar,
+    report: &mut Report,
+) -> Vec<Fact> {
+    let Evidence { machines, skew_us, .. } = evidence;
     let (mut ids, mut events) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
     for (at, fact) in &history.facts {
         match fact {
             Fact::Connected(nodes) => evidence.connected.push((*at, nodes)),
             Fact::Job(name, JobFact::Id(id)) => _ = ids.insert(name, *id),
             Fact::Job(name, JobFact::Event { event, .. }) => {
-                events.entry(name).or_default().insert(event.index, event);
+                let time_ms = calendar.correct(event.time_ms * 1000) / 1000;
+                events
+                    .entry(name)
+                    .or_default()
+                    .insert(event.index, Event { time_ms, ..event.clone() });
             }
             _ => {}
         }
     }
-    let first_tasks: Vec<FirstTask> = machines.printed.iter().flat_map(|l| l.parse()).collect();
+    let correct = |task: FirstTask| FirstTask { at_us: calendar.correct(task.at_us), ..task };
+    let first_tasks: Vec<_> =
+        machines.printed.iter().flat_map(|l| l.parse()).map(correct).collect();
     let mut facts = Vec::new();
     for (name, id) in ids {
         let events: Vec<_> = events.remove(name).unwrap_or_default().into_values().collect();
@@ -114,13 +133,15 @@ fn testimony(
         let ran: Vec<_> = ours.filter_map(|task| recovery_of(task, &events, skew_us)).collect();
         let all = evidence.testify(id, &events).into_iter().chain(ran);
         facts.extend(all.map(|fact| Fact::Job(name.clone(), fact)));
+        report.count("packs rebuilt after damage", evidence.rebuilt(id));
     }
-    (facts, evidence.trusted)
+    report.count("packs with a copy taken on trust, from an unwatched machine", evidence.trusted);
+    facts
 }
 
 /// The recovery that a task ran after, if any. Where the clocks leave it in doubt,
 /// the later one: no checkpoint can be saved in so short a time.
-fn recovery_of(task: &FirstTask, events: &[&Event], skew_us: u64) -> Option<JobFact> {
+fn recovery_of(task: &FirstTask, events: &[Event], skew_us: u64) -> Option<JobFact> {
     let before = events.iter().filter(|event| event.time_ms * 1000 <= task.at_us + skew_us);
     before.rev().find_map(|event| match event.kind {
         EventKind::Resumed { local: true, .. } => {
@@ -145,20 +166,45 @@ impl Report {
     }
 
     fn count_all(&mut self, history: &History) {
-        let mut counted = BTreeSet::new();
+        let (mut counted, mut recovering) = (BTreeSet::new(), BTreeSet::new());
         for (_, fact) in &history.facts {
             match fact {
                 Fact::Job(job, JobFact::Event { event, .. })
                     if counted.insert((job, event.index)) =>
                 {
                     self.count(&format!("events: {}", first_word(&event.kind)), 1);
-                    if matches!(event.kind, EventKind::Resumed { local: true, .. }) {
-                        self.count("local recoveries", 1);
+                    self.count_event(job, &event.kind);
+                    match event.kind {
+                        EventKind::Resumed { .. } if !recovering.insert(job) => {
+                            self.count("recoveries before the last one had caught up", 1);
+                        }
+                        EventKind::Committed => _ = recovering.remove(job),
+                        _ => {}
                     }
                 }
                 _ => self.count_fact(fact),
             }
         }
+    }
+
+    fn count_event(&mut self, job: &str, event: &EventKind) {
+        let kind = job.split('-').next().unwrap_or_default();
+        let what = match event {
+            EventKind::Patched { reason, .. } => {
+                let words = reason.split(' ').filter(|word| word.chars().all(char::is_alphabetic));
+                format!("patched, since {}", words.take(3).collect::<Vec<_>>().join(" "))
+            }
+            EventKind::Resumed { local, .. } => {
+                if *local {
+                    self.count("local recoveries", 1);
+                }
+                "recovered".into()
+            }
+            EventKind::CheckpointSaved { .. } => "saved".into(),
+            EventKind::Finished => "finished".into(),
+            _ => return,
+        };
+        self.count(&format!("{kind} jobs: {what}"), 1);
     }
 
     fn count_fact(&mut self, fact: &Fact) {
@@ -167,6 +213,7 @@ impl Report {
             Fact::Answered(_, answer) => format!("requests: {answer:?}"),
             Fact::Job(_, JobFact::Reference(_)) => "jobs".into(),
             Fact::Job(_, JobFact::Value(..) | JobFact::Data(..)) => "answers".into(),
+            Fact::Job(_, JobFact::Rounds(rounds)) => return self.count("solver rounds", *rounds),
             Fact::Job(_, JobFact::Ran(..)) => "first tasks after a rollback".into(),
             Fact::Job(_, JobFact::Replayed(..)) => "first tasks after a local recovery".into(),
             _ => return,

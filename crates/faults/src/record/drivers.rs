@@ -121,7 +121,7 @@ fn conclude(recorder: &Recorder, name: &str, outcome: Result<()>) {
     recorder.about(name, JobFact::Ended(outcome));
 }
 
-fn explain_wait(recorder: &Recorder, name: &str) {
+pub(super) fn explain_wait(recorder: &Recorder, name: &str) {
     let jobs = recorder.briefly().status().map(|status| status.jobs).unwrap_or_default();
     match jobs.into_iter().find(|job| job.name == name).map(|job| job.state) {
         Some(JobState::WaitingForMachines(machines)) => {
@@ -152,7 +152,7 @@ fn watch<'a>(scope: &'a Scope<'a, '_>, recorder: &'a Recorder, name: &'a str, mo
     });
 }
 
-fn follow(recorder: &Recorder, name: &str) -> Vec<Event> {
+pub(super) fn follow(recorder: &Recorder, name: &str) -> Vec<Event> {
     let events = recorder.cluster.events(name, true).map_while(|event| {
         let complain = |error: &Error| match error {
             Error::Interrupted => {}
@@ -163,7 +163,11 @@ fn follow(recorder: &Recorder, name: &str) -> Vec<Event> {
     log_events(recorder, name, events)
 }
 
-fn log_events(recorder: &Recorder, name: &str, events: impl Iterator<Item = Event>) -> Vec<Event> {
+pub(super) fn log_events(
+    recorder: &Recorder,
+    name: &str,
+    events: impl Iterator<Item = Event>,
+) -> Vec<Event> {
     let client = recorder.new_client();
     let log = |event: &Event| recorder.about(name, JobFact::Event { client, event: event.clone() });
     events.inspect(log).collect()

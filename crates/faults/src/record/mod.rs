@@ -1,10 +1,12 @@
 //! Concurrent clients, which log all that they send and get.
 //!
 //! One long random program runs throughout, and has its partitions moved. Ocean jobs, which bring
-//! real state and work for the balancer, and short random programs come and go beside it.
+//! real state and work for the balancer, short random programs and Python solvers come and go
+//! beside it.
 
 mod drivers;
 mod observer;
+mod python;
 mod requests;
 mod work;
 
@@ -42,6 +44,9 @@ pub struct Load {
     /// Workers for short random programs. 0 leaves them out
     #[arg(long, value_name = "N", default_value_t = 2)]
     pub short_workers: u32,
+    /// Workers for jobs with Python kernels. They need `STENCIL_PYTHON`, here and on the nodes
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub python_workers: u32,
     /// The state of each ocean partition
     #[arg(long, value_name = "MIB", default_value_t = 1.0)]
     pub state_mib: f64,
@@ -118,6 +123,11 @@ impl Recording {
                 }
             });
         }
+        let folder = folder.to_owned();
+        recording.spawn(move |recorder| {
+            let goes_on = |_: &u64| recorder.load.python_workers > 0 && !recorder.is_stopping();
+            (0..).take_while(goes_on).for_each(|number| python::run(recorder, &folder, number));
+        });
         recording.spawn(requests::submit_and_cancel);
         Ok(recording)
     }
