@@ -191,8 +191,9 @@ impl Report {
         let kind = job.split('-').next().unwrap_or_default();
         let what = match event {
             EventKind::Patched { reason, .. } => {
-                let words = reason.split(' ').filter(|word| word.chars().all(char::is_alphabetic));
-                format!("patched, since {}", words.take(3).collect::<Vec<_>>().join(" "))
+                let causes = ["a user asked", "balancing", "the driver changed"];
+                let cause = causes.into_iter().find(|cause| reason.starts_with(cause));
+                format!("patched, {}", cause.unwrap_or("workers came or went"))
             }
             EventKind::Resumed { local, .. } => {
                 if *local {

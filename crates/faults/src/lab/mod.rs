@@ -300,6 +300,11 @@ impl Drop for Lab {
             for job in jobs.iter().filter(|job| !is_over(job)) {
                 eprintln!("{job:?}: {:?}", cluster.why(&job.name));
             }
+            for (host, child) in self.running.get_mut() {
+                if let Ok(Some(status)) = child.try_wait() {
+                    eprintln!("{host} had ended by itself, with {status}");
+                }
+            }
             eprintln!("The logs are in {}", self.folder.display());
         }
         for child in self.running.get_mut().values_mut() {

@@ -6,7 +6,7 @@ use std::process::{Command, ExitStatus, Stdio};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
-use stencil_checker::{Answers, Fact, JobFact};
+use stencil_checker::{Answers, Client, Fact, JobFact};
 use stencil_client::model::Iteration;
 use stencil_client::protocol::client::Outcome;
 use stencil_client::protocol::status::JobState;
@@ -34,7 +34,7 @@ pub(super) fn run(recorder: &Recorder, folder: &Path, number: u64) {
             let (client, mut lines, death) = (recorder.new_client(), 0, death.take());
             let status = listen(recorder, solver().arg(folder), |line| {
                 follower.get_or_insert_with(|| scope.spawn(|| drivers::follow(recorder, name)));
-                recorder.about(name, fact(line, client));
+                recorder.note(fact(name, line, client));
                 lines += 1;
                 death != Some(lines)
             });
@@ -52,7 +52,7 @@ pub(super) fn run(recorder: &Recorder, folder: &Path, number: u64) {
 fn reference(recorder: &Recorder, name: &str, solver: &mut Command) {
     let mut answers = Answers::default();
     let status = listen(recorder, solver, |line| {
-        if let JobFact::Data(label, digest) = fact(line, 0) {
+        if let Fact::Job(_, JobFact::Data(label, digest)) = fact(name, line, 0) {
             answers.data.insert(label, digest);
         }
         true
@@ -102,13 +102,13 @@ fn listen(
     }
 }
 
-fn fact(line: &str, client: u32) -> JobFact {
+fn fact(name: &str, line: &str, client: Client) -> Fact {
     let (words, number) = line.rsplit_once(' ').unwrap_or_default();
-    match (words, words.strip_prefix("data "), number.parse()) {
+    let fact = match (words, words.strip_prefix("data "), number.parse()) {
         ("committed", _, Ok(count)) => JobFact::Progress { client, iterations: Iteration(count) },
         ("rounds", _, Ok(count)) => JobFact::Rounds(count),
         (_, Some(label), Ok(digest)) => JobFact::Data(label.into(), digest),
-        // What kernels print may reach their driver.
-        _ => JobFact::Inputs { checked: 0, wrong: vec![line.into()] },
-    }
+        _ => return Fact::Surprise(format!("the driver of `{name}` printed `{line}`")),
+    };
+    Fact::Job(name.into(), fact)
 }

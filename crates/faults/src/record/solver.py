@@ -5,6 +5,7 @@ reference run. It prints what it is told, as `committed N`, `rounds N` and `data
 """
 
 import hashlib
+import os
 import sys
 import time
 
@@ -36,15 +37,20 @@ def relax(u, version, expected, task):
     return change, new
 
 
+def say(line):
+    """In one write, so that a driver that is killed leaves no half of it."""
+    os.write(1, f"{line}\n".encode())
+
+
 def tell(label, numbers):
     digest = hashlib.sha256(np.asarray(numbers).tobytes()).digest()[:8]
-    print("data", label, int.from_bytes(digest), flush=True)
+    say(f"data {label} {int.from_bytes(digest)}")
 
 
 with stencil.Job(
     NAME, cluster=CLUSTER, reference=not CLUSTER, workers=WORKERS, checkpoint_every=EVERY_S
 ) as job:
-    print("committed", job.committed, flush=True)
+    say(f"committed {job.committed}")
     grid = job.grid((16 * WORKERS + 1, 33), (WORKERS, 4), periodic=True, corners=True)
     u, version, rounds = grid.field("u", 0.0), grid.field("version", 0.0), job.variable(0)
     # Never written again, so its packs must last as long as the job.
@@ -58,8 +64,8 @@ with stencil.Job(
             loop.until(change < 0.3)
         if step % 4 == 0:
             tell(f"values-{step}", [float(change), float(total), float(rounds)])
-            print("committed", job.committed, flush=True)
+            say(f"committed {job.committed}")
         if step % 20 == 19:
             tell(f"u-{step}", u.fetch())
     tell("version", version.fetch())
-    print("rounds", int(rounds), flush=True)
+    say(f"rounds {int(rounds)}")
