@@ -17,6 +17,8 @@ from stencil import TASK, halo, write
 NAME, SEED, WORKERS, EVERY_S = sys.argv[1], int(sys.argv[2]), int(sys.argv[3]), float(sys.argv[4])
 CLUSTER = sys.argv[5] if len(sys.argv) > 5 else None
 STEPS = 40 if SEED % 2 else 240
+# Some have a cap so short that faults hold them back.
+SAVING = {"work_lost_max": 1} if SEED % 4 == 2 else {"checkpoint_every": EVERY_S}
 # Uneven, which gives the balancer work.
 SLEEP_S = 0.001 if CLUSTER else 0
 
@@ -47,9 +49,7 @@ def tell(label, numbers):
     say(f"data {label} {int.from_bytes(digest)}")
 
 
-with stencil.Job(
-    NAME, cluster=CLUSTER, reference=not CLUSTER, workers=WORKERS, checkpoint_every=EVERY_S
-) as job:
+with stencil.Job(NAME, cluster=CLUSTER, reference=not CLUSTER, workers=WORKERS, **SAVING) as job:
     say(f"committed {job.committed}")
     grid = job.grid((16 * WORKERS + 1, 33), (WORKERS, 4), periodic=True, corners=True)
     u, version, rounds = grid.field("u", 0.0), grid.field("version", 0.0), job.variable(0)
