@@ -1,5 +1,5 @@
 STENCIL := target/release/stencil
-PYTHON_SOURCES := python crates/dashboard/tests examples bench
+PYTHON_SOURCES := python crates/faults/src crates/dashboard/tests examples bench
 
 .PHONY: demo formats test debug-build lint test-rust test-planted test-slurm toolchain test-python test-dashboard chromium fuzz python gfortran network-tools
 
@@ -26,6 +26,8 @@ test-python: python
 	.venv/bin/ruff check $(PYTHON_SOURCES)
 	.venv/bin/mypy
 	.venv/bin/pytest -q --maxfail 3
+	STENCIL_PYTHON="$(CURDIR)/.venv/bin/python" STENCIL_FAULT_LOAD='--python-workers 2 --long-workers 3' \
+		cargo test --workspace --locked --test faults -- machines::workers_are_killed
 
 test-dashboard: debug-build chromium .venv/ready
 	.venv/bin/pytest -q crates/dashboard/tests

@@ -1,0 +1,93 @@
+# Audits
+
+An audit records a cluster's clients and disks while machines fail, and checks the record against
+[the promises](../docs/promises.md#the-last-audit), where the latest counts are. Each was made by someone
+who wrote none of the system. All figures are real.
+
+## What the second audit added
+
+Reading the checker beside the promises showed three things that no record could have broken.
+
+- **Python kernels were not in the record.** Now a solver runs as a real Python driver, once on the cluster and
+  once as the reference. Each cell carries a version that the kernel checks, halos included.
+- **A copy that the test had destroyed counted for ever,** so a pack that was never rebuilt passed, except in
+  the scenarios that look for just that. Now it counts for 30 s. The solver has a field that is written
+  once, since all others' packs are replaced within a second.
+- **Clocks could not be set wrong,** because the logs are merged by time. Logging each change of a clock would
+  not do: after a step back, a time has two meanings, and an event does not say which controller stamped it. So clocks
+  are moved by whole days, and the check keeps only the time of day.
+
+The check was then tried on spoiled copies of a real record.
+
+| Spoiled | New violations |
+|---|---|
+| One digest of a Python job | 1 |
+| One machine's sightings of its copies, removed | 8,271 |
+| The times without a quorum, begun 5 s early | 225 |
+| Wrong clocks left uncorrected | 58,751 |
+
+## Its two failed checks
+
+The first pass was on 0ed5a3d. Both failures were the audit's own.
+
+1. **A Python task seemed to have read wrong inputs,** once in 695,000 comparisons on separate machines. The
+   recorder had killed a driver between the words of a `print`, and took any line that it did not know for a
+   kernel's complaint. Lines are now written at once, and an unknown one is still a violation.
+2. **A controller never answered again after a pause,** in the five-controller soak. It wrote nothing from then
+   on, and we first looked for a deadlock. But the shell that had started the tests in the background
+   ended during that pause, and on that host this ends whichever of its processes are stopped, as a trial with
+   `sleep` showed. The controller's exit was not recorded, so this is an inference. A failed scenario now says which
+   processes have ended, and how.
+
+The second pass, on 6f8896c, had the same seeds and faults on separate machines, and the same scenarios. It added
+bursts of kills, since only 3 of the first pass's 94 recoveries had come before the last one had caught up.
+
+## Seen and left alone
+
+- A job that is held back by its cap saves in pairs: some 40 iterations, then 3. Half its checkpoints buy little.
+- A controller whose disk is full exits, and must be started again.
+
+## The first audit
+
+Of commit 635c3ff, by someone who wrote neither the system nor these tests, on one busy host.
+
+| Run | Result |
+|---|---|
+| The 36 fault scenarios, with rollback and again with local recovery | All passed |
+| The three soaks, with the new seed 41 and 210 faults each | All passed |
+| The 7 Python fault tests | All passed |
+| 40,000 new simulator seeds, 18,000 of them with local recovery ([135,500 on all commits](simulator.md#sweeps)) | **One failed**, and has since been mended |
+
+In that one, seed 631583, all three copies of a pack were corrupted, and the job rightly waited. But it
+named only an absent machine that had been meant to hold a copy, and never got one. Now holders that are
+present go unnamed only if an absent one was seen to have the pack. No seed gave a
+wrong answer or lost a saved checkpoint.
+
+A second reviewer repeated the check on that mend, e7ff4ca: the 36 scenarios with rollback, the three soaks with the new
+seed 97 and 48 faults each, and 16,000 new seeds from 800,000 all passed. Seed 631583 passes, and fails without the mend.
+It is now kept as a scenario in `crates/sim/tests/sim/regressions.rs`.
+
+The cap on lost work was measured a little earlier, at 3921241: ocean with 16 MiB partitions and a cap
+of 5 s, sampled for 75 s at a load average of 110. The oldest unsaved work was 3.7 s old with no
+faults. With a worker or the leader killed every 15 s, it reached **6.0 s**, in the seconds after a worker's
+death, and 10 of 646 samples were over the cap. The cap was then only an aim. It has since
+[become a bound](lost-work-cap.md) on committed progress.
+
+## The first run on separate machines
+
+Commit 9c1da01 ran under `stencil-audit` on 12 machines: 8 with workers, 3 with controllers, and the client.
+There were 36 faults in four minutes: power losses, pauses of the leader, cuts both ways, one way and between
+workers only, and wiped, old and slow disks. Then every machine but the client lost power. All 402 jobs finished,
+through 22 recoveries. The checks of results, checkpoints and order found nothing in 276,000 comparisons, and
+each of 769 moves was applied as its answer said.
+
+That run falls short in three ways.
+
+- The recorder was built from an older commit, and could not decode `status`. So it saw no submitted job, and
+  the checker reported all 2,302 accepted submissions and cancellations as never applied. They went unchecked.
+- No machine was destroyed outright. Four came back with empty disks, seven times in all.
+- It was the second run of its plan. In the first, our script restored an old disk without syncing it, a power
+  loss emptied those files, and that controller never started again. The plan then rolled back the other two
+  controllers' disks, which is more than Stencil promises to survive.
+
+No machines could be had to repeat it then.
