@@ -60,5 +60,6 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [simulator.md](simulator.md): an abstract log and one queue of closures; storms must wait for progress; the bugs that seeds found.
 - [fault-tests.md](fault-tests.md): auditing real processes from outside; the bugs that it found, and what faults cost.
+- [audits.md](audits.md): the independent audits: what each added to the checks, and why some checks failed.
 - [fuzzing.md](fuzzing.md): hostile messages that decode; a forged export panicked the controllers.
 - [baseline.md](baseline.md): the commit that later versions are measured against, and its figures.
