@@ -27,9 +27,12 @@ compression. It has been tested only on a local file system.
 **An old driver** could rename shorter metadata over longer. A lock would let a paused driver stall its successor.
 Instead each driver drafts in a folder of its own, and the next removes that folder, so the old rename fails.
 
-**Two things that the first version got wrong.**
+**Three things that the first version got wrong.**
 
 - The store was tied to the job's id, which changes when a job resumes from an export. A driver that is
   catching up now takes the identity that the store has.
 - A retried job may differ after its last commit, but the notes said that its uncommitted record was written. A
   driver that takes over now clears the notes. The test for it fails without that line.
+- A store never shrank. So a job that was resumed from an export, and ended sooner than the job that made the export,
+  left that job's later records after its own. A job that finishes now sets the length to what it wrote. Doing so
+  at take-over would hide records from readers in the usual case, in which they are only written again.

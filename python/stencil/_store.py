@@ -129,8 +129,12 @@ class Store:
             if records > self._records:
                 self._write_metadata(records)
 
-    def tidy(self) -> None:
-        """Removes the notes, once the job has finished."""
+    def finish(self, records: int) -> None:
+        """Shows no more than the finished job's `records`, and removes the notes."""
+        with self._lock, self._explained():
+            # The job that this one was resumed from may have gone further.
+            if records < self._records:
+                self._write_metadata(records)
         shutil.rmtree(self._root / self.workspace, ignore_errors=True)
 
     def _take_over(self) -> None:

@@ -145,4 +145,4 @@ class Output:
         self._publisher.join()
         self._publish_committed()
         if finished:
-            self._store.tidy()
+            self._store.finish(self._written)

@@ -193,3 +193,24 @@ def test_a_retried_job_replaces_records_that_were_never_committed(own_cluster, t
     own_cluster.run("retry", "mended")
     drive(last=2.0)
     assert opened(tmp_path / "out").u.values.tolist() == [[1] * 4, [2] * 4]
+
+
+def test_a_resumed_job_that_ends_sooner_leaves_no_records_of_the_other(cluster, tmp_path):
+    (tmp_path / "driver.py").write_text("""
+import subprocess, sys, stencil
+with stencil.Job() as job:
+    u = job.grid((4,), (2,)).field("u", 1.0)
+    output = job.output("out", u)
+    output.write()
+    job.end_iteration()
+    job.wait()
+    if len(sys.argv) > 2:
+        subprocess.run([sys.executable, "-m", "stencil", "export", job.name, "restart"], check=True)
+    for value in sys.argv[1:]:
+        u.upload(float(value))
+        output.write()
+""")
+    cluster.run("run", "driver.py", "--", 2, 3, cwd=tmp_path)
+    assert opened(tmp_path / "out").u.values[:, 0].tolist() == [1, 2, 3]
+    cluster.run("run", "driver.py", "--resume-from", "restart", "--", 4, cwd=tmp_path)
+    assert opened(tmp_path / "out").u.values[:, 0].tolist() == [1, 4]
