@@ -105,3 +105,13 @@ def test_submit_writes_output_where_it_was_submitted(script, cluster, tmp_path):
     cluster.run("submit", driver, "--name", "sent", "--wait", "--", "done", cwd=tmp_path)
     assert (tmp_path / "out.zarr/u/c/0/1").exists()
     wait_for(lambda: "all done" in cluster.run("logs", "sent")[0])
+
+
+def test_submit_keeps_a_script_beside_its_modules(script, cluster, tmp_path):
+    model = tmp_path / "here/model"
+    model.mkdir(parents=True)
+    script("import near, far").rename(model / "driver.py")
+    (model / "near.py").touch()
+    (tmp_path / "far.py").touch()
+    files = ["--file", "model/near.py", "--file", "../far.py"]
+    cluster.run("submit", "model/driver.py", *files, "--wait", cwd=model.parent)

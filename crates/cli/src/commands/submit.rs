@@ -56,15 +56,17 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let name = job_name(&args)?;
     let mut driver = Driver { files: Vec::new(), command: args.words.clone() };
+    let mut script_folder = PathBuf::new();
     if let Some(script) = &args.script {
-        let file = base_name(script)?;
+        let file = remote_name(script, &script_folder)?;
+        script_folder = Path::new(&file).with_file_name("");
         attach(&mut driver, script, file.clone())?;
         let here = std::env::current_dir().map_err(Error::bad_input)?.display().to_string();
         let runner = ["stencil", "run", &file, "--name", &name, "--submitted-from", &here, "--"];
         driver.command.splice(..0, runner.map(String::from));
     }
     for path in &args.files {
-        attach(&mut driver, path, remote_name(path)?)?;
+        attach(&mut driver, path, remote_name(path, &script_folder)?)?;
     }
     let mut spec = job_spec(&name);
     (spec.workers, spec.spares) = (args.workers, args.spares);
@@ -102,12 +104,12 @@ fn inner_name(words: &[String]) -> Option<&str> {
 }
 
 /// A path below the current folder keeps its place. Any other lands beside the script.
-fn remote_name(path: &Path) -> Result<String> {
+fn remote_name(path: &Path, script_folder: &Path) -> Result<String> {
     let parts: PathBuf = path.components().filter(|part| *part != Component::CurDir).collect();
     if parts.components().all(|part| matches!(part, Component::Normal(_))) {
         Ok(parts.display().to_string())
     } else {
-        base_name(path)
+        Ok(script_folder.join(base_name(path)?).display().to_string())
     }
 }
 
