@@ -1,7 +1,9 @@
 //! `stencil trace`, which writes the Trace Event format that Perfetto opens.
 
 use std::collections::BTreeSet;
+use std::fs::Permissions;
 use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
@@ -36,7 +38,10 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
     let path = args.output.unwrap_or_else(|| format!("{}.trace.json", args.name).into());
     let unwritable = |error| Error::bad_input(format!("cannot write {}: {error}", path.display()));
     let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
-    let file = tempfile::NamedTempFile::new_in(folder).map_err(unwritable)?;
+    // The umask decides who may read it, as for any other file.
+    let file =
+        tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(folder);
+    let file = file.map_err(unwritable)?;
 
     let from = Iteration(args.from_iteration.unwrap_or(0));
     let window = Window { from, duration_ms: (args.seconds * 1e3).ceil() as u32 };
