@@ -63,6 +63,9 @@ class Field:
     def __reduce__(self) -> NoReturn:
         raise TypeError(f"it uses the field `{self.name}` from outside; pass it as an argument")
 
+    def __array__(self, *_: object, **__: object) -> NoReturn:
+        raise BadInput(f"`{self.name}` lies on the workers; fetch() it, or pass it to a launch")
+
     def _bind(self, launch: _native.Launch, use: Use) -> None:
         if use.through is None:
             launch.field(self._handle, use.writes, None)

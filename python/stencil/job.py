@@ -102,6 +102,8 @@ class Job:
             corners: Whether diagonal neighbours count.
             mask: True for sea, by cell or by tile. Tiles with no sea are left out of the job.
         """
+        if np.ndim(shape) != 1 or np.ndim(tiles) != 1:
+            raise BadInput("`shape` and `tiles` take a number for each axis, as in tiles=(4, 4)")
         tiling = Tiling(tuple(map(int, shape)), tuple(map(int, tiles)))
         return Grid(self, tiling, halo, periodic, corners, mask)
 

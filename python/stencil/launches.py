@@ -46,6 +46,8 @@ def halo(field: Field | Use, through: Topology | None = None) -> Use:
     arrives as a dict from neighbour to array; say `through` which grid or graph.
     """
     use = _use(field, "halo")
+    if isinstance(through, Integral):
+        raise BadInput(f"the depth of halos is the grid's; declare job.grid(..., halo={through})")
     through = through or use.field._topology
     if through is None:
         raise BadInput(f"say whose halos of `{use.field.name}` to read: halo(field, grid_or_graph)")

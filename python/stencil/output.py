@@ -12,6 +12,7 @@ import secrets
 import threading
 from collections import deque
 from collections.abc import Mapping, Sequence
+from datetime import date
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
@@ -51,6 +52,8 @@ class Output:
         grids = {getattr(field, "grid", None) for field in fields}
         if len(grids) != 1 or None in grids:
             raise BadInput("an output takes one or more fields, all tiled on the same grid")
+        if path.endswith((".nc", ".nc4")):
+            raise BadInput("output is Zarr, not NetCDF; name it .zarr, and convert it with xarray")
         if any(other.path == path for other in job._outputs):
             raise BadInput(f"this job already writes to {path}")
         self.path: str = path
@@ -88,6 +91,9 @@ class Output:
             raise self._trouble
         if self._job._native.is_in_loop():
             raise BadInput("cannot write output inside a repeat loop; do it after the loop")
+        if isinstance(time, date | np.datetime64):
+            units = 'attrs={"time": {"units": "days since 2000-01-01"}}'
+            raise BadInput(f"`time` is a number; xarray shows dates if the output has {units}")
         time = self._job.iteration if time is None else time
         time = time if isinstance(time, Value) else float(time)
         staged = [write(field) for field in (self._stamp, *self._staged)]
