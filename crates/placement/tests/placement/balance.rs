@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use stencil_placement::*;
 
 use crate::jobs::Job;
+use crate::network::Network;
 use crate::run::Run;
 
 fn slow(member: u32, slowness: f64) -> BTreeMap<MemberId, f64> {
@@ -179,8 +180,8 @@ fn study() {
                 run.job.cut() as f64 / cut as f64,
                 run.job.peers(),
                 run.questions as f64 / f64::from(workers),
-                crate::dataflow::efficiency(&run, 70, 0),
-                crate::dataflow::efficiency(&run, 1500, 100),
+                crate::dataflow::efficiency(&run, &Network::even(70, 0)),
+                crate::dataflow::efficiency(&run, &Network::even(1500, 100)),
             );
         }
     }

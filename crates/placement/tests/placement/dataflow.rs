@@ -4,10 +4,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use stencil_model::TopologyId;
+use stencil_placement::MemberId;
 
-use crate::run::Run;
+use crate::jobs::Job;
+use crate::network::Network;
+use crate::run::{Run, chance};
 
 const STAGES: usize = 160;
+/// How long a member's halos go on meeting the same delay.
+const SPELL_US: f64 = 5_000.0;
 
 struct Partition {
     member: usize,
@@ -35,9 +40,8 @@ fn partitions(run: &Run) -> Vec<Partition> {
     structure.partitions().iter().map(partition).collect()
 }
 
-/// The share of the time that cores spend on tasks, when a halo between members takes from
-/// `latency_us` to twice that, and `packet_us` of a core at each end.
-pub fn efficiency(run: &Run, latency_us: u64, packet_us: u64) -> f64 {
+/// The share of the time that cores spend on declared work.
+pub fn efficiency(run: &Run, network: &Network) -> f64 {
     let (all, members) = (partitions(run), run.job.placement.members().len());
     let (mut ready, mut idle_cores) = (vec![BinaryHeap::new(); members], vec![8; members]);
     // For each stage, a partition waits for its own last task and for each neighbour's.
@@ -62,12 +66,14 @@ pub fn efficiency(run: &Run, latency_us: u64, packet_us: u64) -> f64 {
             idle_cores[member] -= 1;
             let jitter_us = (now + task as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 58;
             let cut = all[task].neighbours.iter().filter(|&&other| all[other].member != member);
-            let done = now + all[task].task_us + jitter_us;
-            let end = done + 2 * packet_us * cut.count() as u64;
+            let done = now + (all[task].task_us as f64 * network.stretch) as u64 + jitter_us;
+            let end = done + 2 * network.packet_us * cut.count() as u64;
             events.push(Reverse((end + 1, task, stage + 1, true)));
+            // What a member sends at about one time is delayed alike.
+            let draw = chance(MemberId(member as u32), done as f64 / SPELL_US, 0);
             for &other in &all[task].neighbours {
-                let delay = if all[other].member == member { 0 } else { latency_us };
-                let delay = delay + delay * jitter_us / 64;
+                let is_remote = all[other].member != member;
+                let delay = u64::from(is_remote) * network.delay_us(draw);
                 events.push(Reverse((done + delay, other, stage + 1, false)));
             }
         }
@@ -80,7 +86,29 @@ pub fn efficiency(run: &Run, latency_us: u64, packet_us: u64) -> f64 {
 fn hot_partitions_are_spread_so_that_cores_stay_busy() {
     for workers in [8, 56, 300] {
         let mut run = Run::ocean(workers);
-        let efficiency = efficiency(run.until(20), 70, 0);
+        let efficiency = efficiency(run.until(20), &Network::even(70, 0));
         assert!(efficiency > 0.93, "{efficiency} on {workers}");
+    }
+}
+
+/// Prints the table in `journal/projection.md`.
+#[test]
+#[ignore = "a study, not a check"]
+fn projection() {
+    let words = |name, all: &str| std::env::var(name).unwrap_or(all.into());
+    let networks = words("NETWORKS", "1x1.045,0.75x1.045,0.1x1.03");
+    for (across, down) in [(4, 2), (4, 4), (8, 4), (8, 7), (20, 15), (40, 30)] {
+        let workers = across * down;
+        let mut ring = Run::of(Job::grid(&[4 * down, 5 * across], workers), 1);
+        // Every task takes 2 ms.
+        (ring.heat, ring.calm_ms) = (1.0, 8.0);
+        let mut ocean = Run::ocean(workers);
+        ocean.until(20);
+        for name in networks.split(',') {
+            let (delay_factor, stretch) = name.split_once('x').unwrap();
+            let network = Network::traced(delay_factor.parse().unwrap(), stretch.parse().unwrap());
+            let [ring, ocean] = [&ring, &ocean].map(|run| efficiency(run, &network));
+            println!("{workers:4} workers, {name:9}: ring {ring:.3}, ocean {ocean:.3}");
+        }
     }
 }

@@ -4,6 +4,7 @@ mod balance;
 mod dataflow;
 mod jobs;
 mod layout;
+mod network;
 mod plans;
 mod rebuild;
 mod run;

@@ -16,6 +16,8 @@ const BYTES_PER_MS: f64 = 150e3;
 pub struct Run {
     pub job: Job,
     side: u32,
+    /// The task time of the calmest partitions in an iteration.
+    pub calm_ms: f64,
     /// How much costlier than the calmest a partition at the middle of a hot spot is.
     pub heat: f64,
     /// How far the hot spots go in a second, as a share of the grid's side.
@@ -63,6 +65,7 @@ impl Run {
         Self {
             job,
             side,
+            calm_ms: 4.0,
             heat: 4.0,
             drift: 0.0,
             noise: 0.02,
@@ -112,7 +115,7 @@ impl Run {
             let reach = distance(self.side, partition, (row, (column + shift) % 1.0)) / 0.15;
             1.45 / (1.0 + reach * reach).powi(2)
         });
-        4.0 * (1.0 + (self.heat - 1.0) * warmth.iter().sum::<f64>().min(1.0))
+        self.calm_ms * (1.0 + (self.heat - 1.0) * warmth.iter().sum::<f64>().min(1.0))
     }
 
     fn slowness(&self, member: MemberId) -> f64 {
@@ -204,7 +207,7 @@ impl Run {
 }
 
 /// A fixed draw from 0 to 1 for a member, in a whole period.
-fn chance(member: MemberId, period: f64, what: u64) -> f64 {
+pub fn chance(member: MemberId, period: f64, what: u64) -> f64 {
     let mix = |x: u64| (x ^ x >> 31).wrapping_mul(0x9E37_79B9_7F4A_7C15);
     let key = (u64::from(member.0) << 32 | (period as u64) << 8 | what) + 1;
     (mix(mix(mix(key))) >> 40) as f64 / f64::from(1 << 24)
