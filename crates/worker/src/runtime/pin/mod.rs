@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, gettid, sched_getaffinity};
 
-use self::starvation::{Change, Starvation};
+use self::starvation::{Change, Starvation, should_give_way};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(40);
 
@@ -49,13 +49,14 @@ impl Pins {
         }
     }
 
-    /// Keeps the session's priority low, except while another program starves a core.
+    /// Keeps the session's priority low while the cores work, unless another program starves one.
     pub fn watch(&self) -> ! {
         let mut session = system::Session::start();
         loop {
             let mut pinned = self.pinned.lock();
             pinned.iter_mut().for_each(|pinned| self.look_at(pinned));
-            session.set_low(!pinned.iter().any(|pinned| pinned.starvation.is_free()));
+            let cores = pinned.iter().map(|pinned| &pinned.starvation);
+            session.set_low(should_give_way(cores, Instant::now()));
             drop(pinned);
             std::thread::sleep(WATCH_INTERVAL);
         }

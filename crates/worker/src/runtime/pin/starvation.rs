@@ -7,6 +7,8 @@ const SHARE_DIVISOR: u32 = 5;
 /// Each try of a CPU that is still taken stalls the job, so the time between them doubles.
 const FREEDOM_FIRST: Duration = Duration::from_millis(500);
 const FREEDOM_MAX: Duration = Duration::from_secs(30);
+/// A core that has not had its share for this long is resting, and not just between tasks.
+const REST: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
@@ -28,11 +30,13 @@ pub struct Starvation {
     /// When it was last freed, and for how long.
     freed: Option<(Instant, Duration)>,
     is_free: bool,
+    /// When it last had its share.
+    worked: Option<Instant>,
 }
 
 impl Starvation {
-    pub fn is_free(&self) -> bool {
-        self.is_free
+    fn is_working(&self, now: Instant) -> bool {
+        self.worked.is_some_and(|worked| now < worked + REST)
     }
 
     pub fn on_look(&mut self, now: Instant, usage: Usage) -> Option<Change> {
@@ -43,7 +47,11 @@ impl Starvation {
         }
         // The count falls when one of its processes ends.
         let ran = usage.ran.checked_sub(before.ran)?;
-        self.is_free = before.wants_cpu && usage.wants_cpu && ran < (now - then) / SHARE_DIVISOR;
+        if ran >= (now - then) / SHARE_DIVISOR {
+            self.worked = Some(now);
+            return None;
+        }
+        self.is_free = before.wants_cpu && usage.wants_cpu;
         self.is_free.then(|| {
             let recent = self.freed.filter(|&(at, length)| now < at + 2 * length);
             let length = recent.map_or(FREEDOM_FIRST, |(_, length)| FREEDOM_MAX.min(2 * length));
@@ -51,6 +59,15 @@ impl Starvation {
             Change::Free
         })
     }
+}
+
+/// Whether the whole process should have the lowest priority. Only a working core shows when that
+/// starves it, so while all rest, as in a restore, the other threads would starve unseen.
+pub fn should_give_way<'a>(
+    mut cores: impl Iterator<Item = &'a Starvation> + Clone,
+    now: Instant,
+) -> bool {
+    cores.clone().any(|core| core.is_working(now)) && !cores.any(|core| core.is_free)
 }
 
 #[cfg(test)]
@@ -81,5 +98,25 @@ mod tests {
         let starved = |tenth| if tenth < 10 || tenth == 50 { 1 } else { 100 };
         let expected = [(1, Free), (6, Pin), (7, Free), (17, Pin), (50, Free), (55, Pin)];
         assert_eq!(changes(true, starved), expected);
+    }
+
+    #[test]
+    fn the_process_gives_way_only_while_a_core_works_and_none_is_starved() {
+        let (mut cores, mut now) = (<[Starvation; 2]>::default(), Instant::now());
+        let mut ran = Duration::ZERO;
+        let mut after = |tenths, first_ran_ms, second_wants_cpu| {
+            for _ in 0..tenths {
+                now += Duration::from_millis(100);
+                ran += Duration::from_millis(first_ran_ms);
+                cores[0].on_look(now, Usage { ran, wants_cpu: false });
+                cores[1].on_look(now, Usage { wants_cpu: second_wants_cpu, ..Usage::default() });
+            }
+            should_give_way(cores.iter(), now)
+        };
+        assert!(!after(10, 0, false), "it has yet to work");
+        assert!(after(1, 60, false));
+        assert!(after(2, 0, false), "it is between tasks");
+        assert!(!after(3, 0, false), "it rests");
+        assert!(!after(2, 60, true), "the other is starved");
     }
 }
