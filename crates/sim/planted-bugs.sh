@@ -5,7 +5,7 @@ set -euo pipefail
 
 root=$(cd "$(dirname "$0")/../.." && pwd)
 export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$root/target}
-# The copy is compiled six times, with a few lines changed.
+# The copy is compiled seven times, with a few lines changed.
 export CARGO_INCREMENTAL=1
 copy=$CARGO_TARGET_DIR/planted
 
@@ -44,6 +44,13 @@ resume_from_the_older_checkpoint() {
         if !self.manifest.acknowledge(checkpoint) {'
 }
 
+# The event names the newest checkpoint, so only a look at the guests' tasks can tell.
+replay_from_an_older_checkpoint() {
+    expected='ran iteration' first_seed=1000000
+    plant controller/src/state/checkpoints.rs 'past.forget_before(cut.until)' \
+        'past.forget_before(self.saved.as_ref().unwrap_or(&cut).until)'
+}
+
 announce_a_replayed_iteration() {
     expected='announced iteration'
     plant controller/src/state/commit.rs 'mark.statement <= self.committed.statement' \
@@ -76,13 +83,15 @@ sed 's/^version = ".*"/version = "0.0.0-planted"/' "$root/Cargo.toml" >"$copy/Ca
 printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/crates/sim/Cargo.toml"
 
 [[ $# -gt 0 ]] || set -- no_stamp_check acknowledge_at_two_copies no_sync \
-    resume_from_the_older_checkpoint announce_a_replayed_iteration never_hold_back
+    resume_from_the_older_checkpoint replay_from_an_older_checkpoint \
+    announce_a_replayed_iteration never_hold_back
 for bug; do
-    planted=()
+    planted=() first_seed=0
     "$bug"
     cargo build --manifest-path "$copy/Cargo.toml" --workspace --bin planted-sim 2>"$copy/log" ||
         { cat "$copy/log" >&2; exit 2; }
-    "$CARGO_TARGET_DIR/debug/planted-sim" 0 --count 2000 --failures-max 12 >"$copy/log" 2>&1 || true
+    "$CARGO_TARGET_DIR/debug/planted-sim" "$first_seed" --count 2000 --failures-max 12 \
+        >"$copy/log" 2>&1 || true
     if ! found=$(grep -m 1 -F "$expected" "$copy/log"); then
         tail -n 30 "$copy/log" >&2
         echo "MISSED $bug: no seed reported \"$expected\"" >&2

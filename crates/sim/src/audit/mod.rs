@@ -3,6 +3,7 @@
 mod cap;
 mod disks;
 mod local;
+mod replays;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -13,8 +14,9 @@ use stencil_controller::{Action, AttemptOp, Command, ConnId, Controller, Outgoin
 use stencil_model::Iteration;
 use stencil_protocol::client::{Reply, Request, RetryKey};
 use stencil_protocol::status::{ClusterStatus, Event, EventKind, JobState, JobStatus};
-use stencil_protocol::{Attempt, JobId, Seat};
+use stencil_protocol::{Attempt, JobId, MemberId, Seat};
 
+pub(crate) use self::replays::Tenure;
 use self::witness::Witness;
 use crate::cluster::new_controller;
 use crate::{Host, Micros, Moment, Pid, World};
@@ -35,8 +37,7 @@ struct Watched {
     next_event: u64,
     has_ended: bool,
     earliest_tasks: BTreeMap<Attempt, Iteration>,
-    /// Each local recovery's attempt and event, and the earliest task since.
-    replays: Vec<(Attempt, u64, Option<Iteration>)>,
+    replays: replays::Replays,
     work: cap::Work,
     tasks: u64,
     wrong_tasks: Vec<String>,
@@ -77,18 +78,6 @@ impl Audit {
         self.jobs.iter().rfind(|job| job.name == name).is_some_and(|job| job.has_ended)
     }
 
-    pub fn note_task(&mut self, seat: Seat, iteration: Iteration, began: Micros, now: Micros) {
-        let job = &mut self.jobs[seat.job.index()];
-        job.work.note_task(seat, iteration, began, now);
-        let earliest = job.earliest_tasks.entry(seat.attempt).or_insert(iteration);
-        *earliest = iteration.min(*earliest);
-        for (_, _, earliest) in job.replays.iter_mut().filter(|replay| replay.0 == seat.attempt) {
-            *earliest = Some(earliest.map_or(iteration, |earliest| earliest.min(iteration)));
-        }
-        job.tasks += 1;
-        job.wrong_tasks.extend(self.witness.take_wrong());
-    }
-
     pub fn note_request(&mut self, key: RetryKey, request: &Request) {
         self.requests.insert(key, Asked { request: request.clone(), is_logged: false, patches: 0 });
     }
@@ -113,7 +102,31 @@ impl World {
         self.audit.observer.events(job, 0)
     }
 
+    /// Call it as a task ends, with the tenure that it began in.
+    pub(crate) fn audit_task(
+        &mut self,
+        by: Tenure,
+        seat: Seat,
+        iteration: Iteration,
+        time: Micros,
+    ) {
+        let job = &mut self.audit.jobs[seat.job.index()];
+        job.work.note_task(seat, iteration, self.now - time, self.now);
+        let earliest = job.earliest_tasks.entry(seat.attempt).or_insert(iteration);
+        *earliest = iteration.min(*earliest);
+        job.tasks += 1;
+        job.wrong_tasks.extend(self.audit.witness.take_wrong());
+        if job.replays.note_task(by, seat.attempt, iteration) {
+            self.count("a replaced worker runs a task after a later local recovery");
+            self.trace(by.worker, format_args!("long replaced, runs iteration {iteration}"));
+        }
+    }
+
     pub(crate) fn audit_entry(&mut self, command: Command) {
+        let lost: Vec<_> = match &command.op {
+            Op::Attempt(_, _, AttemptOp::Replace(plan)) => plan.heirs.keys().copied().collect(),
+            _ => Vec::new(),
+        };
         if let Op::Attempt(job, _, AttemptOp::Replayed) = command.op {
             self.audit.jobs[job.index()].work.is_replaying = false;
             self.count("a local recovery ends");
@@ -133,7 +146,7 @@ impl World {
         }
         for id in (0..self.audit.jobs.len() as u64).map(JobId) {
             let events = self.audit.observer.events(id, self.audit.jobs[id.index()].next_event);
-            events.into_iter().for_each(|event| self.audit_event(id, event));
+            events.into_iter().for_each(|event| self.audit_event(id, event, &lost));
             self.audit_cap(id);
         }
     }
@@ -144,8 +157,7 @@ impl World {
         for (job, status) in std::mem::take(&mut self.audit.jobs).into_iter().zip(&statuses) {
             let ran = job.earliest_tasks.into_iter().map(|(attempt, at)| JobFact::Ran(attempt, at));
             let mut facts: Vec<_> = ran.collect();
-            let replayed = |(_, event, at): (_, _, Option<_>)| Some(JobFact::Replayed(event, at?));
-            facts.extend(job.replays.into_iter().filter_map(replayed));
+            facts.extend(job.replays.into_facts());
             facts.push(JobFact::Inputs { checked: job.tasks, wrong: job.wrong_tasks });
             *self.counts.entry("a task's inputs are checked").or_default() += job.tasks;
             let cancels = |asked: &Asked| matches!(&asked.request, Request::Cancel(_, name) if *name == job.name);
@@ -179,14 +191,17 @@ impl World {
         self.note(job, JobFact::Reference(self.jobs[&job.name].script.answers.clone()));
     }
 
-    fn audit_event(&mut self, id: JobId, event: Event) {
+    /// `lost` are the members whose seats the event's entry gives to heirs.
+    fn audit_event(&mut self, id: JobId, event: Event, lost: &[MemberId]) {
+        if let EventKind::Resumed { attempt, local: true, .. } = event.kind {
+            let seats = lost.iter().map(|&member| Seat { job: id, attempt, member });
+            let replaced = seats.flat_map(|seat| self.tenures_in(seat)).collect();
+            self.audit.jobs[id.index()].replays.begin(attempt, event.index, replaced);
+        }
         let job = &mut self.audit.jobs[id.index()];
         job.next_event = event.index + 1;
         job.work.note_event(&event);
         job.has_ended |= matches!(event.kind, EventKind::Finished | EventKind::Failed { .. });
-        if let EventKind::Resumed { attempt, local: true, .. } = event.kind {
-            job.replays.push((attempt, event.index, None));
-        }
         let label = job_label(&job.name, id);
         self.trace(
             Pid(0),

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use stencil_protocol::local_recovery::RecoveryStep;
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::worker::{FromWorker, Trouble, WorkerInfo};
+use stencil_protocol::worker::{FromWorker, ToWorker, Trouble, WorkerInfo};
 use stencil_protocol::{Incarnation, Seat, WorkerName};
 use stencil_worker::{Action, Core, Engine};
 
 use super::store::Wanted;
+use crate::audit::Tenure;
 use crate::network::{ConnectionId, Incoming, Service, decode};
 use crate::{MS, Micros, Moment, Pid, Role, SECOND, World};
 
@@ -19,6 +21,7 @@ pub(crate) struct WorkerProcess {
     pub node: Pid,
     pub engine: Engine,
     idle: Vec<Core>,
+    tenure: Tenure,
     leader: Option<SocketAddr>,
     /// The connection to it, and whether a session has begun on that.
     session: Option<(ConnectionId, bool)>,
@@ -36,6 +39,13 @@ impl World {
     /// A worker's seat, if it is alive and has one.
     pub fn seat_of(&self, pid: Pid) -> Option<Seat> {
         self.workers.get(&pid)?.engine.seat()
+    }
+
+    /// The workers that believe that they have this seat.
+    pub(crate) fn tenures_in(&self, seat: Seat) -> impl Iterator<Item = Tenure> {
+        let holders =
+            self.workers.values().filter(move |worker| worker.engine.seat() == Some(seat));
+        holders.map(|worker| worker.tenure)
     }
 
     /// Gives a worker a frame, now or when it wakes.
@@ -73,6 +83,7 @@ impl World {
             node,
             engine: Engine::new(info, self.audit.witness.checking_loader()),
             idle: (0..cores).map(|_| Core::default()).collect(),
+            tenure: Tenure { worker: pid, number: 0 },
             leader: None,
             session: None,
             links: BTreeMap::new(),
@@ -100,7 +111,11 @@ impl World {
                 self.send(pid, id, &hello);
             }
             Incoming::Data(_, bytes) if is_session => {
-                self.tell_worker(pid, |engine| engine.on_leader(decode(&bytes)));
+                let message = decode(&bytes);
+                if let ToWorker::Join(_) | ToWorker::Recover(_, RecoveryStep::Host(..)) = message {
+                    worker.tenure.number += 1;
+                }
+                self.tell_worker(pid, |engine| engine.on_leader(message));
             }
             Incoming::Closed if is_session => self.hang_up(pid, REDIAL),
             Incoming::Closed => {
@@ -120,8 +135,8 @@ impl World {
                 self.worker(pid).idle.push(core);
                 break;
             }
-            let time = self.task_time(pid, &core);
-            self.later(pid, time, move |world| world.finish_task(pid, core, time));
+            let (time, tenure) = (self.task_time(pid, &core), self.worker(pid).tenure);
+            self.later(pid, time, move |world| world.finish_task(tenure, core, time));
         }
         while let Some(action) = self.worker(pid).engine.poll() {
             self.perform_for_worker(pid, action);
@@ -154,12 +169,13 @@ impl World {
         self.dice.within(usual / 2..=usual * 3 / 2)
     }
 
-    fn finish_task(&mut self, pid: Pid, mut core: Core, time: Micros) {
+    fn finish_task(&mut self, tenure: Tenure, mut core: Core, time: Micros) {
+        let pid = tenure.worker;
         let seat = core.seat().expect("a core with a task has a seat");
         let mut frames = Vec::new();
         core.execute(|address, header, payload| frames.push((address, [header, payload].concat())));
         if let Some((_, _, iteration)) = core.place() {
-            self.audit.note_task(seat, iteration, self.now - time, self.now);
+            self.audit_task(tenure, seat, iteration, time);
             if self.sabotage.is_some_and(|(at, until)| at == iteration && seat.attempt < until) {
                 frames.clear();
             }

@@ -91,6 +91,33 @@ fn a_replaced_worker_that_wakes_at_any_moment_does_no_harm() {
     }
 }
 
+/// It then finishes a task from before the checkpoint that the second recovery starts from.
+#[test]
+fn a_replaced_worker_that_sleeps_through_the_next_local_recovery_does_no_harm() {
+    for seed in 0..6 {
+        let mut world = cluster(seed, 7);
+        let spec = JobSpec { recovery: Some(Recovery::Local(None)), spares: 2, ..spec(NAME) };
+        world.add_job(spec, ring(20, 3000), false);
+        wait_for_event(&mut world, is_saved);
+        let sleeper = member(&world, 1);
+        wait(&mut world, |moment| {
+            matches!(*moment, Moment::Task(w, _) if w == sleeper).then_some(())
+        });
+        let pids = world.pids_on(world.host_of(sleeper));
+        pids.iter().for_each(|&pid| world.pause(pid));
+        assert!(next_recovery(&mut world).0);
+        wait_for_event(&mut world, is_saved);
+        wait_for_event(&mut world, is_saved);
+        world.kill(member(&world, 3));
+        assert!(next_recovery(&mut world).0);
+        world.run_for(seed * seed * MS);
+        pids.iter().for_each(|&pid| world.resume(pid));
+        let counts = conclude(world);
+        assert!(counts.contains_key("a replaced worker runs a task after a later local recovery"));
+        assert!(!counts.keys().any(|path| path.starts_with("a rollback")));
+    }
+}
+
 #[test]
 fn it_is_local_again_once_a_checkpoint_is_saved() {
     let mut world = local_ring(1, None);
