@@ -58,6 +58,30 @@ None gave a wrong bit. Their scenarios are in `crates/sim/tests/sim/`: `regressi
 Bug 8 took about 5,000 seeds a time to show. Nothing in the system would have ended that hang: there is
 no watchdog on a job that makes no progress while all its workers live.
 
+## A check that was wrong
+
+Seeds 3201774 and 3216657 reported that a local recovery had run an iteration from before its checkpoint.
+That would break promise 2, and we suspected the cap's commit in the acknowledgement. It was neither.
+
+| | 3201774 | 3216657 |
+|---|---|---|
+| A worker is paused in the middle of a task | 23.3 s, iteration 32 | 28.8 s, iteration 36 |
+| A local recovery gives its seat away | 26.4 s | 32.9 s |
+| A later checkpoint is saved | 31.7 s, iteration 41 | 35.1 s, iteration 46 |
+| Another worker dies, and that recovery is local too | 31.8 s | 36.8 s |
+| The first wakes, and goes on where it stopped | 32.2 s | 38.0 s |
+
+Nothing can stop that task, and promise 3 allows for it: its inputs were right, and so were the results.
+The check took every task of the attempt that ended after a local recovery for part of that recovery.
+After a rollback, the attempt's number tells such tasks apart; a local recovery keeps the number.
+
+Now a replaced worker answers to the recoveries up to its own replacement, and to later ones again once it is
+given a seat or a guest (`crates/sim/src/audit/replays.rs`). Who was replaced is read from the committed log.
+All other tasks are judged as before, and every task's inputs are still checked. The system did not change,
+and neither did the two seeds' traces. With a planted replay from the checkpoint before the newest, the old
+check and the new gave the same reports on seeds 1,000,000 to 1,000,999: 56 failed, 49 of them by this check.
+A scenario in `local.rs` has a worker sleep through a second recovery, and fails under the old check.
+
 ## Planted bugs
 
 How many seeds it took until twelve had failed, on twelve threads, so with a few more in flight.
