@@ -54,3 +54,23 @@ fn a_fetch_outlives_a_worker_that_leaves_with_parts_of_it() {
     assert!(!has_rolled_back(&world));
     assert_eq!(conclude(world)["a job finishes"], 1);
 }
+
+#[test]
+fn a_fetch_outlives_a_fault_between_its_parts() {
+    let faults: [fn(&mut World); 4] = [
+        kill_a_worker,
+        |world| world.power_cycle(leader_host(world), SECOND),
+        |world| world.isolate(&[leader_host(world)], 5 * SECOND),
+        |world| world.isolate(&world.machine_hosts()[..1], 5 * SECOND),
+    ];
+    for (fault, parts) in faults.into_iter().flat_map(|fault| [(fault, 0), (fault, 17)]) {
+        let (mut world, driver) = stalled_fetch();
+        world.run_for(SECOND);
+        world.resume(driver);
+        for _ in 0..parts {
+            wait(&mut world, |moment| matches!(moment, Moment::Control(MIB..)).then_some(()));
+        }
+        fault(&mut world);
+        assert_eq!(conclude(world)["a job finishes"], 1);
+    }
+}
