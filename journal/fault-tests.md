@@ -61,6 +61,27 @@ with 100 faults, and seed 7 of two with 60 faults and 12 MiB partitions: 20 runs
 | 357 jobs, 101 drivers that died | 10,025 answers; 5,123 checkpoints; 6,312 patches |
 | 20,706 answers to keyed requests | 17,291 accepted, 1,972 refused, 1,443 unknown |
 
+## A soak whose coverage was luck
+
+The soak of local recovery must see a task run after one. It saw none in 2 of 13 runs after workers began to
+share connections, against 0 of 10 without sharing, and no promise was broken. So we suspected the mesh, wrongly.
+Real processes on a busy host, seed 1, with sharing switched on and off:
+
+| | Shared | Not shared |
+|---|---|---|
+| Local recoveries in six runs, and in six more side by side | 56, 38 | 51, 48 |
+| Of those, cut short by a rollback | 5, 5 | 7, 3 |
+| Local, of 60 lone kills of the long job's workers, with no moves asked for | 54 | 56 |
+
+In the side-by-side runs, a second fault came just before each recovery that was cut short, a move by the balancer just before each lone kill that rolled back,
+and the cap on lost work held no job. The luck is in who is hit. Ocean kernels have no witness, the long job is moved
+every 0.4 s and so nearly always rolls back, and a short job may have no task left. Of 51 local recoveries of
+witnessed jobs, 7 showed no task: two came at the job's last iteration, and five were followed by a rollback within a second.
+
+The random faults are as they were, and must still cause a local recovery. After them the moves end, and workers
+of the long job are killed singly until three have been recovered from locally, through to the next
+checkpoint. That must take at most twelve kills.
+
 ## Can the tests fail?
 
 Four bugs were planted by hand, once each.

@@ -76,6 +76,7 @@ struct Recorder {
     log: Log,
     clients: AtomicU32,
     is_held: AtomicBool,
+    makes_moves: AtomicBool,
     /// Set once no more work is to be made.
     deadline: Arc<OnceLock<Instant>>,
 }
@@ -101,6 +102,7 @@ impl Recording {
             log,
             clients: 0.into(),
             is_held: false.into(),
+            makes_moves: true.into(),
             deadline,
         });
         let mut recording = Self { recorder, long_job: long_job.clone(), threads: Vec::new() };
@@ -145,6 +147,11 @@ impl Recording {
     /// Has the drivers stop between iterations, or go on.
     pub fn hold(&self, is_held: bool) {
         self.recorder.is_held.store(is_held, Ordering::SeqCst);
+    }
+
+    /// Asks for no more of the long job's partitions to be moved.
+    pub fn end_moves(&self) {
+        self.recorder.makes_moves.store(false, Ordering::SeqCst);
     }
 
     /// Makes no more work, and waits for what there is to end.

@@ -26,7 +26,8 @@ pub(super) struct Move {
 }
 
 pub(super) fn make_moves(recorder: &Recorder, job: &str) -> Vec<Move> {
-    let numbers = (0..).take_while(|_| !recorder.is_stopping());
+    let goes_on = |_: &u32| recorder.makes_moves.load(Ordering::SeqCst) && !recorder.is_stopping();
+    let numbers = (0..).take_while(goes_on);
     let make = |number: u32| {
         sleep(2 * REST);
         let (label, count) = (format!("move {number} of {job}"), 1 + number % 5);

@@ -18,6 +18,9 @@ use crate::audit::Audit;
 /// Only these ever lose data: two of three copies, and a minority of controllers.
 const FORGETFUL: [&str; 3] = ["m0", "m3", "c1"];
 const AT_ONCE: u64 = 3;
+/// This many directed kills must end in a local recovery, of at most this many.
+const DIRECTED: usize = 3;
+const DIRECTED_MAX: usize = 12;
 
 pub fn three_controllers() {
     soak(3);
@@ -121,7 +124,27 @@ pub fn local_recovery() {
     audit.await_whole();
     audit.await_checkpoint();
     eprintln!("seed {seed}");
+    let directed = recover_long_job_locally(&audit);
     let counts = audit.conclude().counts;
-    assert!(counts.contains_key("local recoveries"));
+    assert!(counts["local recoveries"] > directed, "no random fault led to a local recovery");
     assert!(counts.contains_key("first tasks after a local recovery"));
+}
+
+/// Random faults may never do this where a witness sees it: ocean jobs have none, and the long
+/// job is moved so often that it mostly rolls back. Returns how many local recoveries began.
+fn recover_long_job_locally(audit: &Audit) -> u64 {
+    audit.recording.end_moves();
+    audit.await_checkpoint();
+    let earlier = audit.long().local_recoveries;
+    let is_local = |which: &usize| {
+        let before = audit.long();
+        audit.lose_member(*which);
+        audit.await_whole();
+        audit.await_checkpoint();
+        audit.long().attempt == before.attempt
+    };
+    // The balancer still moves partitions now and then, after which a rollback is right.
+    let local = (0..DIRECTED_MAX).filter(is_local).take(DIRECTED).count();
+    assert_eq!(local, DIRECTED, "lone kills keep ending in rollbacks: {:?}", audit.events());
+    (audit.long().local_recoveries - earlier).into()
 }
