@@ -32,3 +32,12 @@ checkpoints held their job back. With the hold taken out, 76 of those seeds fail
 On real processes (a busy host, three workers, 16 MiB partitions, one run each), counting iterations at their median pace: with a cap of 5 s
 and a worker killed every 7 s, at most 3.3 s were unsaved, and the job was never held. With a node paused for 2.4 s three times, it was 4.4 s, and one hold.
 With a cap of 0.2 s, which is less than a checkpoint takes, it was 0.12 s: every checkpoint held the job, and it finished, twelve times slower.
+
+**Checkpoints in pairs.** An audit's job with a cap of 2 s, whose saves took 2.5 s, saved about 40 iterations and
+then 3, by turns. One began just after each hold, and the one that mattered had to wait for it. So a cap's worth of progress
+took two saves, where the cap and one save would do. That is better only if a save takes longer than the cap. So after three such
+saves in a row, the next waits for the hold, or for a cap's time if the job idles. One slow save changes nothing, and a rollback ends the wait.
+In the controller's tests (emulated, a cap of 4 s and saves of 8 s) a checkpoint gained 774 or 854 iterations before, and 1,567 after.
+
+**Left alone.** A rollback during a checkpoint leaves the next one due, so that begins almost at the restored position. Putting it off
+would starve a job that fails more often than the delay, and we know of no delay that suits all jobs.

@@ -76,6 +76,8 @@ pub struct Schedule {
     /// How many checkpoints in a row have failed, and when the next may begin.
     misses: u32,
     retry_at_ms: u64,
+    /// Until then the job uses up its cap, since a checkpoint would only hold it back.
+    rest_until_ms: u64,
     rollbacks: u32,
     now_ms: u64,
     meter: CostMeter,
@@ -95,6 +97,7 @@ impl Schedule {
             recent: [None; 3],
             misses: 0,
             retry_at_ms: 0,
+            rest_until_ms: 0,
             rollbacks: 0,
             now_ms,
             meter: CostMeter::default(),
@@ -110,13 +113,13 @@ impl Schedule {
     /// Whether a checkpoint should begin.
     pub fn is_due(&self, now_ms: u64) -> bool {
         self.pending_began_ms.is_none()
-            && now_ms >= self.retry_at_ms
+            && now_ms >= self.retry_at_ms.max(self.rest_until_ms)
             && i128::from(now_ms) - self.saved_began_ms >= i128::from(self.interval_ms())
     }
 
     /// Notes that a checkpoint begins, and returns its pace in milliseconds.
     pub fn begin(&mut self, now_ms: u64) -> u32 {
-        self.pending_began_ms = Some(now_ms);
+        (self.pending_began_ms, self.rest_until_ms) = (Some(now_ms), 0);
         self.pace_ms()
     }
 
@@ -135,6 +138,11 @@ impl Schedule {
         self.recent.rotate_right(1);
         self.recent[0] = Some((duration_ms, self.load.state_bytes));
         self.meter.sample(duration_ms);
+        // One that began now would save next to nothing, and keep the one that matters waiting.
+        let cap_ms = self.work_lost_max_ms;
+        if self.is_capped && self.recent.iter().all(|it| it.is_some_and(|(ms, _)| ms > cap_ms)) {
+            self.rest_until_ms = now_ms + cap_ms;
+        }
     }
 
     /// Notes that a checkpoint was abandoned, or could not begin. Each retry waits longer.
@@ -149,7 +157,7 @@ impl Schedule {
     /// Notes a rollback, which ends any pending checkpoint. The next is not put off, so that a job
     /// which fails more often than its interval still gains ground.
     pub fn on_rollback(&mut self, now_ms: u64) {
-        (self.now_ms, self.pending_began_ms) = (now_ms, None);
+        (self.now_ms, self.pending_began_ms, self.rest_until_ms) = (now_ms, None, 0);
         self.rollbacks += 1;
         self.meter.restart();
     }

@@ -82,6 +82,19 @@ fn the_interval_follows_the_measured_cost_and_the_failures() {
 }
 
 #[test]
+fn three_saves_longer_than_the_cap_earn_a_rest_which_a_rollback_ends() {
+    let mut schedule = Schedule::new(&spec(None, 2_000), 0, 0);
+    for began_ms in [1_000, 4_000, 7_000] {
+        assert!(schedule.is_due(began_ms));
+        schedule.begin(began_ms);
+        schedule.on_saved(began_ms + 3_000);
+    }
+    assert!(!schedule.is_due(11_999) && schedule.is_due(12_000));
+    schedule.on_rollback(10_500);
+    assert!(schedule.is_due(10_500));
+}
+
+#[test]
 fn a_fixed_interval_is_kept() {
     let mut schedule = Schedule::new(&spec(Some(100_000), 60_000), 0, 0);
     assert_eq!(run(&mut schedule, load(8, 320 << 20), 1_000, false).1, 35);

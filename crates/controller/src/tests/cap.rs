@@ -108,3 +108,21 @@ fn neither_health_nor_an_idle_driver_nor_a_rollback_causes_a_hold() {
     driver.finish(&mut world);
     assert!(!driver.has_heard("held back"));
 }
+
+#[test]
+fn when_saving_always_takes_longer_than_the_cap_each_checkpoint_saves_a_full_stretch() {
+    let (mut world, _driver) = stalled(None);
+    let save_slowly = |_| {
+        while world.machines[1].unsynced.as_ref().is_some_and(Vec::is_empty) {
+            assert!(most_unsaved(&mut world, TICK_MS) <= CAP_ITERATIONS);
+        }
+        assert!(most_unsaved(&mut world, 2 * CAP_MS) <= CAP_ITERATIONS);
+        sync(&mut world);
+        world.machines[1].unsynced = Some(Vec::new());
+        world.run(TICK_MS);
+        world.job("job").checkpoint.unwrap().0
+    };
+    let saved: Vec<_> = (0..9).map(save_slowly).collect();
+    let is_full = |pair: &[u64]| pair[1] - pair[0] > CAP_ITERATIONS * 3 / 4;
+    assert!(saved[2..].windows(2).all(is_full), "{saved:?}");
+}
