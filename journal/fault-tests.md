@@ -80,7 +80,8 @@ witnessed jobs, 7 showed no task: two came at the job's last iteration, and five
 
 The random faults are as they were, and must still cause a local recovery. After them the moves end, and workers
 of the long job are killed singly until three have been recovered from locally, through to the next
-checkpoint. That must take at most twelve kills.
+checkpoint. That must take at most twelve kills, and most that begin must end. Our first version failed with seed 3, whose
+driver edits its graph all the time. So from the seventh kill on, the driver is held until all is saved.
 
 ## Can the tests fail?
 

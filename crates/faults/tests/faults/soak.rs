@@ -137,14 +137,22 @@ fn recover_long_job_locally(audit: &Audit) -> u64 {
     audit.await_checkpoint();
     let earlier = audit.long().local_recoveries;
     let is_local = |which: &usize| {
+        // A rollback is right after the balancer or the driver has changed partitions, which some
+        // seeds' drivers do all the time. So the later kills come when all has been saved.
+        if *which >= DIRECTED_MAX / 2 {
+            audit.recording.hold(true);
+            audit.await_long("is all saved", |job| job.checkpoint == Some(job.iteration));
+        }
         let before = audit.long();
         audit.lose_member(*which);
+        audit.recording.hold(false);
         audit.await_whole();
         audit.await_checkpoint();
         audit.long().attempt == before.attempt
     };
-    // The balancer still moves partitions now and then, after which a rollback is right.
-    let local = (0..DIRECTED_MAX).filter(is_local).take(DIRECTED).count();
-    assert_eq!(local, DIRECTED, "lone kills keep ending in rollbacks: {:?}", audit.events());
-    (audit.long().local_recoveries - earlier).into()
+    let ended = (0..DIRECTED_MAX).filter(is_local).take(DIRECTED).count();
+    let begun = (audit.long().local_recoveries - earlier) as usize;
+    assert_eq!(ended, DIRECTED, "lone kills keep ending in rollbacks: {:?}", audit.events());
+    assert!(begun < 2 * ended, "half were cut short, with no other fault: {:?}", audit.events());
+    begun as u64
 }
