@@ -107,5 +107,9 @@ over several workers) and 3,291 ended; 331 overflowed, 265 met a new leader, and
 On real processes, all 33 fault scenarios pass with the option. Their jobs are patched all the time, so
 most losses there roll back: of 27 recoveries in a run of the soak made for it, 9 were local.
 
+**The heir is waited for.** At first a node had 700 ms to restart its worker, as for a rollback. On two busy cores
+a test then rolled back for want of an heir. With no spare or idle worker, the leader now waits up to 3 s while that
+node is connected: a rollback can cost a minute. `with_no_spare_it_waits_*` fails without that.
+
 **Not built:** replaying through moves, which needs moved partitions in the log; logs on disk; an early
 checkpoint when a log fills.

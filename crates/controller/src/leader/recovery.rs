@@ -79,8 +79,9 @@ impl Conductor {
             if !lost.contains_key(&id) {
                 return quiet || self.view.seats.absent.contains_key(&id);
             }
-            let restarts = !quiet && roster.node_conn(&worker.name.machine).is_some();
-            waited < RESTART_MS && restarts && roster.usable(&worker.name).is_none()
+            roster.node_conn(&worker.name.machine).is_some()
+                && roster.usable(&worker.name).is_none()
+                && ((waited < RESTART_MS && !quiet) || lacks_heirs(scene, lost.len()))
         };
         scene.job.crew.staying().any(in_doubt)
     }
@@ -205,4 +206,14 @@ impl Conductor {
         }
         Some(Rollback { lost: gone, recruits, reason })
     }
+}
+
+/// Whether a local recovery depends on restarted workers. Those are worth a longer wait, since
+/// otherwise every partition rolls back.
+fn lacks_heirs(scene: &Scene, lost: usize) -> bool {
+    let (job, roster) = (scene.job, &*scene.roster);
+    let spares = job.crew.spares().filter_map(|name| roster.usable(name));
+    job.run.past.is_some()
+        && job.run.replaying.is_none()
+        && spares.chain(roster.idle(scene.state)).take(lost).count() < lost
 }

@@ -119,6 +119,32 @@ fn a_replaced_worker_that_sleeps_through_the_next_local_recovery_does_no_harm() 
 }
 
 #[test]
+fn with_no_spare_it_waits_for_a_slow_machine_to_restart_the_worker() {
+    for slow in [Role::Worker, Role::Node] {
+        let mut world = cluster(0, 5);
+        let recovery = Some(Recovery::Local(None));
+        world.add_job(JobSpec { recovery, ..spec(NAME) }, ring(20, 3000), false);
+        wait_for_event(&mut world, is_saved);
+        let victim = member(&world, 1);
+        let host = world.host_of(victim);
+        let laggard = |world: &World| {
+            let mut pids = world.pids(slow).into_iter();
+            pids.find(|&pid| pid != victim && world.host_of(pid) == host)
+        };
+        world.kill(victim);
+        while laggard(&world).is_none() {
+            world.step();
+        }
+        let laggard = laggard(&world).unwrap();
+        world.pause(laggard);
+        world.after(1500 * MS, move |world| world.resume(laggard));
+        let (local, reason) = next_recovery(&mut world);
+        assert!(local, "{slow:?}: {reason}");
+        conclude(world);
+    }
+}
+
+#[test]
 fn it_is_local_again_once_a_checkpoint_is_saved() {
     let mut world = local_ring(1, None);
     world.kill(member(&world, 0));
