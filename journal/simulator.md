@@ -85,6 +85,7 @@ A scenario in `local.rs` has a worker sleep through a second recovery, and fails
 ## Planted bugs
 
 How many seeds it took until twelve had failed, on twelve threads, so with a few more in flight.
+The last two rows are from a later commit, on 32.
 
 | Bug | Seeds | Failed | Reported as |
 |---|---|---|---|
@@ -93,6 +94,8 @@ How many seeds it took until twelve had failed, on twelve threads, so with a few
 | No sync | 25 | 23 | A pack was synced on none |
 | Resume from the older checkpoint | 27 | 22 | Resumed from iteration 2, but had saved 4 |
 | Announce a replayed iteration | 36 | 20 | Announced iteration 1 after 2 |
+| Replay locally from the older checkpoint | 299 | 15 | Ran iteration 5, but 8 was saved |
+| Never hold back for the cap | 113 | 14 | Passed its cap of 3,463 ms, with 7,092 |
 
 ## Sweeps
 
@@ -110,11 +113,13 @@ second. Stretches that were interrupted are not counted; those showed bugs 5 and
 | 12,500, at d53629a | 500,000; from the 10,001st, local recovery at 1,700,000 | 0 | |
 | 12,000, and 6,000 with local recovery, at 91ef2bd | 600,000; 1,710,000 | 0 | |
 | 22,000, and 18,000 with local recovery, at 89ce575 | 620,000; 1,720,000 to 1,725,999, and 1,730,000 | 1 | Mended |
+| 20,000, and 20,000 with local recovery, at 29f6154 | 2,200,000; 3,200,000 | 2 | [The check's own](#a-check-that-was-wrong) |
+| 20,000, and 20,000 with local recovery, at d0159d1 with the check of 9cb7c9b | 2,300,000; 3,300,000 | 0 | |
 
-The last is seed 631583. A job whose every copy was destroyed named only an absent machine that
+The one at 89ce575 is seed 631583. A job whose every copy was destroyed named only an absent machine that
 never had the pack. The manifest lists a shard's intended holders, and never strikes off one that a
 repair stood in for. Striking it off at the acknowledgement would mend this, but would hide a holder
 whose copy came late. So the present holders are named too, unless the leader saw an absent one with the pack.
 Its scenario in `regressions.rs` destroys a holder-to-be just as a checkpoint is ordered.
 
-The last 70,500 seeds found only that, after about one bug in 10,000 before. Expect more.
+The last 150,500 seeds found only that bug in the system, after about one in 10,000 before. Expect more.
