@@ -78,7 +78,11 @@ fn periodic_exports_outlive_the_leader_and_the_whole_cluster() {
     let before = lab.events("sea", "exported").len();
     eventually("more exports", || lab.events("sea", "exported").len() > before + 2);
     assert_eq!(lab.events("sea", "export_failed").len(), 0);
-    lab.pids_where(|_| true).into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    // Linux kills a worker with its node, so it may be gone before a signal of ours reaches it.
+    let (workers, others) = (lab.pids("worker"), lab.pids_where(|p| p["role"] != "worker"));
+    assert!(workers.iter().all(|&pid| is_alive(pid)));
+    others.into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    eventually("the workers are dead", || !workers.iter().any(|&pid| is_alive(pid)));
     drop((driver, cluster));
 
     let cluster = cluster_of(5, 1);
