@@ -58,9 +58,34 @@ None gave a wrong bit. Their scenarios are in `crates/sim/tests/sim/`: `regressi
 Bug 8 took about 5,000 seeds a time to show. Nothing in the system would have ended that hang: there is
 no watchdog on a job that makes no progress while all its workers live.
 
+## A check that was wrong
+
+Seeds 3201774 and 3216657 reported that a local recovery had run an iteration from before its checkpoint.
+That would break promise 2, and we suspected the cap's commit in the acknowledgement. It was neither.
+
+| | 3201774 | 3216657 |
+|---|---|---|
+| A worker is paused in the middle of a task | 23.3 s, iteration 32 | 28.8 s, iteration 36 |
+| A local recovery gives its seat away | 26.4 s | 32.9 s |
+| A later checkpoint is saved | 31.7 s, iteration 41 | 35.1 s, iteration 46 |
+| Another worker dies, and that recovery is local too | 31.8 s | 36.8 s |
+| The first wakes, and goes on where it stopped | 32.2 s | 38.0 s |
+
+Nothing can stop that task, and promise 3 allows for it: its inputs were right, and so were the results.
+The check took every task of the attempt that ended after a local recovery for part of that recovery.
+After a rollback, the attempt's number tells such tasks apart; a local recovery keeps the number.
+
+Now a replaced worker answers to the recoveries up to its own replacement, and to later ones again once it is
+given a seat or a guest (`crates/sim/src/audit/replays.rs`). Who was replaced is read from the committed log.
+All other tasks are judged as before, and every task's inputs are still checked. The system did not change,
+and neither did the two seeds' traces. With a planted replay from the checkpoint before the newest, the old
+check and the new gave the same reports on seeds 1,000,000 to 1,000,999: 56 failed, 49 of them by this check.
+A scenario in `local.rs` has a worker sleep through a second recovery, and fails under the old check.
+
 ## Planted bugs
 
 How many seeds it took until twelve had failed, on twelve threads, so with a few more in flight.
+The last two rows are from a later commit, on 32.
 
 | Bug | Seeds | Failed | Reported as |
 |---|---|---|---|
@@ -69,6 +94,8 @@ How many seeds it took until twelve had failed, on twelve threads, so with a few
 | No sync | 25 | 23 | A pack was synced on none |
 | Resume from the older checkpoint | 27 | 22 | Resumed from iteration 2, but had saved 4 |
 | Announce a replayed iteration | 36 | 20 | Announced iteration 1 after 2 |
+| Replay locally from the older checkpoint | 299 | 15 | Ran iteration 5, but 8 was saved |
+| Never hold back for the cap | 113 | 14 | Passed its cap of 3,463 ms, with 7,092 |
 
 ## Sweeps
 
@@ -86,11 +113,13 @@ second. Stretches that were interrupted are not counted; those showed bugs 5 and
 | 12,500, at d53629a | 500,000; from the 10,001st, local recovery at 1,700,000 | 0 | |
 | 12,000, and 6,000 with local recovery, at 91ef2bd | 600,000; 1,710,000 | 0 | |
 | 22,000, and 18,000 with local recovery, at 89ce575 | 620,000; 1,720,000 to 1,725,999, and 1,730,000 | 1 | Mended |
+| 20,000, and 20,000 with local recovery, at 29f6154 | 2,200,000; 3,200,000 | 2 | [The check's own](#a-check-that-was-wrong) |
+| 20,000, and 20,000 with local recovery, at d0159d1 with the check of 9cb7c9b | 2,300,000; 3,300,000 | 0 | |
 
-The last is seed 631583. A job whose every copy was destroyed named only an absent machine that
+The one at 89ce575 is seed 631583. A job whose every copy was destroyed named only an absent machine that
 never had the pack. The manifest lists a shard's intended holders, and never strikes off one that a
 repair stood in for. Striking it off at the acknowledgement would mend this, but would hide a holder
 whose copy came late. So the present holders are named too, unless the leader saw an absent one with the pack.
 Its scenario in `regressions.rs` destroys a holder-to-be just as a checkpoint is ordered.
 
-The last 70,500 seeds found only that, after about one bug in 10,000 before. Expect more.
+The last 150,500 seeds found only that bug in the system, after about one in 10,000 before. Expect more.

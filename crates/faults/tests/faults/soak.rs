@@ -18,6 +18,9 @@ use crate::audit::Audit;
 /// Only these ever lose data: two of three copies, and a minority of controllers.
 const FORGETFUL: [&str; 3] = ["m0", "m3", "c1"];
 const AT_ONCE: u64 = 3;
+/// This many directed kills must end in a local recovery, of at most this many.
+const DIRECTED: usize = 3;
+const DIRECTED_MAX: usize = 12;
 
 pub fn three_controllers() {
     soak(3);
@@ -121,7 +124,35 @@ pub fn local_recovery() {
     audit.await_whole();
     audit.await_checkpoint();
     eprintln!("seed {seed}");
+    let directed = recover_long_job_locally(&audit);
     let counts = audit.conclude().counts;
-    assert!(counts.contains_key("local recoveries"));
+    assert!(counts["local recoveries"] > directed, "no random fault led to a local recovery");
     assert!(counts.contains_key("first tasks after a local recovery"));
+}
+
+/// Random faults may never do this where a witness sees it: ocean jobs have none, and the long
+/// job is moved so often that it mostly rolls back. Returns how many local recoveries began.
+fn recover_long_job_locally(audit: &Audit) -> u64 {
+    audit.recording.end_moves();
+    audit.await_checkpoint();
+    let earlier = audit.long().local_recoveries;
+    let is_local = |which: &usize| {
+        // A rollback is right after the balancer or the driver has changed partitions, which some
+        // seeds' drivers do all the time. So the later kills come when all has been saved.
+        if *which >= DIRECTED_MAX / 2 {
+            audit.recording.hold(true);
+            audit.await_long("is all saved", |job| job.checkpoint == Some(job.iteration));
+        }
+        let before = audit.long();
+        audit.lose_member(*which);
+        audit.recording.hold(false);
+        audit.await_whole();
+        audit.await_checkpoint();
+        audit.long().attempt == before.attempt
+    };
+    let ended = (0..DIRECTED_MAX).filter(is_local).take(DIRECTED).count();
+    let begun = (audit.long().local_recoveries - earlier) as usize;
+    assert_eq!(ended, DIRECTED, "lone kills keep ending in rollbacks: {:?}", audit.events());
+    assert!(begun < 2 * ended, "half were cut short, with no other fault: {:?}", audit.events());
+    begun as u64
 }
