@@ -2,6 +2,7 @@
 //!
 //! A packet costs CPU at both ends, but a late halo idles a core. So a link is held back only while
 //! a running task is about to add to it, and only for a part of the time that its halos can spare.
+//! Every rule for when halos leave is here.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -15,6 +16,16 @@ const PATIENCE_MIN: Duration = Duration::from_micros(50);
 const PATIENCE_MAX: Duration = Duration::from_millis(2);
 /// A lone core holds halos for this host behind tasks up to this long (`journal/small-tasks.md`).
 const BATCHED_TASK_MAX: Duration = Duration::from_millis(4);
+/// After a task this brief, one of many cores sends its halos at once. It then holds no other task
+/// up while it sends, and halos that come meanwhile share the next packet (`journal/small-tasks.md`).
+const BRIEF_TASK_MAX: Duration = Duration::from_micros(50);
+/// With fewer, too few halos come meanwhile.
+const MANY_CORES: usize = 6;
+
+/// Whether a task's halos leave as it ends, without waiting even for the [`Coalescer`]'s lock.
+pub fn sends_at_once(cores: usize, task: Duration) -> bool {
+    cores >= MANY_CORES && task < BRIEF_TASK_MAX
+}
 
 /// How long halos may wait, out of their partition's slack. The rest is for the network.
 pub fn patience(slack: Duration, is_tight: bool) -> Duration {
@@ -69,15 +80,20 @@ impl Coalescer {
         Self { running: vec![Running::default(); cores], held: Vec::new() }
     }
 
+    /// A core has begun a task that should take `forecast`, and then send to `to`.
     pub fn on_started(
         &mut self,
         core: usize,
+        now: Instant,
         tick: Tick,
-        ends: Option<Instant>,
+        forecast: Option<Duration>,
         to: impl Iterator<Item = SocketAddr>,
     ) {
+        if forecast.is_some_and(|length| sends_at_once(self.running.len(), length)) {
+            return;
+        }
         let task = &mut self.running[core];
-        (task.tick, task.ends) = (tick, ends);
+        (task.tick, task.ends) = (tick, forecast.map(|length| now + length));
         task.to.extend(to);
     }
 
@@ -129,8 +145,8 @@ mod tests {
     /// for `other` that should take `other_us` more.
     fn leaves_at_once(other: u16, other_us: Option<u64>) -> bool {
         let (mut coalescer, now) = (Coalescer::new(2), Instant::now());
-        let ends = other_us.map(|us| now + Duration::from_micros(us));
-        coalescer.on_started(1, Tick::default(), ends, once(peer(other)));
+        let forecast = other_us.map(Duration::from_micros);
+        coalescer.on_started(1, now, Tick::default(), forecast, once(peer(other)));
         coalescer.on_ended(0, now, Duration::from_millis(1), once(peer(1)));
         let at_once = coalescer.release(now).eq([peer(1)]);
         coalescer.on_ended(1, now, Duration::ZERO, std::iter::empty());
@@ -147,17 +163,23 @@ mod tests {
     }
 
     #[test]
+    fn many_cores_do_not_wait_for_a_brief_task() {
+        for (cores, task_us, leaves) in [(8, 20, true), (8, 100, false), (2, 20, false)] {
+            let (mut coalescer, now) = (Coalescer::new(cores), Instant::now());
+            let forecast = Some(Duration::from_micros(task_us));
+            coalescer.on_started(1, now, Tick::default(), forecast, once(peer(1)));
+            coalescer.on_ended(0, now, Duration::from_millis(1), once(peer(1)));
+            assert_eq!(coalescer.release(now).eq([peer(1)]), leaves);
+        }
+    }
+
+    #[test]
     fn a_lone_core_batches_a_step_for_peers_on_its_own_host() {
         let leaves = |address: SocketAddr, step, next_sends: bool, next_ms| {
             let (mut coalescer, now) = (Coalescer::new(1), Instant::now());
             coalescer.on_ended(0, now, Duration::ZERO, once(address));
-            let (tick, ends) = (Tick { step, ..Tick::default() }, Duration::from_millis(next_ms));
-            coalescer.on_started(
-                0,
-                tick,
-                Some(now + ends),
-                next_sends.then(|| peer(2)).into_iter(),
-            );
+            let (tick, next) = (Tick { step, ..Tick::default() }, Duration::from_millis(next_ms));
+            coalescer.on_started(0, now, tick, Some(next), next_sends.then(|| peer(2)).into_iter());
             let at_once = coalescer.release(now).count();
             coalescer.on_ended(0, now, Duration::ZERO, std::iter::empty());
             assert_eq!(at_once + coalescer.release(now).count(), 1, "an idle core holds nothing");

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use stencil_net::Link;
 
 use super::TaskObserver;
-use super::coalesce::{self, Coalescer};
+use super::coalesce;
 use super::links::Unflushed;
 use super::mail::Mail;
 use super::shared::{Shared, State};
@@ -19,19 +19,12 @@ use crate::Core;
 /// Between short tasks, a busy core looks at the network no more often than this.
 const POLL_INTERVAL: Duration = Duration::from_micros(10);
 
-/// After a task this brief, one of many cores sends its halos at once. It then holds no other task
-/// up while it sends, and halos that come meanwhile share the next packet (`journal/small-tasks.md`).
-const BRIEF_TASK_MAX: Duration = Duration::from_micros(50);
-/// With fewer, too few halos come meanwhile.
-const MANY_CORES: u32 = 6;
-
 /// A core with more than this queued on a link waits, so a moving partition is never held twice.
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
 
 struct Thread<'a> {
     shared: &'a Arc<Shared>,
     index: usize,
-    cores: u32,
     observer: &'a dyn TaskObserver,
     core: Core,
     /// The links that this thread has used under `wiring`; `None` if the seat was gone by then.
@@ -54,7 +47,6 @@ pub fn run(
     let mut thread = Thread {
         shared,
         index,
-        cores,
         observer,
         core: Core::default(),
         links: FxHashMap::default(),
@@ -68,7 +60,7 @@ pub fn run(
     loop {
         thread.take_task(state);
         let (ended, elapsed) = thread.execute();
-        if thread.is_brief(elapsed) {
+        if coalesce::sends_at_once(cores as usize, elapsed) {
             thread.flush_halos();
         }
         let slack = thread.core.slack(elapsed);
@@ -91,7 +83,8 @@ impl<'a> Thread<'a> {
             self.shared.dispatch(&mut state, &mut self.unflushed);
             let now = Instant::now();
             if started {
-                self.announce(&mut state.coalescer, now);
+                let (core, to) = (&self.core, self.core.destinations());
+                state.coalescer.on_started(self.index, now, core.tick(), core.forecast(), to);
             }
             state.release_halos(now, &mut self.unflushed);
             if started {
@@ -115,19 +108,6 @@ impl<'a> Thread<'a> {
                 (state.listening, is_awake) = (false, true);
             }
         }
-    }
-
-    /// Says to whom the task will send, unless that will not wait for company.
-    fn announce(&self, coalescer: &mut Coalescer, now: Instant) {
-        let forecast = self.core.forecast();
-        if !forecast.is_some_and(|duration| self.is_brief(duration)) {
-            let ends = forecast.map(|duration| now + duration);
-            coalescer.on_started(self.index, self.core.tick(), ends, self.core.destinations());
-        }
-    }
-
-    fn is_brief(&self, task: Duration) -> bool {
-        self.cores >= MANY_CORES && task < BRIEF_TASK_MAX
     }
 
     fn flush_halos(&mut self) {
