@@ -123,14 +123,7 @@ impl Circuits {
     fn on_opened(&mut self, token: Token, peer: MeshId) -> Option<Token> {
         let is_dialer = self.all.get(&token)?.opening.is_dialer;
         self.attach(token);
-        if peer >= self.board.id
-            || ({
-                static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                    std::env::var("TRIAL").is_ok_and(|v| v.contains("apart"))
-                });
-                *ON
-            })
-        {
+        if peer >= self.board.id {
             return None;
         }
         self.single.insert((peer, is_dialer), token);

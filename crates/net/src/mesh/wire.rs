@@ -30,7 +30,6 @@ pub(super) struct Wire {
     writing: Mutex<Buffer>,
     /// There is more to write, and the next event is to see to it.
     stalled: AtomicBool,
-    turn: Mutex<()>,
 }
 
 /// The polling thread's buffers, which serve every wire.
@@ -54,15 +53,7 @@ impl Wire {
     ) -> io::Result<Arc<Self>> {
         registry.register(&mut socket, token, INTEREST)?;
         let (session, writing, stalled) = (Mutex::new(session), Mutex::default(), false.into());
-        Ok(Arc::new(Self {
-            socket,
-            token,
-            registry,
-            session,
-            writing,
-            stalled,
-            turn: Mutex::new(()),
-        }))
+        Ok(Arc::new(Self { socket, token, registry, session, writing, stalled }))
     }
 
     /// Makes the socket fail once the peer has taken nothing for this long.
@@ -71,11 +62,11 @@ impl Wire {
     }
 
     pub fn peer_role(&self) -> Role {
-        spin(&self.session).peer_role()
+        self.session.lock().peer_role()
     }
 
     pub fn said_goodbye(&self) -> bool {
-        spin(&self.session).streams.said_goodbye
+        self.session.lock().streams.said_goodbye
     }
 
     /// Reads once, and replaces `scratch.plaintext` with what that completes.
@@ -84,12 +75,8 @@ impl Wire {
     /// It says nothing of the stream's end, so after a `hangup` event it is not trusted.
     pub fn read(&self, hangup: bool, scratch: &mut Scratch) -> Result<Reading, Error> {
         scratch.plaintext.clear();
-        let len = attempt(|| {
-            let _turn = self.turn();
-            (&self.socket).read(&mut scratch.records)
-        })?
-        .unwrap_or(0);
-        let mut session = spin(&self.session);
+        let len = attempt(|| (&self.socket).read(&mut scratch.records))?.unwrap_or(0);
+        let mut session = self.session.lock();
         if session.streams.heard_goodbye && len > 0 {
             return Err(Error::Garbage("data after a goodbye".into()));
         }
@@ -102,7 +89,7 @@ impl Wire {
     /// Encrypts `say` for the next write. Returns false before the handshake or after a goodbye.
     pub fn say(&self, say: Say<'_>) -> Result<bool, Error> {
         // `read` leaves no whole record behind, so there is no plaintext to lose.
-        spin(&self.session).process(say, &mut Vec::new())
+        self.session.lock().process(say, &mut Vec::new())
     }
 
     /// Writes what has been encrypted. Unless the socket takes it all, this stalls the wire and
@@ -111,16 +98,13 @@ impl Wire {
         let mut writing = self.writing.lock();
         loop {
             if writing.is_empty() {
-                let outgoing = &mut spin(&self.session).streams.outgoing;
+                let outgoing = &mut self.session.lock().streams.outgoing;
                 if outgoing.is_empty() {
                     return Ok(true);
                 }
                 std::mem::swap(&mut *writing, outgoing);
             }
-            match attempt(|| {
-                let _turn = self.turn();
-                (&self.socket).write(writing.filled())
-            })? {
+            match attempt(|| (&self.socket).write(writing.filled()))? {
                 Some(len) => writing.consume(len),
                 None => return self.stall().map(|()| false),
             }
@@ -145,34 +129,6 @@ impl Wire {
         let socket = &mut SourceFd(&self.socket.as_raw_fd());
         Ok(self.registry.reregister(socket, self.token, INTEREST)?)
     }
-}
-
-impl Wire {
-    fn turn(&self) -> Option<parking_lot::MutexGuard<'_, ()>> {
-        ({
-            static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                std::env::var("TRIAL").is_ok_and(|v| v.contains("turns"))
-            });
-            *ON
-        })
-        .then(|| spin(&self.turn))
-    }
-}
-fn spin<T>(mutex: &Mutex<T>) -> parking_lot::MutexGuard<'_, T> {
-    let on = {
-        static ON: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("TRIAL").is_ok_and(|v| v.contains("spin")));
-        *ON
-    };
-    if on {
-        for _ in 0..4000 {
-            if let Some(guard) = mutex.try_lock() {
-                return guard;
-            }
-            std::hint::spin_loop();
-        }
-    }
-    mutex.lock()
 }
 
 /// What a read found, beside plaintext.

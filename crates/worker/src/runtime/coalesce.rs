@@ -24,13 +24,7 @@ const MANY_CORES: usize = 6;
 
 /// Whether a task's halos leave as it ends, without waiting even for the [`Coalescer`]'s lock.
 pub fn sends_at_once(cores: usize, task: Duration) -> bool {
-    !({
-        static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-            std::env::var("TRIAL").is_ok_and(|v| v.contains("nobrief"))
-        });
-        *ON
-    }) && cores >= MANY_CORES
-        && task < BRIEF_TASK_MAX
+    cores >= MANY_CORES && task < BRIEF_TASK_MAX
 }
 
 /// How long halos may wait, out of their partition's slack. The rest is for the network.
@@ -74,12 +68,7 @@ impl Held {
     /// Over the loopback there is no latency to hide, only CPU to save. So a worker's only core first
     /// runs all of a step's tasks that send, and then makes one packet for each peer.
     fn is_batched_with(&self, task: &Running, now: Instant) -> bool {
-        !({
-            static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                std::env::var("TRIAL").is_ok_and(|v| v.contains("nobatch"))
-            });
-            *ON
-        }) && self.address.ip().is_loopback()
+        self.address.ip().is_loopback()
             && task.tick == self.tick
             && !task.to.is_empty()
             && task.ends.is_some_and(|ends| ends <= now + BATCHED_TASK_MAX)

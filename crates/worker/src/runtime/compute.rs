@@ -121,13 +121,7 @@ impl<'a> Thread<'a> {
         self.unflushed.flush();
         self.vigil.begin(now);
         while !self.shared.claim_task() {
-            if !({
-                static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                    std::env::var("TRIAL").is_ok_and(|v| v.contains("awake"))
-                });
-                *ON
-            }) && !self.vigil.goes_on(now)
-            {
+            if !self.vigil.goes_on(now) {
                 return (false, None);
             }
             if let Some(mail) = self.shared.collect(false) {
