@@ -30,12 +30,14 @@ pub(super) struct Circuits {
     /// The newest circuits that may pair up, by the peer and by whether we dialled.
     single: BTreeMap<(MeshId, bool), Token>,
     scratch: Scratch,
+    /// Whether our links stay on their own circuits if those are over the loopback.
+    pub keeps_loopback_apart: bool,
 }
 
 impl Circuits {
     pub fn new(board: Arc<Switchboard>) -> Self {
         let (all, moved, single, scratch) = Default::default();
-        Self { board, all, moved, single, scratch }
+        Self { board, all, moved, single, scratch, keeps_loopback_apart: false }
     }
 
     pub fn dial(&mut self, token: Token) {
@@ -121,9 +123,11 @@ impl Circuits {
     }
 
     fn on_opened(&mut self, token: Token, peer: MeshId) -> Option<Token> {
-        let is_dialer = self.all.get(&token)?.opening.is_dialer;
+        let circuit = self.all.get(&token)?;
+        let is_dialer = circuit.opening.is_dialer;
+        let stays_apart = self.keeps_loopback_apart && circuit.addr.ip().is_loopback();
         self.attach(token);
-        if peer >= self.board.id {
+        if stays_apart || peer >= self.board.id {
             return None;
         }
         self.single.insert((peer, is_dialer), token);

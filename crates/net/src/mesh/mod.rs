@@ -85,6 +85,14 @@ impl Mesh {
         Ok(Self { local_addr, board, poller })
     }
 
+    /// Keeps this mesh's links over the loopback from moving to their peers' connections.
+    ///
+    /// Linux puts a thread to sleep if it reads a socket that another is writing. Where many threads
+    /// send all the time, that costs far more than acknowledgements which never leave the host.
+    pub fn keep_loopback_apart(&mut self) {
+        self.poller.get_mut().keep_loopback_apart();
+    }
+
     /// The address listened on, with the port that the system chose if it was 0.
     pub fn local_addr(&self) -> SocketAddr {
         self.local_addr

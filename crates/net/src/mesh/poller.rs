@@ -50,6 +50,10 @@ impl Poller {
         Ok(Self { poll, events: Events::with_capacity(BATCH_MAX), sockets })
     }
 
+    pub fn keep_loopback_apart(&mut self) {
+        self.sockets.circuits.keeps_loopback_apart = true;
+    }
+
     pub fn poll(&mut self, timeout: Option<Duration>, on_event: &mut impl FnMut(Event<'_>)) {
         let timer = self.sockets.next_timer();
         let until_timer = timer.map(|at| at.saturating_duration_since(Instant::now()));

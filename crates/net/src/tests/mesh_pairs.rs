@@ -52,6 +52,22 @@ fn frames_keep_their_order_while_a_link_moves() {
 }
 
 #[test]
+fn meshes_that_are_kept_apart_have_a_connection_each_way() {
+    let access = cluster();
+    let [a, b] = [(); 2].map(|()| {
+        let mut mesh = Mesh::bind(any_port(), &access).unwrap();
+        mesh.keep_loopback_apart();
+        Polled::start(mesh)
+    });
+    // A move would be over by the second round trip.
+    for (from, to) in [(&a, &b), (&b, &a)].repeat(3) {
+        from.send(to.addr(), b"hello");
+        to.expect_frame(b"hello");
+    }
+    wait_until(|| connections([a.addr(), b.addr()]) == 2);
+}
+
+#[test]
 fn closing_a_link_in_mid_frame_spares_the_other_direction() {
     let access = cluster();
     let (one, other) = (Polled::new(&access), Polled::new(&access));

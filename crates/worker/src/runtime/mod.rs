@@ -88,7 +88,10 @@ pub enum StartError {
 /// Runs a worker for as long as the process lives, or until `config.leader` is closed.
 pub async fn serve(config: Config) -> Result<(), StartError> {
     let Config { name, incarnation, cores, memory_bytes, access, observer, .. } = config;
-    let mesh = Mesh::bind(config.listen, &access)?;
+    let mut mesh = Mesh::bind(config.listen, &access)?;
+    if cores as usize >= coalesce::MANY_CORES {
+        mesh.keep_loopback_apart();
+    }
     let address = SocketAddr::new(config.advertise, mesh.local_addr().port());
     let info = WorkerInfo { name, incarnation, address, cores, memory_bytes };
     let shared = Shared::new(
