@@ -76,6 +76,9 @@ The new one won all six pairs, but other tenants moved the results by more than 
 point. On loopback (`mesh_cost`, three runs each on a very busy host) a lone 1 KiB frame cost 4.5-6.1 µs of CPU before and
 3.6-5.4 after, and an 8 KiB one 6.5-7.5 before and 6.5-9.1 after.
 
+**An exception.** With tasks of microseconds, many cores get in each other's way on one socket. So over the loopback, workers of
+six cores or more keep a connection each way ([small-tasks.md](small-tasks.md#one-socket-for-many-cores)).
+
 **The acknowledgements that remain,** one for every four packets. We guessed that Linux's estimate of the peer's segment size
 was the cause, since more than one segment's worth is acknowledged at once. Opening with 32 KB of padding, and never sending
 the same length twice running, did hold the estimate at 32 KB, and removed none of them (commit c74b157). The likely cause is

@@ -76,11 +76,49 @@ at its two ends. MPI sends one to each peer.
 That hides no latency, which between machines is what matters most ([latency.md](latency.md)), so it
 applies only to peers on the loopback.
 
+## One socket for many cores
+
+[Sharing one connection](halo-transport.md#one-connection-after-all) was chosen between machines, with 2 ms tasks. Timed
+alternately on one host, it took 2x8's METG from 24.8, 17.8 and 21.7 us (0ed5a3d) to 39.6, 32.4 and 31.5 (d0159d1).
+Our first guess was that cores slept on the lock round the shared TLS state. It was wrong. Three runs each, with the
+switches of commit 98f9349:
+
+| 2x8 | Empty tasks/s, thousands | 20 us | 32 us |
+|---|---|---|---|
+| One connection | 273, 297, 312 | 0.30, 0.33, 0.34 | 0.47, 0.49, 0.50 |
+| Spin for the TLS lock | 286, 304, 307 | 0.32, 0.34, 0.34 | 0.47, 0.49, 0.48 |
+| Hold halos after brief tasks too | 326, 323, 348 | 0.37, 0.39, 0.39 | 0.54, 0.55, 0.57 |
+| Spin for the TLS lock, and for a turn at the socket | 464, 460, 458 | 0.49, 0.47, 0.49 | 0.58, 0.62, 0.63 |
+| **A connection each way** | 471, 471, 460 | 0.48, 0.49, 0.50 | 0.61, 0.62, 0.63 |
+
+Taking turns cures it, which points at the kernel's lock on the socket: a read sleeps while another core writes. But
+that holds a lock of ours across a system call, just where a core that [gives way](giving-way.md) loses its CPU.
+**Chosen:** workers of six cores or more keep a connection each way over the loopback. Between machines nothing changes,
+so tasks under about 50 us probably pay the same price there; that was not measured.
+
+The rule for brief tasks moved into `coalesce.rs` with the others. It is still asked before the engine's lock is taken,
+which is its point.
+
+## The last point on one core
+
+How far 16x1 is behind MPI over TCP in the same batch, at 2 ms, in percent. The present policy always ran first.
+
+| | One guest | Another |
+|---|---|---|
+| The present policy | 1.0, 1.35, 0.5 | 0.6, 0.4, 0.9, 0.7, 1.1, 0.6 |
+| Never sleep or yield | 0.3, 0.4, 0.5 | 0.5, 0.6, 0.7, 0.7, 0.4, 0.1 |
+| Yield, but never sleep | | 0.5, 0.7, 0.7, 0.3, 0.6, 0.1 |
+| A connection each way | 0.3, 0.9, 0.6 | |
+| No batching of a step | 0.9, 1.4, 1.5 | |
+
+Never sleeping gains about a third of a point, and all 15 such runs were within 1%. **Not adopted:** it would burn the
+CPUs of idle workers and of shared hosts. The next thing to try is a core that does not go to sleep after just one slow yield.
+
 ## What made no difference
 
 Pinning when there are CPUs to spare. Looking at the network every 8, 40, 80 or 320 us (one run gained 0.04). Asking TCP to delay
-its acknowledgements, which left the segment count as it was. Never sleeping or yielding gained 0.05 at
-20 us on one guest and nothing on another.
+its acknowledgements, which left the segment count as it was. At 20 us, never sleeping or yielding gained
+0.05 on one guest and nothing on another.
 
 A timed run starts and ends with idle workers, so it includes two commits to the log. That is 4-25 ms,
 or up to three points of a half-second run. MPI has no such cost.
