@@ -72,6 +72,22 @@ With shorter tails, halos can wait longer for company. These are on top of the a
 
 In other batches, 60% of the slack for tight partitions too cost the ocean two points, and no waiting at all cost it 2.5.
 
+## At 56 workers
+
+The ring fell to 0.63, and the ocean to 0.52 ([every run](../docs/performance.md#the-main-job-on-separate-machines)). During the
+ring, a dozen machines lost 12-36% of their CPU at times; during the ocean, whose cores mostly stayed awake, few did. We guessed at a
+vicious circle: a worker that waits for a slow one sleeps, loses its place on the host, and becomes the next slow one. So in commit d442c6d a core
+stays awake whenever it was idle for over a ninth of the last half second. That covers the tight partitions too, and needs no shared state.
+
+| Ring on 56, in the order run | Awake for tight partitions | Awake with time to spare | Tight | Time to spare |
+|---|---|---|---|---|
+| Goodput | 0.627 | 0.633 | 0.515 | 0.477 |
+| Steal on the worst machine | 20% | 17% | 30% | 27% |
+
+**The guess was wrong, or not the whole story.** With every CPU awake, some machines still lost 25-35% for a minute at a time. Their hosts
+were simply busy, and the quiet ocean had been a quiet moment. On five calm machines, in turn, the ring with no state gave 0.922, 0.903 and 0.900
+with the wider rule, and 0.941, 0.934 and 0.925 with the first. So **we went back to the first**.
+
 ## What failed, and wrong guesses
 
 - We believed that niceness had dealt with the system's threads, and that spinning idle cores did not
@@ -89,3 +105,12 @@ placement can mend that, since a hot region wider than a worker must be cut some
 computing its edges first and its interior in a second launch, which runs while the halos travel. The engine needs
 nothing new for that. `stencil bench ocean --interior 80` does it, to the same digest, and gave **0.85** where the plain
 ocean gave 0.65. That is a different job, so we never report it as the ocean's figure.
+
+On 56 workers the same split gave 0.66 against 0.54. Two more things showed there, and neither is built, since trying one takes
+several minutes of 56 machines:
+
+- **The balancer relieves a slow machine of load, but not of tight partitions.** In a trace, the critical path ran for over half
+  its length through two hot partitions that had stayed on a machine losing a quarter of its CPU. Workers could report stolen time, and such a
+  machine be given only partitions with slack, or be emptied while the job has cores to spare.
+- **Its far trades leave a worker with up to 14 peers,** and each is one more chance of a late halo. A more compact placement would lose on a
+  fast network ([long-partitions.md](long-partitions.md)), so the choice would have to follow measured latency.
