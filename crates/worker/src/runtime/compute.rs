@@ -68,7 +68,10 @@ pub fn run(
         let patience = coalesce::patience(slack, thread.core.is_tight());
         state.coalescer.on_ended(index, ended, patience, thread.fed.drain(..));
         if owns_cpu {
-            thread.vigil.on_task_ended(ended, elapsed, slack);
+            thread.vigil.on_task_ended(slack);
+            if thread.core.is_tight() {
+                state.tight_task_ended = Some(ended);
+            }
         }
         state.engine.finish(&mut thread.core, elapsed);
     }
@@ -93,6 +96,7 @@ impl<'a> Thread<'a> {
             }
             if is_awake || !self.unflushed.is_empty() {
                 state.spinning += 1;
+                self.vigil.begin(now, state.tight_task_ended);
                 drop(state);
                 let mail;
                 (is_awake, mail) = self.spin(now);
@@ -119,7 +123,6 @@ impl<'a> Thread<'a> {
     /// Watches the engine and the network for a while. Returns whether that found anything.
     fn spin(&mut self, mut now: Instant) -> (bool, Option<MutexGuard<'a, Mail>>) {
         self.unflushed.flush();
-        self.vigil.begin(now);
         while !self.shared.claim_task() {
             if !self.vigil.goes_on(now) {
                 return (false, None);

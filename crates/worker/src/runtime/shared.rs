@@ -41,6 +41,8 @@ pub struct State {
     pub spinning: usize,
     /// Whether an idle core is asleep on the network.
     pub listening: bool,
+    /// When a tight partition last ran, if the cores have CPUs of their own.
+    pub tight_task_ended: Option<Instant>,
     pub coalescer: Coalescer,
     links: Links,
     transfers: Transfers,
@@ -62,6 +64,7 @@ impl Shared {
             to_leader: None,
             spinning: 0,
             listening: false,
+            tight_task_ended: None,
             coalescer,
             links,
             transfers,
