@@ -19,8 +19,8 @@ build the baseline, and run it alternately with the new version on the same mach
 **What the baseline taught us.** Its balancer halved the speed of a job whose tasks were all equal. It
 took stolen CPU for imbalance and scattered partitions across machines; the extra packets slowed tasks,
 which looked like more imbalance. Every test on one host had shown a gain. The balancer now judges each
-patch by the real iteration time and undoes one that does harm ([wary-balancer.md](wary-balancer.md)). That mend has
-not been run on separate machines.
+patch by the real iteration time and undoes one that does harm ([wary-balancer.md](wary-balancer.md)). On five separate
+machines, in turn, the baseline gave 0.42-0.56 for the ocean and commit 2b34294 gave 0.65-0.75 ([the runs](../docs/performance.md#against-the-baseline)).
 
 **Wrong guess.** We expected the controller to be the first limit across machines. It never showed: idle
 time for want of a grant was at most 0.4% in every run that measured it. Latency and the cost of packets were the limit

@@ -86,7 +86,8 @@ stays awake whenever it was idle for over a ninth of the last half second. That 
 
 **The guess was wrong, or not the whole story.** With every CPU awake, some machines still lost 25-35% for a minute at a time. Their hosts
 were simply busy, and the quiet ocean had been a quiet moment. On five calm machines, in turn, the ring with no state gave 0.922, 0.903 and 0.900
-with the wider rule, and 0.941, 0.934 and 0.925 with the first. So **we went back to the first**.
+with the wider rule, and 0.941, 0.934 and 0.925 with the first. So **we went back to the first**. (`bench/results/machines-5-baseline.jsonl`. The two
+builds differed in a few other commits, none meant to touch a busy core.)
 
 ## What failed, and wrong guesses
 
