@@ -115,6 +115,7 @@ second. Stretches that were interrupted are not counted; those showed bugs 5 and
 | 22,000, and 18,000 with local recovery, at 89ce575 | 620,000; 1,720,000 to 1,725,999, and 1,730,000 | 1 | Mended |
 | 20,000, and 20,000 with local recovery, at 29f6154 | 2,200,000; 3,200,000 | 2 | [The check's own](#a-check-that-was-wrong) |
 | 20,000, and 20,000 with local recovery, at d0159d1 with the check of 9cb7c9b | 2,300,000; 3,300,000 | 0 | |
+| 50,000, and 50,000 with local recovery, at 2b34294: 1,199 simulated hours, on 16 threads | 4,000,000; 5,000,000 | 0 | |
 
 The one at 89ce575 is seed 631583. A job whose every copy was destroyed named only an absent machine that
 never had the pack. The manifest lists a shard's intended holders, and never strikes off one that a
@@ -122,4 +123,4 @@ repair stood in for. Striking it off at the acknowledgement would mend this, but
 whose copy came late. So the present holders are named too, unless the leader saw an absent one with the pack.
 Its scenario in `regressions.rs` destroys a holder-to-be just as a checkpoint is ordered.
 
-The last 150,500 seeds found only that bug in the system, after about one in 10,000 before. Expect more.
+The last 250,500 seeds found only that bug in the system, after about one in 10,000 before. Expect more.
