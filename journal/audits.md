@@ -4,6 +4,36 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../docs/promises.md#the-last-audit), where the latest counts are. Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The third audit
+
+Of 2b34294, after the last fixes. No check failed, and no run was repeated.
+
+| Run | Faults | Comparisons | Violations |
+|---|---|---|---|
+| The 36 scenarios | | | All passed |
+| The three soaks with Python, seed 204 | 388 | 352,843 | 0 |
+| The same with workers of six cores, seed 205 | 406 | 768,394 | 0 |
+| Four separate machines | 179 | 158,614 | 0 |
+| 100,000 simulator seeds | | | 0 |
+
+**Six cores.** Such workers keep a connection each way over the loopback (5f297ee), and no scenario has any. We
+set `cores: 6` in the soaks' `Shape` for this run only. That is not enough, since a scenario's hosts have other
+addresses than the loopback's. So two of the three soaks ran without their namespaces, and thus without cuts.
+In a sample of their sockets, 20 of the 21 connected pairs of workers had two connections. `make test` still has no such soak.
+
+**Four machines.** We asked four times in half an hour for enough to make 16, and could not get them. So the second audit's mix of faults
+was drawn for three machines of one core, each with a controller and seven workers. That is harsher in one way: a
+fault takes a controller and a third of the workers at once, and 45 of 145 recoveries came before the last had caught up.
+It is weaker in others. Every machine holds every pack, so no copy is ever rebuilt elsewhere. None could be destroyed and
+replaced. No witness saw the first tasks of the three local recoveries. Controllers exited five times, once for each full disk.
+
+**Changed tests,** checked by someone who did not change them.
+
+- ae6e60e lets the export test's workers die with their nodes. It is as strict: they still die by `SIGKILL`, must be
+  alive before, and must now be dead before the next cluster starts. What is asserted of the export is the same.
+- 74a76ac only adds a test, which fails without its fix. 58e3248 and 5f297ee add one each, and weaken none.
+- 2b34294 takes back a rule for how idle cores wait. That rule's two unit tests go with it, and the restored rule has one.
+
 ## What the second audit added
 
 Reading the checker beside the promises showed three things that no record could have broken.
@@ -41,10 +71,12 @@ The first pass was on 0ed5a3d. Both failures were the audit's own.
 
 The second pass, on 6f8896c, had the same seeds and faults on separate machines, and the same scenarios. It added
 bursts of kills, since only 3 of the first pass's 94 recoveries had come before the last one had caught up.
+On one host its soaks had 373 faults and 196,673 comparisons with seed 202, and 376 faults with seed 203 on 5bfb515. None failed.
 
 ## Seen and left alone
 
 - A job that is held back by its cap saves in pairs: some 40 iterations, then 3. Half its checkpoints buy little.
+  32db2d7 has since ended that where saves keep outlasting the cap.
 - A controller whose disk is full exits, and must be started again.
 
 ## The first audit
