@@ -21,7 +21,7 @@ set `cores: 6` in the soaks' `Shape` for this run only. That is not enough, sinc
 addresses than the loopback's. So two of the three soaks ran without their namespaces, and thus without cuts.
 In a sample of their sockets, 20 of the 21 connected pairs of workers had two connections. `make test` still has no such soak.
 
-**Four machines.** We asked five times in 37 minutes for enough to make 16, and could not get them. So the second audit's mix of faults
+**Four machines.** We asked six times in 47 minutes for enough to make 16, and could not get them. So the second audit's mix of faults
 was drawn for three machines of one core, each with a controller and seven workers. That is harsher in one way: a
 fault takes a controller and a third of the workers at once, and 45 of 145 recoveries came before the last had caught up.
 It is weaker in others. Every machine holds every pack, so no copy is ever rebuilt elsewhere. None could be destroyed and
