@@ -10,7 +10,8 @@ nearly every stage. So the tail sets the pace, and 4 ms is also the kernel's tic
 **How it was measured.** These machines' speed wanders by ten points in a minute, so whole runs cannot be
 compared. One job ran on while every worker changed a setting every two seconds, by the wall clock; a
 figure is the efficiency over all of a setting's turns, 4 to 8 of them. All are **real**, on 8 machines of
-8 cores with no state. Compare only within a column. The settings are in commit 43f6295.
+8 cores with no state. Compare only within a column. The settings are in commit 43f6295. These trials were not checked
+against the reference; every published run of the result was.
 
 ## The threads that carry packets could not get a CPU
 
