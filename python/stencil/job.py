@@ -172,6 +172,7 @@ class Job:
 
         The block runs once here, to record it, so it cannot wait for a value. Use a `variable` to
         carry one from round to round. Loops nest. The job fails if `max_rounds` are not enough.
+        If the block raises, what it launched before that runs once.
         """
         return Loop(self._native, max_rounds)
 

@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+from contextlib import suppress
 from numbers import Real
 from types import TracebackType
 from typing import Any, NoReturn
 
 from stencil import _native
-from stencil.errors import BadInput
+from stencil.errors import BadInput, Error
 
 
 class Value:
@@ -161,11 +162,14 @@ class Loop:
     def __exit__(
         self, kind: type[BaseException] | None, error: object, frames: TracebackType | None
     ) -> None:
-        if kind is not None:
+        if kind is None and self._done is not None:
+            self._job.end_repeat(self._done, self._max_rounds)
             return
-        if self._done is None:
+        # A driver that catches the error must find itself outside the loop.
+        with suppress(Error):
+            self._job.end_repeat(1.0, 1)
+        if kind is None:
             raise BadInput("the loop never calls until, so it could never end")
-        self._job.end_repeat(self._done, self._max_rounds)
 
 
 def operand(value: Any) -> _native.Value | float:

@@ -97,6 +97,19 @@ def test_nested_loops(job):
     assert float(top) == 2 * (1 + 3 + 6)
 
 
+def test_a_loop_that_raises_has_run_once_and_is_over(job):
+    def add(u):
+        u += 1
+
+    u = job.grid((4,), (4,)).field("u")
+    with pytest.raises(KeyError), job.repeat():
+        job.launch(add, write(u))
+        raise KeyError
+    with pytest.raises(stencil.BadInput, match="never calls until"), job.repeat():
+        job.launch(add, write(u))
+    assert u.fetch().tolist() == [2] * 4
+
+
 def test_lists_messages_and_a_changing_graph(job):
     def send(outbox, items):
         for reader in outbox.readers:
