@@ -56,6 +56,10 @@ Nothing has an orderly shutdown, since the disorderly one has to be right anyway
   would be wrong in just the cases that matter: a wiped folder, an old copy, an `up` killed halfway.
 - Controllers' ports are drawn from below the range that outgoing connections use. A port from
   "bind to 0" could be taken by any client while its controller is down, and it could never come back.
+- That was not enough: a test once failed because its new controller found its port in use. By reading, not
+  by a trace: a reservation must let a listener share it, so it cannot keep off a controller of *another* cluster that comes back to the
+  same number, and the tests run many clusters at once. Choosing again would have mended only a first start. Now each local
+  cluster draws a loopback address of its own from 127/8, which also keeps it clear of programs on 127.0.0.1.
 
 ## Starting
 

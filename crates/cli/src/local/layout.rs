@@ -1,13 +1,12 @@
 //! What a local cluster is made of. It is kept in its folder, so that `up` can restart any part.
 
-use std::net::Ipv4Addr;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use stencil_net::{Access, Role};
 
 use super::Shape;
-use super::ports::Reservation;
+use super::ports::{Reservation, own_loopback};
 use crate::{Error, Result, folder, host};
 
 const FILE: &str = "local.json";
@@ -49,8 +48,8 @@ impl Layout {
                 cluster.display()
             )));
         }
-        let ports = (0..shape.controllers.unwrap_or(CONTROLLERS))
-            .map(|_| Reservation::new(Ipv4Addr::LOCALHOST));
+        let ip = own_loopback();
+        let ports = (0..shape.controllers.unwrap_or(CONTROLLERS)).map(|_| Reservation::new(ip));
         let ports = ports.collect::<Result<Vec<_>>>()?;
         let controllers = ports.iter().map(|port| port.address.to_string()).collect();
         Ok((Self { format: folder::FORMAT, controllers, machines: Vec::new() }, ports))

@@ -1,7 +1,8 @@
-//! Choosing the controllers' ports, which they keep for the cluster's life.
+//! Choosing the controllers' addresses, which they keep for the cluster's life.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::ops::Range;
+use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
 
@@ -11,6 +12,17 @@ use crate::{Error, Result};
 /// a controller's port while it is down.
 const CANDIDATES: Range<u16> = 10_000..32_000;
 const TRIES: usize = 1000;
+const DIAL_MAX: Duration = Duration::from_secs(3);
+
+/// A loopback address for one cluster alone. A port cannot be reserved while its controller is
+/// down, so clusters that shared an address would now and then take each other's.
+pub(super) fn own_loopback() -> Ipv4Addr {
+    let [b, c, d] = [(); 3].map(|()| rand::random_range(1..255));
+    let ip = Ipv4Addr::new(127, b, c, d);
+    // Some sandboxes and firewalls know only the usual one.
+    let dial = |to: TcpListener| TcpStream::connect_timeout(&to.local_addr()?, DIAL_MAX);
+    if TcpListener::bind((ip, 0)).and_then(dial).is_ok() { ip } else { Ipv4Addr::LOCALHOST }
+}
 
 /// A port that nobody else can choose, but that a controller can listen on.
 pub(crate) struct Reservation {
@@ -40,8 +52,8 @@ mod tests {
 
     #[test]
     fn a_reserved_port_can_be_listened_on_but_not_reserved_again() {
-        let reserved = Reservation::new(Ipv4Addr::LOCALHOST).unwrap();
+        let reserved = Reservation::new(own_loopback()).unwrap();
         assert!(Reservation::of(reserved.address).is_err());
-        std::net::TcpListener::bind(reserved.address).unwrap();
+        TcpListener::bind(reserved.address).unwrap();
     }
 }

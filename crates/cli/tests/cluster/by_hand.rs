@@ -10,8 +10,10 @@ use tempfile::TempDir;
 use crate::SHORT_JOB;
 use crate::support::*;
 
+/// On a loopback address of its own, since nothing keeps the port free until it is used.
 fn free_address() -> String {
-    format!("127.0.0.1:{}", json_lines(&mut stencil("free-port"))[0])
+    let [b, c, d] = [(); 3].map(|()| rand::random_range(1..255));
+    format!("127.{b}.{c}.{d}:{}", json_lines(&mut stencil("free-port"))[0])
 }
 
 /// A cluster's folder from `stencil init`, and room for data folders.
@@ -131,13 +133,10 @@ fn a_wrong_access_file_is_refused_before_anything_is_written() {
 fn ports_in_use_and_a_low_file_limit_are_named() {
     let site = Site::new(1);
     let taken = std::net::TcpListener::bind(&site.addresses[0]).unwrap();
-    let port = taken.local_addr().unwrap().port();
-    fails(
-        &mut site.command("controller --data c"),
-        2,
-        &format!("cannot listen on 127.0.0.1:{port}"),
-    );
-    let ports = format!("node --data n --ports {}-{}", port - 1, port);
+    let address = taken.local_addr().unwrap();
+    let (ip, port) = (address.ip(), address.port());
+    fails(&mut site.command("controller --data c"), 2, &format!("cannot listen on {address}"));
+    let ports = format!("node --data n --listen {ip} --ports {}-{port}", port - 1);
     fails(&mut site.command(&ports), 2, "choose other --ports");
 
     let script = r#"ulimit -n 64 && exec "$0" node --cluster cluster --data n"#;

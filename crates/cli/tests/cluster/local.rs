@@ -1,5 +1,6 @@
 //! `up`, `down`, `status`, and temporary clusters.
 
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -105,9 +106,20 @@ fn up_says_which_port_was_taken_and_leaves_nothing_running() {
     let lab = Lab(cluster.folder());
     let address = lab.ask("up")[0]["controllers"][0].as_str().unwrap().to_owned();
     lab.ask("down");
-    let _squatter = std::net::TcpListener::bind(&address).unwrap();
+    let _squatter = TcpListener::bind(&address).unwrap();
     fails(&mut lab.command("up"), 2, &format!("cannot listen on {address}"));
     assert_eq!(lab.pids("node"), [0; 0]);
+}
+
+#[test]
+fn a_cluster_comes_back_though_another_program_took_its_port_number() {
+    let cluster = small_cluster();
+    let lab = Lab(cluster.folder());
+    let address: SocketAddr = lab.ask("up")[0]["controllers"][0].as_str().unwrap().parse().unwrap();
+    lab.ask("down");
+    // If this fails, some other program has it, which does as well.
+    let _squatter = TcpListener::bind((Ipv4Addr::LOCALHOST, address.port()));
+    lab.ask("up");
 }
 
 #[test]
