@@ -34,7 +34,7 @@ The last three with figures cannot be told apart. We took the one that asks for 
 
 **What it costs elsewhere.** A pinned core that gives way to everything is starved by any busy program. With one
 such program on one machine, in single short runs, the ring gave 0.60 before and **0.47** after. So a warden looks
-at the cores 25 times a second. One that wants its CPU and gets under a fifth of it is let onto the others,
+at the cores 25 times a second, while the worker has a job. One that wants its CPU and gets under a fifth of it is let onto the others,
 and the session's priority is restored, for a time that doubles while the trouble lasts. That gives **0.85**.
 
 A reviewer found what the warden could not see. While a worker reads a checkpoint its cores want no CPU, so none looks

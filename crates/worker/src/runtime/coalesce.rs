@@ -20,7 +20,7 @@ const BATCHED_TASK_MAX: Duration = Duration::from_millis(4);
 /// up while it sends, and halos that come meanwhile share the next packet (`journal/small-tasks.md`).
 const BRIEF_TASK_MAX: Duration = Duration::from_micros(50);
 /// With fewer, too few halos come meanwhile.
-pub const MANY_CORES: usize = 6;
+const MANY_CORES: usize = 6;
 
 /// Whether a task's halos leave as it ends, without waiting even for the [`Coalescer`]'s lock.
 pub fn sends_at_once(cores: usize, task: Duration) -> bool {

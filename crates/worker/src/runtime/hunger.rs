@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use stencil_protocol::Position;
-use stencil_protocol::worker::{FromWorker, ToWorker};
+use stencil_protocol::worker::ToWorker;
 
 #[derive(Default)]
 pub struct Hunger {
@@ -24,11 +24,9 @@ impl Hunger {
         }
     }
 
-    /// Completes a report, since the engine has no clock.
-    pub fn on_sending(&mut self, message: &mut FromWorker) {
-        if let FromWorker::Report(report) = message {
-            report.ungranted_us = std::mem::take(&mut self.unreported).as_micros() as u64;
-            self.since = (self.granted == Some(report.done)).then(Instant::now);
-        }
+    /// The worker reports the orders before `done`. Returns its hunger since the last report.
+    pub fn on_report(&mut self, done: Position) -> Duration {
+        self.since = (self.granted == Some(done)).then(Instant::now);
+        std::mem::take(&mut self.unreported)
     }
 }

@@ -32,6 +32,9 @@ use crate::Engine;
 
 /// How often the network is tended while every core is inside a long kernel.
 const BACKSTOP_INTERVAL: Duration = Duration::from_millis(25);
+/// This many cores get in each other's way on a socket that carries halos in both directions
+/// (`journal/small-tasks.md`).
+const CONTENDING_CORES: u32 = 6;
 
 /// How to run a worker.
 pub struct Config {
@@ -89,7 +92,7 @@ pub enum StartError {
 pub async fn serve(config: Config) -> Result<(), StartError> {
     let Config { name, incarnation, cores, memory_bytes, access, observer, .. } = config;
     let mut mesh = Mesh::bind(config.listen, &access)?;
-    if cores as usize >= coalesce::MANY_CORES {
+    if cores >= CONTENDING_CORES {
         mesh.keep_loopback_apart();
     }
     let address = SocketAddr::new(config.advertise, mesh.local_addr().port());
@@ -104,8 +107,8 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
     let tracer = Arc::new(tracer::Tracer::new(observer.clone()));
     let pins = pin::Pins::new();
     if !config.cpus.is_empty() {
-        let pins = pins.clone();
-        spawn("pins".to_owned(), move || pins.watch())?;
+        let (pins, shared) = (pins.clone(), shared.clone());
+        spawn("pins".to_owned(), move || pins.watch(|| shared.is_seated()))?;
     }
     for index in 0..cores as usize {
         let (shared, observer, pins) = (shared.clone(), tracer.clone(), pins.clone());

@@ -60,7 +60,7 @@ async fn session(
     });
     let hunger = Mutex::default();
     tokio::select! {
-        ended = write(sender, outgoing, &hunger) => ended,
+        ended = write(sender, outgoing, shared, &hunger) => ended,
         ended = read(receiver, shared, tracer, &hunger) => ended,
         () = tracer.deliver(shared) => Ok(()),
     }
@@ -69,6 +69,7 @@ async fn session(
 async fn write(
     mut sender: Sender,
     mut outgoing: mpsc::UnboundedReceiver<FromWorker>,
+    shared: &Shared,
     hunger: &Mutex<Hunger>,
 ) -> Result<(), Error> {
     const BATCH_MAX: usize = 16;
@@ -76,12 +77,24 @@ async fn write(
     while outgoing.recv_many(&mut batch, BATCH_MAX).await > 0 {
         let_printed_text_go_first().await;
         for mut message in batch.drain(..) {
-            hunger.lock().on_sending(&mut message);
+            complete(&mut message, shared, hunger);
             sender.queue(Frame::encode(&message)?)?;
         }
         sender.flush().await?;
     }
     Ok(())
+}
+
+/// Fills in what the engine cannot know, since it has neither clocks nor sockets.
+fn complete(message: &mut FromWorker, shared: &Shared, hunger: &Mutex<Hunger>) {
+    match message {
+        FromWorker::Report(report) => {
+            report.ungranted_us = hunger.lock().on_report(report.done).as_micros() as u64;
+        }
+        // One large frame on a slow link is progress too.
+        FromWorker::Pulse(_, pulse) => pulse.unsent_bytes = shared.unsent_bytes(),
+        _ => {}
+    }
 }
 
 /// Gives the node a moment to take what kernels have printed. A report may end the job, and their

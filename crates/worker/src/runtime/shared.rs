@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
@@ -27,6 +27,8 @@ pub struct Shared {
     idle: Condvar,
     /// A copy of [`Engine::ready`], for idle cores to watch without the lock.
     ready: CachePadded<AtomicUsize>,
+    /// Whether [`Engine::seat`] is one. Only the leader's messages change that.
+    is_seated: CachePadded<AtomicBool>,
     mail: CachePadded<Mutex<Mail>>,
     mesh: Mesh,
 }
@@ -73,6 +75,7 @@ impl Shared {
             state: Mutex::new(state),
             idle: Condvar::new(),
             ready: CachePadded::default(),
+            is_seated: CachePadded::default(),
             mail: CachePadded::default(),
             mesh,
         })
@@ -92,6 +95,7 @@ impl Shared {
     pub fn with<T>(self: &Arc<Self>, event: impl FnOnce(&mut State) -> T) -> T {
         let (mut state, mut unflushed) = (self.lock(), Unflushed::default());
         let result = event(&mut state);
+        self.is_seated.store(state.engine.seat().is_some(), Ordering::Relaxed);
         self.dispatch(&mut state, &mut unflushed);
         self.unlock_and_wake(state);
         unflushed.flush();
@@ -102,14 +106,7 @@ impl Shared {
     pub fn dispatch(self: &Arc<Self>, state: &mut State, unflushed: &mut Unflushed) {
         while let Some(action) = state.engine.poll() {
             match action {
-                Action::Tell(mut message) => {
-                    // One large frame on a slow link is progress that the engine cannot see.
-                    if let FromWorker::Pulse(_, pulse) = &mut message {
-                        let links = state.links.backlogged();
-                        pulse.unsent_bytes = links.iter().map(|link| link.backlog() as u64).sum();
-                    }
-                    drop(state.to_leader.as_ref().map(|to| to.send(message)));
-                }
+                Action::Tell(message) => drop(state.to_leader.as_ref().map(|to| to.send(message))),
                 Action::HangUp => state.to_leader = None,
                 Action::Send(address, frame) => {
                     unflushed.push(state.links.get(&self.mesh, address), &[&frame])
@@ -154,6 +151,16 @@ impl Shared {
     pub fn link(&self, seat: Option<Seat>, address: SocketAddr) -> Option<Arc<Link>> {
         let mut state = self.lock();
         (state.engine.seat() == seat).then(|| state.links.get(&self.mesh, address).clone())
+    }
+
+    /// How much the seat's links have yet to send.
+    pub fn unsent_bytes(&self) -> u64 {
+        self.lock().links.backlogged().iter().map(|link| link.backlog() as u64).sum()
+    }
+
+    /// Whether the worker has a job. It takes no lock, which a starved core may hold.
+    pub fn is_seated(&self) -> bool {
+        self.is_seated.load(Ordering::Relaxed)
     }
 
     /// Reads what the network has brought, unless another thread is doing that. The mail must be

@@ -50,11 +50,15 @@ impl Pins {
     }
 
     /// Keeps the session's priority low while the cores work, unless another program starves one.
-    pub fn watch(&self) -> ! {
+    /// Cores with no job have nothing to be starved of, and are not looked at.
+    pub fn watch(&self, has_job: impl Fn() -> bool) -> ! {
         let mut session = system::Session::start();
         loop {
             let mut pinned = self.pinned.lock();
-            pinned.iter_mut().for_each(|pinned| self.look_at(pinned));
+            match has_job() {
+                true => pinned.iter_mut().for_each(|pinned| self.look_at(pinned)),
+                false => pinned.iter_mut().for_each(|pinned| pinned.starvation.look_away()),
+            }
             let cores = pinned.iter().map(|pinned| &pinned.starvation);
             session.set_low(should_give_way(cores, Instant::now()));
             drop(pinned);

@@ -39,6 +39,11 @@ impl Starvation {
         self.worked.is_some_and(|worked| now < worked + REST)
     }
 
+    /// The next look starts afresh: the time until then says nothing of its share.
+    pub fn look_away(&mut self) {
+        self.previous = None;
+    }
+
     pub fn on_look(&mut self, now: Instant, usage: Usage) -> Option<Change> {
         let (then, before) = self.previous.replace((now, usage))?;
         if self.is_free {
@@ -98,6 +103,16 @@ mod tests {
         let starved = |tenth| if tenth < 10 || tenth == 50 { 1 } else { 100 };
         let expected = [(1, Free), (6, Pin), (7, Free), (17, Pin), (50, Free), (55, Pin)];
         assert_eq!(changes(true, starved), expected);
+    }
+
+    #[test]
+    fn the_time_between_jobs_starves_no_core() {
+        let (mut starvation, now) = (Starvation::default(), Instant::now());
+        let usage = Usage { wants_cpu: true, ..Usage::default() };
+        starvation.on_look(now, usage);
+        starvation.look_away();
+        assert_eq!(starvation.on_look(now + REST, usage), None);
+        assert_eq!(starvation.on_look(now + 2 * REST, usage), Some(Change::Free));
     }
 
     #[test]
