@@ -39,5 +39,11 @@ took two saves, where the cap and one save would do. That is better only if a sa
 saves in a row, the next waits for the hold, or for a cap's time if the job idles. One slow save changes nothing, and a rollback ends the wait.
 In the controller's tests (emulated, a cap of 4 s and saves of 8 s) a checkpoint gained 774 or 854 iterations before, and 1,567 after.
 
+**A long kernel is no failure.** A checkpoint's timeout, 30 s at least, ran from its order. So behind a block of a few
+minutes that came unforeseen, two checkpoints "did not reach three machines" before any worker had begun to write, and the cap
+was let go on healthy disks (emulated: `controller/src/tests/stalls.rs`). We found this by reading. Now the wait for the order
+uses up at most half the timeout, and the rest of it is not counted in the checkpoint's duration either: else one block of an hour would
+give a stalled disk four hours to hold the job. While an export waits, the timeout runs as before, since a job's allocation may be about to end.
+
 **Left alone.** A rollback during a checkpoint leaves the next one due, so that begins almost at the restored position. Putting it off
 would starve a job that fails more often than the delay, and we know of no delay that suits all jobs.

@@ -42,8 +42,15 @@ machine's, over the worker's whole life, so a neighbour's kill could turn an ope
 Nothing says which task took the memory. We used to name the first that had been running three times, which
 could be a bystander. Now all of those are named. `cli/tests/crashes.rs` has real kills in a group of 512 MiB.
 
-Still retried for ever: kills by a user-space memory watchdog, and memory that runs out outside any task.
-A Python kernel's own process is [judged on the same evidence](python-kernels.md#when-a-host-dies).
+A Python kernel's own process is [judged on the same evidence](python-kernels.md#when-a-host-dies), except that the
+count is compared with that at its start. So there a neighbour's kill can still turn one of an operator's into an accusation.
+
+**Still retried for ever:** kills by a user-space memory watchdog, and memory that runs out outside any task or in a replay.
+Failing the job after so many fruitless rollbacks would let an operator's kills fail it. Counting only those with evidence
+of memory would blame a job for a neighbour that is leaking. So it is only told: after three rollbacks with no new commit and no
+saved checkpoint, the driver and `stencil why` say how often, where and why. That is read from the job's events, so it needs
+no new state and survives a failover. Such a job, or one that waits for workers, never fails a checkpoint. An export therefore
+used to wait for a fresh one for ever, just when it was the way out; now it takes the saved one.
 
 ## Leaving nothing behind
 

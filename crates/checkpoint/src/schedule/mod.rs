@@ -123,6 +123,13 @@ impl Schedule {
         self.pace_ms()
     }
 
+    /// Notes that some worker has yet to reach the pending checkpoint's order. A kernel may run
+    /// for hours, so that wait uses up at most half of the timeout, and the rest of it is forgotten.
+    pub fn on_unreached(&mut self, now_ms: u64) {
+        let earliest_ms = now_ms.saturating_sub(self.timeout_ms() / 2);
+        self.pending_began_ms = self.pending_began_ms.map(|began_ms| began_ms.max(earliest_ms));
+    }
+
     /// Whether the pending checkpoint has taken so long that it should be abandoned.
     pub fn is_overdue(&self, now_ms: u64) -> bool {
         self.pending_began_ms.is_some_and(|began| now_ms.saturating_sub(began) > self.timeout_ms())

@@ -166,7 +166,12 @@ impl Conductor {
     fn finish_checkpoint(&mut self, scene: &mut Scene, cut: &Cut) {
         let job = scene.job;
         let is_committed = cut.until <= job.run.committed;
-        let is_held = self.view.exposure.is_held && cut.until <= self.finished();
+        let is_reached = is_committed || cut.until <= self.finished();
+        let is_held = self.view.exposure.is_held && is_reached;
+        // An export cannot wait out a long kernel. It takes the saved checkpoint once this one fails.
+        if !is_reached && !job.export_needs_checkpoint() {
+            self.checkpoints.schedule.iter_mut().for_each(|each| each.on_unreached(scene.now_ms));
+        }
         if (is_committed || is_held)
             && let Some(safety) = scene.inventory.safety(&job.manifest)
         {

@@ -134,6 +134,7 @@ impl Conductor {
             self.review_checkpoints(scene);
             self.watch_for_hang(scene);
             self.recover(scene);
+            self.mention_setbacks(scene.job);
             self.balance(scene);
         }
     }

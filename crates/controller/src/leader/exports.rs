@@ -10,7 +10,7 @@ use stencil_protocol::{CheckpointId, JobId, MachineName};
 
 use super::notices::Topic;
 use super::roster::SILENCE_MS;
-use super::{Leader, Proposal};
+use super::{Conductor, Leader, Proposal};
 use crate::State;
 use crate::state::{Exported, Job, JobOp};
 
@@ -65,7 +65,8 @@ impl Leader {
         if let Some((folder, exporter)) = exports.origin.as_ref().filter(|_| exports.is_importing) {
             return Some(Work::Importing(Import::new(job.id, folder, *exporter)));
         }
-        let can_save = self.roster.node_conns().len() >= COPIES;
+        let is_stalled = self.jobs.get(&job.id).is_some_and(Conductor::is_stalled);
+        let can_save = self.roster.node_conns().len() >= COPIES && !is_stalled;
         let (folder, request) = match (&exports.request, &exports.periodic) {
             (Some(_), _) if can_save && job.export_needs_checkpoint() => return None,
             (Some(request), _) => (&request.folder, Some(request.number)),
@@ -78,7 +79,12 @@ impl Leader {
             _ => return None,
         };
         let Some((marker, checkpoint)) = job.marker().zip(job.manifest.saved()) else {
-            let why = job.not_saved.as_deref().unwrap_or("that takes three machines");
+            let cause = if is_stalled {
+                "`stencil why` says what holds it up"
+            } else {
+                "that takes three machines"
+            };
+            let why = job.not_saved.as_deref().unwrap_or(cause);
             let outcome = Err(format!("the job has no saved checkpoint: {why}"));
             return Some(self.end_with(job, JobOp::Exported(Exported { request, outcome })));
         };

@@ -30,14 +30,13 @@ mod printing;
 mod recovery;
 mod requests;
 mod roster;
-mod workers;
-
 mod staffing;
 mod status;
 mod survey;
 mod traces;
 mod watchdog;
 mod why;
+mod workers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -10,6 +10,7 @@ pub(super) enum Topic {
     Checkpoints,
     Cap,
     History,
+    Setbacks,
 }
 
 /// The text of each condition that holds, and whether the driver has heard it.

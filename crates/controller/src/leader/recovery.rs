@@ -9,7 +9,7 @@ use super::health::{Incident, Verdict};
 use super::notices::Topic;
 use super::roster::SILENCE_MS;
 use super::{Conductor, Scene, list};
-use crate::state::{AttemptOp, JobOp, Rollback};
+use crate::state::{AttemptOp, Job, JobOp, Rollback};
 
 /// Failures this close together share one recovery.
 const GATHER_MS: u64 = 150;
@@ -43,6 +43,20 @@ impl Conductor {
         if !(self.has_checkpoint(scene) && self.roll_back(scene, lost)) {
             self.view.alarm.next_try_ms = now + RETRY_MS;
         }
+    }
+
+    /// The first text stands until the job gets further, so that a driver hears it once.
+    pub fn mention_setbacks(&mut self, job: &Job) {
+        let text = job.setbacks();
+        if text.is_none() || self.notices.get(Topic::Setbacks).is_none() {
+            self.notices.set(Topic::Setbacks, text.as_deref());
+        }
+    }
+
+    /// Whether the job cannot be expected to get any further as things are.
+    pub fn is_stalled(&self) -> bool {
+        let stands = |topic| self.notices.get(topic).is_some();
+        self.view.attempt.is_some() && (stands(Topic::Workers) || stands(Topic::Setbacks))
     }
 
     /// With what became of each.

@@ -23,6 +23,22 @@ pub(super) struct Inquiry {
     best: Option<(MemberId, Wait)>,
 }
 
+impl Inquiry {
+    fn sum_up(&self, job: &Job) -> String {
+        match &self.best {
+            _ if !self.silent.is_empty() => {
+                let names = list(self.silent.iter().map(|&id| name_of(job, id)));
+                format!("The job waits for {names}, which did not answer.")
+            }
+            Some((member, wait)) => {
+                let (iteration, who) = (wait.iteration, describe(job, *member, wait));
+                format!("Furthest behind, in iteration {iteration}, is {who}.")
+            }
+            None => "The job is not held up: its workers have just finished a grant.".into(),
+        }
+    }
+}
+
 impl Leader {
     pub(super) fn inquire(&mut self, state: &State, conn: ConnId, job: &Job) {
         let asked = self.conduct(state, job.id, |job, scene| match job.own_reason(scene) {
@@ -30,7 +46,7 @@ impl Leader {
             None => Ok(job.ask_hindmost(scene)),
         });
         match asked.unwrap_or(Ok(BTreeSet::new())) {
-            Err(reason) => self.answer(conn, Reply::Why(reason)),
+            Err(reason) => self.answer(conn, Reply::Why(with_setbacks(job, reason))),
             Ok(silent) => {
                 let until_ms = self.now_ms() + PATIENCE_MS;
                 self.requests
@@ -55,18 +71,8 @@ impl Leader {
         let is_over =
             |_: &ConnId, each: &mut Inquiry| each.silent.is_empty() || now >= each.until_ms;
         for (conn, inquiry) in self.requests.inquiries.extract_if(.., is_over).collect::<Vec<_>>() {
-            let sentence = state.job(inquiry.job).map(|job| match &inquiry.best {
-                _ if !inquiry.silent.is_empty() => {
-                    let names = list(inquiry.silent.iter().map(|&id| name_of(job, id)));
-                    format!("The job waits for {names}, which did not answer.")
-                }
-                Some((member, wait)) => {
-                    let (iteration, who) = (wait.iteration, describe(job, *member, wait));
-                    format!("Furthest behind, in iteration {iteration}, is {who}.")
-                }
-                None => "The job is not held up: its workers have just finished a grant.".into(),
-            });
-            self.answer(conn, Reply::Why(sentence.unwrap_or_else(|| "The job has ended.".into())));
+            let text = state.job(inquiry.job).map(|job| with_setbacks(job, inquiry.sum_up(job)));
+            self.answer(conn, Reply::Why(text.unwrap_or_else(|| "The job has ended.".into())));
         }
     }
 }
@@ -96,7 +102,7 @@ impl Conductor {
             None => "the job's driver is gone; run it again under the same name, or cancel the job"
                 .into(),
         };
-        Some(format!("T{}.", &clause[1..]))
+        Some(sentence(&clause))
     }
 
     fn ask_hindmost(&mut self, scene: &mut Scene) -> BTreeSet<MemberId> {
@@ -113,6 +119,19 @@ impl Conductor {
             self.tell_member(scene, member, ToWorker::Explain(job.seat(member)));
         }
         hindmost
+    }
+}
+
+/// Every clause begins with "the".
+fn sentence(clause: &str) -> String {
+    format!("T{}.", &clause[1..])
+}
+
+/// A job that keeps rolling back looks healthy at most moments.
+fn with_setbacks(job: &Job, now: String) -> String {
+    match job.setbacks() {
+        Some(clause) => format!("{now} {}", sentence(&clause)),
+        None => now,
     }
 }
 

@@ -38,6 +38,10 @@ impl Events {
         self.kept.range(self.kept.partition_point(|e| e.index < index)..).cloned().collect()
     }
 
+    pub fn newest_first(&self) -> impl Iterator<Item = &Event> {
+        self.kept.iter().rev()
+    }
+
     /// Frees at least a sixteenth. Progress is dropped first, and what is rare last.
     fn thin(&mut self) {
         let recent = self.kept[EVENTS_MAX * 3 / 4].index;

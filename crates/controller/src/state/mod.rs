@@ -19,6 +19,7 @@ mod requests;
 mod retry;
 mod rope;
 mod sequencer;
+mod setbacks;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

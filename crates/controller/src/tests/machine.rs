@@ -32,13 +32,15 @@ pub struct Worker {
     /// If not, it takes one message a tick, or none while it is stuck.
     pub is_instant: bool,
     pub is_stuck: bool,
+    is_lost: bool,
     pub unread: VecDeque<ToWorker>,
 }
 
 impl Worker {
     pub fn new(machine: usize, incarnation: u64) -> Self {
         let logic = InstantWorker::new(fixtures::worker(machine as u32, 0, incarnation));
-        Self { logic, conn: None, is_instant: true, is_stuck: false, unread: VecDeque::new() }
+        let (conn, is_stuck, is_lost, unread) = Default::default();
+        Self { logic, conn, is_instant: true, is_stuck, is_lost, unread }
     }
 }
 
@@ -76,7 +78,7 @@ impl World {
                 .on_node(*machine.conn.insert(node_conn), FromNode::Hello(Box::new(hello)));
         }
         let worker = &mut machine.worker;
-        if worker.conn.is_none() {
+        if worker.conn.is_none() && !worker.is_lost {
             worker.unread.clear();
             self.controller.on_worker(*worker.conn.insert(worker_conn), worker.logic.hello());
         }
@@ -121,6 +123,14 @@ impl World {
         };
         self.node_says(index, FromNode::WorkerEnded(end));
         self.node_says(index, FromNode::Workers(listed));
+    }
+
+    /// The worker ends, and no other comes.
+    pub fn lose_worker(&mut self, index: usize) {
+        let worker = &mut self.machines[index].worker;
+        worker.is_lost = true;
+        worker.conn.take().into_iter().for_each(|conn| self.controller.on_closed(conn));
+        self.node_says(index, FromNode::Workers(Vec::new()));
     }
 
     /// Makes every worker take one message a tick.

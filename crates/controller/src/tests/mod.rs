@@ -8,6 +8,7 @@ mod hostile;
 mod jobs;
 mod machine;
 mod patches;
+mod stalls;
 mod statements;
 mod world;
 

@@ -1,0 +1,117 @@
+//! Jobs that make no progress for a long time, though nothing fails them.
+
+use stencil_protocol::client::{Exporting, Reply, Request, RetryKey};
+use stencil_protocol::status::EventKind;
+
+use super::*;
+use crate::TICK_MS;
+
+/// Several times as long as a checkpoint is given.
+const LONG_MS: u64 = 200_000;
+
+fn why(world: &mut World) -> String {
+    let Reply::Why(why) = world.ask(Request::Why("job".into())) else { panic!() };
+    why
+}
+
+fn failed_checkpoints(world: &mut World) -> usize {
+    let events = world.events("job").into_iter();
+    events.filter(|event| matches!(event.kind, EventKind::CheckpointFailed { .. })).count()
+}
+
+/// A job with a checkpoint and some work beyond it, one of whose workers is in a long kernel.
+fn in_a_long_kernel() -> (World, Driver) {
+    let (mut world, mut driver) = running(3, |spec| spec.work_lost_max_ms = 4000);
+    world.slow_down();
+    world.machines[0].worker.is_stuck = true;
+    driver.iterate(&mut world, 1);
+    (world, driver)
+}
+
+/// Kills a worker from outside, while another keeps the job from getting anywhere.
+fn kill_again(world: &mut World) {
+    let is_left_out = world.shares()[1] == 0;
+    world.kill_worker(if is_left_out { 2 } else { 1 }, Vec::new());
+    world.run(6000);
+}
+
+/// Asks for an export, and says whether the saved checkpoint is exported while this goes on.
+fn is_exported_during(world: &mut World, mut trouble: impl FnMut(&mut World)) -> bool {
+    let job = world.job("job");
+    assert!(job.checkpoint.unwrap() < job.iteration, "no fresh checkpoint is needed");
+    world.send(Request::Export(RetryKey(9001), "job".into(), "/x".into(), Exporting::Once));
+    for _ in 0..12 {
+        trouble(world);
+        world.run_errands();
+    }
+    let mut events = world.events("job").into_iter();
+    let exported = events.find(|event| matches!(event.kind, EventKind::Exported { .. }));
+    exported.map(|event| event.iteration) == job.checkpoint
+}
+
+#[test]
+fn a_long_kernel_fails_no_checkpoint_and_is_committed_with_one() {
+    let (mut world, _driver) = in_a_long_kernel();
+    let before = world.job("job").iteration;
+    world.run(LONG_MS);
+    assert_eq!(failed_checkpoints(&mut world), 0);
+    world.machines[0].worker.is_stuck = false;
+    while world.job("job").iteration == before {
+        world.run(TICK_MS);
+    }
+    assert_eq!(world.job("job").checkpoint, Some(before.next()));
+}
+
+#[test]
+fn a_disk_that_stalls_after_a_long_kernel_is_given_up_as_soon_as_ever() {
+    let (mut world, _driver) = in_a_long_kernel();
+    world.run(LONG_MS);
+    world.machines[1].unsynced = Some(Vec::new());
+    world.machines[0].worker.is_stuck = false;
+    world.run(10_000);
+    assert_eq!(failed_checkpoints(&mut world), 0);
+    world.run(20_000);
+    assert_eq!(failed_checkpoints(&mut world), 1);
+}
+
+#[test]
+fn an_export_does_not_wait_out_a_long_kernel() {
+    let (mut world, _driver) = in_a_long_kernel();
+    assert!(is_exported_during(&mut world, |world| world.run(6000)));
+}
+
+#[test]
+fn a_job_that_keeps_rolling_back_can_be_exported() {
+    let (mut world, _driver) = in_a_long_kernel();
+    assert!(is_exported_during(&mut world, kill_again));
+}
+
+#[test]
+fn a_job_that_waits_for_workers_can_be_exported() {
+    let (mut world, _driver) = running(3, |_| ());
+    (0..3).for_each(|machine| world.lose_worker(machine));
+    assert!(is_exported_during(&mut world, |world| world.run(2000)));
+    assert!(why(&mut world).contains("waits for workers"));
+}
+
+#[test]
+fn rollbacks_without_progress_are_explained_once_and_fail_nothing() {
+    let (mut world, mut driver) = in_a_long_kernel();
+    let stuck_at = world.job("job").iteration;
+    let said = |times| format!("{times} times without getting beyond iteration {stuck_at}");
+    for times in 1..=5 {
+        kill_again(&mut world);
+        driver.listen(&mut world);
+        assert_eq!(why(&mut world).contains(&said(times)), times >= 3, "{times}");
+        let heard = driver.notices.iter().filter(|notice| notice.contains("rolled back"));
+        assert_eq!(heard.count(), usize::from(times >= 3));
+    }
+    assert!(driver.has_heard(&said(3)) && driver.has_heard("because worker m1/0 ended (a signal)"));
+    world.fail_over();
+    assert!(why(&mut world).contains(&said(5)));
+
+    world.machines[0].worker.is_stuck = false;
+    driver.run(&mut world, 10_000);
+    assert!(!why(&mut world).contains("rolled back"));
+    driver.finish(&mut world);
+}
