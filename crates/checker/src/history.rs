@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stencil_model::{Iteration, Pieces, Scalar, StatementId, ValueId};
 use stencil_protocol::client::Outcome;
 use stencil_protocol::status::Event;
-use stencil_protocol::{Attempt, CheckpointId, JobId, MachineName};
+use stencil_protocol::{Attempt, CheckpointId, JobId, MachineName, WorkerName};
 use xxhash_rust::xxh3::Xxh3;
 
 /// One client across its reconnections. A driver that is run again is a new one.
@@ -85,6 +85,8 @@ pub enum JobFact {
     Sabotaged,
     /// Instrumented kernels checked the inputs of this many tasks, and these were wrong.
     Inputs { checked: u64, wrong: Vec<String> },
+    /// A leader listed these as the job's workers, when it had recovered this many times.
+    Workers(u32, BTreeSet<WorkerName>),
     /// A task of this attempt ran in this iteration. Only each attempt's earliest matters.
     Ran(Attempt, Iteration),
     /// A task ran in this iteration after the event with this index, which is a local recovery, and
@@ -156,12 +158,6 @@ impl History {
     pub fn save(&self, path: &Path) -> std::io::Result<()> {
         let lines = self.facts.iter().map(|fact| Ok(serde_json::to_string(fact)? + "\n"));
         std::fs::write(path, lines.collect::<std::io::Result<String>>()?)
-    }
-
-    /// Reads what [`save`](Self::save) wrote.
-    pub fn load(path: &Path) -> std::io::Result<Self> {
-        let text = std::fs::read_to_string(path)?;
-        Ok(Self { facts: text.lines().map(serde_json::from_str).collect::<Result<_, _>>()? })
     }
 }
 

@@ -99,13 +99,9 @@ fn broken_by(facts: impl IntoIterator<Item = Fact>) -> Vec<Promise> {
 }
 
 #[test]
-fn a_sound_history_passes_and_survives_a_file() {
-    let sound = history([unfinished(), finish()].concat());
-    let verdict = check(&sound);
+fn a_sound_history_passes() {
+    let verdict = check(&history([unfinished(), finish()].concat()));
     assert!(verdict.is_ok() && verdict.checked.len() == 6, "{verdict}");
-    let file = tempfile::NamedTempFile::new().unwrap();
-    sound.save(file.path()).unwrap();
-    assert_eq!(History::load(file.path()).unwrap(), sound);
 }
 
 #[test]
@@ -127,6 +123,30 @@ fn a_job_must_end_as_the_reference_does() {
     }
     let cancelled = [job(JobFact::Cancelled), job(JobFact::Ended(Outcome::Cancelled))];
     assert_eq!(broken_by_ending(cancelled), []);
+}
+
+#[test]
+fn a_job_with_no_results_counts_as_no_comparison() {
+    assert_eq!(check(&history([job(JobFact::Cancelled)])), Verdict::default());
+}
+
+#[test]
+fn a_hang_or_a_surprise_is_a_failure() {
+    let hung = || event(2, 5, EventKind::Hung { reason: String::new() });
+    assert_eq!(broken_by([hung()]), [Results]);
+    assert_eq!(broken_by([hung(), job(JobFact::Sabotaged)]), []);
+    assert_eq!(broken_by([Fact::Surprise(String::new())]), [Requests]);
+}
+
+#[test]
+fn a_copy_stays_sound_while_it_is_needed() {
+    let released = |early| job(JobFact::Released("part".into(), machines(early)));
+    assert_eq!(broken_by([released("")]), []);
+    assert_eq!(broken_by([released("a")]), [Checkpoints]);
+    assert_eq!(
+        broken_by([job(JobFact::Torn("part".into(), MachineName("a".into())))]),
+        [Checkpoints]
+    );
 }
 
 #[test]
@@ -170,6 +190,11 @@ fn nothing_seen_is_taken_back() {
     assert_eq!(broken_by([event(2, 5, EventKind::Committed)]), [Order]);
     assert_eq!(broken_by([event(1, 4, saved(3))]), [Order]);
     assert_eq!(broken_by([job(JobFact::Value(ValueId(0), 2.5.into()))]), [Results, Order]);
+    assert_eq!(broken_by([job(JobFact::Data("sea".into(), 8))]), [Results, Order]);
+    assert_eq!(
+        broken_by([JobFact::Cancelled, JobFact::Ended(Outcome::Cancelled)].map(job)),
+        [Order]
+    );
     let event = Event { index: 0, time_ms: 0, iteration: Iteration(6), kind: EventKind::Committed };
     assert_eq!(broken_by([job(JobFact::Event { client: 1, event })]), [Order]);
 }

@@ -14,8 +14,10 @@ pub(super) fn check(job: &str, facts: &[&JobFact], verdict: &mut Verdict) {
         _ => None,
     });
     let Some(answers) = reference else {
-        let has_results = facts.iter().any(|f| matches!(f, JobFact::Value(..) | JobFact::Data(..)));
-        return verdict.require(Results, !has_results, || format!("`{job}` has no reference run"));
+        if facts.iter().any(|fact| matches!(fact, JobFact::Value(..) | JobFact::Data(..))) {
+            verdict.require(Results, false, || format!("`{job}` has no reference run"));
+        }
+        return;
     };
     let cancelled = facts.iter().any(|fact| matches!(fact, JobFact::Cancelled));
     let mut given = BTreeSet::new();

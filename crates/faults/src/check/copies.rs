@@ -32,12 +32,15 @@ impl Evidence<'_> {
         for event in events {
             let at = event.time_ms * 1000;
             match event.kind {
-                EventKind::CheckpointSaved { checkpoint, .. } => {
+                EventKind::CheckpointSaved { checkpoint, bytes, .. } => {
                     let written = self.written(job, checkpoint);
                     let replaced = written.keys().filter_map(|field| fields.remove(field));
                     facts.extend(replaced.flatten().map(|pack| self.kept(pack, at)));
                     fields.extend(written);
-                    let packs = fields.values().flatten();
+                    // If it has bytes it has a pack, even if no disk was ever seen to hold one.
+                    let unseen = Pack { job: job.0, checkpoint: checkpoint.0, shard: 0, field: 0 };
+                    let unseen = (bytes > 0 && fields.is_empty()).then_some(&unseen);
+                    let packs = fields.values().flatten().chain(unseen);
                     let copies: Copies =
                         packs.map(|&pack| (pack.to_string(), self.holders(pack, at))).collect();
                     facts.push(JobFact::Acknowledged(checkpoint, copies));

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::Result;
+use stencil_client::protocol::{MachineName, WorkerName};
 
 use super::calendar::Calendar;
 use crate::disks::{Pack, Sighting};
@@ -26,7 +27,7 @@ pub(super) struct Machines {
     /// The times that each machine's log covers.
     pub watched: BTreeMap<String, Vec<RangeInclusive<u64>>>,
     pub unsound: Vec<(String, Pack, RangeInclusive<u64>)>,
-    pub printed: BTreeSet<String>,
+    pub printed: BTreeSet<(WorkerName, String)>,
     pub glimpsed: u64,
 }
 
@@ -92,7 +93,10 @@ impl Machines {
                 self.lose(reading, pack, at);
             }
             Sighting::Gone(pack) => self.lose(reading, pack, at),
-            Sighting::Printed(line) => _ = self.printed.insert(line),
+            Sighting::Printed(index, line) => {
+                let machine = MachineName(reading.machine.clone());
+                self.printed.insert((WorkerName { machine, index }, line));
+            }
         }
     }
 

@@ -3,34 +3,28 @@
 mod calendar;
 mod copies;
 mod faults;
+mod first_tasks;
 mod machines;
+mod report;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use stencil_checker::{Fact, History, JobFact, Verdict};
-use stencil_client::protocol::MachineName;
-use stencil_client::protocol::status::{Event, EventKind};
+use stencil_checker::{Fact, History, JobFact};
+use stencil_client::protocol::status::Event;
+use stencil_client::protocol::{MachineName, WorkerName};
 use stencil_programs::{FirstTask, WRONG_INPUT};
 
 use self::calendar::Calendar;
 use self::copies::Evidence;
 use self::faults::Faults;
+use self::first_tasks::Recoveries;
 use self::machines::Machines;
+pub use self::report::Report;
 use crate::{log, record};
-
-/// What an audit found.
-#[derive(Default)]
-pub struct Report {
-    /// The checker's.
-    pub verdict: Verdict,
-    /// How often things happened, which shows what the audit reached.
-    pub counts: BTreeMap<String, u64>,
-}
 
 /// How the machines' clocks may differ from the recorder's.
 #[derive(Clone, Copy)]
@@ -88,8 +82,10 @@ fn files_in(folder: &Path) -> Vec<PathBuf> {
 /// What is wrong on the machines, whichever job it concerns.
 fn machines_history(machines: &Machines, faults: &Faults, skew_us: u64) -> History {
     let mut history = History::default();
-    let wrong = machines.printed.iter().filter(|line| line.contains(WRONG_INPUT));
-    history.about(0, "any job", JobFact::Inputs { checked: 0, wrong: wrong.cloned().collect() });
+    for (worker, line) in machines.printed.iter().filter(|(_, line)| line.contains(WRONG_INPUT)) {
+        let wrong = vec![format!("on {worker}: {line}")];
+        history.about(0, "some job", JobFact::Inputs { checked: 0, wrong });
+    }
     for (machine, pack, seen) in &machines.unsound {
         if !faults.damaged(machine, *seen.start(), seen.end() + skew_us) {
             let torn = JobFact::Torn(pack.to_string(), MachineName(machine.clone()));
@@ -108,8 +104,12 @@ fn testimony<'a>(
 ) -> Vec<Fact> {
     let Evidence { machines, skew_us, .. } = evidence;
     let (mut ids, mut events) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
+    let mut lists = BTreeMap::<_, Vec<_>>::new();
     for (at, fact) in &history.facts {
         match fact {
+            Fact::Job(name, JobFact::Workers(recoveries, workers)) => {
+                lists.entry(name).or_default().push((*recoveries, workers));
+            }
             Fact::Connected(nodes) => evidence.connected.push((*at, nodes)),
             Fact::Job(name, JobFact::Id(id)) => _ = ids.insert(name, *id),
             Fact::Job(name, JobFact::Event { event, .. }) => {
@@ -122,15 +122,15 @@ fn testimony<'a>(
             _ => {}
         }
     }
-    let correct = |task: FirstTask| FirstTask { at_us: calendar.correct(task.at_us), ..task };
-    let first_tasks: Vec<_> =
-        machines.printed.iter().flat_map(|l| l.parse()).map(correct).collect();
+    let first_tasks = first_tasks(machines, calendar);
     let mut facts = Vec::new();
     for (name, id) in ids {
         let events: Vec<_> = events.remove(name).unwrap_or_default().into_values().collect();
         let seed = name.rsplit('-').next().and_then(|seed| seed.parse().ok());
-        let ours = first_tasks.iter().filter(|task| Some(task.seed) == seed);
-        let ran: Vec<_> = ours.filter_map(|task| recovery_of(task, &events, skew_us)).collect();
+        let ours = seed.and_then(|seed| first_tasks.get(&seed)).map_or(&[][..], Vec::as_slice);
+        let recoveries = Recoveries::new(&events, lists.remove(name).unwrap_or_default(), skew_us);
+        let (ran, stragglers) = recoveries.testify(ours);
+        report.count("first tasks of workers that slept through a recovery", stragglers);
         let all = evidence.testify(id, &events).into_iter().chain(ran);
         facts.extend(all.map(|fact| Fact::Job(name.clone(), fact)));
         report.count("packs rebuilt after damage", evidence.rebuilt(id));
@@ -139,97 +139,17 @@ fn testimony<'a>(
     facts
 }
 
-/// The recovery that a task ran after, if any. Where the clocks leave it in doubt,
-/// the later one: no checkpoint can be saved in so short a time.
-fn recovery_of(task: &FirstTask, events: &[Event], skew_us: u64) -> Option<JobFact> {
-    let before = events.iter().filter(|event| event.time_ms * 1000 <= task.at_us + skew_us);
-    before.rev().find_map(|event| match event.kind {
-        EventKind::Resumed { local: true, .. } => {
-            Some(JobFact::Replayed(event.index, task.iteration))
-        }
-        EventKind::Resumed { attempt, .. } => Some(JobFact::Ran(attempt, task.iteration)),
-        _ => None,
-    })
-}
-
-impl Report {
-    fn judge(&mut self, history: &History) {
-        let Verdict { violations, checked } = stencil_checker::check(history);
-        self.verdict.violations.extend(violations);
-        for (promise, count) in checked {
-            *self.verdict.checked.entry(promise).or_default() += count;
+/// By their programs' seeds.
+fn first_tasks(
+    machines: &Machines,
+    calendar: Calendar,
+) -> BTreeMap<u64, Vec<(&WorkerName, FirstTask)>> {
+    let mut tasks = BTreeMap::<_, Vec<_>>::new();
+    for (worker, line) in &machines.printed {
+        if let Ok(task) = line.parse::<FirstTask>() {
+            let at_us = calendar.correct(task.at_us);
+            tasks.entry(task.seed).or_default().push((worker, FirstTask { at_us, ..task }));
         }
     }
-
-    fn count(&mut self, what: &str, times: u64) {
-        *self.counts.entry(what.to_owned()).or_default() += times;
-    }
-
-    fn count_all(&mut self, history: &History) {
-        let (mut counted, mut recovering) = (BTreeSet::new(), BTreeSet::new());
-        for (_, fact) in &history.facts {
-            match fact {
-                Fact::Job(job, JobFact::Event { event, .. })
-                    if counted.insert((job, event.index)) =>
-                {
-                    self.count(&format!("events: {}", first_word(&event.kind)), 1);
-                    self.count_event(job, &event.kind);
-                    match event.kind {
-                        EventKind::Resumed { .. } if !recovering.insert(job) => {
-                            self.count("recoveries before the last one had caught up", 1);
-                        }
-                        EventKind::Committed => _ = recovering.remove(job),
-                        _ => {}
-                    }
-                }
-                _ => self.count_fact(fact),
-            }
-        }
-    }
-
-    fn count_event(&mut self, job: &str, event: &EventKind) {
-        let kind = job.split('-').next().unwrap_or_default();
-        let what = match event {
-            EventKind::Patched { reason, .. } => {
-                let causes = ["a user asked", "balancing", "the driver changed"];
-                let cause = causes.into_iter().find(|cause| reason.starts_with(cause));
-                format!("patched, {}", cause.unwrap_or("workers came or went"))
-            }
-            EventKind::Resumed { local, .. } => {
-                if *local {
-                    self.count("local recoveries", 1);
-                }
-                "recovered".into()
-            }
-            EventKind::CheckpointSaved { .. } => "saved".into(),
-            EventKind::Finished => "finished".into(),
-            _ => return,
-        };
-        self.count(&format!("{kind} jobs: {what}"), 1);
-    }
-
-    fn count_fact(&mut self, fact: &Fact) {
-        let what = match fact {
-            Fact::Fault(words) => format!("faults: {}", words.split(' ').next().unwrap_or("")),
-            Fact::Answered(_, answer) => format!("requests: {answer:?}"),
-            Fact::Job(_, JobFact::Reference(_)) => "jobs".into(),
-            Fact::Job(_, JobFact::Value(..) | JobFact::Data(..)) => "answers".into(),
-            Fact::Job(_, JobFact::Rounds(rounds)) => return self.count("solver rounds", *rounds),
-            Fact::Job(_, JobFact::Ran(..)) => "first tasks after a rollback".into(),
-            Fact::Job(_, JobFact::Replayed(..)) => "first tasks after a local recovery".into(),
-            _ => return,
-        };
-        self.count(&what, 1);
-    }
-}
-
-fn first_word(kind: &EventKind) -> String {
-    format!("{kind:?}").split(' ').next().unwrap_or_default().to_owned()
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.counts.iter().try_for_each(|(what, count)| writeln!(f, "{count:>9}  {what}"))?;
-        self.verdict.fmt(f)
-    }
+    tasks
 }

@@ -4,7 +4,7 @@ use serde_json::json;
 use stencil_checker::{Fact, JobFact};
 use stencil_client::model::Iteration;
 use stencil_client::protocol::status::{Event, EventKind};
-use stencil_client::protocol::{Attempt, CheckpointId, JobId, MachineName};
+use stencil_client::protocol::{Attempt, CheckpointId, JobId, MachineName, WorkerName};
 
 use crate::disks::{Pack, Sighting};
 use crate::record::END;
@@ -12,7 +12,7 @@ use crate::record::END;
 const SECOND: u64 = 1_000_000;
 const JOB: &str = "long-7";
 
-/// Checkpoints 1 and 2 are saved at 10 and 20 seconds, and the job rolls back at 30.
+/// Checkpoints 1 and 2 are saved at 10 and 20 seconds, and the job recovers at 15 and 30.
 struct Logs {
     /// With times in seconds.
     disks: [Vec<(u64, Sighting)>; 3],
@@ -20,6 +20,10 @@ struct Logs {
     wrong_days: bool,
     /// When a third checkpoint, which writes nothing, is saved.
     idle_save: Option<u64>,
+    /// Whether the job recovers locally.
+    local: bool,
+    /// The count of recoveries, and the machines whose workers the leader listed.
+    lists: Vec<(u32, &'static str)>,
 }
 
 fn pack(checkpoint: u64) -> Pack {
@@ -33,28 +37,44 @@ fn sound() -> Logs {
             (9, Sighting::Sound(pack(1), 9 * SECOND)),
             (19, Sighting::Sound(pack(2), 19 * SECOND)),
             (21, Sighting::Gone(pack(1))),
-            (31, Sighting::Printed(format!("FIRST TASK 7 200 {}", 31 * SECOND))),
+            (31, Sighting::Printed(0, format!("FIRST TASK 7 200 {}", 31 * SECOND))),
             (99, Sighting::Watched(99 * SECOND)),
         ]
     };
-    Logs { disks: ["m0", "m1", "m2"].map(disk), faults: "", wrong_days: false, idle_save: None }
+    Logs {
+        disks: ["m0", "m1", "m2"].map(disk),
+        faults: "",
+        wrong_days: false,
+        idle_save: None,
+        local: false,
+        lists: Vec::new(),
+    }
 }
 
-fn history(idle_save: Option<u64>) -> Vec<(u64, Fact)> {
+fn history(logs: &Logs) -> Vec<(u64, Fact)> {
     let saved = |id| {
         let (checkpoint, policy) = (CheckpointId(id), String::new());
         EventKind::CheckpointSaved { checkpoint, machines_min: 3, bytes: 1, policy }
     };
-    let resumed = EventKind::Resumed { attempt: Attempt(1), local: false, reason: String::new() };
-    let events = [(10, 100, saved(1)), (20, 200, saved(2)), (30, 200, resumed)];
-    let events = events.into_iter().chain(idle_save.map(|at| (at, 300, saved(3))));
+    let resumed = |attempt| {
+        let attempt = Attempt(if logs.local { 0 } else { attempt });
+        EventKind::Resumed { attempt, local: logs.local, reason: String::new() }
+    };
+    let events =
+        [(10, 100, saved(1)), (15, 100, resumed(1)), (20, 200, saved(2)), (30, 200, resumed(2))];
+    let events = events.into_iter().chain(logs.idle_save.map(|at| (at, 300, saved(3))));
     let events = events.map(|(at, iteration, kind)| {
         let event = Event { index: at, time_ms: at * 1000, iteration: Iteration(iteration), kind };
         (at, Fact::Job(JOB.into(), JobFact::Event { client: 0, event }))
     });
     let nodes = ["m0", "m1", "m2"].map(|name| MachineName(name.into())).into();
     let start = [(2, Fact::Connected(nodes)), (2, Fact::Job(JOB.into(), JobFact::Id(JobId(0))))];
-    start.into_iter().chain(events).chain([(99, Fact::Fault(END.into()))]).collect()
+    let lists = logs.lists.iter().map(|(count, machines)| {
+        let worker = |name: &str| WorkerName { machine: MachineName(name.into()), index: 0 };
+        let workers = JobFact::Workers(*count, machines.split(' ').map(worker).collect());
+        (98, Fact::Job(JOB.into(), workers))
+    });
+    start.into_iter().chain(events).chain(lists).chain([(99, Fact::Fault(END.into()))]).collect()
 }
 
 /// The report on these logs. Each file ends in half a line.
@@ -65,7 +85,7 @@ fn judge(logs: &Logs) -> String {
     }
     let folder = tempfile::tempdir().unwrap();
     let write = |name: &str, text: &str| std::fs::write(folder.path().join(name), text).unwrap();
-    write("history-1.jsonl", &text(&history(logs.idle_save)));
+    write("history-1.jsonl", &text(&history(logs)));
     write("faults.log", logs.faults);
     (0..3).for_each(|n| write(&format!("disks-m{n}.jsonl"), &text(&logs.disks[n])));
     let clocks = super::Clocks { skew_us: SECOND / 10, wrong_days: logs.wrong_days };
@@ -136,6 +156,53 @@ fn a_machine_with_no_log_is_trusted_and_counted() {
 #[test]
 fn what_kernels_saw_is_heard() {
     let line = format!("FIRST TASK 7 100 {}", 31 * SECOND);
-    expect("ran iteration 100", |logs| logs.disks[0][4].1 = Sighting::Printed(line));
-    expect("wrong inputs", |logs| logs.disks[0][4].1 = Sighting::Printed("WRONG INPUT".into()));
+    expect("ran iteration 100", |logs| logs.disks[0][4].1 = Sighting::Printed(0, line));
+    expect("wrong inputs", |logs| logs.disks[0][4].1 = Sighting::Printed(0, "WRONG INPUT".into()));
+}
+
+#[test]
+fn a_checkpoint_that_reached_no_disk_is_caught() {
+    let is_copy = |sighting: &Sighting| matches!(sighting, Sighting::Sound(..));
+    expect("synced only on {}", |logs| {
+        logs.disks.iter_mut().for_each(|disk| disk.retain(|(_, sighting)| !is_copy(sighting)));
+    });
+}
+
+/// The worker of `m0` runs these first tasks, as seconds and iterations.
+#[track_caller]
+fn expect_of_m0(words: &str, lists: &[(u32, &'static str)], tasks: &[(u64, u64)]) {
+    let line = |&(at, iteration): &(u64, u64)| {
+        (at, Sighting::Printed(0, format!("FIRST TASK 7 {iteration} {}", at * SECOND)))
+    };
+    for local in [false, true] {
+        expect(words, |logs| {
+            (logs.local, logs.lists) = (local, lists.to_vec());
+            logs.disks[0].splice(4..5, tasks.iter().map(line));
+        });
+    }
+}
+
+const REPLACED: [(u32, &str); 3] = [(0, "m0 m1"), (1, "m1 m2"), (2, "m1 m2")];
+const BACK: [(u32, &str); 4] = [REPLACED[0], REPLACED[1], REPLACED[2], (2, "m0 m1")];
+
+#[test]
+fn a_worker_that_slept_through_a_recovery_answers_to_the_one_that_replaced_it() {
+    expect_of_m0("\n0 violations", &REPLACED, &[(31, 110)]);
+    expect_of_m0("\n0 violations", &BACK, &[(31, 110), (32, 210)]);
+    expect_of_m0("ran iteration 90, but 100", &REPLACED, &[(31, 90)]);
+}
+
+#[test]
+fn any_other_answers_to_the_latest() {
+    let (blamed, late) = ("ran iteration 110, but 200", &[(31, 110)]);
+    let [first, second, third] = REPLACED;
+    // It was never listed; nothing was, after the latest; it was drained; the latest replaced it.
+    expect_of_m0(blamed, &[], late);
+    expect_of_m0(blamed, &[first, second], late);
+    expect_of_m0(blamed, &[first, (0, "m1"), second, third], late);
+    expect_of_m0(blamed, &[first, (1, "m0 m1"), third], late);
+    // It is an heir of the latest; it came back; it has straggled already.
+    expect_of_m0(blamed, &[first, second, (2, "m0 m1")], &[(31, 110), (32, 210)]);
+    expect_of_m0(blamed, &BACK, late);
+    expect_of_m0(blamed, &REPLACED, &[(16, 105), (31, 110)]);
 }

@@ -37,8 +37,8 @@ pub enum Sighting {
     Unsound(Pack),
     /// A copy is gone.
     Gone(Pack),
-    /// An instrumented kernel printed this.
-    Printed(String),
+    /// An instrumented kernel printed this, in the worker with this index.
+    Printed(u32, String),
 }
 
 /// Appends to `out/disks-MACHINE.jsonl` what happens in the node's folder `data`, until `stop`.
@@ -56,7 +56,7 @@ pub fn watch(data: &Path, machine: &str, out: &Path, stop: &AtomicBool) -> Resul
             seen.push(Sighting::Began(machine.to_owned()));
         }
         store.look(looked_us, &mut seen);
-        seen.extend(output.news().into_iter().map(Sighting::Printed));
+        seen.extend(output.news().into_iter().map(|(by, line)| Sighting::Printed(by, line)));
         seen.push(Sighting::Watched(began_us));
         (has_gap, looked_us) = (!seen.iter().all(|sighting| log.add(sighting)), began_us);
         if is_last {

@@ -18,18 +18,23 @@ impl Output {
         Self { folder, offsets: BTreeMap::new() }
     }
 
-    /// The instrumented kernels' lines since the last call.
-    pub fn news(&mut self) -> Vec<String> {
+    /// The instrumented kernels' lines since the last call, each after its worker's index.
+    pub fn news(&mut self) -> Vec<(u32, String)> {
         let paths = self.folder.read_dir().into_iter().flatten().flatten().map(|file| file.path());
         let mut news = Vec::new();
-        for path in paths.filter(|path| path.extension().is_some_and(|ending| ending == "out")) {
+        for path in paths {
+            let Some(worker) = worker_of(&path) else { continue };
             let offset = self.offsets.entry(path.clone()).or_default();
             let text = whole_lines(&path, offset).unwrap_or_default();
             let is_news = |line: &&str| line.contains(WRONG_INPUT) || line.starts_with(FIRST_TASK);
-            news.extend(text.lines().filter(is_news).map(String::from));
+            news.extend(text.lines().filter(is_news).map(|line| (worker, line.to_owned())));
         }
         news
     }
+}
+
+fn worker_of(path: &Path) -> Option<u32> {
+    path.file_name()?.to_str()?.strip_prefix("worker-")?.strip_suffix(".out")?.parse().ok()
 }
 
 fn whole_lines(path: &Path, offset: &mut u64) -> std::io::Result<String> {

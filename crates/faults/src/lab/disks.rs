@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use super::Lab;
 use super::sandbox::shell;
@@ -37,7 +37,7 @@ impl Lab {
     /// Empties the disk of a host that is down.
     pub fn wipe(&self, host: &str) {
         self.note(&format!("damage {host} by wiping it"));
-        self.assert_no_panic(host);
+        self.assert_no_crash(host);
         fs::remove_dir_all(self.data(host)).unwrap();
         fs::create_dir(self.data(host)).unwrap();
     }
@@ -51,7 +51,7 @@ impl Lab {
     /// Gives a host that is down its backup.
     pub fn restore(&self, host: &str) {
         self.note(&format!("damage {host} by restoring an old disk"));
-        self.assert_no_panic(host);
+        self.assert_no_crash(host);
         let disk = self.disk(host);
         shell(&format!("cd '{}'; rm -rf data; cp -a backup copy; mv copy data", disk.display()));
     }
@@ -92,18 +92,6 @@ impl Lab {
         fs::remove_file(self.disk(host).join("filler")).unwrap();
     }
 
-    /// A worker that panics is restarted, so only its output shows it.
-    pub fn assert_no_panic(&self, host: &str) {
-        let logs = self.data(host).join("logs").read_dir().into_iter().flatten().flatten();
-        for path in logs.map(|file| file.path()).chain([self.console(host)]) {
-            assert_eq!(panic_in(&path), None, "in {}", path.display());
-        }
-    }
-
-    pub(super) fn console(&self, host: &str) -> PathBuf {
-        self.folder.join(format!("{host}.log"))
-    }
-
     pub(super) fn make_disk(&self, host: &str) {
         fs::create_dir_all(self.disk(host)).unwrap();
         if self.shape.small_disks {
@@ -114,9 +102,4 @@ impl Lab {
     fn disk(&self, host: &str) -> PathBuf {
         self.folder.join(host)
     }
-}
-
-fn panic_in(path: &Path) -> Option<String> {
-    let text = String::from_utf8_lossy(&fs::read(path).ok()?).into_owned();
-    Some(text[text.find("panicked at")?..].lines().take(3).collect())
 }

@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 
 use rustix::thread::move_into_link_name_space;
 
+use super::Lab;
 use super::sandbox::{is_inside, shell};
 
 /// Stands for the lab's own process, and so for its clients.
@@ -31,20 +32,58 @@ pub enum Loss {
     Stores,
 }
 
+/// A cut in the network.
+#[must_use]
+pub struct Cut(String);
+
+impl Lab {
+    /// Whether each host has a network of its own.
+    pub fn can_cut(&self) -> bool {
+        self.network.has_namespaces
+    }
+
+    /// Cuts the network between two sides.
+    pub fn cut(&self, first: &[&str], second: &[&str], loss: Loss) -> Cut {
+        let cut = Cut(self.network.cut(first, second, loss));
+        self.note(&format!("cut {first:?} from {second:?}: {loss:?}"));
+        cut
+    }
+
+    /// Everyone but these, the [`CLIENTS`] included.
+    pub fn others(&self, side: &[&str]) -> Vec<&str> {
+        let all = self.network.addresses.keys().map(String::as_str);
+        all.filter(|host| !side.contains(host)).collect()
+    }
+
+    /// Ends a cut.
+    pub fn heal(&self, cut: Cut) {
+        self.note("heal a cut");
+        shell(&cut.0);
+    }
+}
+
 pub(super) struct Network {
     addresses: BTreeMap<String, Ipv4Addr>,
+    has_namespaces: bool,
 }
 
 impl Network {
-    /// In a sandbox each host has a namespace, on one bridge. Outside they share loopback.
-    pub fn new(hosts: &[String]) -> Self {
-        let [a, b, c] =
-            if is_inside() { [10, 7, 0] } else { [127, rand::random::<u8>() | 1, rand::random()] };
+    /// In a sandbox each host has a namespace, on one bridge. Otherwise they share the loopback.
+    pub fn new(hosts: &[String], loopback: bool) -> Self {
+        let has_namespaces = is_inside() && !loopback;
+        let [a, b, c] = if has_namespaces {
+            [10, 7, 0]
+        } else {
+            [127, rand::random::<u8>() | 1, rand::random()]
+        };
         let names = [CLIENTS.to_owned()].into_iter().chain(hosts.iter().cloned());
         let addresses: BTreeMap<_, _> = names.zip((1..).map(|d| [a, b, c, d].into())).collect();
         if is_inside() {
+            shell("ip link set lo up");
+        }
+        if has_namespaces {
             let mut script = format!(
-                "mount -t tmpfs none /run; ip link set lo up; ip link add name hub type bridge
+                "mount -t tmpfs none /run; ip link add name hub type bridge
                  ip addr add {}/24 dev hub; ip link set dev hub up; ip netns attach {CLIENTS} $$\n",
                 addresses[CLIENTS]
             );
@@ -58,20 +97,15 @@ impl Network {
             }
             shell(&script);
         }
-        Self { addresses }
+        Self { addresses, has_namespaces }
     }
 
     pub fn address(&self, host: &str) -> Ipv4Addr {
         self.addresses[host]
     }
 
-    /// Everyone but these, the clients included.
-    pub fn others(&self, side: &[&str]) -> Vec<&str> {
-        self.addresses.keys().map(String::as_str).filter(|host| !side.contains(host)).collect()
-    }
-
     /// Drops packets as they arrive, so that senders are told nothing. Returns the script that heals.
-    pub fn cut(&self, first: &[&str], second: &[&str], loss: Loss) -> String {
+    fn cut(&self, first: &[&str], second: &[&str], loss: Loss) -> String {
         let mut ways = vec![(first, second)];
         ways.extend(
             matches!(loss, Loss::All | Loss::Workers | Loss::Stores).then_some((second, first)),

@@ -32,6 +32,9 @@ impl<'a> Observer<'a> {
         }
         for job in status.jobs {
             let before = self.jobs.entry(job.name.clone()).or_default().insert(job.id, job.clone());
+            if before.as_ref().map(workers_of) != Some(workers_of(&job)) {
+                self.recorder.about(&job.name, workers_of(&job));
+            }
             let is_same =
                 |old: &JobStatus| (old.iteration, &old.state) == (job.iteration, &job.state);
             match &before {
@@ -55,4 +58,8 @@ impl<'a> Observer<'a> {
     pub fn jobs_named(&self, name: &str) -> impl Iterator<Item = &JobStatus> {
         self.jobs.get(name).into_iter().flat_map(BTreeMap::values)
     }
+}
+
+fn workers_of(job: &JobStatus) -> JobFact {
+    JobFact::Workers(job.recoveries(), job.workers.iter().map(|(name, _)| name.clone()).collect())
 }

@@ -1,11 +1,13 @@
 //! Jobs with Python kernels. Their drivers, and their reference runs, are `solver.py`.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Command, ExitStatus, Stdio};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
+use rustix::process::Signal;
 use stencil_checker::{Answers, Client, Fact, JobFact};
 use stencil_client::model::Iteration;
 use stencil_client::protocol::client::Outcome;
@@ -14,8 +16,16 @@ use stencil_client::protocol::status::JobState;
 use super::{Recorder, drivers};
 
 const SOLVER: &str = include_str!("solver.py");
-/// The exit codes for "refused" and "unknown", after which a driver is run again.
-const TRY_AGAIN: [i32; 2] = [3, 4];
+
+/// How a process ended.
+#[derive(Debug, PartialEq, Eq)]
+enum End {
+    Finished,
+    /// By the recorder.
+    Killed,
+    /// In any other way, for which there is no excuse.
+    Failed(ExitStatus),
+}
 
 /// Runs the job with this number to its end, on the cluster that `folder` describes.
 pub(super) fn run(recorder: &Recorder, folder: &Path, number: u64) {
@@ -32,13 +42,17 @@ pub(super) fn run(recorder: &Recorder, folder: &Path, number: u64) {
         let (mut death, mut follower) = ((number % 3 == 1).then_some(5 + number % 10), None);
         loop {
             let (client, mut lines, death) = (recorder.new_client(), 0, death.take());
-            let status = listen(recorder, solver().arg(folder), |line| {
-                follower.get_or_insert_with(|| scope.spawn(|| drivers::follow(recorder, name)));
-                recorder.note(fact(name, line, client));
-                lines += 1;
-                death != Some(lines)
-            });
-            if !is_to_run_again(recorder, name, status) {
+            let end = listen(
+                solver().arg(folder),
+                || recorder.is_out_of_time(),
+                |line| {
+                    follower.get_or_insert_with(|| scope.spawn(|| drivers::follow(recorder, name)));
+                    recorder.note(fact(name, line, client));
+                    lines += 1;
+                    death != Some(lines)
+                },
+            );
+            if !is_to_run_again(recorder, name, end) {
                 break;
             }
             recorder.note(Fact::Fault(format!("driver of {name} dies")));
@@ -51,54 +65,66 @@ pub(super) fn run(recorder: &Recorder, folder: &Path, number: u64) {
 
 fn reference(recorder: &Recorder, name: &str, solver: &mut Command) {
     let mut answers = Answers::default();
-    let status = listen(recorder, solver, |line| {
-        if let Fact::Job(_, JobFact::Data(label, digest)) = fact(name, line, 0) {
-            answers.data.insert(label, digest);
-        }
-        true
-    });
-    assert!(status.success(), "the reference run failed; does STENCIL_PYTHON have Stencil?");
+    let end = listen(
+        solver,
+        || recorder.is_out_of_time(),
+        |line| {
+            if let Fact::Job(_, JobFact::Data(label, digest)) = fact(name, line, 0) {
+                answers.data.insert(label, digest);
+            }
+            true
+        },
+    );
+    assert_eq!(end, End::Finished, "the reference run failed; does STENCIL_PYTHON have Stencil?");
     recorder.about(name, JobFact::Reference(answers));
 }
 
 /// If not, logs how the job ended.
-fn is_to_run_again(recorder: &Recorder, name: &str, status: ExitStatus) -> bool {
-    if status.success() {
-        recorder.about(name, JobFact::Ended(Outcome::Finished));
-    } else if recorder.is_out_of_time() {
-        drivers::explain_wait(recorder, name);
-    } else if status.code().is_some_and(|code| !TRY_AGAIN.contains(&code)) {
-        recorder.note(Fact::Surprise(format!("the driver of `{name}` ended with {status}")));
-    } else {
-        // Its finish may have been accepted, and then another driver would start a new job.
-        let status = std::iter::repeat_with(|| recorder.cluster.status()).map_while(Result::ok);
-        let mut jobs = status.filter(|status| status.leader.is_some()).take(1).flat_map(|s| s.jobs);
-        return !jobs.any(|job| job.name == name && matches!(job.state, JobState::Ended(_)));
+fn is_to_run_again(recorder: &Recorder, name: &str, end: End) -> bool {
+    match end {
+        End::Finished => recorder.about(name, JobFact::Ended(Outcome::Finished)),
+        End::Failed(status) => {
+            recorder.note(Fact::Surprise(format!("the driver of `{name}` ended with {status}")));
+            // Its workers would be held for ever.
+            let _ = recorder.cluster.cancel(name, Default::default());
+        }
+        End::Killed if recorder.is_out_of_time() => drivers::explain_wait(recorder, name),
+        End::Killed => {
+            // Its finish may have been accepted, and then another driver would start a new job.
+            let status = std::iter::repeat_with(|| recorder.cluster.status()).map_while(Result::ok);
+            let mut jobs =
+                status.filter(|status| status.leader.is_some()).take(1).flat_map(|s| s.jobs);
+            return !jobs.any(|job| job.name == name && matches!(job.state, JobState::Ended(_)));
+        }
     }
     false
 }
 
 /// Shows `hear` each line that a process prints. Kills it if that says no, or time runs out.
 fn listen(
-    recorder: &Recorder,
     command: &mut Command,
+    is_out_of_time: impl Fn() -> bool,
     mut hear: impl FnMut(&str) -> bool,
-) -> ExitStatus {
+) -> End {
     let mut child = command.stdout(Stdio::piped()).spawn().expect("set STENCIL_PYTHON to a Python");
     let (output, (sender, lines)) = (child.stdout.take().expect("it is piped"), channel());
     let forward = move |line| sender.send(line);
     std::thread::spawn(|| {
         BufReader::new(output).lines().map_while(Result::ok).try_for_each(forward)
     });
+    let mut was_killed = false;
     loop {
         let goes_on = match lines.recv_timeout(Duration::from_millis(100)) {
             Ok(line) => hear(&line),
-            Err(RecvTimeoutError::Timeout) => !recorder.is_out_of_time(),
-            Err(RecvTimeoutError::Disconnected) => return child.wait().expect("it is a child"),
+            Err(RecvTimeoutError::Timeout) => !is_out_of_time(),
+            Err(RecvTimeoutError::Disconnected) => break,
         };
-        if !goes_on {
-            let _ = child.kill();
-        }
+        was_killed |= !goes_on && child.kill().is_ok();
+    }
+    match child.wait().expect("it is a child") {
+        status if status.success() => End::Finished,
+        status if was_killed && status.signal() == Some(Signal::KILL.as_raw()) => End::Killed,
+        status => End::Failed(status),
     }
 }
 
@@ -111,4 +137,23 @@ fn fact(name: &str, line: &str, client: Client) -> Fact {
         _ => return Fact::Surprise(format!("the driver of `{name}` printed `{line}`")),
     };
     Fact::Job(name.into(), fact)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The recorder kills a script that prints anything.
+    fn end_of(script: &str) -> End {
+        listen(Command::new("sh").args(["-c", script]), || false, |_| false)
+    }
+
+    #[test]
+    fn only_the_recorders_own_kill_is_excused() {
+        assert_eq!(end_of("true"), End::Finished);
+        assert_eq!(end_of("echo; exec sleep 600"), End::Killed);
+        for script in ["ulimit -c 0; kill -ABRT $$", "kill -KILL $$", "exit 3", "exit 4"] {
+            assert!(matches!(end_of(script), End::Failed(_)), "{script}");
+        }
+    }
 }

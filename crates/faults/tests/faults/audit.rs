@@ -129,6 +129,15 @@ impl Audit {
         self.roll_back(|| self.signal_worker(&self.member(which), Signal::KILL));
     }
 
+    /// Kills them all, and waits for the rollback.
+    #[track_caller]
+    pub fn lose_every_worker(&self) {
+        self.roll_back(|| {
+            let all = self.machines.iter().flat_map(|machine| self.pids_with(machine, "worker"));
+            self.signal("every worker", &all.collect::<Vec<_>>(), Signal::KILL);
+        });
+    }
+
     /// The long job's events so far.
     pub fn events(&self) -> Vec<EventKind> {
         let events = self.cluster.events(self.recording.long_job(), false);
@@ -176,8 +185,9 @@ impl Audit {
         for promise in [Promise::Results, Promise::Checkpoints, Promise::Order, Promise::Requests] {
             assert!(report.verdict.checked.contains_key(&promise), "{promise:?} went unchecked");
         }
+        assert!(report.counts.contains_key("answers"), "no answer was compared");
         assert_eq!(self.lab.dead(), [""; 0], "these ended by themselves");
-        self.lab.hosts().for_each(|host| self.lab.assert_no_panic(host));
+        self.lab.hosts().for_each(|host| self.lab.assert_no_crash(host));
         drop(self.lab);
         // A small disk is still mounted, so its empty folder stays.
         let _ = std::fs::remove_dir_all(folder());

@@ -59,7 +59,7 @@ pub fn leaders_are_killed_as_they_acknowledge() {
 pub fn nothing_is_accepted_without_a_quorum() {
     let audit = Audit::usual();
     let leader = audit.leader();
-    let followers: Vec<_> = audit.hosts().take(3).filter(|host| *host != leader).collect();
+    let followers = audit.followers_of(&leader);
     audit.kill(&followers);
     audit.note("leaderless");
     let mut submit = audit.command("submit --name late -- sleep 600");
@@ -94,8 +94,7 @@ pub fn disks_come_back_empty_or_old() {
         audit.await_whole();
 
         let leader = audit.leader();
-        let mut others = audit.hosts().take(3).filter(|host| *host != victim);
-        let other = if leader == victim { others.next().unwrap() } else { &leader };
+        let other = if leader == victim { audit.followers_of(&leader)[0] } else { &leader };
         audit.kill(&[other]);
         audit.lose_member(0);
         audit.await_checkpoint();

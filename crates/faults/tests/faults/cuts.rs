@@ -66,7 +66,7 @@ pub fn the_leader_is_partly_cut_off() {
     let audit = Audit::usual();
     for round in 0..4 {
         let leader = audit.leader();
-        let followers: Vec<_> = audit.hosts().take(3).filter(|host| *host != leader).collect();
+        let followers = audit.followers_of(&leader);
         let cut = match round {
             0 => audit.cut(&[&leader], &followers, Loss::All),
             1 => audit.cut(&[&leader], &followers, Loss::OneWay),
@@ -127,7 +127,7 @@ pub fn every_holder_is_cut_off_while_an_older_checkpoint_is_not() {
 pub fn a_controller_with_an_old_disk_does_not_outvote_the_truth() {
     let audit = Audit::usual();
     let leader = audit.leader();
-    let followers: Vec<_> = audit.hosts().take(3).filter(|host| *host != leader).collect();
+    let followers = audit.followers_of(&leader);
     let [forgetful, lagging] = followers[..] else { unreachable!() };
     audit.kill(&[forgetful]);
     audit.back_up(forgetful);

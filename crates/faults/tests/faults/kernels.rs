@@ -47,6 +47,7 @@ pub fn one_that_crashes_fails_only_its_own_job() {
     audit.await_whole();
     audit.await_checkpoint();
     assert_eq!(audit.await_status("a leader answers", |status| Some(status.excluded)), []);
+    assert!(audit.excuse_crashes(), "other scenarios would miss a crash");
     audit.conclude();
 }
 

@@ -11,10 +11,7 @@ pub fn workers_are_killed() {
     let audit = Audit::usual();
     audit.lose_member(0);
     audit.await_checkpoint();
-    audit.roll_back(|| {
-        let all = audit.machines.iter().flat_map(|machine| audit.pids_with(machine, "worker"));
-        audit.signal("every worker", &all.collect::<Vec<_>>(), Signal::KILL);
-    });
+    audit.lose_every_worker();
     audit.await_checkpoint();
     assert!(audit.conclude().counts["first tasks after a rollback"] > 0);
 }

@@ -45,6 +45,7 @@ const OTHERS: &[Scenario] = scenarios![
     soak::three_controllers,
     soak::five_controllers,
     soak::local_recovery,
+    soak::many_cores_on_loopback,
     machines::workers_are_killed,
     machines::nodes_and_machines_are_killed,
     machines::paused_processes_wake_after_recovery,

@@ -10,38 +10,50 @@ use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
+use stencil_client::protocol::status::EventKind;
 use stencil_faults::disks::listed;
-use stencil_faults::lab::{Loss, Shape, is_inside};
+use stencil_faults::lab::{Loss, Shape, eventually};
 
 use crate::audit::Audit;
 
 /// Only these ever lose data: two of three copies, and a minority of controllers.
 const FORGETFUL: [&str; 3] = ["m0", "m3", "c1"];
+/// The seed, and how many faults.
+const USUAL: (u64, u64) = (1, 48);
 const AT_ONCE: u64 = 3;
 /// This many directed kills must end in a local recovery, of at most this many.
 const DIRECTED: usize = 3;
 const DIRECTED_MAX: usize = 12;
 
 pub fn three_controllers() {
-    soak(3);
+    soak(Shape::new(7, 2));
 }
 
 pub fn five_controllers() {
-    soak(5);
+    soak(Shape { controllers: 5, ..Shape::new(7, 2) });
+}
+
+/// From six cores on, workers on the loopback keep a connection each way, where others share one.
+pub fn many_cores_on_loopback() {
+    soak(Shape { cores: 6, loopback: true, ..Shape::new(7, 2) });
 }
 
 fn setting(name: &str, usual: u64) -> u64 {
     std::env::var(name).map_or(usual, |text| text.parse().expect("it is a number"))
 }
 
-fn soak(controllers: u32) {
-    let (seed, faults) = (setting("STENCIL_SOAK_SEED", 1), setting("STENCIL_SOAK_FAULTS", 48));
-    let audit = Audit::saved(Shape { controllers, ..Shape::new(7, 2) }, &format!("--seed {seed}"));
+fn seed_and_faults() -> (u64, u64) {
+    (setting("STENCIL_SOAK_SEED", USUAL.0), setting("STENCIL_SOAK_FAULTS", USUAL.1))
+}
+
+fn soak(shape: Shape) {
+    let (seed, faults) = seed_and_faults();
+    let audit = Audit::saved(shape, &format!("--seed {seed}"));
     let hosts: Vec<_> = audit.hosts().map(Mutex::new).collect();
     std::thread::scope(|scope| {
         for lane in 0..AT_ONCE {
             let mut random =
-                Random::seed_from_u64((seed * AT_ONCE + lane) * 8 + u64::from(controllers));
+                Random::seed_from_u64((seed * AT_ONCE + lane) * 8 + u64::from(shape.controllers));
             let (audit, hosts) = (&audit, &hosts);
             scope.spawn(move || {
                 for _ in 0..faults / AT_ONCE {
@@ -54,7 +66,35 @@ fn soak(controllers: u32) {
     audit.await_whole();
     audit.await_checkpoint();
     eprintln!("seed {seed}");
-    audit.conclude();
+    reach_the_rest(&audit);
+    let can_cut = audit.can_cut();
+    let counts = audit.conclude().counts;
+    let saw = |what: &str| counts.keys().any(|counted| counted.starts_with(what));
+    let mut wanted =
+        vec!["first tasks after", "long jobs: patched, a user", "events: LeaderChanged"];
+    // The seed alone decides these, and another may leave one out.
+    if (seed, faults) == USUAL {
+        wanted.extend(["faults: kill", "faults: restart", "faults: pause", "faults: damage"]);
+        wanted.extend(can_cut.then_some("faults: cut"));
+    }
+    wanted.into_iter().for_each(|what| assert!(saw(what), "the soak had no `{what}`"));
+}
+
+/// Chance decides whom the faults hit. This does whatever they left out, which is seldom anything.
+fn reach_the_rest(audit: &Audit) {
+    if audit.long().attempt.0 == 0 {
+        audit.lose_every_worker();
+    }
+    if !audit.events().iter().any(|event| matches!(event, EventKind::LeaderChanged { .. })) {
+        let leader = audit.leader();
+        audit.kill(&[&leader]);
+        audit.await_checkpoint();
+        audit.restart(&leader);
+    }
+    let is_move = |event: &EventKind| matches!(event, EventKind::Patched { reason, .. } if reason.starts_with("a user asked"));
+    eventually("a move is made", || audit.events().iter().any(is_move).then_some(()));
+    audit.await_whole();
+    audit.await_checkpoint();
 }
 
 /// Does one fault to a host, and undoes it.
@@ -89,8 +129,8 @@ fn strike(audit: &Audit, host: &str, random: &mut Random) {
         2 | 3 if one != pids[..1] => {
             audit.signal(&format!("a child of {host}"), &one, Signal::KILL)
         }
-        4 | 5 if kind == 4 || !is_inside() => pause(&one),
-        5.. if is_inside() && kind < 9 => {
+        4 | 5 if kind == 4 || !audit.can_cut() => pause(&one),
+        5.. if audit.can_cut() && kind < 9 => {
             let mut others = audit.others(&[host]);
             others.retain(|_| choice % 2 == 0 || random.random());
             let losses = [Loss::All, Loss::All, Loss::OneWay, Loss::Workers, Loss::WorkersOneWay];
@@ -107,7 +147,7 @@ fn strike(audit: &Audit, host: &str, random: &mut Random) {
 
 /// Workers die all the time, some while others' partitions are being replayed.
 pub fn local_recovery() {
-    let (seed, faults) = (setting("STENCIL_SOAK_SEED", 1), setting("STENCIL_SOAK_FAULTS", 48));
+    let (seed, faults) = seed_and_faults();
     let audit = Audit::saved(Shape::new(7, 2), &format!("--seed {seed} --recovery local"));
     let mut random = Random::seed_from_u64(seed);
     for _ in 0..faults {
