@@ -4,6 +4,29 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../docs/promises.md#the-last-audit), where the latest counts are. Each was made by someone
 who wrote none of the system. All figures are real.
 
+## Mending the audit itself
+
+Before the fourth audit, its code was read for what it could miss, and for what it could wrongly report.
+
+| It could miss | Now |
+|---|---|
+| A Python driver's crash, since any signal was taken for the recorder's kill | Only that kill is excused |
+| A worker's crash, since the job recovers and only panics were looked for | The nodes' logs are searched for crashes too. The scenario whose kernel crashes shows that the search finds them |
+| A checkpoint of which no disk ever held a pack, since packs are known from the disks | One that has bytes must have a pack |
+| That nothing was compared, since even an empty record counted comparisons for promises 1 and 3 | Those are not counted, and a scenario must have compared an answer |
+| That a soak's faults hit nothing | It must see a recovery, a change of leader and a move. If chance left out either of the first two, it causes it afterwards |
+| Faults among workers of six cores on the loopback | A fourth soak. In one sample, each of 13 connected pairs had two connections |
+
+It could also have raised two false alarms. No run is known to have met either.
+
+- **A worker that sleeps through a recovery.** One that stalls before its first task and is replaced can run that task
+  after a later recovery, which was then blamed for going too far back. [The simulator](simulator.md) had the same mistake, and a unit test
+  confirmed it here. The recorder now logs each job's workers. Such a task answers to the recovery that replaced its worker, but only if that
+  worker had no part in the latest, has run no first task since it was replaced, and runs another if it is taken back. Where those lists
+  leave any doubt, the latest recovery is blamed as before. We first thought of dating a task by the loading of its kernel, but that is on first use.
+- **A Python job that is opened while no controller leads** is rightly refused after 10 s. The recorder meant to run that driver again, but
+  looked for exit codes that only `stencil run` gives. The solver now repeats the opening itself, and nothing else.
+
 ## The third audit
 
 Of 2b34294, after the last fixes. No check failed, and no run was repeated.
@@ -19,7 +42,7 @@ Of 2b34294, after the last fixes. No check failed, and no run was repeated.
 **Six cores.** Such workers keep a connection each way over the loopback (5f297ee), and no scenario has any. We
 set `cores: 6` in the soaks' `Shape` for this run only. That is not enough, since a scenario's hosts have other
 addresses than the loopback's. So two of the three soaks ran without their namespaces, and thus without cuts.
-In a sample of their sockets, 20 of the 21 connected pairs of workers had two connections. `make test` still has no such soak.
+In a sample of their sockets, 20 of the 21 connected pairs of workers had two connections. `make test` has since gained such a soak.
 
 **Four machines.** We asked six times in 47 minutes for enough to make 16, and could not get them. So the second audit's mix of faults
 was drawn for three machines of one core, each with a controller and seven workers. That is harsher in one way: a

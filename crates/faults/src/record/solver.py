@@ -49,7 +49,19 @@ def tell(label, numbers):
     say(f"data {label} {int.from_bytes(digest)}")
 
 
-with stencil.Job(NAME, cluster=CLUSTER, reference=not CLUSTER, workers=WORKERS, **SAVING) as job:
+def open_job():
+    """A job may be refused while no controller leads. Any other error ends the driver."""
+    options = {"cluster": CLUSTER, "reference": not CLUSTER, "workers": WORKERS, **SAVING}
+    while True:
+        try:
+            return stencil.Job(NAME, **options)
+        except (stencil.Refused, stencil.OutcomeUnknown) as error:
+            if isinstance(error, stencil.Refused) and not str(error).startswith("no controller"):
+                raise
+            print(f"{NAME} is opened again, since {error}", file=sys.stderr)
+
+
+with open_job() as job:
     say(f"committed {job.committed}")
     grid = job.grid((16 * WORKERS + 1, 33), (WORKERS, 4), periodic=True, corners=True)
     u, version, rounds = grid.field("u", 0.0), grid.field("version", 0.0), job.variable(0)
