@@ -25,7 +25,7 @@ class Subset:
     """Some partitions, to launch `over`. `Job.subset` makes one."""
 
     def __init__(self, job: Job, partitions: Iterable[int]) -> None:
-        self._handle = job._native.set(list(partitions))
+        self._handle = job._native.subset(list(partitions))
 
 
 class Topology:

@@ -50,7 +50,7 @@ handle! {
 }
 handle! {
     /// A subset of a job's partitions.
-    SetRef(SetId), "set"
+    SubsetRef(SetId), "subset"
 }
 handle! {
     /// A scalar that the workers will make. [Read](crate::Job::read) it to wait for it, or pass it

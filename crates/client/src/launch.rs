@@ -2,7 +2,7 @@
 
 use stencil_model::{Reduce, Scalar};
 
-use crate::{FieldRef, KernelRef, SetRef, TopologyRef, Value};
+use crate::{FieldRef, KernelRef, SubsetRef, TopologyRef, Value};
 
 /// A scalar input: given by the driver, or made by the workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +38,7 @@ pub struct Launch {
     /// What to run.
     pub kernel: KernelRef,
     /// Where to run it; everywhere if `None`.
-    pub over: Option<SetRef>,
+    pub over: Option<SubsetRef>,
     /// Fields that it only reads.
     pub reads: Vec<FieldRef>,
     /// Fields that it reads and changes in place.
@@ -65,9 +65,9 @@ impl Launch {
         }
     }
 
-    /// Runs only in the partitions of `set`. Their neighbours outside it still supply halos.
-    pub fn over(self, set: SetRef) -> Self {
-        Self { over: Some(set), ..self }
+    /// Runs only in the partitions of `subset`. Their neighbours outside it still supply halos.
+    pub fn over(self, subset: SubsetRef) -> Self {
+        Self { over: Some(subset), ..self }
     }
 
     /// Lets tasks read their own partition's `field`.

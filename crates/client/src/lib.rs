@@ -58,7 +58,7 @@ pub mod words;
 pub use backend::{Backend, Interrupt};
 pub use cluster::{Cluster, Events, Key, Status, job_spec};
 pub use error::{Error, Exit, Misuse, Result};
-pub use handle::{FieldRef, KernelRef, SetRef, TopologyRef, Value, Variable};
+pub use handle::{FieldRef, KernelRef, SubsetRef, TopologyRef, Value, Variable};
 pub use job::{Job, STATEMENT_BYTES_MAX};
 pub use launch::{Launch, Param};
 pub use monitor::{Monitor, Progress};

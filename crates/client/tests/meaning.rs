@@ -60,8 +60,8 @@ fn every_task_reads_the_state_from_before_its_launch() {
 fn a_subset_reads_from_outside_and_reduces_only_inside() {
     let mut job = job();
     let (field, row, add) = row(&mut job, &[1.0, 10.0, 100.0, 1000.0]);
-    let set = job.set([1, 2, 9].map(PartitionId)).unwrap();
-    let add = add.over(set).halos(field, row).reduce(Reduce::Sum).reduce(Reduce::Min);
+    let subset = job.subset([1, 2, 9].map(PartitionId)).unwrap();
+    let add = add.over(subset).halos(field, row).reduce(Reduce::Sum).reduce(Reduce::Min);
     let values = job.launch(&add).unwrap();
     assert_eq!([read(&mut job, values[0]), read(&mut job, values[1])], [1221.0, 111.0]);
     assert_eq!(numbers(&mut job, field), [1.0, 111.0, 1110.0, 1000.0]);

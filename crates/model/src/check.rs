@@ -61,7 +61,7 @@ impl Structure {
     pub fn check_launch(&self, launch: &Launch) -> Checked {
         let schema = self.schema();
         declared("kernel", launch.kernel.0, schema.kernels.len())?;
-        launch.over.map_or(Ok(()), |set| declared("set", set.0, self.sets().len()))?;
+        launch.over.map_or(Ok(()), |set| declared("subset", set.0, self.sets().len()))?;
         launch.reads.iter().chain(&launch.writes).try_for_each(|&field| self.check_field(field))?;
         let kernel = || schema.kernel(launch.kernel).name.clone();
         for (index, written) in launch.writes.iter().enumerate() {

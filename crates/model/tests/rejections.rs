@@ -96,7 +96,7 @@ fn launches() {
     let cases = [
         (launch(&[], &[TILED], &[(TILED, GRID), (LIST, GRID), (LIST, GRAPH)]), None),
         (Launch { kernel: KernelId(1), ..Launch::default() }, Some("kernel 1 is not declared")),
-        (Launch { over: Some(SetId(0)), ..Launch::default() }, Some("set 0 is not declared")),
+        (Launch { over: Some(SetId(0)), ..Launch::default() }, Some("subset 0 is not declared")),
         (launch(&[FieldId(2)], &[], &[]), Some("field 2 is not declared")),
         (launch(&[], &[LIST, LIST], &[]), Some("`step` writes `floats` twice")),
         (launch(&[LIST], &[LIST], &[]), Some("list it only as written")),

@@ -9,7 +9,7 @@ use stencil_client::{FieldRef, Job, Launch, Param, Result, Value, Variable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::plan::{Action, Planner, Source, VALUES_KEPT};
-use crate::stamp::{self, Random, Stamp, hash, is_member, set_of};
+use crate::stamp::{self, Random, Stamp, hash, is_member, subset_of};
 use crate::world::World;
 use crate::{Answer, Program};
 
@@ -25,7 +25,7 @@ struct Driver<'a> {
     random: Random,
     /// The latest values, newest first.
     values: VecDeque<Value>,
-    /// For each field, outside and inside its set.
+    /// For each field, outside and inside its subset.
     versions: Vec<[Version; 2]>,
     /// The latest version given out.
     clock: f64,
@@ -146,7 +146,8 @@ impl Driver<'_> {
     fn upload(&mut self, field: FieldRef, is_partial: bool) -> Result<()> {
         self.clock += 1.0;
         let (structure, id) = (self.job.structure(), field.id());
-        let is_chosen = |&&to: &&PartitionId| !is_partial || is_member(self.seed, set_of(id), to);
+        let is_chosen =
+            |&&to: &&PartitionId| !is_partial || is_member(self.seed, subset_of(id), to);
         let piece = |&to: &PartitionId| {
             let links: Vec<_> = structure.topologies().map(|t| structure.links(to, t)).collect();
             let stamp = Stamp::new(id, to, self.clock.into());
@@ -223,8 +224,8 @@ impl Driver<'_> {
         }
     }
 
-    fn wrote(&mut self, field: FieldRef, only_in_set: bool, version: Param) -> Result<()> {
-        for slot in &mut self.versions[field.id().index()][usize::from(only_in_set)..] {
+    fn wrote(&mut self, field: FieldRef, only_in_subset: bool, version: Param) -> Result<()> {
+        for slot in &mut self.versions[field.id().index()][usize::from(only_in_subset)..] {
             match slot {
                 Version::Fixed(fixed) => *fixed = version,
                 Version::Carried(variable) => self.job.assign(*variable, version)?,

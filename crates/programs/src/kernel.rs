@@ -1,7 +1,7 @@
 //! The programs' kernel. It checks and hashes all that it is given, and writes from the hash.
 //!
 //! Its parameters are the version that it writes; then the versions to expect of each of its reads,
-//! writes and halos, outside and inside the field's set; then any others.
+//! writes and halos, outside and inside the field's subset; then any others.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use rand::RngExt;
 use stencil_client::model::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::stamp::{self, Stamp, hash, is_member, set_of};
+use crate::stamp::{self, Stamp, hash, is_member, subset_of};
 use crate::{Audit, Program, WRONG_INPUT, Witness};
 
 pub const NAME: &str = "random";
@@ -131,7 +131,7 @@ impl Inputs<'_> {
         bytes: &[u8],
     ) -> Result<(), KernelError> {
         self.hash = xxh3_64_with_seed(bytes, self.hash);
-        let version = versions[usize::from(is_member(self.seed, set_of(field), from))];
+        let version = versions[usize::from(is_member(self.seed, subset_of(field), from))];
         let verdict = Stamp::new(field, from, version).is_on(bytes);
         self.checked += u64::from(verdict.is_some());
         if verdict == Some(false) {

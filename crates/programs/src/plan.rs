@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use stencil_client::model::{Arithmetic, Layout, Reduce, Schema};
 use stencil_client::{FieldRef, Launch};
 
-use crate::stamp::{Random, SETS, set_of};
+use crate::stamp::{Random, SUBSETS, subset_of};
 use crate::world::World;
 
 /// How many of the latest values a program can still use.
@@ -21,7 +21,7 @@ pub enum Action {
     Every(u64, u64, Vec<Action>),
     /// Reads the value of this age, and takes one way or the other.
     Branch(usize, [Vec<Action>; 2]),
-    /// Everywhere, or in the field's set.
+    /// Everywhere, or in the field's subset.
     Upload(FieldRef, bool),
     /// Everywhere, or in a few partitions.
     Fetch(FieldRef, bool),
@@ -99,10 +99,10 @@ impl Planner<'_> {
 
     fn launch(&mut self) -> Action {
         let mut launch = Launch::new(self.world.kernel);
-        let set = self.random.random_ratio(1, 4).then(|| self.random.random_range(0..SETS));
-        launch.over = set.map(|set| self.world.sets[set]);
+        let subset = self.random.random_ratio(1, 4).then(|| self.random.random_range(0..SUBSETS));
+        launch.over = subset.map(|subset| self.world.subsets[subset]);
         for &field in &self.world.fields {
-            let may_write = set.is_none_or(|set| set == set_of(field.id()));
+            let may_write = subset.is_none_or(|subset| subset == subset_of(field.id()));
             let role = self.random.random_range(0..5);
             match role {
                 0 | 1 if may_write => launch.writes.push(field),

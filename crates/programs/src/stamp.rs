@@ -11,7 +11,7 @@ use stencil_client::model::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// How many subsets a program has.
-pub const SETS: usize = 2;
+pub const SUBSETS: usize = 2;
 
 pub type Random = Xoshiro256PlusPlus;
 
@@ -24,14 +24,14 @@ pub fn random(words: &[u64]) -> Random {
 }
 
 /// The one subset over which `field` may be written, apart from everywhere. So a field has just two
-/// versions at any time: one inside that set, and one outside.
-pub fn set_of(field: FieldId) -> usize {
-    field.index() % SETS
+/// versions at any time: one inside that subset, and one outside.
+pub fn subset_of(field: FieldId) -> usize {
+    field.index() % SUBSETS
 }
 
-/// Whether `partition` is in `set`. The first holds half of them, the second an eighth.
-pub fn is_member(seed: u64, set: usize, partition: PartitionId) -> bool {
-    hash(&[seed, set as u64, partition.0.into()]).is_multiple_of(2 << (2 * set))
+/// Whether `partition` is in `subset`. The first holds half of them, the second an eighth.
+pub fn is_member(seed: u64, subset: usize, partition: PartitionId) -> bool {
+    hash(&[seed, subset as u64, partition.0.into()]).is_multiple_of(2 << (2 * subset))
 }
 
 #[derive(Clone, Copy)]

@@ -3,9 +3,9 @@
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use stencil_client::model::*;
-use stencil_client::{FieldRef, Job, KernelRef, Result, SetRef, TopologyRef};
+use stencil_client::{FieldRef, Job, KernelRef, Result, SubsetRef, TopologyRef};
 
-use crate::stamp::{Random, SETS, is_member};
+use crate::stamp::{Random, SUBSETS, is_member};
 use crate::{Program, kernel};
 
 /// How many ids are kept for partitions that edits add beyond the grid.
@@ -15,7 +15,7 @@ pub struct World {
     pub kernel: KernelRef,
     pub topologies: Vec<TopologyRef>,
     pub fields: Vec<FieldRef>,
-    pub sets: Vec<SetRef>,
+    pub subsets: Vec<SubsetRef>,
     /// Every partition's id is below this.
     ids: u32,
 }
@@ -23,7 +23,8 @@ pub struct World {
 impl World {
     pub fn declare(program: &Program, job: &mut Job, random: &mut Random) -> Result<Self> {
         let kernel = job.builtin_with(kernel::NAME, kernel::config(program))?;
-        let mut world = Self { kernel, topologies: vec![], fields: vec![], sets: vec![], ids: 0 };
+        let mut world =
+            Self { kernel, topologies: vec![], fields: vec![], subsets: vec![], ids: 0 };
         let first = grid(program.partitions_max, random);
         world.ids = first.count() as u32 + IDS_SPARE;
         let topologies = match random.random_range(0..6) {
@@ -41,9 +42,9 @@ impl World {
         let edge_count = random.random_range(0..=3 * add.len());
         let add_edges = edges(job.structure(), &add, edge_count, random);
         job.edit(Edit { add, add_edges, ..Edit::default() })?;
-        for set in 0..SETS {
+        for subset in 0..SUBSETS {
             let ids = (0..world.ids).map(PartitionId);
-            world.sets.push(job.set(ids.filter(|&id| is_member(program.seed, set, id)))?);
+            world.subsets.push(job.subset(ids.filter(|&id| is_member(program.seed, subset, id)))?);
         }
         for _ in 0..random.random_range(1..=5) {
             world.add_field(job, random)?;

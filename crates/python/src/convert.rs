@@ -24,7 +24,7 @@ macro_rules! handles {
 handles!(
     Field(client::FieldRef),
     Topology(client::TopologyRef),
-    Set(client::SetRef),
+    Subset(client::SubsetRef),
     Value(client::Value),
     Variable(client::Variable)
 );

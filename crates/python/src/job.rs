@@ -132,8 +132,8 @@ impl Job {
         self.call(py, |job| job.edit(Edit { remove_edges, remove, add, add_edges }))
     }
 
-    fn set(&self, py: Python<'_>, members: Vec<u32>) -> PyResult<Set> {
-        self.call(py, |job| job.set(partitions(members))).map(Set)
+    fn subset(&self, py: Python<'_>, ids: Vec<u32>) -> PyResult<Subset> {
+        self.call(py, |job| job.subset(partitions(ids))).map(Subset)
     }
 
     fn tiled(
@@ -225,9 +225,9 @@ impl Job {
         self.call(py, client::Job::begin_repeat)
     }
 
-    fn end_repeat(&self, py: Python<'_>, done: Object<'_>, rounds_max: u32) -> PyResult<()> {
+    fn end_repeat(&self, py: Python<'_>, done: Object<'_>, max_rounds: u32) -> PyResult<()> {
         let done = operand(&done)?;
-        self.call(py, |job| job.end_repeat(done, rounds_max))
+        self.call(py, |job| job.end_repeat(done, max_rounds))
     }
 
     fn end_iteration(&self, py: Python<'_>) -> PyResult<()> {

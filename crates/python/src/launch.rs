@@ -1,11 +1,11 @@
 //! A launch, built once from its arguments and issued many times.
 
 use pyo3::prelude::*;
-use stencil_client::{self as client, FieldRef, KernelRef, Param, SetRef, TopologyRef};
+use stencil_client::{self as client, FieldRef, KernelRef, Param, SubsetRef, TopologyRef};
 use stencil_kernels::{Argument, Signature};
 use stencil_model::Reduce;
 
-use crate::convert::{self, BadInput, Field, Set, Topology};
+use crate::convert::{self, BadInput, Field, Subset, Topology};
 
 /// Takes a kernel's arguments in order, and is then declared on its job.
 #[pyclass]
@@ -13,7 +13,7 @@ use crate::convert::{self, BadInput, Field, Set, Topology};
 pub struct Launch {
     pub signature: Signature,
     pub kernel: Option<KernelRef>,
-    over: Option<SetRef>,
+    over: Option<SubsetRef>,
     reads: Vec<FieldRef>,
     writes: Vec<FieldRef>,
     halos: Vec<(FieldRef, TopologyRef)>,
@@ -30,8 +30,8 @@ impl Launch {
         Ok(Self { reductions: reductions.collect::<PyResult<_>>()?, ..Self::default() })
     }
 
-    fn over(&mut self, set: Set) {
-        self.over = Some(set.0);
+    fn over(&mut self, subset: Subset) {
+        self.over = Some(subset.0);
     }
 
     fn field(&mut self, field: Field, writes: bool, padded_through: Option<Topology>) {

@@ -75,9 +75,9 @@ impl OpenBlock {
         self.body.ops.push(Op::Repeat);
     }
 
-    pub fn end_loop(&mut self, done: Arg, rounds_max: u32) {
+    pub fn end_loop(&mut self, done: Arg, max_rounds: u32) {
         let done = self.operand(done);
-        self.body.ops.push(Op::Until(Until { done, rounds_max }));
+        self.body.ops.push(Op::Until(Until { done, rounds_max: max_rounds }));
         self.depth -= 1;
         if !self.is_in_loop() {
             for (variable, register) in std::mem::take(&mut self.carried) {

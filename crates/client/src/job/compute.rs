@@ -17,7 +17,7 @@ impl Job {
         };
         let checked = model::Launch {
             kernel: launch.kernel.id_in(owner)?,
-            over: launch.over.map(|set| set.id_in(owner)).transpose()?,
+            over: launch.over.map(|subset| subset.id_in(owner)).transpose()?,
             reads: fields(&launch.reads)?,
             writes: fields(&launch.writes)?,
             halos: launch.halos.iter().map(channel).collect::<Result<_, Misuse>>()?,
@@ -55,7 +55,7 @@ impl Job {
 
     /// Has the workers repeat what `body` issues until the value that it returns is not zero, with
     /// no help from the driver. `body` is called once, and may not read, fetch, upload, end an
-    /// iteration, or declare anything but kernels. The job fails if `rounds_max` rounds are not enough. Loops nest.
+    /// iteration, or declare anything but kernels. The job fails if `max_rounds` rounds are not enough. Loops nest.
     ///
     /// ```
     /// # use stencil_client::{Job, model::{Arithmetic::*, Registry}};
@@ -75,11 +75,11 @@ impl Job {
     /// If `body` fails, what it issued before that runs once.
     pub fn repeat(
         &mut self,
-        rounds_max: u32,
+        max_rounds: u32,
         body: impl FnOnce(&mut Self) -> Result<Value>,
     ) -> Result<()> {
         self.begin_repeat()?;
-        let ended = body(self).and_then(|done| self.end_repeat(done, rounds_max));
+        let ended = body(self).and_then(|done| self.end_repeat(done, max_rounds));
         if ended.is_err() {
             self.end_repeat(1.0, 1)?;
         }
@@ -94,15 +94,15 @@ impl Job {
     }
 
     /// The second half of [`Job::repeat`]. Ends the innermost loop.
-    pub fn end_repeat(&mut self, done: impl Into<Param>, rounds_max: u32) -> Result<()> {
+    pub fn end_repeat(&mut self, done: impl Into<Param>, max_rounds: u32) -> Result<()> {
         let done = self.arg(done.into())?;
         if !self.block.is_in_loop() {
             return Err(Misuse::NoLoop.into());
         }
-        if rounds_max == 0 {
+        if max_rounds == 0 {
             return Err(Misuse::NoRounds.into());
         }
-        self.block.end_loop(done, rounds_max);
+        self.block.end_loop(done, max_rounds);
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use stencil_model::*;
 use stencil_protocol::encoded_len;
 
 use super::check_size;
-use crate::{FieldRef, Job, KernelRef, Misuse, Result, SetRef, TopologyRef};
+use crate::{FieldRef, Job, KernelRef, Misuse, Result, SubsetRef, TopologyRef};
 
 /// The most bytes that a partition's id takes in a statement.
 const PARTITION_ID_BYTES: u64 = 5;
@@ -47,10 +47,13 @@ impl Job {
     }
 
     /// Declares a subset to launch over. An id in it counts whenever it is a partition of the job.
-    pub fn set(&mut self, members: impl IntoIterator<Item = PartitionId>) -> Result<SetRef> {
+    pub fn subset(
+        &mut self,
+        partitions: impl IntoIterator<Item = PartitionId>,
+    ) -> Result<SubsetRef> {
         let id = SetId(self.structure.sets().len() as u32);
-        self.change(Change::Set(members.into_iter().collect()), "declare a set")?;
-        Ok(SetRef(self.owner, id))
+        self.change(Change::Set(partitions.into_iter().collect()), "declare a subset")?;
+        Ok(SubsetRef(self.owner, id))
     }
 
     /// Declares a field of any layout.
