@@ -11,21 +11,15 @@ slow, so `verify FILE` does it afterwards, when the machines have been given bac
 """
 
 import argparse
-import itertools
 import json
 import math
-import statistics
-import subprocess
 import threading
 import time
 
+from harness import Stencil, commits, pace_ms
+
 PARTITIONS_EACH = 20
 SEA_SHARE = 0.7
-
-
-def ask(*command):
-    output = subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE).stdout
-    return [json.loads(line) for line in output.splitlines()]
 
 
 def workload(args, seed):
@@ -42,39 +36,36 @@ def workload(args, seed):
 
 def disruptions(events):
     """The seconds lost around each patch, recovery and failover, against the median pace."""
-    commits = [(e["time_ms"] / 1000, e["iteration"]) for e in events if e["event"] == "committed"]
-    paces = [(b[0] - a[0]) / (b[1] - a[1]) for a, b in itertools.pairwise(commits)]
-    pace = statistics.median(paces)
+    committed, pace = commits(events), pace_ms(events)
     for event in events:
         if event["event"] == "patched":
             # A patch is logged some way ahead of the iteration at which it takes effect.
-            before = sum(iteration <= event["iteration"] for _, iteration in commits)
+            before = sum(iteration <= event["iteration"] for _, iteration in committed)
         elif event["event"] in ("resumed", "leader_changed"):
-            before = sum(at < event["time_ms"] / 1000 for at, _ in commits)
+            before = sum(at < event["time_ms"] for at, _ in committed)
         else:
             continue
-        first, last = commits[max(before - 1, 0)], commits[min(before + 1, len(commits) - 1)]
-        lost = last[0] - first[0] - pace * (last[1] - first[1])
+        first, last = committed[max(before - 1, 0)], committed[min(before + 1, len(committed) - 1)]
+        lost_ms = last[0] - first[0] - pace * (last[1] - first[1])
         kept = {
             key: event[key]
             for key in ("event", "iteration", "partitions", "reason")
             if key in event
         }
-        yield {**kept, "lost_s": round(lost, 2)}
+        yield {**kept, "lost_s": round(lost_ms / 1000, 2)}
 
 
 def run(args, seed):
     name = f"{args.figure}-{seed}-{int(time.time())}"
-    where = ["--cluster", args.cluster, "--json"]
+    cluster = Stencil(args.stencil, args.cluster)
     options = workload(args, seed)
     extra = ["--use-workers", args.workers, *args.options.split()]
     if args.figure == "shape":
         extra += ["--kernel", "wait"]
     if args.move_after:
-        move = [args.stencil, "move", name, "--count", 300, *where]
-        threading.Timer(args.move_after, ask, move).start()
-    [result] = ask(args.stencil, "bench", *options, *extra, "--name", name, *where)
-    events = ask(args.stencil, "events", name, *where)
+        threading.Timer(args.move_after, cluster.ask, ["move", name, "--count", 300]).start()
+    result = cluster.bench(*options, *extra, "--name", name)
+    events = cluster.ask("events", name)
     result |= {
         "figure": args.figure,
         "note": args.note,
@@ -95,9 +86,7 @@ def verify(args):
         if result["matches_reference"] is None:
             key = tuple(result["workload"])
             if key not in digests:
-                digests[key] = ask(args.stencil, "bench", *key, "--reference", "--json")[0][
-                    "digest"
-                ]
+                digests[key] = Stencil(args.stencil).bench(*key, "--reference")["digest"]
             result["matches_reference"] = result["digest"] == digests[key]
     with open(args.file, "w") as lines:
         lines.writelines(json.dumps(result) + "\n" for result in results)

@@ -8,10 +8,13 @@ A watcher asks what the page asks, as often. It prints one line of JSON for each
 
 import contextlib
 import json
-import subprocess
 import sys
 import threading
 import urllib.request
+
+from harness import Stencil
+
+KEPT = ["label", "partitions", "cores", "timed_wall_s", "tasks_per_s", "leader_cpu_s"]
 
 
 def watch(url, name, stop, sizes):
@@ -42,30 +45,17 @@ def watcher(url, name, sizes):
         thread.join()
 
 
-def main(stencil, cluster, pairs, *options):
-    common = ["--cluster", cluster, "--json"]
-    serve = [stencil, "dashboard", "--listen", "127.0.0.1:0", *common]
-    with subprocess.Popen(serve, stdout=subprocess.PIPE) as dashboard:
-        try:
-            url = json.loads(dashboard.stdout.readline())["url"]
-            for run in range(2 * int(pairs)):
-                # Off, on, on, off: a drift in the host's load then cancels.
-                watched, name, sizes = run % 4 in (1, 2), f"run{run}", []
-                with watcher(url, name, sizes) if watched else contextlib.nullcontext():
-                    command = [stencil, "bench", *options, "--name", name, *common]
-                    report = json.loads(subprocess.check_output(command))
-                kept = [
-                    "label",
-                    "partitions",
-                    "cores",
-                    "timed_wall_s",
-                    "tasks_per_s",
-                    "leader_cpu_s",
-                ]
-                row = {"watched": watched, **{key: report[key] for key in kept}}
-                print(json.dumps(row | {"page_bytes": sum(sizes)}), flush=True)
-        finally:
-            dashboard.kill()
+def main(binary, folder, pairs, *options):
+    cluster = Stencil(binary, folder)
+    with cluster.running("dashboard", "--listen", "127.0.0.1:0") as dashboard:
+        url = json.loads(dashboard.stdout.readline())["url"]
+        for run in range(2 * int(pairs)):
+            # Off, on, on, off: a drift in the host's load then cancels.
+            watched, name, sizes = run % 4 in (1, 2), f"run{run}", []
+            with watcher(url, name, sizes) if watched else contextlib.nullcontext():
+                report = cluster.bench(*options, "--name", name)
+            row = {"watched": watched, **{key: report[key] for key in KEPT}}
+            print(json.dumps(row | {"page_bytes": sum(sizes)}), flush=True)
 
 
 if __name__ == "__main__":

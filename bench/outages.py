@@ -11,10 +11,11 @@ import itertools
 import json
 import os
 import signal
-import subprocess
 import tempfile
 import threading
 import time
+
+from harness import Stencil, emit
 
 FAULTS = {
     "kill-leader": ("controller", signal.SIGKILL),
@@ -27,51 +28,53 @@ FAULTS = {
 SETTLE_S, WATCH_S = 2, 6
 
 
-def trial(args, fault, folder):
-    def command(*words):
-        return [args.stencil, *map(str, words), "--cluster", folder, "--json"]
+def seconds(cluster, *words):
+    start = time.monotonic()
+    cluster.ask(*words)
+    return round(time.monotonic() - start, 2)
 
-    def ask(*words):
-        output = subprocess.run(command(*words), check=True, stdout=subprocess.PIPE).stdout
-        return [json.loads(line) for line in output.splitlines()]
 
-    def timed(*words):
-        start = time.monotonic()
-        ask(*words)
-        return round(time.monotonic() - start, 2)
-
-    result, commits, follower = {"fault": fault}, [], None
-    try:
-        shape = ["--machines", args.machines, "--workers", args.workers, "--cores", 1]
-        result["up_s"] = timed("up", *shape)
-        job = ["bench", "ring", "--grid", f"{args.machines}x{2 * args.workers}", "--kernel", "wait"]
-        job += ["--steps", 10**7, "--task-us", args.task_us, "--checkpoint-every", 1]
-        ask_job = [*command("submit", "--name", "j"), "--", "stencil", *map(str, job)]
-        subprocess.run(ask_job, check=True, stdout=subprocess.DEVNULL)
-        follower = subprocess.Popen(command("events", "j", "--follow"), stdout=subprocess.PIPE)
+def gaps(cluster, fault):
+    """Follows the job's commits, before the fault and after it."""
+    commits = []
+    with cluster.running("events", "j", "--follow") as follower:
 
         def follow():
             events = map(json.loads, follower.stdout)
             commits.extend(e["time_ms"] / 1000 for e in events if e["event"] == "committed")
 
-        threading.Thread(target=follow, daemon=True).start()
+        reader = threading.Thread(target=follow, daemon=True)
+        reader.start()
         while not commits:
             time.sleep(0.1)
         time.sleep(SETTLE_S)
         role, how = FAULTS[fault]
-        processes = [p for p in ask("status")[0]["processes"] if p["role"] == role]
+        processes = [p for p in cluster.status()["processes"] if p["role"] == role]
         os.kill(max(reversed(processes), key=lambda p: p["leader"])["pid"], how)
         first = len(commits) - 1
         time.sleep(WATCH_S)
         times = [*commits[first:], time.time()]
-        result["longest_gap_s"] = round(max(b - a for a, b in itertools.pairwise(times)), 2)
-        result["usual_gap_s"] = round((commits[first] - commits[0]) / max(first, 1), 2)
-        result["rollbacks"] = sum(event["event"] == "resumed" for event in ask("events", "j"))
+        follower.kill()
+        reader.join()
+    return {
+        "longest_gap_s": round(max(b - a for a, b in itertools.pairwise(times)), 2),
+        "usual_gap_s": round((commits[first] - commits[0]) / max(first, 1), 2),
+    }
+
+
+def trial(args, fault, cluster):
+    shape = ["--machines", args.machines, "--workers", args.workers, "--cores", 1]
+    job = ["bench", "ring", "--grid", f"{args.machines}x{2 * args.workers}", "--kernel", "wait"]
+    job += ["--steps", 10**7, "--task-us", args.task_us, "--checkpoint-every", 1]
+    result = {}
+    try:
+        result["up_s"] = seconds(cluster, "up", *shape)
+        cluster.ask("submit", "--name", "j", "--", "stencil", *job)
+        result |= gaps(cluster, fault)
+        result["rollbacks"] = len(cluster.events("j", "resumed"))
     finally:
-        if follower:
-            follower.kill()
-        result["down_s"] = timed("down")
-    return result | {"load": round(os.getloadavg()[0])}
+        result["down_s"] = seconds(cluster, "down")
+    return result
 
 
 def main():
@@ -86,7 +89,7 @@ def main():
     for fault in args.faults:
         for _ in range(args.repeats):
             with tempfile.TemporaryDirectory() as folder:
-                print(json.dumps(trial(args, fault, folder)), flush=True)
+                emit(fault=fault, **trial(args, fault, Stencil(args.stencil, folder)))
 
 
 if __name__ == "__main__":

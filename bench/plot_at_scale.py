@@ -9,15 +9,13 @@ import json
 import math
 import sys
 
+from svg import text
+
 WIDTH, HEIGHT, LEFT, TOP, RIGHT, BOTTOM = 860, 320, 60, 30, 840, 270
 FIGURES = {"ring": ("#0072b2", 0.93), "ocean": ("#d55e00", 0.88)}
 MARKS = {"resumed": "machine lost", "leader_changed": "leader killed"}
 STEP_MS_MAX = 80
 WINDOW_MS = 3000
-
-
-def text(x, y, words, anchor="middle", colour="black"):
-    print(f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}" fill="{colour}">{words}</text>')
 
 
 def line(points, colour, dashes="none"):

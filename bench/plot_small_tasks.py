@@ -5,6 +5,8 @@ import json
 import math
 import sys
 
+from svg import curve, text
+
 PANELS = {
     "2x8": "8x5 partitions; Stencil as 2 workers of 8 cores",
     "16x1": "8x6; as 16 workers of 1",
@@ -24,10 +26,6 @@ def y(efficiency):
     return round(330 - 290 * efficiency)
 
 
-def text(left, top, words, anchor="middle", colour="black"):
-    print(f'<text x="{left}" y="{top}" text-anchor="{anchor}" fill="{colour}">{words}</text>')
-
-
 def draw_axes(title):
     text(230, 20, title)
     for percent in 0, 25, 50, 75, 90, 100:
@@ -41,8 +39,7 @@ def draw_axes(title):
 def draw_curve(system, runs):
     lengths = sorted({length for run in runs for length in run}, key=int)
     worst = {int(us): min(run[us] for run in runs if us in run) for us in lengths}
-    points = " ".join(f"{x(us)},{y(efficiency)}" for us, efficiency in worst.items())
-    print(f'<polyline points="{points}" fill="none" stroke="{colours[system]}" stroke-width="2"/>')
+    curve([(x(us), y(efficiency)) for us, efficiency in worst.items()], colours[system])
 
 
 print('<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 860 390" font-family="sans-serif">')

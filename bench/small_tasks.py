@@ -7,13 +7,13 @@ workload on 16 cores and prints a JSON line with `efficiency`, `tasks_per_s` and
 """
 
 import argparse
-import contextlib
 import itertools
 import json
 import math
 import shlex
 import subprocess
-import tempfile
+
+from harness import Stencil
 
 CORES = 16
 # The grid, and the workers and cores that share it. With one core a worker, every halo that leaves
@@ -23,25 +23,7 @@ LENGTHS_US = [2000, 400, 200, 100, 50, 32, 20, 13, 8, 5, 3]
 # A system that is under 50% at the first of those is tried on longer tasks, up to this.
 LENGTH_US_MAX = 50_000
 STEPS_MIN, STEPS_MAX = 10, 6000
-
-
-def run(command):
-    return json.loads(
-        subprocess.run(command, check=True, capture_output=True).stdout.splitlines()[-1]
-    )
-
-
-@contextlib.contextmanager
-def cluster(stencil, workers, cores):
-    """Yields the command for one run on a fresh cluster."""
-    with tempfile.TemporaryDirectory() as folder:
-        where = ["--cluster", folder, "--json"]
-        run([stencil, "up", *where, "--machines", str(workers), "--cores", str(cores)])
-        try:
-            options = ["--grid", "{grid}", "--task-us", "{task_us}", "--steps", "{steps}"]
-            yield [stencil, "bench", "ring", *where, *options]
-        finally:
-            subprocess.run([stencil, "down", *where], check=True, capture_output=True)
+RING = "ring --grid {grid} --task-us {task_us} --steps {steps}"
 
 
 def crossing(curve, level):
@@ -57,9 +39,11 @@ def sweep(args, system, shape, command):
     tasks_per_step = 4 * math.prod(map(int, grid.split("x")))
 
     def measure(task_us, steps):
-        result = run([word.format(grid=grid, task_us=task_us, steps=steps) for word in command])
-        options = ["--reference", "--json", "--grid", grid, "--steps", str(steps)]
-        if result["digest"] != run([args.stencil, "bench", "ring", *options])["digest"]:
+        words = [word.format(grid=grid, task_us=task_us, steps=steps) for word in command]
+        done = subprocess.run(words, check=True, capture_output=True)
+        result = json.loads(done.stdout.splitlines()[-1])
+        right = Stencil(args.stencil).bench("ring", "--reference", "--grid", grid, "--steps", steps)
+        if result["digest"] != right["digest"]:
             raise SystemExit(f"{system} gave a wrong digest")
         return result
 
@@ -97,8 +81,9 @@ def main():
     args = parser.parse_args()
     for shape in args.shapes:
         if not args.rivals_only:
-            with cluster(args.stencil, *SHAPES[shape][1:]) as command:
-                sweep(args, "stencil", shape, command)
+            _, machines, cores = SHAPES[shape]
+            with Stencil(args.stencil).cluster(machines, 1, cores) as cluster:
+                sweep(args, "stencil", shape, cluster.line("bench", *RING.split()))
         for name, command in args.rival:
             sweep(args, name, shape, shlex.split(command))
 

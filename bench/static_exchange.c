@@ -7,8 +7,9 @@
  *   cc -O2 -pthread bench/static_exchange.c -o static_exchange
  *   static_exchange RANK PORT RXxRY TXxTY THREADS STEPS TASK_US HOST... | sha256sum
  *
- * Run it on each of the RX*RY hosts, with its rank. Each owns TXxTY partitions and listens on
- * PORT + RANK. Rank 0 prints the efficiency to stderr, and the final state to stdout. */
+ * Run it on each of the RX*RY hosts, with its rank, as static_exchange.sh does. Each owns TXxTY
+ * partitions and listens on PORT + RANK. Rank 0 prints the efficiency to stderr, and the final
+ * state to stdout. */
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <pthread.h>

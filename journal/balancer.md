@@ -66,7 +66,7 @@ is always half a period behind.
 
 ## Live
 
-`bench/patches/balance.py --steps 1200`: ocean, 160 partitions of 1 MiB on 8 workers of 8 slots, 2 ms `wait`
+`bench/balance.py --steps 1200`: ocean, 160 partitions of 1 MiB on 8 workers of 8 slots, 2 ms `wait`
 tasks. **Emulated**, on a 32-core host whose load average was 70 to 250 from other work. Figures are efficiency
 over the best possible, for seeds 1, 2 and 3; every digest matched the reference.
 

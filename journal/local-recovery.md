@@ -41,7 +41,7 @@ All **emulated**: real processes on one host, 8 slots and about 20 partitions a 
 tasks, balancer on, checkpoints in memory-backed folders. The host was very busy (load 80 to 380 on 32
 cores). A node and its worker are killed, and a spare takes over; that is noticed in 0.2 s, and a machine
 that falls silent would add 3 s to both. Three runs each, alternating, and every digest matched.
-`bench/local_recovery/compare.py`, `bench/results/local-recovery*.jsonl`.
+`bench/local_recovery.py`, `bench/results/local-recovery*.jsonl`.
 
 | Job | Age | Seconds lost: rollback | local | MiB moved: rollback | local |
 |---|---|---|---|---|---|
@@ -63,7 +63,7 @@ iterations too.
 The ocean ran with `local:1800`. At the default cap, an eighth of a worker's memory and about 400 MiB on
 those stand-ins, three of four recoveries overflowed and rolled back, which cost no more than 0.4 s extra.
 
-With no faults and a checkpoint every 5 s (`fault_free.py`):
+With no faults and a checkpoint every 5 s (`bench/local_recovery_cost.py`):
 
 | | rollback | local |
 |---|---|---|

@@ -10,7 +10,7 @@ rollback; *install* is the job's start, with first placement. Each run gives the
 
 ## At first
 
-**Real**, from `bench/patches/cost.py`, best to worst of three runs. The host's load average was 40 to 180 on 32 cores.
+**Real**, from `bench/patch_cost.py`, best to worst of three runs. The host's load average was 40 to 180 on 32 cores.
 
 | | 24,000 on 1,200 workers | 240,000 on 12,000 |
 |---|---|---|
@@ -36,7 +36,7 @@ cache. Install is under 250 ms only when the host is calmer; 40% of it is the fo
   took 5.1 to 5.8 ms, and 7.4 ms in the larger job, but install took 290 ms (205 without huge pages, when the
   patch took 6.5). It was adopted later, once its effect on workers that hold gigabytes had been measured.
 
-**Live** (`bench/patches/live.py --seconds 10`; emulated, 320 partitions on 16 workers, busy host). The time lost to moving
+**Live** (`bench/patch_live.py --seconds 10`; emulated, 320 partitions on 16 workers, busy host). The time lost to moving
 1.25% of the partitions was below the noise: -0.7, -0.3 and -0.6 iterations a patch. After 1,000 patches an iteration took
 22.7, 26.1 and 22.2 ms, against 24.3, 21.9 and 24.3 before. Controller bytes rose 2%, workers' memory 3% and
 controllers' 4 to 5%. That was not compared with a run of the same length without patches.
@@ -52,7 +52,7 @@ to 109 to 175. Beside five other benchmarks the patch took 5.1 to 8.2 ms (`patch
 - **Owners are kept in pages of 64 ids,** and a grid's links ask them whether a tile exists. Two walks down deep trees for every link became shallow ones.
 - **`--count` works outward from one worker.** Taking workers in order of id touched a long thin band, with 40% more bystanders in the larger job.
   That changes which partitions move, so `--scatter` now measures the other extreme: 10 to 17 ms, and 16 to 18 in the larger job.
-- **mimalloc,** in the `stencil` binary only, was the largest part: 13.0 to 8.7 ms in one run on a busy host. It has a price (`bench/patches/memory.py`):
+- **mimalloc,** in the `stencil` binary only, was the largest part: 13.0 to 8.7 ms in one run on a busy host. It has a price (`bench/patch_memory.py`):
 
 | | glibc | mimalloc |
 |---|---|---|

@@ -4,11 +4,12 @@
 `of_best` is efficiency over what the cores could do if work could be divided at will.
 """
 
-from common import arguments, cluster, emit, events, runs, stencil
+from harness import Stencil, arguments, emit, runs
 
 args = arguments(
     __doc__,
     machines=4,
+    cores=8,
     grid="19x12",
     steps=1000,
     steps_off=150,
@@ -18,7 +19,7 @@ args = arguments(
     drift=4.0,
     cases="still,drift,slow",
 )
-workers = 2 * args.machines
+stencil, workers = Stencil(args.stencil), 2 * args.machines
 CASES = {
     "still": ([], {}, 1.0),
     "drift": (["--drift", args.drift], {}, 1.0),
@@ -29,11 +30,10 @@ for seed in runs(args):
         options, variables, best = CASES[case]
         job = ["--grid", args.grid, "--task-us", args.task_us, "--kernel", args.kernel]
         job += ["--state-mib", args.state_mib, "--seed", seed, "--check", *options]
-        with cluster(args, **variables) as folder:
+        with stencil.cluster(args.machines, 2, args.cores, variables=variables) as cluster:
             for name, more in [("on", [args.steps]), ("off", [args.steps_off, "--no-balance"])]:
-                where = ["--cluster", folder, "--name", name]
-                report = stencil(args, "bench", "ocean", *where, *job, "--steps", *more)[0]
-                moved = [event["partitions"] for event in events(args, folder, name, "patched")]
+                report = cluster.bench("ocean", "--name", name, *job, "--steps", *more)
+                moved = [event["partitions"] for event in cluster.events(name, "patched")]
                 lost = report["timed_lost_time"]
                 del lost["declared"], lost["core_s"]
                 emit(

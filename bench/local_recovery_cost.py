@@ -5,11 +5,9 @@ Besides speed it gives the workers' CPU time for each task, which a busy host di
 """
 
 import argparse
-import json
 import os
-import tempfile
 
-from compare import peak_mib, stencil
+from harness import Stencil, emit, memory_kib, pids
 
 # Machines, cores in each, and the benchmark.
 CASES = {
@@ -27,17 +25,12 @@ def cpu_seconds(pid):
 
 def run(args, case, recovery):
     machines, cores, bench = CASES[case]
-    with tempfile.TemporaryDirectory(dir=args.folder) as cluster:
-        where = ["--cluster", cluster]
-        stencil(args, "up", *where, "--machines", machines, "--cores", cores)
-        try:
-            options = ["--recovery", recovery, "--checkpoint-every", args.checkpoint_every]
-            result = stencil(args, "bench", *bench.split(), *where, *options, "--no-balance")[0]
-            processes = stencil(args, "status", *where)[0]["processes"]
-            workers = [p["pid"] for p in processes if p["role"] == "worker"]
-            cpu_s, peak = sum(map(cpu_seconds, workers)), max(map(peak_mib, workers))
-        finally:
-            stencil(args, "down", *where)
+    with Stencil(args.stencil).cluster(machines, 1, cores, args.folder) as cluster:
+        options = ["--recovery", recovery, "--checkpoint-every", args.checkpoint_every]
+        result = cluster.bench(*bench.split(), *options, "--no-balance")
+        workers = pids(cluster.status(), role="worker")
+        cpu_s = sum(map(cpu_seconds, workers))
+        peak = max(memory_kib(pid, "VmHWM") for pid in workers) >> 10
     kept = {key: result[key] for key in ["label", "digest", "efficiency", "tasks_per_s"]}
     costs = {"cpu_us_per_task": round(cpu_s * 1e6 / result["tasks"], 2), "peak_mib": peak}
     return {"case": case, "recovery": recovery, **kept, **costs}
@@ -51,12 +44,12 @@ def main():
     parser.add_argument("--folder", help="where the clusters keep their data")
     args = parser.parse_args()
     for case, (_, _, bench) in CASES.items():
-        digest = stencil(args, "bench", *bench.split(), "--reference")[0]["digest"]
+        digest = Stencil(args.stencil).bench(*bench.split(), "--reference")["digest"]
         for _ in range(args.runs):
             for recovery in ["rollback", "local:2048"]:
                 result = run(args, case, recovery)
                 assert result["digest"] == digest, "the answer is wrong"
-                print(json.dumps({**result, "host_load": round(os.getloadavg()[0], 1)}), flush=True)
+                emit(**result)
 
 
 if __name__ == "__main__":

@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
-"""Turns the output of cost.py, on stdin, into an SVG plot of the worst runs, on stdout."""
+"""Turns the output of patch_cost.py, on stdin, into an SVG plot of the worst runs, on stdout."""
 
 import json
 import math
 import sys
 
-rows = [json.loads(line) for line in sys.stdin]
+from svg import curve, text
+
+# The variants, with scattered moves or one controller, are left out.
+rows = [row for row in map(json.loads, sys.stdin) if row["controllers"] == 3 and not row["scatter"]]
 
 
 def x(moved):
@@ -14,10 +17,6 @@ def x(moved):
 
 def y(us):
     return round(380 - 58 * (math.log10(us) - 1))
-
-
-def text(left, top, words, anchor="middle", colour="black"):
-    print(f'<text x="{left}" y="{top}" text-anchor="{anchor}" fill="{colour}">{words}</text>')
 
 
 print('<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 780 430" font-family="sans-serif">')
@@ -34,8 +33,7 @@ sizes = sorted({row["partitions"] for row in rows})
 for index, (size, colour) in enumerate(zip(sizes, ["#0072b2", "#d55e00"], strict=False)):
     own = [row for row in rows if row["partitions"] == size]
     worst = [max(row["patch_us"] for row in own if row["moved"] == moved) for moved in counts]
-    points = " ".join(f"{x(moved)},{y(us)}" for moved, us in zip(counts, worst, strict=True))
-    print(f'<polyline points="{points}" fill="none" stroke="{colour}" stroke-width="2"/>')
+    curve([(x(moved), y(us)) for moved, us in zip(counts, worst, strict=True)], colour)
     text(550, y(worst[-1]) + 28 - 16 * index, f"patch, {size:,} partitions", "start", colour)
     rebuild = y(max(row["rebuild_us"] for row in own))
     print(f'<path d="M70 {rebuild}H545" stroke="{colour}" stroke-dasharray="6"/>')

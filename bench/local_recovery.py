@@ -3,7 +3,7 @@
 
 Each run is one job that loses a whole machine at each of `--ages` seconds after a checkpoint, and
 must then give the reference digest. Bytes are counted on the loopback device, so give it one of its
-own:  unshare -rn sh -c 'ip link set lo up; bench/local_recovery/compare.py --bench ring'
+own:  unshare -rn sh -c 'ip link set lo up; bench/local_recovery.py --bench ring'
 """
 
 import argparse
@@ -12,9 +12,9 @@ import os
 import shutil
 import signal
 import statistics
-import subprocess
-import tempfile
 import time
+
+from harness import Stencil, emit, memory_kib, pids
 
 JOB = "lossy"
 # The job has recovered once it is this many iterations past the loss, which is beyond every grant.
@@ -36,54 +36,40 @@ def arguments():
     return parser.parse_args()
 
 
-def stencil(args, *words):
-    done = subprocess.run([args.stencil, *map(str, words), "--json"], stdout=subprocess.PIPE)
-    done.check_returncode()
-    return [json.loads(line) for line in done.stdout.splitlines()]
-
-
 def loopback_bytes():
     with open("/proc/net/dev") as devices:
         return next(int(line.split()[1]) for line in devices if line.split()[0] == "lo:")
 
 
-def peak_mib(pid):
-    with open(f"/proc/{pid}/status") as status:
-        return next(int(line.split()[1]) >> 10 for line in status if line.startswith("VmHWM"))
-
-
 class Job:
     """A running job, and the faults done to it."""
 
-    def __init__(self, args, cluster):
-        self.args, self.cluster = args, cluster
-
-    def ask(self, *words):
-        return stencil(self.args, *words, "--cluster", self.cluster)
+    def __init__(self, cluster):
+        self.cluster = cluster
 
     def events(self, kind):
-        return [event for event in self.ask("events", JOB) if event["event"] == kind]
+        return self.cluster.events(JOB, kind)
 
     def wait_for(self, iteration):
-        while not any(job["iteration"] >= iteration for job in self.ask("status")[0]["jobs"]):
+        while not any(job["iteration"] >= iteration for job in self.cluster.status()["jobs"]):
             time.sleep(0.2)
 
     def workers(self):
         """Those that hold partitions, with how many."""
-        status = self.ask("status")[0]
+        status = self.cluster.status()
         held = {each["worker"]: each["partitions"] for each in status["jobs"][0]["workers"]}
         workers = [p for p in status["processes"] if p["role"] == "worker" and p["connected"]]
         named = [(p, f"{p['machine']}/{p['index']}") for p in workers]
         return [{**p, "partitions": held[name]} for p, name in named if name in held]
 
     def memory(self):
-        peaks = [peak_mib(worker["pid"]) for worker in self.workers()]
+        peaks = [memory_kib(worker["pid"], "VmHWM") >> 10 for worker in self.workers()]
         return {"median": statistics.median(peaks), "most": max(peaks)}
 
     def checkpoint(self):
         """Has one saved now, and returns its iteration."""
-        folder = os.path.join(self.cluster, "export")
-        self.ask("export", JOB, folder)
+        folder = os.path.join(self.cluster.folder, "export")
+        self.cluster.ask("export", JOB, folder)
         shutil.rmtree(folder)
         return self.events("checkpoint_saved")[-1]["iteration"]
 
@@ -93,8 +79,7 @@ class Job:
         time.sleep(max(0, cut["time_ms"] / 1000 + age - time.time()))
         workers, memory = self.workers(), self.memory()
         victim = workers[choice % len(workers)]
-        processes = self.ask("status")[0]["processes"]
-        doomed = [p["pid"] for p in processes if p["machine"] == victim["machine"]]
+        doomed = pids(self.cluster.status(), machine=victim["machine"])
         sent, killed_ms = loopback_bytes(), time.time() * 1000
         for pid in doomed:
             os.kill(pid, signal.SIGKILL)
@@ -121,33 +106,29 @@ class Job:
 
 
 def run(args, bench, recovery, number, digest):
-    with tempfile.TemporaryDirectory(dir=args.folder) as cluster:
-        job, spares = Job(args, cluster), len(args.ages)
-        job.ask("up", "--machines", args.workers + spares, "--cores", 8)
-        options = ["--name", JOB, "--recovery", recovery, "--spares", spares, "--cluster", cluster]
-        words = [args.stencil, *bench, *options, "--checkpoint-every", 3600, "--json"]
-        driver = subprocess.Popen(list(map(str, words)), stdout=subprocess.PIPE)
-        try:
-            job.wait_for(100)
-            victims = [5 * number + 7 * index + 2 for index in range(spares)]
-            kills = zip(args.ages, victims, strict=False)
-            losses = [job.lose_machine(age, victim) for age, victim in kills]
-            result = json.loads(driver.communicate()[0])
-        finally:
-            driver.kill()
-            job.ask("down")
+    spares = len(args.ages)
+    options = ["--name", JOB, "--recovery", recovery, "--spares", spares]
+    with (
+        Stencil(args.stencil).cluster(args.workers + spares, 1, 8, args.folder) as cluster,
+        cluster.running("bench", *bench, *options, "--checkpoint-every", 3600) as driver,
+    ):
+        job = Job(cluster)
+        job.wait_for(100)
+        victims = [5 * number + 7 * index + 2 for index in range(spares)]
+        kills = zip(args.ages, victims, strict=True)
+        losses = [job.lose_machine(age, victim) for age, victim in kills]
+        result = json.loads(driver.communicate()[0])
     assert result["digest"] == digest, "the answer is wrong"
     for loss in losses:
-        about = {"bench": " ".join(map(str, bench[1:])), "workers": args.workers, "run": number}
-        host = {"label": "emulated", "host_load": round(os.getloadavg()[0], 1)}
-        print(json.dumps({**about, "recovery": recovery, **loss, **host}), flush=True)
+        about = {"bench": " ".join(map(str, bench)), "workers": args.workers, "run": number}
+        emit(**about, recovery=recovery, **loss, label="emulated")
 
 
 def main():
     args = arguments()
-    bench = ["bench", args.bench, "--grid", args.grid, "--steps", args.steps, "--kernel", "wait"]
+    bench = [args.bench, "--grid", args.grid, "--steps", args.steps, "--kernel", "wait"]
     bench += args.more
-    digest = stencil(args, *bench, "--reference")[0]["digest"]
+    digest = Stencil(args.stencil).bench(*bench, "--reference")["digest"]
     for number in range(args.runs):
         for recovery in ["rollback", args.local]:
             run(args, bench, recovery, number, digest)
