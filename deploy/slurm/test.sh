@@ -28,7 +28,8 @@ eventually() {
 
 queue_is_empty() { [[ -z $(squeue --noheader) ]]; }
 nodes_are_idle() { [[ $(sinfo --noheader --states=idle --format=%D) == 4 ]]; }
-has_event() { "$STENCIL" events "$1" --cluster "stencil-$id" --json | grep -q "\"event\":\"$2\""; }
+# No pipe: a reader that left at the first match would fail the writer, and so the test.
+has_event() { [[ $("$STENCIL" events "$1" --cluster "stencil-$id" --json) == *"\"event\":\"$2\""* ]]; }
 
 finish() {
     local code=$?
