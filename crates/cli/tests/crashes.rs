@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use libtest_mimic::{Arguments, Trial};
+use libtest_mimic::{Arguments, Completion, Trial};
 use rustix::process::{Signal, getpid, kill_process};
 use stencil_cli::{Program, Registry, Shape, TemporaryCluster};
 use stencil_client::{Cluster, Error, Job, Launch, job_spec};
@@ -53,7 +53,9 @@ fn main() -> ExitCode {
     });
     let others = [
         trial("kills_from_outside_blame_no_kernel".into(), Box::new(kills_blame_no_kernel)),
-        trial("running_out_of_memory_fails_the_job_by_name".into(), Box::new(hogs_are_named)),
+        Trial::ignorable_test("running_out_of_memory_fails_the_job_by_name", || {
+            Ok(hogs_are_named())
+        }),
         trial("what_a_kernel_prints_is_kept".into(), Box::new(printing_is_kept)),
     ];
     libtest_mimic::run(&Arguments::from_args(), named.into_iter().chain(others).collect())
@@ -195,10 +197,10 @@ impl Drop for MemoryGroup {
     }
 }
 
-fn hogs_are_named() {
+fn hogs_are_named() -> Completion {
     let group = match MemoryGroup::new() {
         Ok(group) => group,
-        Err(error) => return eprintln!("WARNING: skipped, for lack of a control group: {error}"),
+        Err(error) => return Completion::ignored_with(format!("no control group: {error}")),
     };
     let cluster = TemporaryCluster::start(&confined(&group.0), &Shape::new(1, 1, 4)).unwrap();
     for (kernel, partitions) in [("hog", &[5][..]), ("hog_in_company", &[4, 5])] {
@@ -213,6 +215,7 @@ fn hogs_are_named() {
         assert!(places.iter().map(ToString::to_string).eq(expected), "{places:?}");
         assert_eq!(how, "killed, probably for lack of memory");
     }
+    Completion::Completed
 }
 
 fn await_print(lab: Lab, wanted: &str) {
@@ -233,7 +236,7 @@ fn kills_blame_no_kernel() {
         signal(last.unwrap(), Signal::KILL);
     }
     eventually("the last kill is handled", || lab.events("stall", "resumed").len() >= 4);
-    assert_eq!(lab.events("stall", "failed").len(), 0);
+    assert_eq!(lab.count_events("stall", "failed"), 0);
 }
 
 fn printing_is_kept() {

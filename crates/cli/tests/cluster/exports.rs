@@ -75,9 +75,9 @@ fn periodic_exports_outlive_the_leader_and_the_whole_cluster() {
     export(lab, shared.path(), "--every 0");
     signal(lab.pids_where(|process| process["leader"] == true)[0], Signal::KILL);
     lab.await_event("sea", "leader_changed");
-    let before = lab.events("sea", "exported").len();
+    let before = lab.count_events("sea", "exported");
     eventually("more exports", || lab.events("sea", "exported").len() > before + 2);
-    assert_eq!(lab.events("sea", "export_failed").len(), 0);
+    assert_eq!(lab.count_events("sea", "export_failed"), 0);
     // Linux kills a worker with its node, so it may be gone before a signal of ours reaches it.
     let (workers, others) = (lab.pids("worker"), lab.pids_where(|p| p["role"] != "worker"));
     assert!(workers.iter().all(|&pid| is_alive(pid)));

@@ -48,7 +48,7 @@ async fn hostile_peers_are_dropped_and_logged_while_a_job_goes_on() {
 
     assert_eq!(job.digest(), reference(LONG_JOB));
     assert_eq!(lab.pids_where(|_| true), pids);
-    assert_eq!(lab.events("j", "resumed").len(), 0);
+    assert_eq!(lab.count_events("j", "resumed"), 0);
     for log in ["c0/logs/controller.log", "m0/logs/node.log", "m0/logs/worker-0.log"] {
         let text = std::fs::read_to_string(lab.0.join(log)).unwrap();
         assert!(text.contains("authentication failed"), "{log}: {text}");

@@ -62,7 +62,7 @@ fn a_pause_of_one_second_in_any_process_rolls_nothing_back() {
         await_progress(lab);
     }
     assert_eq!(lab.pids_where(|_| true), pids);
-    assert_eq!(lab.events("j", "resumed").len(), 0);
+    assert_eq!(lab.count_events("j", "resumed"), 0);
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn nodes_lead_their_workers_to_the_next_leader() {
         lab.await_event("j", "committed");
         signal(lab.pids_where(|process| process["leader"] == true)[0], fault);
         assert_eq!(job.digest(), reference(LONG_JOB));
-        assert_eq!(lab.events("j", "resumed").len(), 0);
+        assert_eq!(lab.count_events("j", "resumed"), 0);
     }
 }
 
@@ -86,5 +86,5 @@ fn kernels_that_hold_every_core_for_long_are_not_silence() {
     let pids = lab.pids("worker");
     assert_eq!(lab.start(&format!("{slow} --name j")).digest(), reference(slow));
     assert_eq!(lab.pids("worker"), pids);
-    assert_eq!(lab.events("j", "resumed").len(), 0);
+    assert_eq!(lab.count_events("j", "resumed"), 0);
 }

@@ -96,7 +96,7 @@ fn held(bed: &Bed) -> BTreeMap<String, u64> {
 }
 
 fn rollbacks(bed: &Bed) -> usize {
-    bed.lab().events("j", "resumed").len()
+    bed.lab().count_events("j", "resumed")
 }
 
 fn kill(bed: &Bed, role: &str, machine: &str) {

@@ -143,11 +143,19 @@ impl Lab<'_> {
         self.pids_where(|process| process["role"] == role)
     }
 
-    /// The job's events of one kind so far.
+    /// The job's events of one kind so far, or none if they cannot be had. To show that there are
+    /// none, use [`Self::count_events`].
     pub fn events(self, job: &str, kind: &str) -> Vec<Value> {
         let output = self.command(&format!("events {job}")).output().unwrap();
         let events = if output.status.success() { parse(&output) } else { Vec::new() };
         events.into_iter().filter(|event| event["event"] == kind).collect()
+    }
+
+    /// How many events of one kind the job has had. It fails if the cluster does not say.
+    #[track_caller]
+    pub fn count_events(self, job: &str, kind: &str) -> usize {
+        let events = self.ask(&format!("events {job}"));
+        events.iter().filter(|event| event["event"] == kind).count()
     }
 
     #[track_caller]

@@ -81,10 +81,10 @@ fn closing_a_link_in_mid_frame_spares_the_other_direction() {
         assert!(!kept.is_broken());
         a.send(b.addr(), b"afresh");
         // The big frame comes whole or not at all, and the sender may have been quick.
-        while let Seen::Frame(frame) = b.next()
-            && frame != b"afresh"
+        while let seen = b.next()
+            && seen != Seen::Frame(b"afresh".into())
         {
-            assert!(frame == big);
+            assert!(seen == Seen::Frame(big.clone()), "the link broke, or a frame was torn");
         }
         a.mesh.close(&a.mesh.link(b.addr()));
         b.mesh.close(&kept);
