@@ -64,7 +64,7 @@ chromium:
 fuzz: toolchain
 	fuzz/run.sh 600
 
-# Plants six bugs in a copy of the tree, and shows that the simulator finds each.
+# Plants seven bugs in a copy of the tree, and shows that the simulator finds each.
 test-planted: toolchain
 	crates/sim/planted-bugs.sh
 

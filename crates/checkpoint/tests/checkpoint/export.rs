@@ -10,7 +10,7 @@ use stencil_protocol::node::{ErrandId, FromNode, ToNode};
 use stencil_protocol::{JobId, PackId};
 use tempfile::TempDir;
 
-use crate::inventory::{World, number};
+use crate::world::{World, number};
 use crate::{JOB, owned, partitions};
 
 const LENS: [usize; 3] = [300_000, 0, 7];

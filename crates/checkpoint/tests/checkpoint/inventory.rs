@@ -3,129 +3,13 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use stencil_checkpoint::{Inventory, Manifest, Owner, Safety};
-use stencil_model::{FieldId, PartitionId};
-use stencil_protocol::node::{FromNode, Hello, ToNode};
-use stencil_protocol::{Incarnation, MachineName, PackId};
+use stencil_checkpoint::{Inventory, Owner, Safety};
+use stencil_model::FieldId;
+use stencil_protocol::PackId;
+use stencil_protocol::node::{FromNode, ToNode};
 
-use crate::{JOB, address, machine};
-
-/// Machine `m` owns partitions `6m..6m + 6`, and every pack is 10 bytes long.
-#[derive(Clone)]
-pub struct World {
-    pub now_ms: u64,
-    pub manifest: Manifest,
-    pub inventory: Inventory,
-    pub disks: Vec<BTreeSet<PackId>>,
-    /// Copies that workers have yet to deliver.
-    unsent: Vec<(u16, PackId)>,
-}
-
-pub fn number(name: &MachineName) -> u16 {
-    name.0[1..].parse().unwrap()
-}
-
-fn owned_by(owner: u16) -> Vec<PartitionId> {
-    (0..6).map(|index| PartitionId(6 * u32::from(owner) + index)).collect()
-}
-
-impl World {
-    pub fn new(machines: u16) -> Self {
-        let (manifest, inventory) = (Manifest::new(JOB, 0), Inventory::new(0));
-        let disks = vec![BTreeSet::new(); machines.into()];
-        let mut world = Self { now_ms: 0, manifest, inventory, disks, unsent: Vec::new() };
-        (0..machines).for_each(|number| world.connect(number));
-        world
-    }
-
-    pub fn connect(&mut self, number: u16) {
-        self.inventory.connect(&Hello {
-            machine: machine(number),
-            incarnation: Incarnation(0),
-            store: address(number),
-            pid: 0,
-            data_dir: String::new(),
-            workers: Vec::new(),
-            packs: self.disks[usize::from(number)].iter().map(|&pack| (pack, 10)).collect(),
-            drivers: Vec::new(),
-        });
-    }
-
-    pub fn disconnect(&mut self, number: u16) {
-        self.inventory.disconnect(&machine(number), self.now_ms);
-    }
-
-    fn tell(&mut self, number: u16, message: &FromNode) {
-        self.inventory.on_message(&machine(number), message, self.now_ms);
-    }
-
-    pub fn store(&mut self, number: u16, pack: PackId) {
-        self.disks[usize::from(number)].insert(pack);
-        self.tell(number, &FromNode::Stored(pack, 10));
-    }
-
-    fn begin(&mut self, fields: &[u32]) {
-        let Some(copysets) = self.inventory.copysets(self.now_ms) else { return };
-        fields.iter().for_each(|&field| self.manifest.mark_written(FieldId(field)));
-        let names: Vec<_> = (0..self.disks.len() as u16).map(machine).collect();
-        let members = names.iter().map(|name| (name, owned_by(number(name))));
-        let (checkpoint, writes) = self.manifest.begin(&copysets, members, 0);
-        for write in writes.into_iter().flatten() {
-            for &field in &write.fields {
-                let pack =
-                    PackId { job: self.manifest.job(), checkpoint, shard: write.shard, field };
-                self.unsent.extend(write.holders.iter().map(|holder| (holder.port(), pack)));
-            }
-        }
-    }
-
-    fn deliver(&mut self, but: usize) {
-        for (holder, pack) in self.unsent.split_off(but.min(self.unsent.len())) {
-            self.store(holder, pack);
-        }
-    }
-
-    fn acknowledge(&mut self) -> bool {
-        self.inventory.safety(&self.manifest).is_some()
-            && self.manifest.acknowledge(self.manifest.pending().unwrap())
-    }
-
-    pub fn save(&mut self, fields: &[u32]) {
-        self.begin(fields);
-        self.deliver(0);
-        assert!(self.acknowledge());
-    }
-
-    fn tend(&mut self, after_ms: u64) -> Vec<(MachineName, ToNode)> {
-        self.now_ms += after_ms;
-        self.inventory.tend(self.now_ms, |_| Owner::Live(&self.manifest))
-    }
-
-    /// Tends until nothing more is ordered, and carries out the orders.
-    pub fn settle(&mut self, after_ms: u64) {
-        let orders = self.tend(after_ms);
-        for (name, order) in &orders {
-            match order {
-                ToNode::Copy(pack, _) => self.store(number(name), *pack),
-                ToNode::Delete(packs) => {
-                    self.disks[usize::from(number(name))].retain(|pack| !packs.contains(pack));
-                }
-                other => panic!("{other:?}"),
-            }
-        }
-        if !orders.is_empty() {
-            self.settle(0);
-        }
-    }
-
-    pub fn holders(&self, pack: PackId) -> Vec<u16> {
-        (0..).zip(&self.disks).filter(|(_, disk)| disk.contains(&pack)).map(|(m, _)| m).collect()
-    }
-
-    fn first_pack(&self) -> PackId {
-        self.manifest.saved_packs().next().unwrap()
-    }
-}
+use crate::world::{World, owned_by};
+use crate::{address, machine};
 
 #[test]
 fn nothing_is_safe_before_the_last_copy_of_the_last_pack() {
@@ -286,7 +170,7 @@ fn an_absent_machine_that_was_never_seen_with_the_pack_is_not_the_only_one_named
 fn a_machine_that_got_another_pack_of_the_shard_is_not_named() {
     let mut world = World::new(8);
     world.save(&[0]);
-    let other = stencil_protocol::PackId { field: stencil_model::FieldId(1), ..world.first_pack() };
+    let other = PackId { field: FieldId(1), ..world.first_pack() };
     world.manifest.add_holders(&[(other, machine(99))]);
     let needed = Inventory::new(0).needed(&world.manifest);
     assert!(!needed.is_empty() && !needed.contains(&machine(99)));

@@ -7,6 +7,7 @@ mod packs;
 mod schedule;
 mod store;
 mod transfer;
+mod world;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

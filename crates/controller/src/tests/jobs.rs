@@ -110,7 +110,7 @@ fn why_names_what_is_waited_for() {
         other => panic!("unexpected: {other:?}"),
     };
     assert_eq!(why(&mut world), "The job waits for its driver, in iteration 75.");
-    (world.machines[1].worker.is_instant, world.machines[1].worker.is_stuck) = (false, true);
+    world.stall_worker(1);
     driver.iterate(&mut world, 1);
     assert_eq!(why(&mut world), "The job waits for m1/0, which did not answer.");
 }
@@ -131,7 +131,7 @@ fn a_follower_hears_each_event_once() {
 fn a_failed_job_can_be_retried_from_its_checkpoint_with_a_mended_driver() {
     let (mut world, mut driver) = running(3, |_| ());
     let saved = world.job("job").checkpoint.unwrap().0;
-    (world.machines[1].worker.is_instant, world.machines[1].worker.is_stuck) = (false, true);
+    world.stall_worker(1);
     driver.issue(&mut world, vec![fixtures::iteration(0)]);
     driver.say(&mut world, FromDriver::Fail("a mistake".into()));
     assert!(driver.has_heard("stencil retry job"));

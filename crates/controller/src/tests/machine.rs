@@ -138,6 +138,12 @@ impl World {
         self.machines.iter_mut().for_each(|machine| machine.worker.is_instant = false);
     }
 
+    /// Makes a worker take no messages, until it is made instant again.
+    pub fn stall_worker(&mut self, index: usize) {
+        let worker = &mut self.machines[index].worker;
+        (worker.is_instant, worker.is_stuck) = (false, true);
+    }
+
     pub fn shares(&self) -> Vec<usize> {
         let share = |w: &InstantWorker| w.seat.map_or(0, |_| w.partitions.len());
         self.machines.iter().map(|machine| share(&machine.worker.logic)).collect()

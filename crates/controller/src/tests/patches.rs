@@ -65,7 +65,7 @@ fn impossible_moves_and_drains_are_refused_and_change_nothing() {
 #[test]
 fn a_drained_worker_leaves_only_once_its_patch_is_committed() {
     let (mut world, mut driver) = running(4, |_| ());
-    (world.machines[0].worker.is_instant, world.machines[0].worker.is_stuck) = (false, true);
+    world.stall_worker(0);
     driver.iterate(&mut world, 1);
     world.order(|key| Request::Drain(key, fixtures::machine_name(3), true)).unwrap();
     world.run(500);

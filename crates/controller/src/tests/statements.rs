@@ -54,7 +54,7 @@ fn nothing_is_granted_or_announced_before_it_is_logged() {
 fn the_slowest_member_holds_back_the_commit_and_the_grants() {
     let (mut world, mut driver) = running(3, |_| ());
     let (committed, sent) = (driver.progress.iterations, world.sent.len());
-    (world.machines[2].worker.is_instant, world.machines[2].worker.is_stuck) = (false, true);
+    world.stall_worker(2);
     driver.iterate(&mut world, 5000);
     driver.run(&mut world, 500);
     assert_eq!(driver.progress.iterations, committed);
@@ -111,7 +111,7 @@ fn an_upload_too_large_for_one_entry_reaches_its_owner_alone() {
 #[test]
 fn a_fetch_is_ordered_again_after_a_rollback() {
     let (mut world, mut driver) = running(3, |_| ());
-    (world.machines[1].worker.is_instant, world.machines[1].worker.is_stuck) = (false, true);
+    world.stall_worker(1);
     driver.say(&mut world, FromDriver::Fetch(driver.next(), FieldId(0), None));
     assert_eq!((driver.fetched.len(), driver.fetches_done), (16, 0));
     world.kill_worker(1, Vec::new());

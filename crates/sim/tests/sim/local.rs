@@ -2,37 +2,9 @@
 
 use stencil_checkpoint::pack;
 use stencil_protocol::client::{Moves, Recovery, Request};
-use stencil_sim::{LOCAL_SEEDS, fickle_ring, sweep};
+use stencil_sim::fickle_ring;
 
-use super::*;
-
-const SEEDS: u64 = 1_000;
-
-/// Rare paths, and how often the seeds must reach each: about a third of what they do.
-const PATHS: &[(&str, u64)] = &[
-    ("a guest reads a checkpoint", 200),
-    ("a local recovery ends", 200),
-    ("a local recovery on the heir alone", 150),
-    ("a local recovery spread over workers", 180),
-    ("a rollback, not local: a failure during the replay", 100),
-    ("a rollback, not local: a log overflowed", 10),
-    ("a rollback, not local: a patch", 600),
-    ("a rollback, not local: a second failure", 50),
-    ("a rollback, not local: no heir", 50),
-    ("a rollback, not local: no survivor", 200),
-    ("a rollback, not local: not just a loss", 50),
-    ("a rollback, not local: the leader changed", 15),
-];
-
-#[test]
-fn every_seed_keeps_every_promise_with_local_recovery() {
-    let threads = std::thread::available_parallelism().unwrap().get();
-    let sweep = sweep(LOCAL_SEEDS..LOCAL_SEEDS + SEEDS, threads, 5);
-    assert!(sweep.failures.is_empty(), "{sweep}\ntrace one: cargo run -p stencil-sim -- SEED");
-    let is_rare = |(path, least): &&(&str, u64)| sweep.counts.get(path) < Some(least);
-    let rare: Vec<_> = PATHS.iter().filter(is_rare).collect();
-    assert!(rare.is_empty(), "{sweep}\nreached too seldom: {rare:#?}");
-}
+use crate::*;
 
 /// Five machines that run a ring of twenty partitions, and a spare.
 fn local_ring(seed: u64, log_bytes_max: Option<u64>) -> World {

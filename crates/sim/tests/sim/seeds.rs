@@ -1,8 +1,8 @@
 //! Random clusters, programs and faults.
 
-use stencil_sim::{Setup, run, sweep};
+use std::ops::Range;
 
-const SEEDS: u64 = 2_000;
+use stencil_sim::{LOCAL_SEEDS, Setup, run, sweep};
 
 /// Rare paths, and how often the seeds must reach each: about a third of what they do.
 const PATHS: &[(&str, u64)] = &[
@@ -51,13 +51,39 @@ const PATHS: &[(&str, u64)] = &[
     ("uncommitted entries survive an election", 500),
 ];
 
-#[test]
-fn every_seed_keeps_every_promise() {
-    let sweep = sweep(0..SEEDS, std::thread::available_parallelism().unwrap().get(), 5);
+/// The same, for the seeds that recover locally.
+const LOCAL_PATHS: &[(&str, u64)] = &[
+    ("a guest reads a checkpoint", 200),
+    ("a local recovery ends", 200),
+    ("a local recovery on the heir alone", 150),
+    ("a local recovery spread over workers", 180),
+    ("a rollback, not local: a failure during the replay", 100),
+    ("a rollback, not local: a log overflowed", 10),
+    ("a rollback, not local: a patch", 600),
+    ("a rollback, not local: a second failure", 50),
+    ("a rollback, not local: no heir", 50),
+    ("a rollback, not local: no survivor", 200),
+    ("a rollback, not local: not just a loss", 50),
+    ("a rollback, not local: the leader changed", 15),
+];
+
+#[track_caller]
+fn check_seeds(seeds: Range<u64>, paths: &[(&str, u64)]) {
+    let sweep = sweep(seeds, std::thread::available_parallelism().unwrap().get(), 5);
     assert!(sweep.failures.is_empty(), "{sweep}\ntrace one: cargo run -p stencil-sim -- SEED");
     let is_rare = |(path, least): &&(&str, u64)| sweep.counts.get(path) < Some(least);
-    let rare: Vec<_> = PATHS.iter().filter(is_rare).collect();
+    let rare: Vec<_> = paths.iter().filter(is_rare).collect();
     assert!(rare.is_empty(), "{sweep}\nreached too seldom: {rare:#?}");
+}
+
+#[test]
+fn every_seed_keeps_every_promise() {
+    check_seeds(0..2_000, PATHS);
+}
+
+#[test]
+fn every_seed_keeps_every_promise_with_local_recovery() {
+    check_seeds(LOCAL_SEEDS..LOCAL_SEEDS + 1_000, LOCAL_PATHS);
 }
 
 #[test]

@@ -1,0 +1,127 @@
+//! A leader's manifest and inventory, with a model of the machines' disks.
+
+use std::collections::BTreeSet;
+
+use stencil_checkpoint::{Inventory, Manifest, Owner};
+use stencil_model::{FieldId, PartitionId};
+use stencil_protocol::node::{FromNode, Hello, ToNode};
+use stencil_protocol::{Incarnation, MachineName, PackId};
+
+use crate::{JOB, address, machine};
+
+/// Machine `m` owns partitions `6m..6m + 6`, and every pack is 10 bytes long.
+#[derive(Clone)]
+pub struct World {
+    pub now_ms: u64,
+    pub manifest: Manifest,
+    pub inventory: Inventory,
+    pub disks: Vec<BTreeSet<PackId>>,
+    /// Copies that workers have yet to deliver.
+    pub unsent: Vec<(u16, PackId)>,
+}
+
+pub fn number(name: &MachineName) -> u16 {
+    name.0[1..].parse().unwrap()
+}
+
+pub fn owned_by(owner: u16) -> Vec<PartitionId> {
+    (0..6).map(|index| PartitionId(6 * u32::from(owner) + index)).collect()
+}
+
+impl World {
+    pub fn new(machines: u16) -> Self {
+        let (manifest, inventory) = (Manifest::new(JOB, 0), Inventory::new(0));
+        let disks = vec![BTreeSet::new(); machines.into()];
+        let mut world = Self { now_ms: 0, manifest, inventory, disks, unsent: Vec::new() };
+        (0..machines).for_each(|number| world.connect(number));
+        world
+    }
+
+    pub fn connect(&mut self, number: u16) {
+        self.inventory.connect(&Hello {
+            machine: machine(number),
+            incarnation: Incarnation(0),
+            store: address(number),
+            pid: 0,
+            data_dir: String::new(),
+            workers: Vec::new(),
+            packs: self.disks[usize::from(number)].iter().map(|&pack| (pack, 10)).collect(),
+            drivers: Vec::new(),
+        });
+    }
+
+    pub fn disconnect(&mut self, number: u16) {
+        self.inventory.disconnect(&machine(number), self.now_ms);
+    }
+
+    pub fn tell(&mut self, number: u16, message: &FromNode) {
+        self.inventory.on_message(&machine(number), message, self.now_ms);
+    }
+
+    pub fn store(&mut self, number: u16, pack: PackId) {
+        self.disks[usize::from(number)].insert(pack);
+        self.tell(number, &FromNode::Stored(pack, 10));
+    }
+
+    pub fn begin(&mut self, fields: &[u32]) {
+        let Some(copysets) = self.inventory.copysets(self.now_ms) else { return };
+        fields.iter().for_each(|&field| self.manifest.mark_written(FieldId(field)));
+        let names: Vec<_> = (0..self.disks.len() as u16).map(machine).collect();
+        let members = names.iter().map(|name| (name, owned_by(number(name))));
+        let (checkpoint, writes) = self.manifest.begin(&copysets, members, 0);
+        for write in writes.into_iter().flatten() {
+            for &field in &write.fields {
+                let pack =
+                    PackId { job: self.manifest.job(), checkpoint, shard: write.shard, field };
+                self.unsent.extend(write.holders.iter().map(|holder| (holder.port(), pack)));
+            }
+        }
+    }
+
+    pub fn deliver(&mut self, but: usize) {
+        for (holder, pack) in self.unsent.split_off(but.min(self.unsent.len())) {
+            self.store(holder, pack);
+        }
+    }
+
+    pub fn acknowledge(&mut self) -> bool {
+        self.inventory.safety(&self.manifest).is_some()
+            && self.manifest.acknowledge(self.manifest.pending().unwrap())
+    }
+
+    pub fn save(&mut self, fields: &[u32]) {
+        self.begin(fields);
+        self.deliver(0);
+        assert!(self.acknowledge());
+    }
+
+    pub fn tend(&mut self, after_ms: u64) -> Vec<(MachineName, ToNode)> {
+        self.now_ms += after_ms;
+        self.inventory.tend(self.now_ms, |_| Owner::Live(&self.manifest))
+    }
+
+    /// Tends until nothing more is ordered, and carries out the orders.
+    pub fn settle(&mut self, after_ms: u64) {
+        let orders = self.tend(after_ms);
+        for (name, order) in &orders {
+            match order {
+                ToNode::Copy(pack, _) => self.store(number(name), *pack),
+                ToNode::Delete(packs) => {
+                    self.disks[usize::from(number(name))].retain(|pack| !packs.contains(pack));
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+        if !orders.is_empty() {
+            self.settle(0);
+        }
+    }
+
+    pub fn holders(&self, pack: PackId) -> Vec<u16> {
+        (0..).zip(&self.disks).filter(|(_, disk)| disk.contains(&pack)).map(|(m, _)| m).collect()
+    }
+
+    pub fn first_pack(&self) -> PackId {
+        self.manifest.saved_packs().next().unwrap()
+    }
+}
