@@ -72,10 +72,14 @@ impl Grid {
 
     /// Every side that can have a neighbour, in ascending order.
     pub fn sides(&self) -> impl Iterator<Item = Side> {
-        (0..self.side_codes()).map(Side).filter(|&side| {
-            let moved = self.offsets(side).iter().filter(|&&offset| offset != 0).count();
-            moved == 1 || (moved > 1 && self.corners)
-        })
+        let is_face = |side| self.offsets(side).iter().filter(|&&offset| offset != 0).count() == 1;
+        self.margins().filter(move |&side| self.corners || is_face(side))
+    }
+
+    /// Every side of a tile in ascending order, with the corners even if they have no neighbours.
+    pub fn margins(&self) -> impl Iterator<Item = Side> {
+        let (codes, centre) = (self.side_codes(), self.side_codes() / 2);
+        (0..codes).filter(move |&code| code != centre).map(Side)
     }
 
     /// The tile on `side` of `partition`, unless that is past a closed edge.

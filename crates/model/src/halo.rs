@@ -78,7 +78,7 @@ pub fn cut(
 }
 
 /// Fills the margins of a tiled field from `halos`, which are in key order, with zeros on sides
-/// that have no neighbour. Does nothing to a field of another layout.
+/// and corners that have no neighbour. Does nothing to a field of another layout.
 pub fn fill_margins(
     schema: &Schema,
     channel: Channel,
@@ -89,7 +89,7 @@ pub fn fill_margins(
     let Topology::Grid(grid) = schema.topology(channel.topology) else { return };
     let Some(tile) = schema.tile(channel.field, partition) else { return };
     let mut halos = halos.iter().peekable();
-    for side in grid.sides() {
+    for side in grid.margins() {
         let strip = halos.next_if(|halo| halo.side == side).map(|halo| &halo.data[..]);
         tile.write_margin(grid, side, stored, strip);
     }

@@ -6,7 +6,7 @@ use stencil_model::*;
 
 const CHANNEL: Channel = Channel { field: FieldId(0), topology: TopologyId(0) };
 /// What margins hold before an exchange.
-const UNTOUCHED: u32 = u32::MAX;
+const STALE: u32 = u32::MAX;
 
 fn structure(topology: Topology, layout: Layout, edit: Edit) -> Structure {
     let field = Field { name: "field".into(), layout };
@@ -99,7 +99,7 @@ impl World {
         let expected = |point: Vec<i64>| {
             let axes_outside = own.iter().zip(&point).filter(|(own, at)| !own.contains(at)).count();
             let is_filled = axes_outside < 2 || self.grid.corners;
-            if is_filled { self.cell(&point) } else { vec![UNTOUCHED; self.depth as usize] }
+            if is_filled { self.cell(&point) } else { vec![0; self.depth as usize] }
         };
         points(&self.extent(partition, self.grid.width.into()))
             .into_iter()
@@ -137,7 +137,7 @@ proptest! {
             let store = |id: PartitionId| schema.stored(CHANNEL.field, id, &interiors[id.index()]);
             let mut stored = store(partition);
             let items = stored.as_mut_slice::<u32>().iter_mut();
-            items.filter(|item| **item == 0).for_each(|item| *item = UNTOUCHED);
+            items.filter(|item| **item == 0).for_each(|item| *item = STALE);
             halo::fill_margins(schema, CHANNEL, partition, &mut stored, &receive(&structure, partition, store));
             prop_assert_eq!(stored.as_slice::<u32>(), world.with_margins(partition));
             prop_assert_eq!(&schema.piece(CHANNEL.field, partition, &stored), &interiors[partition.index()]);
