@@ -14,6 +14,22 @@ use crate::{
 #[error("{0}")]
 pub struct KernelError(pub String);
 
+impl KernelError {
+    /// Room for a long traceback. The text goes into the controllers' log, and into every status.
+    const BYTES_MAX: usize = 64 << 10;
+
+    /// Drops the middle of a text that is too long.
+    fn shortened(self) -> Self {
+        let (text, half) = (&self.0, Self::BYTES_MAX / 2);
+        if text.len() <= Self::BYTES_MAX {
+            return self;
+        }
+        let head = &text[..text.floor_char_boundary(half)];
+        let tail = &text[text.ceil_char_boundary(text.len() - half)..];
+        Self(format!("{head}...{tail}"))
+    }
+}
+
 impl From<String> for KernelError {
     fn from(message: String) -> Self {
         Self(message)
@@ -53,7 +69,8 @@ pub struct Task<'a> {
 impl Task<'_> {
     /// Runs `kernel`. A panic, a bad contribution or a resized array is an error like any other.
     pub fn run(&mut self, kernel: &dyn Kernel) -> Result<(), KernelError> {
-        catch_unwind(AssertUnwindSafe(|| kernel.run(self))).map_err(panic_message)??;
+        let outcome = catch_unwind(AssertUnwindSafe(|| kernel.run(self))).map_err(panic_message);
+        outcome.flatten().map_err(KernelError::shortened)?;
         for (&field, buffer) in self.launch.writes.iter().zip(&*self.writes) {
             if self.schema.stored_bytes(field, self.partition).is_some_and(|n| n != buffer.len()) {
                 let name = &self.schema.field(field).name;
