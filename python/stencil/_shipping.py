@@ -5,7 +5,6 @@ process and may be in another folder. Plain cloudpickle leaks paths, random ids,
 and which equal strings happen to be one object.
 """
 
-import dis
 import importlib
 import io
 import linecache
@@ -17,7 +16,7 @@ import sysconfig
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, ModuleType
 from typing import Any
 
 import cloudpickle
@@ -149,12 +148,12 @@ def _jit(function: Any, options: dict[str, Any], types: Any, signatures: list[An
 def _local_modules(home: Any) -> list[ModuleType]:
     """The imported modules that are the user's own, and so are on no worker."""
     anchors = [sys.modules.get(name) for name in ("__main__", getattr(home, "__module__", ""))]
-    folders = {_folder(anchor) for anchor in anchors} - {None}
+    folders = {folder_of(anchor) for anchor in anchors} - {None}
     top_level = (module for name, module in list(sys.modules.items()) if "." not in name)
-    return [module for module in top_level if _folder(module) in folders]
+    return [module for module in top_level if folder_of(module) in folders]
 
 
-def _folder(module: Any) -> str | None:
+def folder_of(module: Any) -> str | None:
     """The folder from which `module` was imported, unless it is installed."""
     if type(module) is not ModuleType:
         return None
@@ -177,25 +176,3 @@ def _by_value(modules: list[ModuleType]) -> Iterator[None]:
     finally:
         for module in added.values():
             cloudpickle.unregister_pickle_by_value(module)
-
-
-def watch(function: Any) -> Callable[[], bool]:
-    """A quick test that no outer variable which `function` names has been assigned since."""
-    if not isinstance(function, FunctionType):
-        return lambda: True
-    scope, code = function.__globals__, function.__code__
-    names = [(name, scope[name]) for name in _names(code) if name in scope]
-    cells = [(cell, cell.cell_contents) for cell in function.__closure__ or ()]
-
-    def is_unchanged() -> bool:
-        for name, value in names:
-            if scope.get(name) is not value:
-                return False
-        return not cells or all(cell.cell_contents is value for cell, value in cells)
-
-    return is_unchanged
-
-
-def _names(code: CodeType) -> set[str]:
-    names = {step.argval for step in dis.get_instructions(code) if step.opname == "LOAD_GLOBAL"}
-    return names.union(*(_names(inner) for inner in code.co_consts if isinstance(inner, CodeType)))

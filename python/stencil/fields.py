@@ -150,7 +150,7 @@ class TiledField(Field):
         self._job.launch(kernel, grid.halo, axes, Use(self, True, grid), *arguments)
 
     def sum(self) -> Value:
-        """The exact sum of its items, rounded once, as a `Value`."""
+        """The exact sum of its items as float64s, rounded once, as a `Value`."""
         return self._job.launch(items, self, reduce="sum")
 
     def min(self) -> Value:

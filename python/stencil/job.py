@@ -73,6 +73,7 @@ class Job:
             self._native = self._cluster.open(spec)
         self._launcher = Launcher(self._native)
         self._outputs: builtins.list[Output] = []
+        self._subsets: dict[frozenset[int], Subset] = {}
         self._is_open = True
 
     def __enter__(self) -> Job:
@@ -112,21 +113,31 @@ class Job:
 
         Along the edge `(source, reader)`, `reader` sees the halos and messages of `source`.
         """
-        return Graph(self, range(partitions) if isinstance(partitions, int) else partitions, edges)
+        return Graph(
+            self, partitions if isinstance(partitions, Iterable) else range(partitions), edges
+        )
 
     def edit(self, *, remove: Iterable[int] = (), add: Iterable[int] = ()) -> None:
         """Drops partitions with their data, and adds empty ones, such as flooded tiles."""
         self._edit([], [*remove], [*add], [])
 
     def subset(self, partitions: Iterable[int]) -> Subset:
-        """Declares some partitions to launch `over`."""
-        return Subset(self, partitions)
+        """Declares some partitions to launch `over`, unless the same ones have been.
+
+        The job keeps each for good, so thousands of different ones slow it down.
+        """
+        members = frozenset(partitions)
+        if members not in self._subsets:
+            self._subsets[members] = Subset(self, members)
+        return self._subsets[members]
 
     def array(
         self, name: str, shape: int | Sequence[int], dtype: DTypeLike = np.float64
     ) -> LocalField:
         """Declares an array of one shape in each partition, zero at first."""
-        return LocalField(self, name, dtype, (shape,) if isinstance(shape, int) else tuple(shape))
+        return LocalField(
+            self, name, dtype, tuple(shape) if isinstance(shape, Iterable) else (shape,)
+        )
 
     def list(self, name: str, dtype: DTypeLike = np.float64) -> LocalField:
         """Declares a list of any length in each partition, empty at first."""
@@ -155,7 +166,8 @@ class Job:
         values arrive as numbers. The views are valid until the kernel returns.
 
         With `reduce`, the kernel returns a number or an array of terms, and the launch returns
-        their exact sum, minimum or maximum as a `Value`. With a tuple, both return tuples.
+        their exact sum, minimum or maximum as a `Value`. With a tuple, both return tuples. Terms
+        are float64, so integers beyond 2**53 are rounded first. A NaN fails the job.
         """
         if reduce is None or isinstance(reduce, str):
             values = self._launcher.launch(kernel, arguments, reduce, over)

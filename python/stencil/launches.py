@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 import numpy as np
 
 from stencil import _native, _shipping
+from stencil._watching import watch
 from stencil.errors import BadInput
 from stencil.fields import Adapted, Field, TiledField, Use
 from stencil.library import NativeKernel
@@ -115,7 +116,7 @@ class Launcher:
         function = kernel.function if isinstance(kernel, Adapted) else kernel
         name = _name(function)
         self._job.declare(launch, name, self._serialise(name, kernel, function), native=False)
-        return _Prepared(launch, _shipping.watch(function))
+        return _Prepared(launch, watch(function))
 
     def _serialise(self, name: str, kernel: Callable[..., Any], function: Any) -> bytes:
         if not callable(function):

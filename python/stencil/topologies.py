@@ -60,7 +60,7 @@ class Grid(Topology):
         """How many cells deep halos are."""
         if halo < 0:
             raise BadInput(f"a halo cannot be {halo} cells deep")
-        wraps = [periodic] * len(self.tiles) if isinstance(periodic, bool) else list(periodic)
+        wraps = list(periodic) if isinstance(periodic, Iterable) else [periodic] * len(self.tiles)
         self._handle = job._native.grid(self.tiles, wraps, halo, corners, self._sea_tiles(mask))
 
     def _sea_tiles(self, mask: ArrayLike | None) -> list[bool]:
@@ -121,6 +121,9 @@ class Graph(Topology):
         add: Iterable[int] = (),
         connect: Edges = (),
     ) -> None:
-        """Changes edges and partitions in one step, in the order of these arguments."""
+        """Changes edges and partitions in one step, in the order of these arguments.
+
+        One step cannot both remove a partition and add it again.
+        """
         gone, new = ([(self._handle, *edge) for edge in edges] for edges in (disconnect, connect))
         self._job._edit(gone, list(remove), list(add), new)

@@ -40,6 +40,18 @@ def test_an_exception_comes_with_its_traceback(fails):
         job.launch(melt, TASK, reduce="sum")
 
 
+def test_a_very_long_error_is_cut_short(venue):
+    def ramble():
+        raise ValueError("and so on " * 100_000 + "to the end")
+
+    with pytest.raises(stencil.JobFailed) as caught, stencil.Job(**venue) as job:
+        job.graph(1)
+        job.launch(ramble)
+    text = str(caught.value)
+    assert len(text) < 70_000
+    assert "in ramble" in text and text.endswith("to the end")
+
+
 def test_a_write_to_an_input(fails):
     def scribble(u):
         u[0] = 0

@@ -3,6 +3,8 @@
 import math
 import os
 import time
+from functools import partial
+from types import SimpleNamespace
 
 import numba
 import numpy as np
@@ -169,6 +171,57 @@ def test_a_kernel_sees_outer_variables_as_they_are_at_each_launch(job):
     first = job.launch(kernel, reduce="sum")
     outer = 2
     assert (float(first), float(job.launch(kernel, reduce="sum"))) == (1, 2)
+
+
+class Physics:
+    rate = 1
+
+    def kernel(self):
+        return self.scaled(1)
+
+    def scaled(self, number):
+        return number * self.rate
+
+
+def test_so_it_does_through_helpers_attributes_and_keys(job):
+    def helper():
+        return outer
+
+    job.graph(1)
+    outer, physics, settings, options = 1, Physics(), {"rate": 1}, SimpleNamespace(rate=1)
+    kernels = [lambda: helper(), partial(helper), physics.kernel, lambda: physics.rate]
+    kernels += [lambda: settings["rate"], partial(lambda given: given.rate, options)]
+    for rate in (1, 2, 3):
+        outer = physics.rate = settings["rate"] = options.rate = rate
+        assert [float(job.launch(each, reduce="sum")) for each in kernels] == [rate] * len(kernels)
+
+
+def test_corners_are_zero_whatever_a_kernel_left_there(job):
+    def warm(u):
+        corners = u[::3, ::3].copy()
+        u += 1
+        return corners
+
+    u = job.grid((4, 4), (2, 2), periodic=True).field("u")
+    assert [float(job.launch(warm, write(halo(u)), reduce="max")) for _ in range(2)] == [0, 0]
+
+
+def test_sizes_and_flags_may_come_from_numpy(job):
+    job.graph(np.int64(2))
+    assert job.array("x", np.int64(3)).fetch()[1].shape == (3,)
+    u = job.grid((2,), (2,), periodic=np.True_).field("u", 1.0)
+    assert float(job.launch(lambda u: u, halo(u), reduce="min")) == 1
+
+
+def test_a_subset_is_declared_once(job):
+    job.graph(3)
+    ends = job.subset([0, 2])
+    assert job.subset(np.array([2, 0])) is ends
+    sums = [
+        job.launch(lambda task: task.partition, TASK, reduce="sum", over=job.subset(members))
+        for members in ([0, 2], [1, 2], [0, 2])
+    ]
+    assert [float(each) for each in sums] == [2, 3, 2]
 
 
 def test_python_kernels_run_on_every_core_at_once(cluster, tmp_path):
