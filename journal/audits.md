@@ -17,12 +17,12 @@ Before the fourth audit, its code was read for what it could miss, and for what 
 | That a soak's faults hit nothing | It must see a recovery, a change of leader and a move. If chance left out either of the first two, it causes it afterwards |
 | Faults among workers of six cores on the loopback | A fourth soak. In one sample, each of 13 connected pairs had two connections |
 
-It could also have raised two false alarms. No run is known to have met either.
+It could also have raised two false alarms. No run is known to have failed through either.
 
 - **A worker that sleeps through a recovery.** One that stalls before its first task and is replaced can run that task
   after a later recovery, which was then blamed for going too far back. [The simulator](simulator.md) had the same mistake, and a unit test
   confirmed it here. The recorder now logs each job's workers. Such a task answers to the recovery that replaced its worker, but only if that
-  worker had no part in the latest, has run no first task since it was replaced, and runs another if it is taken back. Where those lists
+  worker had no part in the latest, has run no first task since it was replaced, and runs another for each time that it is taken back. Where those lists
   leave any doubt, the latest recovery is blamed as before. We first thought of dating a task by the loading of its kernel, but that is on first use.
 - **A Python job that is opened while no controller leads** is rightly refused after 10 s. The recorder meant to run that driver again, but
   looked for exit codes that only `stencil run` gives. The solver now repeats the opening itself, and nothing else.

@@ -64,20 +64,23 @@ impl<'a> Recoveries<'a> {
         &self,
         worker: &WorkerName,
         at_us: u64,
-        mut own_us: impl Iterator<Item = u64> + Clone,
+        own_us: impl Iterator<Item = u64> + Clone,
     ) -> Option<&'a Event> {
         let count_at = |at_us| self.latest(at_us).map_or(0, |(count, _)| count);
         let now = count_at(at_us);
         let (before, rest) = self.lists.split_at(self.lists.partition_point(|list| list.0 < now));
         let last_seen = before.iter().rposition(|list| list.1.contains(worker))?;
         let (lost, _) = *before.get(last_seen + 1).filter(|next| next.0 > before[last_seen].0)?;
-        let mut since =
-            rest.iter().take_while(|list| list.0 == now).map(|list| list.1.contains(worker));
-        let (took_part, came_back) = (since.next()?, since.any(|is_listed| is_listed));
+        // The first list after the next recovery may show a return that no earlier one had caught.
+        let seen = rest.iter().take_while(|list| list.0 == now).count();
+        let listed: Vec<_> =
+            rest.iter().take(seen + 1).map(|list| list.1.contains(worker)).collect();
+        let stayed_out = seen > 0 && !listed[0];
+        let returns = listed.windows(2).filter(|pair| *pair == [false, true]).count();
         let has_spoken = own_us.clone().any(|other| other < at_us && count_at(other) >= lost);
-        // A worker that came back owes a first task for that.
-        let speaks_again = own_us.any(|other| other > at_us && count_at(other) == now);
+        // It owes another first task for each return.
+        let later = own_us.filter(|&other| other > at_us && count_at(other) == now).count();
         let (_, event) = self.events.iter().find(|(count, _)| *count == lost)?;
-        (!took_part && !has_spoken && (speaks_again || !came_back)).then_some(event)
+        (stayed_out && !has_spoken && later >= returns).then_some(event)
     }
 }
