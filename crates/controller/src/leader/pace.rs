@@ -19,6 +19,9 @@ const AHEAD_BLOCKS_MAX: u64 = 4096;
 /// Speed is measured over this many commits or this long, whichever is more.
 const SAMPLES_MIN: usize = 8;
 const SAMPLE_SPAN_US: u64 = 100_000;
+/// Grants that were finished while nobody led are reported in a burst, which looks like speed. So
+/// an inherited horizon does not grow until those commits have left the samples.
+const COMMITS_DOUBTED: u64 = GRANTS_AHEAD_MIN + SAMPLES_MIN as u64;
 
 /// Measures how fast an attempt goes.
 #[derive(Default)]
@@ -27,6 +30,8 @@ pub(super) struct Pacer {
     samples: VecDeque<(u64, u64)>,
     log_latency_us: u64,
     horizon: Option<Horizon>,
+    /// For how many more commits the horizon may not grow.
+    doubted: u64,
 }
 
 impl Pacer {
@@ -46,6 +51,8 @@ impl Pacer {
         if blocks <= self.samples.back().map_or(job.run.committed_mark.blocks, |last| last.1) {
             return before;
         }
+        let is_inherited = self.samples.is_empty() && job.run.horizon.is_some();
+        self.doubted = if is_inherited { COMMITS_DOUBTED } else { self.doubted.saturating_sub(1) };
         self.samples.push_back((now_us, blocks));
         while self.samples.len() > SAMPLES_MIN && now_us - self.samples[1].0 >= SAMPLE_SPAN_US {
             self.samples.pop_front();
@@ -64,6 +71,11 @@ impl Pacer {
         // A checkpoint waits behind all of it, however long the blocks are.
         let by_cap = binding_cap_ms(&job.spec).map(|ms| ms.saturating_mul(500) / block_us);
         let ahead = by_cap.map_or(ahead, |most| ahead.min(most.max(grant)));
-        *self.horizon.insert(Horizon { grant_blocks: grant as u32, ahead_blocks: ahead as u32 })
+        let mut horizon = Horizon { grant_blocks: grant as u32, ahead_blocks: ahead as u32 };
+        if self.doubted > 0 {
+            horizon.grant_blocks = horizon.grant_blocks.min(before.grant_blocks);
+            horizon.ahead_blocks = horizon.ahead_blocks.min(before.ahead_blocks);
+        }
+        *self.horizon.insert(horizon)
     }
 }

@@ -7,6 +7,7 @@ pub mod fuzzing;
 mod hostile;
 mod jobs;
 mod machine;
+mod new_leader;
 mod patches;
 mod stalls;
 mod statements;

@@ -200,7 +200,8 @@ impl Conductor {
             ledger.close();
             ledger.open.blocks = beyond;
             ledger.accounts.retain(|&member, _| job.crew.get(member).is_some());
-            if scene.now_ms >= ledger.logged_ms + LOG_EVERY_MS {
+            // A successor estimates only what came after the last entry.
+            if ledger.unseen == 0 && scene.now_ms >= ledger.logged_ms + LOG_EVERY_MS {
                 ledger.logged_ms = scene.now_ms;
                 scene.out.propose_for_job(job, JobOp::Account(Box::new(ledger.closed)));
             }

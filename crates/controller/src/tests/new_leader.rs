@@ -1,0 +1,73 @@
+//! What a new leader measures, which begins in the middle of work that it did not see.
+
+use stencil_protocol::worker::{Order, ToWorker};
+
+use super::*;
+use crate::TICK_MS;
+
+const BLOCK_MS: u64 = 2000;
+
+fn blocks(message: &ToWorker) -> u64 {
+    let ToWorker::Grant(grant) = message else { return 0 };
+    grant.entries.iter().filter(|entry| matches!(entry.order, Order::Instantiate(_))).count() as u64
+}
+
+/// Has every worker finish its next grant of blocks, each of which takes `block_ms`.
+fn finish_a_grant(world: &mut World, block_ms: u64) {
+    world.run(TICK_MS);
+    let next = world.machines[0].worker.unread.iter().map(blocks).find(|&count| count > 0);
+    world.run(next.expect("work is granted") * block_ms);
+    for machine in 0..world.machines.len() {
+        while let Some(message) = world.machines[machine].worker.unread.pop_front() {
+            let is_last = blocks(&message) > 0;
+            world.deliver(machine, message);
+            if is_last {
+                break;
+            }
+        }
+    }
+    world.settle();
+}
+
+/// A job of slow blocks, whose workers do nothing but in `finish_a_grant`.
+fn slow_job() -> (World, Driver) {
+    let (mut world, mut driver) = running(3, |_| ());
+    world.slow_down();
+    world.machines.iter_mut().for_each(|machine| machine.worker.is_stuck = true);
+    driver.iterate(&mut world, 500);
+    (0..30).for_each(|_| finish_a_grant(&mut world, BLOCK_MS));
+    (world, driver)
+}
+
+#[test]
+fn reports_that_waited_for_a_leader_are_not_taken_for_speed() {
+    let (mut world, _driver) = slow_job();
+    let usual = world.sent.iter().rev().map(|sent| blocks(&sent.1)).find(|&count| count > 0);
+    world.sent.clear();
+    world.fail_over();
+    (0..2).for_each(|_| finish_a_grant(&mut world, 0));
+    (0..20).for_each(|_| finish_a_grant(&mut world, BLOCK_MS));
+    assert_eq!(world.sent.iter().map(|sent| blocks(&sent.1)).max(), usual);
+
+    // Real speed still counts.
+    (0..20).for_each(|_| finish_a_grant(&mut world, 0));
+    assert!(world.sent.iter().map(|sent| blocks(&sent.1)).max() > usual);
+}
+
+#[test]
+fn the_account_of_core_time_loses_nothing_however_soon_leaders_follow_each_other() {
+    for grants_each in 1..12 {
+        let (mut world, _driver) = slow_job();
+        let accounted_us = |world: &mut World| world.job("job").traffic.core_time.total();
+        let (before_us, since_ms) = (accounted_us(&mut world), world.now_ms);
+        let cores =
+            world.machines.iter().map(|m| u64::from(m.worker.logic.info.cores)).sum::<u64>();
+        for _ in 0..3 {
+            world.fail_over();
+            (0..grants_each).for_each(|_| finish_a_grant(&mut world, BLOCK_MS));
+        }
+        let gained_ms = (accounted_us(&mut world) - before_us) / cores / 1000;
+        let passed_ms = world.now_ms - since_ms;
+        assert!(gained_ms.abs_diff(passed_ms) < BLOCK_MS, "{gained_ms} ms of {passed_ms}");
+    }
+}
