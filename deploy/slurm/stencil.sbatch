@@ -59,13 +59,16 @@ start() {
 }
 
 start_cluster() {
-    local hosts host address addresses=()
+    local hosts host address port addresses=()
     mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
     # The last nodes, since the first has the driver.
     local leaders=("${hosts[@]: -$((${#hosts[@]} >= 3 ? 3 : 1))}")
     for host in "${leaders[@]}"; do
         address=$(sinfo --noheader --nodes="$host" --format=%o | head -n 1)
-        addresses+=("$address:$(step --nodes=1 --ntasks=1 --nodelist="$host" "$STENCIL" free-port)")
+        # Nodes that share a host could choose the same port.
+        while port=$(step --nodes=1 --ntasks=1 --nodelist="$host" "$STENCIL" free-port) || exit
+            [[ " ${addresses[*]} " == *" $address:$port "* ]]; do :; done
+        addresses+=("$address:$port")
     done
     "$STENCIL" init --controllers "$(IFS=,; echo "${addresses[*]}")" >/dev/null
     for n in "${!leaders[@]}"; do

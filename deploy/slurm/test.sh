@@ -42,13 +42,17 @@ finish() {
 }
 
 start_slurm() {
+    # Nothing holds a port between its choice and its use, so one can be chosen twice.
+    local -A chosen=()
+    while ((${#chosen[@]} < 5)); do chosen[$("$STENCIL" free-port)]=1; done
+    local ports=("${!chosen[@]}") n
     mkdir -p "$root"/{state,scratch,work,n1,n2,n3,n4}
     chmod 755 "$root"
     (umask 077; head -c 128 /dev/urandom >"$root/munge.key")
     cat >"$SLURM_CONF" <<EOF
 ClusterName=stencil-test
 SlurmctldHost=$(hostname -s)(127.0.0.1)
-SlurmctldPort=$("$STENCIL" free-port)
+SlurmctldPort=${ports[0]}
 SlurmUser=root
 AuthInfo=socket=$root/munge.socket
 StateSaveLocation=$root/state
@@ -63,8 +67,8 @@ SlurmdParameters=config_overrides
 ReturnToService=2
 PartitionName=all Nodes=ALL Default=YES State=UP
 EOF
-    for node in n1 n2 n3 n4; do
-        echo "NodeName=$node NodeHostname=$(hostname -s) NodeAddr=127.0.0.1 Port=$("$STENCIL" free-port) CPUs=2"
+    for n in 1 2 3 4; do
+        echo "NodeName=n$n NodeHostname=$(hostname -s) NodeAddr=127.0.0.1 Port=${ports[n]} CPUs=2"
     done >>"$SLURM_CONF"
     munged --foreground --force --key-file="$root/munge.key" --socket="$root/munge.socket" \
         --pid-file="$root/munge.pid" --seed-file="$root/munge.seed" >"$root/munge.log" 2>&1 &

@@ -154,7 +154,7 @@ def test_a_killed_driver_and_leader_and_machine(victim):
     victim.let_it_progress()
     victim.driver.kill()
     machine = cluster.pids("node", machine="m3") + cluster.pids("worker", machine="m3")
-    kill(*cluster.pids("controller", leader=True), *machine)
+    kill(*wait_for(lambda: cluster.pids("controller", leader=True)), *machine)
     victim.drive()
     victim.let_it_progress()
     victim.check()

@@ -7,6 +7,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 import urllib.error
 import urllib.request
 from pathlib import Path
@@ -17,7 +18,8 @@ from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 STENCIL = os.environ.get("STENCIL", str(Path(__file__).parents[3] / "target/debug/stencil"))
 NAME = 'sea "<img src=x>" & \\'
-expect.set_options(timeout=90_000)
+PATIENCE_S = 90
+expect.set_options(timeout=1000 * PATIENCE_S)
 
 
 class Cluster:
@@ -48,7 +50,10 @@ class Cluster:
         return self.running("bench", "ocean", "--name", NAME, *size, *pace)
 
     def find(self, **wanted):
-        return next(p for p in self.ask("status")["processes"] if wanted.items() <= p.items())
+        def matches():
+            return [p for p in self.ask("status")["processes"] if wanted.items() <= p.items()]
+
+        return wait_for(matches)[0]
 
 
 @pytest.fixture
@@ -83,6 +88,14 @@ def colours(page, canvas):
     }""")
 
 
+def wait_for(condition):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (found := condition()):
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+    return found
+
+
 def fetch(url, **headers):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
@@ -102,7 +115,8 @@ def test_it_shows_a_job_through_a_move_a_crash_a_failover_and_a_stall(cluster, p
             expect(page.locator("#saved")).to_contain_text("iteration")
             expect(page.locator("#scale")).to_be_visible()
             expect(page.locator("#goodput")).to_have_text(re.compile(r"^[1-9]\d?\.\d%"))
-            assert colours(page, "#owners") >= 4 and colours(page, "#loads") >= 10
+            # Loads come worker by worker, and are blank for a moment when the map changes.
+            wait_for(lambda: colours(page, "#owners") >= 4 and colours(page, "#loads") >= 10)
 
             cluster.ask("move", NAME, "--count", "3")
             expect(page.locator("#events")).to_contain_text("a user asked for it")
@@ -171,8 +185,7 @@ def test_a_token_guards_it_beyond_the_loopback(cluster, page):
 
 def test_prometheus_can_read_the_metrics(cluster):
     with cluster.dashboard() as site, cluster.ocean():
-        while not any(job["iteration"] for job in cluster.ask("status")["jobs"]):
-            pass
+        wait_for(lambda: any(job["iteration"] for job in cluster.ask("status")["jobs"]))
         families = text_string_to_metric_families(fetch(site["url"] + "metrics"))
         samples = [sample for family in families for sample in family.samples]
     values = {s.name: s.value for s in samples if s.labels in ({}, {"name": NAME})}

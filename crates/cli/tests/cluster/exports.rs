@@ -73,7 +73,7 @@ fn periodic_exports_outlive_the_leader_and_the_whole_cluster() {
     let lab = Lab(cluster.folder());
     let driver = start_job(lab, "--checkpoint-every 0.2");
     export(lab, shared.path(), "--every 0");
-    signal(lab.pids_where(|process| process["leader"] == true)[0], Signal::KILL);
+    signal(lab.leader(), Signal::KILL);
     lab.await_event("sea", "leader_changed");
     let before = lab.count_events("sea", "exported");
     eventually("more exports", || lab.events("sea", "exported").len() > before + 2);

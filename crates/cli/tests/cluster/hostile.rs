@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::TcpStream;
 
 use stencil_net::{Access, Role, Service, connect};
-use stencil_protocol::client::{Reply, Request};
+use stencil_protocol::client::{Refusal, Reply, Request};
 
 use crate::LONG_JOB;
 use crate::support::*;
@@ -22,8 +22,8 @@ async fn hostile_peers_are_dropped_and_logged_while_a_job_goes_on() {
 
     let (foreign, _) = Access::generate().unwrap();
     let client = Access::load_from(lab.0, Role::Client).unwrap();
-    let mut idlers = Vec::new();
-    for process in lab.processes() {
+    let (mut idlers, mut surprises) = (Vec::new(), Vec::new());
+    for process in lab.settled() {
         let address = process["address"].as_str().unwrap();
         for garbage in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[0xff; 100_000], &[22, 3, 1, 0xff, 0xff]] {
             let _ = TcpStream::connect(address).unwrap().write_all(garbage);
@@ -40,13 +40,17 @@ async fn hostile_peers_are_dropped_and_logged_while_a_job_goes_on() {
                 .await
                 .unwrap();
             let Reply::Refused(refusal) = connection.recv().await.unwrap() else { panic!() };
-            assert_eq!(refusal.to_string().contains("cluster.access"), process["leader"] == true);
+            let says_it_leads = refusal.to_string().contains("cluster.access");
+            assert!(says_it_leads || matches!(refusal, Refusal::NotLeader(_)), "{refusal}");
+            surprises.extend((says_it_leads != process["leader"]).then_some(refusal));
             connection.send_bytes(&[0xff; 1000]).await.unwrap();
             assert!(connection.recv_bytes().await.is_err());
         }
     }
 
     assert_eq!(job.digest(), reference(LONG_JOB));
+    // Only an election can have made the list out of date.
+    assert!(surprises.is_empty() || !lab.events("j", "leader_changed").is_empty(), "{surprises:?}");
     assert_eq!(lab.pids_where(|_| true), pids);
     assert_eq!(lab.count_events("j", "resumed"), 0);
     for log in ["c0/logs/controller.log", "m0/logs/node.log", "m0/logs/worker-0.log"] {

@@ -54,8 +54,7 @@ fn a_pause_of_one_second_in_any_process_rolls_nothing_back() {
     let _job = lab.start(&format!("{ENDLESS_JOB} --name j --checkpoint-every 1"));
     lab.await_event("j", "committed");
     let pids = lab.pids_where(|_| true);
-    for victim in lab.pids_where(|process| process["machine"] == "m1" || process["leader"] == true)
-    {
+    for victim in [vec![lab.leader()], lab.pids_where(|p| p["machine"] == "m1")].concat() {
         signal(victim, Signal::STOP);
         std::thread::sleep(Duration::from_secs(1));
         signal(victim, Signal::CONT);
@@ -72,7 +71,7 @@ fn nodes_lead_their_workers_to_the_next_leader() {
         let lab = Lab(cluster.folder());
         let job = lab.start(&format!("{LONG_JOB} --name j"));
         lab.await_event("j", "committed");
-        signal(lab.pids_where(|process| process["leader"] == true)[0], fault);
+        signal(lab.leader(), fault);
         assert_eq!(job.digest(), reference(LONG_JOB));
         assert_eq!(lab.count_events("j", "resumed"), 0);
     }

@@ -11,7 +11,7 @@ use stencil_client::{Error, Key};
 use stencil_programs::Program;
 
 use crate::Bed;
-use crate::support::{eventually, reference, signal};
+use crate::support::{reference, signal};
 
 #[test]
 fn a_driver_that_is_run_again_gets_the_same_answers_and_carries_on() {
@@ -75,13 +75,8 @@ fn a_driver_and_a_follower_of_events_ride_out_the_loss_of_the_leader() {
     let mut told = |answer| {
         given.push(answer);
         if given.len() == right.len() / 2 {
-            let mut leader = Vec::new();
-            eventually("one leads", || {
-                leader = bed.lab().pids_where(|process| process["leader"] == true);
-                !leader.is_empty()
-            });
             // A paused leader closes no connection, so it is the harder case.
-            signal(leader[0], Signal::STOP);
+            signal(bed.lab().leader(), Signal::STOP);
         }
     };
     program.drive(&mut job, &mut told).and_then(|()| job.finish()).unwrap();

@@ -139,6 +139,25 @@ impl Lab<'_> {
         processes.map(|process| process["pid"].as_u64().unwrap() as u32).collect()
     }
 
+    /// What `status` lists when there is a leader that has heard from everyone. A busy host can
+    /// cause an election at any time.
+    #[track_caller]
+    pub fn settled(self) -> Vec<Value> {
+        let mut listed = Vec::new();
+        eventually("a leader knows every process", || {
+            listed = self.processes();
+            listed.iter().any(|process| process["leader"] == true)
+                && listed.iter().all(|process| process["connected"] == true)
+        });
+        listed
+    }
+
+    #[track_caller]
+    pub fn leader(self) -> u32 {
+        let leader = self.settled().into_iter().find(|process| process["leader"] == true);
+        leader.unwrap()["pid"].as_u64().unwrap() as u32
+    }
+
     pub fn pids(self, role: &str) -> Vec<u32> {
         self.pids_where(|process| process["role"] == role)
     }

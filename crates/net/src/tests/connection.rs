@@ -3,7 +3,7 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::{any_port, cluster, pattern};
+use super::{any_port, any_port_apart, cluster, pattern};
 use crate::{Connection, Error, Frame, Listener, Outbox, Service, connect, connect_within};
 
 /// More than the kernel buffers for a peer that does not read.
@@ -125,7 +125,7 @@ async fn a_silent_listener_times_out() {
 #[tokio::test]
 async fn a_port_can_be_reopened_at_once_but_not_shared() {
     let access = cluster();
-    let first = Listener::bind(any_port(), &access).await.unwrap();
+    let first = Listener::bind(any_port_apart(0), &access).await.unwrap();
     let addr = first.local_addr();
     assert!(matches!(Listener::bind(addr, &access).await, Err(Error::Bind { .. })));
     drop(first);

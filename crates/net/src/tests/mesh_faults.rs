@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use socket2::SockRef;
 
-use super::{Polled, Seen, any_port, cluster, pattern, wait_until};
+use super::{Polled, Seen, any_port, any_port_apart, cluster, pattern, wait_until};
 use crate::{Link, MESH_FRAME_LIMIT, Mesh};
 
 /// More than the kernel buffers for a peer that does not read.
@@ -34,7 +34,8 @@ fn a_link_that_cannot_be_made_breaks() {
 #[test]
 fn an_idle_link_breaks_with_its_peer_and_a_fresh_one_reaches_the_successor() {
     let access = cluster();
-    let (a, b) = (Polled::new(&access), Polled::new(&access));
+    let a = Polled::new(&access);
+    let b = Polled::start(Mesh::bind(any_port_apart(1), &access).unwrap());
     let (addr, link) = (b.addr(), a.mesh.link(b.addr()));
     a.send(addr, b"old");
     b.expect_frame(b"old");

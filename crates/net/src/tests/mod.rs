@@ -24,6 +24,13 @@ fn any_port() -> SocketAddr {
     ([127, 0, 0, 1], 0).into()
 }
 
+/// For a test that gives a port up and takes it again. On the usual address, any other socket
+/// could get it in between.
+fn any_port_apart(test: u8) -> SocketAddr {
+    let [.., high, low] = std::process::id().to_be_bytes();
+    ([127, high, low, 2 + test], 0).into()
+}
+
 fn cluster() -> Access {
     Access::generate().unwrap().0
 }
