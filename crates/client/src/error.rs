@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use stencil_model::{Failure, ModelError};
-use stencil_protocol::client::{Refusal, RetryKey};
+use stencil_model::{Failure, ModelError, PartitionId};
+use stencil_protocol::client::{PIECE_BYTES_MAX, Refusal, RetryKey};
 
 /// The result of any call in this crate.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -114,6 +114,10 @@ pub enum Misuse {
         crate::STATEMENT_BYTES_MAX
     )]
     TooLarge { what: String, bytes: u64 },
+    #[error(
+        "`{field}` in partition {partition} takes {bytes} bytes, and at most {PIECE_BYTES_MAX} can be fetched; use more partitions, or write it to a file"
+    )]
+    TooLargeToFetch { field: String, partition: PartitionId, bytes: usize },
     #[error("this driver has finished or left its job; open another")]
     Closed,
 }

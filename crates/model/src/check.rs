@@ -99,9 +99,7 @@ impl Structure {
         for (partition, piece) in pieces {
             self.check_partition(*partition)?;
             let (partition, given) = (*partition, piece.len());
-            let interior = self.schema().tile(field, partition).map(|tile| tile.interior_bytes());
-            let expected = match (interior.or(self.schema().stored_bytes(field, partition)), layout)
-            {
+            let expected = match (self.schema().piece_bytes(field, partition), layout) {
                 (Some(bytes), _) if bytes != given => format!("{bytes} bytes"),
                 (_, Layout::List(dtype)) if given % dtype.bytes() != 0 => {
                     format!("whole {dtype:?}s")

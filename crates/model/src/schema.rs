@@ -189,6 +189,12 @@ impl Schema {
         }
     }
 
+    /// The size of `field` in `partition` as uploaded and fetched, unless kernels may change it.
+    pub fn piece_bytes(&self, field: FieldId, partition: PartitionId) -> Option<usize> {
+        let interior = self.tile(field, partition).map(|tile| tile.interior_bytes());
+        interior.or_else(|| self.stored_bytes(field, partition))
+    }
+
     /// What `field` holds in `partition` before anything writes it.
     pub fn initial(&self, field: FieldId, partition: PartitionId) -> Buffer {
         Buffer::zeroed(self.stored_bytes(field, partition).unwrap_or(0))

@@ -1,10 +1,11 @@
 //! The calls that move data between the driver and the workers.
 
 use bytes::Bytes;
-use stencil_model::{ModelError, PartitionId, Pieces, Statement};
+use stencil_model::{FieldId, ModelError, PartitionId, Pieces, Statement};
+use stencil_protocol::client::PIECE_BYTES_MAX;
 
 use super::check_size;
-use crate::{Error, FieldRef, Job, Result};
+use crate::{Error, FieldRef, Job, Misuse, Result};
 
 /// An upload is split into statements of about this size, so that the log never stalls on one.
 const UPLOAD_BYTES: usize = 1 << 20;
@@ -61,9 +62,10 @@ impl Job {
 
     fn fetch_some(&mut self, field: FieldRef, some: Option<Vec<PartitionId>>) -> Result<Pieces> {
         let field = field.id_in(self.owner)?;
-        self.cut("fetch")?;
         let all = || self.structure.partitions().iter().copied().collect();
         let wanted = some.clone().unwrap_or_else(all);
+        wanted.iter().try_for_each(|&partition| self.check_fetch(field, partition))?;
+        self.cut("fetch")?;
         if wanted.is_empty() {
             return Ok(Pieces::new());
         }
@@ -72,5 +74,16 @@ impl Job {
             return Err(Error::Protocol("a fetch returned other partitions than it named".into()));
         }
         Ok(pieces)
+    }
+
+    fn check_fetch(&self, field: FieldId, partition: PartitionId) -> Result<(), Misuse> {
+        let schema = self.structure.schema();
+        match schema.piece_bytes(field, partition) {
+            Some(bytes) if bytes > PIECE_BYTES_MAX => {
+                let field = schema.field(field).name.clone();
+                Err(Misuse::TooLargeToFetch { field, partition, bytes })
+            }
+            _ => Ok(()),
+        }
     }
 }

@@ -15,6 +15,9 @@ pub const RUN_AHEAD_MAX: u64 = 8192;
 /// How many bytes of fetched data a job records for a driver that is run again.
 pub const RECORDED_BYTES_MAX: usize = 64 << 20;
 
+/// The most that can be fetched from one partition. It travels in one frame, with a few small ones.
+pub const PIECE_BYTES_MAX: usize = 250 << 20;
+
 /// What a driver learns when it opens a job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opened {

@@ -17,7 +17,8 @@ use crate::trace::{Trace, Window};
 use crate::*;
 
 pub use driver::{
-    FromDriver, Opened, Outcome, Progress, RECORDED_BYTES_MAX, RUN_AHEAD_MAX, ToDriver,
+    FromDriver, Opened, Outcome, PIECE_BYTES_MAX, Progress, RECORDED_BYTES_MAX, RUN_AHEAD_MAX,
+    ToDriver,
 };
 pub use spec::{JobSpec, Recovery};
 

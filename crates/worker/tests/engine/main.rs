@@ -106,3 +106,20 @@ fn replay_allocates_nothing_for_a_task() {
     allocations(400);
     assert!(allocations(400) < 5);
 }
+
+#[test]
+fn a_piece_that_no_frame_can_carry_fails_the_job() {
+    let mut crew = ring(1, 1);
+    let layout =
+        Layout::Array { dtype: Dtype::U8, shape: vec![client::PIECE_BYTES_MAX as u64 + 1] };
+    let field = Declaration::Field(Field { name: "vast".into(), layout });
+    crew.grant(vec![Order::Declare(field), Order::Fetch(FieldId(1), None)]);
+    crew.settle();
+    let (seat, worker) = (crew.seat(0), &mut crew.workers[0]);
+    worker.engine.on_leader(ToWorker::Pull(seat, Position(2)));
+    worker.work();
+    let Some(FromWorker::Trouble(_, Trouble::Failed(failure))) = worker.told.pop() else {
+        panic!("the job did not fail");
+    };
+    assert!(failure.to_string().contains("`vast` in partition 0"), "{failure}");
+}

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use stencil_model::{Buffer, FieldId, PartitionId};
+use stencil_model::{Buffer, Failure, FieldId, PartitionId, Pieces};
 use stencil_protocol::Position;
-use stencil_protocol::worker::FromWorker;
+use stencil_protocol::client::PIECE_BYTES_MAX;
+use stencil_protocol::worker::{FromWorker, Trouble};
 
 use super::Run;
 use crate::engine::tape::Fetch;
@@ -52,7 +53,15 @@ impl Run {
         let (schema, field, (count, _)) = (&self.context.schema, answer.field, answer.next_part());
         let part =
             answer.rest.drain(..count).map(|(id, data)| (id, schema.piece(field, id, &data)));
-        let (part, is_last) = (part.collect(), answer.rest.is_empty());
+        let (part, is_last): (Pieces, _) = (part.collect(), answer.rest.is_empty());
+        // The client has refused the others, but cannot know how long a list is.
+        if let Some((id, piece)) = part.iter().find(|(_, piece)| piece.len() > PIECE_BYTES_MAX) {
+            let (name, bytes) = (&schema.field(field).name, piece.len());
+            return self.halt(Trouble::Failed(Failure::Invalid(format!(
+                "`{name}` in partition {id} takes {bytes} bytes, and at most {PIECE_BYTES_MAX} \
+                 can be fetched; use more partitions, or let a kernel write it to a file"
+            ))));
+        }
         self.tell(FromWorker::Fetched(self.seat(), position, part, is_last));
         if !is_last {
             self.offer(answer);
