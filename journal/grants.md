@@ -48,6 +48,23 @@ rather than 0.5 s. The job does not pause for it.
 The run at 30 a second missed the target of 50. It used 0.4 of a core while the host's load doubled,
 so it was probably starved; that needs checking on a quiet host.
 
+## After a failover
+
+At 1,200 workers commits stopped for up to 5 s after each failover, which we first took for workers being slow to reconnect. But the job took no
+longer, and the gap came several commits *after* the new leader's first. Workers run on through an outage, so their reports reach it in a burst. It
+took two commits 0.2 s apart for the job's pace, and let out grants of 24 blocks in place of 8. Nothing stalled, but progress, patches and
+checkpoints all wait behind a grant. Now an inherited horizon may shrink but not grow, for the 11 commits that it takes the burst to leave the samples.
+Freezing it would have been simpler, but wrong for a job that slows down just then.
+
+Emulated, in turn on a quiet host, two failovers a run (`bench/results/failover-1200.jsonl`):
+
+| | Longest gap between later commits, s | The whole job, s |
+|---|---|---|
+| Before (50fe8c2) | 5.4, 3.8, 3.8 | 55.7, 53.7, 53.6 |
+| After (c6beba0) | 1.7, 1.7, 1.7, which is one grant | 54.7, 54.2, 54.7 |
+
+The job is no faster, and in two pairs of three it was 1-2% slower. Smaller grants mean more messages, on a host that all these processes share.
+
 ## What is left
 
 - Bytes hardly fall with larger grants, since each block's arguments go to every worker. They are

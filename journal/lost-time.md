@@ -30,3 +30,5 @@ then the leader killed: the account held 197.6 core-seconds, and cores times the
 - On the dashboard, checkpoints took 18% while every worker was over 93% busy. The baseline was a new leader's first second, which lacks each
   worker's first report. That second is now estimated, like the ones that the leader missed, and at most a tenth of task time
   is ever charged to a checkpoint, since a job's own phases change it too.
+- Two failovers 13 s apart lost 12 s of a 65 s job from the account, and `beyond_declared` went negative. The first successor had logged
+  its account before it had estimated the time that it missed, so the second took that time for counted. Now nothing is logged while an estimate is owed.
