@@ -10,7 +10,7 @@ use stencil_model::{
     Task, halo,
 };
 use stencil_protocol::local_recovery::NOBODY;
-use stencil_protocol::peer::{Content, Header};
+use stencil_protocol::peer::{Content, HALO_BYTES_MAX, Header};
 use stencil_protocol::worker::Trouble;
 use stencil_protocol::{MemberId, Seat, Tick};
 
@@ -113,7 +113,7 @@ impl Core {
                 self.launch = Some(launch);
             }
             if self.trouble.is_none() {
-                self.cut_halos(&context, &mut partition, post);
+                self.trouble = self.cut_halos(&context, &mut partition, post).err();
             }
             self.partition = Some(partition);
         }
@@ -197,7 +197,7 @@ impl Core {
         context: &Context,
         partition: &mut Partition,
         mut post: impl FnMut(MemberId, Stamp, Content, &[u8]),
-    ) {
+    ) -> Result<(), Trouble> {
         let count = self.sends.iter().map(|&(exchange, _)| partition.links(exchange).0.len()).sum();
         self.outgoing.resize_with(self.outgoing.len().max(count), Halo::default);
         let mut unused = &mut self.outgoing[..];
@@ -208,6 +208,10 @@ impl Core {
             (halos, unused) = unused.split_at_mut(links.len());
             halo::cut(&context.schema, exchange.channel, self.id, &stored, links, halos);
             for ((link, &owner), halo) in links.iter().zip(owners).zip(&*halos) {
+                // Even within this worker, or the job's fate would depend on its placement.
+                if halo.data.len() > HALO_BYTES_MAX {
+                    return Err(too_large(context, exchange, halo));
+                }
                 if owner != context.seat.member && owner != NOBODY {
                     let content =
                         Content::Halo { to: link.neighbour, from: halo.from, side: halo.side };
@@ -215,5 +219,16 @@ impl Core {
                 }
             }
         }
+        Ok(())
     }
+}
+
+#[cold]
+fn too_large(context: &Context, exchange: Exchange, halo: &Halo) -> Trouble {
+    let (name, bytes) = (&context.schema.field(exchange.channel.field).name, halo.data.len());
+    Trouble::Failed(Failure::Invalid(format!(
+        "a halo of `{name}` from partition {} takes {bytes} bytes, and at most {HALO_BYTES_MAX} \
+         can be sent; use more partitions, or put only what neighbours need in that field",
+        halo.from
+    )))
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use stencil_model::*;
 use stencil_protocol::worker::*;
 use stencil_protocol::*;
+use stencil_template::{Fixup, Template};
 use stencil_worker::Core;
 
 use crate::harness::Crew;
@@ -122,4 +123,24 @@ fn a_piece_that_no_frame_can_carry_fails_the_job() {
         panic!("the job did not fail");
     };
     assert!(failure.to_string().contains("`vast` in partition 0"), "{failure}");
+}
+
+#[test]
+fn a_halo_that_no_frame_can_carry_fails_the_job() {
+    let (mut crew, source, _) = source_and_reader();
+    let layout = Layout::Array { dtype: Dtype::U8, shape: vec![peer::HALO_BYTES_MAX as u64 + 1] };
+    let field = Declaration::Field(Field { name: "vast".into(), layout });
+    let halos = vec![Channel { field: FieldId(1), topology: TopologyId(0) }];
+    let body = Body { ops: vec![Op::Launch(Launch { halos, ..Launch::default() })], registers: 0 };
+    let Some(Order::Instantiate(instance)) = Crew::iterations(1).pop() else { unreachable!() };
+    let plan = Plan::Once(Template::compile(&body).into());
+    let instance = Instance { plan, fixups: vec![Fixup(0)], ..instance };
+    crew.grant(vec![Order::Declare(field), Order::Instantiate(instance)]);
+    let worker = &mut crew.workers[source];
+    worker.work();
+    assert!(worker.sent.is_empty(), "it was sent");
+    let Some(FromWorker::Trouble(_, Trouble::Failed(failure))) = worker.told.pop() else {
+        panic!("the job did not fail");
+    };
+    assert!(failure.to_string().contains("`vast` from partition 0"), "{failure}");
 }
