@@ -5,9 +5,6 @@ use stencil_model::{Accumulator, FieldId, PartitionId, Scalar, Side};
 
 use crate::*;
 
-/// The most that a partition can send to one neighbour in one exchange. It travels in one frame.
-pub const HALO_BYTES_MAX: usize = 1000 << 20;
-
 /// The start of a frame. Bulk bytes follow it unencoded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Header {

@@ -10,7 +10,7 @@ use stencil_model::{
     Task, halo,
 };
 use stencil_protocol::local_recovery::NOBODY;
-use stencil_protocol::peer::{Content, HALO_BYTES_MAX, Header};
+use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::Trouble;
 use stencil_protocol::{MemberId, Seat, Tick};
 
@@ -19,6 +19,9 @@ use super::load::TIGHT_SLACK;
 use super::partition::Partition;
 use super::tape::{Exchange, Stamp};
 use super::{frame, handover};
+
+/// A halo travels in one frame of the mesh, which holds 1 GiB with its header.
+const HALO_BYTES_MAX: usize = 1000 << 20;
 
 /// A task, and the scratch memory that one thread reuses from task to task.
 ///

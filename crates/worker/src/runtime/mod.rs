@@ -30,8 +30,6 @@ use self::shared::Shared;
 use self::transfers::Transfers;
 use crate::Engine;
 
-const _: () = assert!(stencil_protocol::peer::HALO_BYTES_MAX < stencil_net::MESH_FRAME_LIMIT);
-
 /// How often the network is tended while every core is inside a long kernel.
 const BACKSTOP_INTERVAL: Duration = Duration::from_millis(25);
 /// This many cores get in each other's way on a socket that carries halos in both directions

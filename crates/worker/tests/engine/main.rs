@@ -32,6 +32,21 @@ fn ring(partitions: u32, workers: u32) -> Crew {
     Crew::new(workers, Topology::Grid(grid), Edit { add, ..Edit::default() })
 }
 
+/// An order to run `body`, which is not installed.
+fn once(body: &Body) -> Instance {
+    let Some(Order::Instantiate(instance)) = Crew::iterations(1).pop() else { unreachable!() };
+    Instance { plan: Plan::Once(Template::compile(body).into()), ..instance }
+}
+
+/// Lets a worker work, and returns why it fails the job.
+fn failure(crew: &mut Crew, worker: usize) -> String {
+    crew.workers[worker].work();
+    match crew.workers[worker].told.pop() {
+        Some(FromWorker::Trouble(_, Trouble::Failed(failure))) => failure.to_string(),
+        _ => panic!("the job did not fail"),
+    }
+}
+
 #[test]
 fn a_sender_with_no_inputs_cannot_run_away() {
     let (mut crew, source, _) = source_and_reader();
@@ -116,31 +131,33 @@ fn a_piece_that_no_frame_can_carry_fails_the_job() {
     let field = Declaration::Field(Field { name: "vast".into(), layout });
     crew.grant(vec![Order::Declare(field), Order::Fetch(FieldId(1), None)]);
     crew.settle();
-    let (seat, worker) = (crew.seat(0), &mut crew.workers[0]);
-    worker.engine.on_leader(ToWorker::Pull(seat, Position(2)));
-    worker.work();
-    let Some(FromWorker::Trouble(_, Trouble::Failed(failure))) = worker.told.pop() else {
-        panic!("the job did not fail");
-    };
-    assert!(failure.to_string().contains("`vast` in partition 0"), "{failure}");
+    let seat = crew.seat(0);
+    crew.workers[0].engine.on_leader(ToWorker::Pull(seat, Position(2)));
+    let failure = failure(&mut crew, 0);
+    assert!(failure.contains("`vast` in partition 0"), "{failure}");
 }
 
 #[test]
 fn a_halo_that_no_frame_can_carry_fails_the_job() {
     let (mut crew, source, _) = source_and_reader();
-    let layout = Layout::Array { dtype: Dtype::U8, shape: vec![peer::HALO_BYTES_MAX as u64 + 1] };
+    let layout = Layout::Array { dtype: Dtype::U8, shape: vec![1 << 30] };
     let field = Declaration::Field(Field { name: "vast".into(), layout });
     let halos = vec![Channel { field: FieldId(1), topology: TopologyId(0) }];
     let body = Body { ops: vec![Op::Launch(Launch { halos, ..Launch::default() })], registers: 0 };
-    let Some(Order::Instantiate(instance)) = Crew::iterations(1).pop() else { unreachable!() };
-    let plan = Plan::Once(Template::compile(&body).into());
-    let instance = Instance { plan, fixups: vec![Fixup(0)], ..instance };
+    let instance = Instance { fixups: vec![Fixup(0)], ..once(&body) };
     crew.grant(vec![Order::Declare(field), Order::Instantiate(instance)]);
-    let worker = &mut crew.workers[source];
-    worker.work();
-    assert!(worker.sent.is_empty(), "it was sent");
-    let Some(FromWorker::Trouble(_, Trouble::Failed(failure))) = worker.told.pop() else {
-        panic!("the job did not fail");
-    };
-    assert!(failure.to_string().contains("`vast` from partition 0"), "{failure}");
+    let failure = failure(&mut crew, source);
+    assert!(crew.workers[source].sent.is_empty(), "it was sent");
+    assert!(failure.contains("`vast` from partition 0"), "{failure}");
+}
+
+#[test]
+fn a_loop_that_launches_nothing_cannot_hold_the_engine_for_ever() {
+    let mut crew = ring(1, 1);
+    let until = Until { done: Operand::Arg(0), rounds_max: 2_000_000 };
+    let body = Body { ops: vec![Op::Repeat, Op::Until(until)], registers: 0 };
+    let instance = Instance { args: vec![Arg::Literal(0.0.into())], ..once(&body) };
+    crew.grant(vec![Order::Instantiate(instance)]);
+    let failure = failure(&mut crew, 0);
+    assert!(failure.contains("without launching"), "{failure}");
 }

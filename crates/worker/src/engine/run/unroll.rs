@@ -13,6 +13,10 @@ use super::Run;
 use crate::engine::tape::{Exchange, Fetch, Mark, Stamp, TapeStep, Work};
 use crate::engine::values::Cell;
 
+/// Rounds with no launch need no core, so they run under the engine's lock, where not even a
+/// cancellation can reach them.
+const ROUNDS_WITHOUT_LAUNCH_MAX: u32 = 1_000_000;
+
 /// The state of the worker as of the end of the tape.
 pub struct Unroller {
     /// The end of the latest grant.
@@ -48,6 +52,7 @@ struct Frame {
     first_value: ValueId,
     /// For each open loop that has gone round, its test's step and its finished rounds.
     rounds: Vec<(usize, u32)>,
+    rounds_without_launch: u32,
 }
 
 impl Frame {
@@ -202,6 +207,7 @@ impl Run {
         self.unroller.iteration = instance.iteration;
         let frame = &mut self.unroller.frame;
         (frame.next_step, frame.first_value) = (0, instance.first_value);
+        frame.rounds_without_launch = 0;
         frame.registers.resize(template.registers as usize, Cell::Known(0u64.into()));
         frame.args.clear();
         for arg in instance.args {
@@ -251,6 +257,7 @@ impl Run {
 
     fn push_launch(&mut self, launch: &Arc<Launch>) {
         let frame = &mut self.unroller.frame;
+        frame.rounds_without_launch = 0;
         let params = launch.params.iter().map(|&operand| frame.cell(operand).clone()).collect();
         let results: Vec<_> = launch.reductions.iter().map(|_| Cell::pending()).collect();
         for (&(_, register), cell) in launch.reductions.iter().zip(&results) {
@@ -271,9 +278,15 @@ impl Run {
             return false;
         }
         open.push((index, rounds));
+        self.unroller.frame.rounds_without_launch += 1;
+        let iteration = self.unroller.iteration;
         if rounds >= until.rounds_max {
-            let iteration = self.unroller.iteration;
             self.halt(Trouble::Failed(Failure::NotConverged { iteration, rounds }));
+        } else if self.unroller.frame.rounds_without_launch > ROUNDS_WITHOUT_LAUNCH_MAX {
+            self.halt(Trouble::Failed(Failure::Invalid(format!(
+                "in iteration {iteration}, a loop went round {ROUNDS_WITHOUT_LAUNCH_MAX} times \
+                 without launching anything; do that arithmetic in the driver or in a kernel"
+            ))));
         }
         self.push(Work::Mark(Mark::Round));
         true
