@@ -95,6 +95,9 @@ def terms(result: Any, reductions: int) -> list[Any]:
 
 
 def flat(result: Any) -> Any:
+    if hasattr(result, "compressed"):
+        # A masked array, whose masked items are no terms.
+        result = result.compressed()
     return np.asarray(result).astype(np.float64, casting="safe", copy=False).ravel()
 
 

@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _input, _native, _venue
 from stencil.errors import BadInput
-from stencil.task import TASK, Array
+from stencil.task import TASK, Array, unmasked
 
 if TYPE_CHECKING:
     from stencil.job import Job
@@ -75,7 +75,7 @@ class Field:
     def _converted(self, values: ArrayLike, shape: tuple[int, ...] | None) -> Array:
         # A plain number has no dtype of its own.
         is_number = type(values) is int or (type(values) is float and self.dtype.kind == "f")
-        array = np.asarray(values, self.dtype if is_number else None)
+        array = np.asarray(values, self.dtype) if is_number else unmasked(values, f"`{self.name}`")
         if array.size:
             _input.check_dtype(self.name, self.dtype, "what it was given", array.dtype)
         if shape is not None and array.ndim == 0:
@@ -224,4 +224,5 @@ def _map_overlap(
     shape = getattr(result, "shape", None)
     if shape != tile.shape and shape != padded.shape:
         raise BadInput(f"it returned shape {shape}, not {tile.shape} or, padded, {padded.shape}")
-    np.copyto(tile, result if shape == tile.shape else result[interior], casting="same_kind")
+    result = unmasked(result if shape == tile.shape else result[interior], "a field")
+    np.copyto(tile, result, casting="same_kind")

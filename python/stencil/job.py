@@ -167,7 +167,8 @@ class Job:
 
         With `reduce`, the kernel returns a number or an array of terms, and the launch returns
         their exact sum, minimum or maximum as a `Value`. With a tuple, both return tuples. Terms
-        are float64, so integers beyond 2**53 are rounded first. A NaN fails the job.
+        are float64, so integers beyond 2**53 are rounded first. Masked items are left out, and
+        a NaN fails the job.
         """
         if reduce is None or isinstance(reduce, str):
             values = self._launcher.launch(kernel, arguments, reduce, over)

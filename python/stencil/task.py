@@ -6,6 +6,8 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from stencil.errors import BadInput
+
 Array: TypeAlias = NDArray[Any]
 
 Neighbour: TypeAlias = int | tuple[int, ...]
@@ -75,8 +77,18 @@ class Outbox:
         return self._sent
 
 
+def unmasked(items: ArrayLike, what: str) -> Array:
+    """`items` as a plain array. NumPy alone would drop a mask, and show what lies under it."""
+    if type(items) is not np.ndarray and np.ma.is_masked(items):
+        raise BadInput(f"{what} cannot hold masked items; say what they become with filled()")
+    return np.asarray(items)
+
+
 def _encode(items: ArrayLike, dtype: np.dtype[Any], what: str) -> bytes:
-    array = np.asarray(items)
+    array = unmasked(items, what)
     if array.size and not np.can_cast(array.dtype, dtype, "same_kind"):
         raise TypeError(f"{what} of {dtype} cannot take {array.dtype}; convert with astype")
-    return array.astype(dtype, copy=False).tobytes()
+    converted = array.astype(dtype, copy=False)
+    if dtype.kind != "f" and converted is not array and (wrapped := array[converted != array]).size:
+        raise OverflowError(f"{what} of {dtype} cannot take {wrapped[0]}")
+    return converted.tobytes()

@@ -97,7 +97,7 @@ class Grid(Topology):
         `initial` if that is an array; the dtype is otherwise float64.
         """
         if np.ndim(initial) > 0:  # type: ignore[arg-type]
-            initial = np.asarray(initial)
+            initial = np.asanyarray(initial)
             dtype = dtype or (np.uint8 if initial.dtype == bool else initial.dtype)
             extra = extra or initial.shape[len(self.shape) :]
         field = TiledField(self, name, dtype or np.float64, tuple(extra))

@@ -7,6 +7,8 @@ from numbers import Real
 from types import TracebackType
 from typing import Any, NoReturn
 
+import numpy as np
+
 from stencil import _native
 from stencil.errors import BadInput, Error
 
@@ -109,15 +111,21 @@ class Value:
     def __invert__(self) -> Value:
         return self == 0.0
 
-    def __and__(self, other: Value) -> Value:
-        return ~(~self).max(~other)
+    def __and__(self, other: Value | bool) -> Value:
+        return ~(~self).max(other == 0)
 
-    def __or__(self, other: Value) -> Value:
-        return ~(~self).min(~other)
+    def __or__(self, other: Value | bool) -> Value:
+        return ~(~self).min(other == 0)
+
+    __rand__ = __and__
+    __ror__ = __or__
 
 
 class Variable(Value):
-    """A value that can be set again, to carry it from one round of a loop to the next."""
+    """A value that can be set again, to carry it from one round of a loop to the next.
+
+    `+=`, `-=`, `*=` and `/=` set it too.
+    """
 
     __slots__ = ("_variable",)
 
@@ -134,6 +142,22 @@ class Variable(Value):
     def set(self, value: Value | float) -> None:
         """Makes it hold `value` from here on."""
         self._job.assign(self._variable, operand(value))
+
+    def __iadd__(self, other: Value | float) -> Variable:
+        self.set(self + other)
+        return self
+
+    def __isub__(self, other: Value | float) -> Variable:
+        self.set(self - other)
+        return self
+
+    def __imul__(self, other: Value | float) -> Variable:
+        self.set(self * other)
+        return self
+
+    def __itruediv__(self, other: Value | float) -> Variable:
+        self.set(self / other)
+        return self
 
 
 class Loop:
@@ -176,6 +200,6 @@ def operand(value: Any) -> _native.Value | float:
     """`value` as the native half takes it."""
     if isinstance(value, Value):
         return value._operand()
-    if isinstance(value, Real):
+    if isinstance(value, Real | np.bool_):
         return float(value)
     raise BadInput(f"expected a number or a value, not {type(value).__name__}")

@@ -105,6 +105,27 @@ def test_a_result_of_the_wrong_shape(fails):
         u.map_overlap(lambda u: u[1:])
 
 
+def test_a_masked_result(fails):
+    with fails("masked items") as (_, u):
+        u.map_overlap(lambda u: np.ma.masked_greater(u, 0))
+
+
+def test_a_masked_upload(job):
+    grid, depth = job.grid((2,), (2,)), np.ma.masked_greater([1, 1e36], 10)
+    with pytest.raises(stencil.BadInput, match="masked items"):
+        grid.field("depth", depth)
+    assert grid.field("whole", np.ma.array([1, 2])).fetch().tolist() == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("items", "phrase"),
+    [([1, 2**31], "cannot take 2147483648"), (np.ma.masked_equal([1, 2], 2), "masked items")],
+)
+def test_items_that_a_list_cannot_hold(fails, items, phrase):
+    with fails(phrase) as (job, _):
+        job.launch(lambda got: setattr(got, "items", items), write(job.list("got", np.int32)))
+
+
 def test_a_loop_that_never_converges(fails):
     with fails("not converged after 7 rounds") as (job, u), job.repeat(7) as loop:
         loop.until(u.max() < 0)

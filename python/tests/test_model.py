@@ -80,6 +80,37 @@ def test_arithmetic_on_values(job):
     assert list(map(bool, truths)) == [True, False] * 5
 
 
+def test_conditions_join_with_plain_flags(job):
+    job.graph(1)
+    for truth in (False, True):
+        value = job.variable(truth)
+        for flag in (False, True, np.False_, np.True_):
+            joined = [value & flag, flag & value, value | flag, flag | value]
+            assert list(map(bool, joined)) == [truth and flag] * 2 + [truth or flag] * 2
+
+
+def test_a_variable_changed_in_place_is_carried_round_a_loop(job):
+    job.graph(1)
+    rounds, total, left, up, down = (job.variable(each) for each in (0, 0, 9, 1, 8))
+    with job.repeat(9) as loop:
+        rounds.set(rounds + 1)
+        total += rounds
+        left -= 1
+        up *= 2
+        down /= 2
+        loop.until(rounds >= 3)
+    assert list(map(float, (total, left, up, down))) == [6, 6, 8, 1]
+
+
+def test_masked_terms_are_left_out_of_reductions(job):
+    def kernel(u):
+        sea = np.ma.masked_greater(u, 10)
+        return sea, sea.max()
+
+    u = job.grid((6,), (2,)).field("u", [-1.0, -2, 99, 99, 99, 99])
+    assert list(map(float, job.launch(kernel, u, reduce=("sum", "max")))) == [-3, -1]
+
+
 def test_nested_loops(job):
     def add(u, amount):
         u += amount
