@@ -33,7 +33,7 @@ class Source:
         self.__name__ = f"read {field}"
         self._arguments = (path, variable, field, shape, dtype)
         self._path, self._variable, self._field, self._shape, self._dtype = self._arguments
-        self._found: tuple[tuple[int, ...], np.dtype[Any]] | None = None
+        self._found: tuple[tuple[int, ...], np.dtype[Any], dict[str, Any]] | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Source, self._arguments
@@ -43,23 +43,32 @@ class Source:
         if at is not None and at < 0:
             raise BadInput(f"records are counted from 0, so there is none at {at}")
         if self._found is None and os.path.exists(self._path):
-            with self._open() as (array, _):
-                self._found = (array.shape, array.dtype)
+            with self._open() as (array, attributes):
+                self._found = (array.shape, array.dtype, attributes)
         if self._found is not None:
             self._check(*self._found, at)
 
     def __call__(self, tile: Array, task: Task, record: int) -> None:
         at = None if record < 0 else record
         with self._open() as (array, attributes):
-            self._check(array.shape, array.dtype, at)
+            self._check(array.shape, array.dtype, attributes, at)
             stored = np.asarray(array[task.index if at is None else (at, *task.index)])
-        tile[...] = stored
+        tile[...] = stored.astype(_meant(stored.dtype, attributes), copy=False)
         if tile.dtype.kind == "f":
             _unpack(tile, stored, attributes)
 
-    def _check(self, shape: tuple[int, ...], dtype: np.dtype[Any], at: int | None) -> None:
-        source = f"`{self._variable}` in {self._path}"
-        check_dtype(self._field, np.dtype(self._dtype), source, dtype)
+    def _check(
+        self,
+        shape: tuple[int, ...],
+        dtype: np.dtype[Any],
+        attributes: dict[str, Any],
+        at: int | None,
+    ) -> None:
+        source, held = f"`{self._variable}` in {self._path}", np.dtype(self._dtype)
+        check_dtype(self._field, held, source, _meant(dtype, attributes))
+        packing = (attributes.get("scale_factor", 1), attributes.get("add_offset", 0))
+        if held.kind != "f" and packing != (1, 0):
+            raise BadInput(f"`{self._field}` holds {held}, but {source} is packed; declare floats")
         if (shape if at is None else shape[1:]) != self._shape:
             advice = "; choose a record with at=" if shape[1:] == self._shape else ""
             raise BadInput(
@@ -79,7 +88,7 @@ class Source:
 
                 found = zarr.open(path, mode="r")
                 array = found if isinstance(found, zarr.Array) else self._pick(found)
-                yield array, dict(array.attrs)
+                yield array, _zarr_attributes(array)
             else:
                 os.stat(path)
                 import netCDF4
@@ -87,7 +96,7 @@ class Source:
                 with netCDF4.Dataset(path) as dataset:
                     dataset.set_auto_maskandscale(False)
                     variable = self._pick(dataset.variables)
-                    yield variable, vars(variable)
+                    yield variable, dict(vars(variable))
         except OSError as error:
             raise BadInput(f"cannot read {path} on {os.uname().nodename}: {error}") from None
 
@@ -96,6 +105,20 @@ class Source:
             names = ", ".join(sorted(variables))
             raise BadInput(f"{self._path} has no variable `{self._variable}`, only {names}")
         return variables[self._variable]
+
+
+def _zarr_attributes(array: Any) -> dict[str, Any]:
+    attributes = dict(array.attrs)
+    if array.metadata.zarr_format == 2 and "_ARRAY_DIMENSIONS" in attributes:
+        # In Zarr v2, xarray keeps this in the array's own metadata.
+        attributes.setdefault("_FillValue", array.fill_value)
+    return attributes
+
+
+def _meant(stored: np.dtype[Any], attributes: dict[str, Any]) -> np.dtype[Any]:
+    """NetCDF 3 has only signed integers, so an attribute says when they are not meant to be."""
+    kind = {"true": "u", "false": "i"}.get(str(attributes.get("_Unsigned")).lower())
+    return np.dtype(f"{kind}{stored.itemsize}") if kind and stored.kind in "iu" else stored
 
 
 def _unpack(tile: Array, stored: Array, attributes: dict[str, Any]) -> None:
@@ -110,4 +133,7 @@ def _unpack(tile: Array, stored: Array, attributes: dict[str, Any]) -> None:
             # In Zarr v3, xarray writes a float's bytes in base 64.
             missing = np.frombuffer(base64.b64decode(missing), "<f8")
         if missing is not None:
+            # An attribute may have more digits, or another sign, than the items that it stands for.
+            is_cast = stored.dtype.kind == "f" or "_Unsigned" in attributes
+            missing = np.asarray(missing).astype(stored.dtype) if is_cast else missing
             tile[np.isin(stored, missing)] = np.nan

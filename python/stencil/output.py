@@ -61,17 +61,17 @@ class Output:
         self._job, self._fields, self._grid = job, fields, fields[0].grid
         cluster = job._cluster
         identity = f"{cluster.id()}-{job._native.id()}" if cluster else secrets.token_hex(8)
+        arrays = _store.describe(self._grid._tiling, fields, dims, coords, attrs)
         if job.is_catching_up:
             # It may have been resumed from an export, under a new id.
             identity = _store.owner(path)
-        arrays = _store.describe(self._grid._tiling, fields, dims, coords, attrs)
-        self._store = _store.Store(path, identity, arrays, coords, overwrite)
-        prefix = f"output {len(job._outputs)}"
-        self._stamp = job.array(f"{prefix} record", _records.STAMP_ITEMS)
-        self._staged = [
-            TiledField(self._grid, f"{prefix}: {f.name}", f.dtype, f.shape[len(self._grid.shape) :])
-            for f in fields
-        ]
+            self._declare_stages(identity)
+            # A driver that has changed, or finds another job's store, is refused before it writes.
+            job.wait()
+            self._store = _store.Store(path, identity, arrays, coords, overwrite)
+        else:
+            self._store = _store.Store(path, identity, arrays, coords, overwrite)
+            self._declare_stages(identity)
         self._kernels: tuple[Any, Any] | None = None
         self._written = self._settled = 0
         # Once more iterations than the first number are committed, the second is safe to publish.
@@ -106,6 +106,15 @@ class Output:
         self._settle()
         self._job.wait()
         self._store.publish(self._settled)
+
+    def _declare_stages(self, identity: str) -> None:
+        """Their names put the store's owner and fields into the job's record."""
+        prefix, axes = f"output {len(self._job._outputs)}", len(self._grid.shape)
+        self._stamp = self._job.array(f"{prefix} record of {identity}", _records.STAMP_ITEMS)
+        self._staged = [
+            TiledField(self._grid, f"{prefix}: {field.name}", field.dtype, field.shape[axes:])
+            for field in self._fields
+        ]
 
     def _launches(self) -> tuple[Any, Any]:
         if self._kernels is None:

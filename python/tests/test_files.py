@@ -5,6 +5,7 @@ import shutil
 import numpy as np
 import pytest
 import xarray
+import zarr
 from support import wait_for
 
 import stencil
@@ -45,6 +46,44 @@ def test_packed_and_missing_items(tmp_path, name, packing):
         u = job.grid((3,), (2,)).field("u", extra=(11, 13))
         u.read(tmp_path / name, "wind")
         np.testing.assert_allclose(u.fetch(), np.where(FORCING < 0.9, FORCING, np.nan), atol=0.01)
+
+
+def read(path, dtype=np.float64):
+    with stencil.Job(reference=True) as job:
+        u = job.grid((3,), (2,)).field("u", dtype=dtype)
+        u.read(path)
+        return u.fetch()
+
+
+def three(values, dtype=np.float64, **attrs):
+    return xarray.Dataset({"u": ("x", np.array(values).astype(dtype), attrs)})
+
+
+def test_unsigned_items_in_a_format_that_has_none(tmp_path):
+    data = three([1, 200, 255], np.int8, _Unsigned="true", _FillValue=np.int8(-1))
+    data.to_netcdf(tmp_path / "f.nc", format="NETCDF3_CLASSIC")
+    np.testing.assert_array_equal(read(tmp_path / "f.nc"), [1, 200, np.nan])
+    np.testing.assert_array_equal(read(tmp_path / "f.nc", np.uint8), [1, 200, 255])
+
+
+def test_fill_values_in_zarr_version_2(tmp_path):
+    packing = {"dtype": "int16", "scale_factor": 0.5, "_FillValue": -99}
+    three([0, np.nan, 1.5]).to_zarr(tmp_path / "f.zarr", zarr_format=2, encoding={"u": packing})
+    np.testing.assert_array_equal(read(tmp_path / "f.zarr"), [0, np.nan, 1.5])
+    # Without xarray's dimensions, the fill value only stands for chunks that were not written.
+    zarr.save_array(tmp_path / "plain.zarr", np.arange(3.0), zarr_format=2, fill_value=0)
+    np.testing.assert_array_equal(read(tmp_path / "plain.zarr"), [0, 1, 2])
+
+
+def test_a_missing_value_with_more_digits_than_its_array(tmp_path):
+    three([1, 1e20, 2], np.float32, missing_value=1e20).to_zarr(tmp_path / "f.zarr")
+    np.testing.assert_array_equal(read(tmp_path / "f.zarr"), [1, np.nan, 2])
+
+
+def test_packed_items_are_not_read_as_integers(tmp_path):
+    three([1, 2, 3], np.int16, scale_factor=0.5).to_netcdf(tmp_path / "f.nc")
+    with pytest.raises(stencil.BadInput, match="is packed"):
+        read(tmp_path / "f.nc", np.int32)
 
 
 def test_bad_input_files(venue, tmp_path):
@@ -214,3 +253,44 @@ with stencil.Job() as job:
     assert opened(tmp_path / "out").u.values[:, 0].tolist() == [1, 2, 3]
     cluster.run("run", "driver.py", "--resume-from", "restart", "--", 4, cwd=tmp_path)
     assert opened(tmp_path / "out").u.values[:, 0].tolist() == [1, 4]
+
+
+def test_a_changed_driver_does_not_spoil_the_records_of_the_job_that_it_strays_from(
+    cluster, tmp_path
+):
+    (tmp_path / "driver.py").write_text("""
+import os, sys, numpy as np, stencil
+with stencil.Job() as job:
+    u = job.grid((4, 4), eval(sys.argv[1])).field("u", np.arange(16.0).reshape(4, 4))
+    output = job.output("out", u)
+    output.write()
+    output.flush()
+    os._exit(7)
+""")
+    try:
+        cluster.run("run", "driver.py", "--name", "retiled", "--", "1,4", cwd=tmp_path, code=7)
+        cluster.run("run", "driver.py", "--name", "retiled", "--", "2,2", cwd=tmp_path, code=3)
+    finally:
+        cluster.run("cancel", "retiled")
+    assert opened(tmp_path / "out").u.values.ravel().tolist() == [*range(16)]
+
+
+def test_a_driver_that_is_run_again_leaves_another_jobs_store_alone(cluster, tmp_path):
+    (tmp_path / "driver.py").write_text("""
+import os, sys, stencil
+with stencil.Job() as job:
+    output = job.output("out", job.grid((4,), (2,)).field("u"))
+    job.wait()
+    if len(sys.argv) > 1:
+        os._exit(7)
+    output.write()
+""")
+    cluster.run("run", "driver.py", "--name", "ousted", "--", "die", cwd=tmp_path, code=7)
+    try:
+        with stencil.Job(reference=True) as job:
+            u = job.grid((4,), (2,)).field("u", 5.0)
+            job.output(tmp_path / "out", u, overwrite=True).write()
+        cluster.run("run", "driver.py", "--name", "ousted", cwd=tmp_path, code=3)
+    finally:
+        cluster.run("cancel", "ousted")
+    assert opened(tmp_path / "out").u.values.tolist() == [[5] * 4]
