@@ -115,3 +115,12 @@ def test_submit_keeps_a_script_beside_its_modules(script, cluster, tmp_path):
     (tmp_path / "far.py").touch()
     files = ["--file", "model/near.py", "--file", "../far.py"]
     cluster.run("submit", "model/driver.py", *files, "--wait", cwd=model.parent)
+
+
+def test_submit_refuses_two_files_that_would_land_in_one_place(script, cluster, tmp_path):
+    driver, other = script(), tmp_path / "other"
+    other.mkdir()
+    (other / driver.name).write_text("print('another')")
+    _, errors = cluster.run("submit", driver, "--file", other / driver.name, code=2)
+    assert "both" in errors
+    cluster.run("submit", driver, "--file", driver, "--name", "twice", "--wait")

@@ -139,6 +139,13 @@ fn attach(driver: &mut Driver, path: &Path, name: String) -> Result<()> {
             FILE_BYTES_MAX >> 20
         )));
     }
-    driver.files.push((name, std::fs::read(path).map_err(bad)?.into()));
+    let bytes = std::fs::read(path).map_err(bad)?;
+    if driver.files.iter().any(|(other, held)| *other == name && *held != bytes) {
+        return Err(Error::bad_input(format!(
+            "{} and another file would both be `{name}` to the driver; rename one, or send its folder",
+            path.display()
+        )));
+    }
+    driver.files.push((name, bytes.into()));
     Ok(())
 }
