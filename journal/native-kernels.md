@@ -25,3 +25,14 @@ function that gives up half way tends to return 0.
   hashed before and after instead: always in the reference run, and for a kernel's first 16 tasks on a worker.
   A stray write that happens only later, and only on a cluster, is not caught.
 - The first crash reporter for the reference run kept one global place. The reference runs tasks on many threads.
+
+**Wrong answers that the reference run shared.** Comparing a cluster with the reference run cannot see these, since
+both load and call kernels alike. They were found by checking against plain NumPy.
+
+- `stencil_send` took `class(*)` items, and gfortran 12's `transfer` of those ignores strides: `u(1, :)` sent the
+  wrong cells. It is now one procedure for each type, which also checks the type against the outbox's.
+- A rebuilt C++ library read the old one's `inline constexpr` table. GCC makes such symbols unique in the process,
+  and neither `RTLD_LOCAL` nor `-Bsymbolic` stops that. `-fno-gnu-unique` would mend only what `stencil.build`
+  compiles, and is GCC's alone, so `Library` makes the symbols weak in the bytes that it ships.
+- With GCC 12, `-Ofast` links in an initialiser that turns on flush-to-zero in the thread that opens the
+  library. Workers outlive jobs, so later jobs would depend on which thread ran a task. The modes are now put back.

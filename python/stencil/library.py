@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from stencil import _elf
 from stencil.errors import BadInput
 
 # With fused multiply-adds, which the compiler may use on one machine and not on another, about one
@@ -33,7 +34,7 @@ class Library:
     """A shared library of kernels, which are its attributes: `job.launch(library.step, ...)`.
 
     The file is read now and shipped with the job, so workers need no copy of it. They do need
-    whatever it links to.
+    whatever it links to, and each keeps the version of that which it loaded first.
     """
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
@@ -43,6 +44,7 @@ class Library:
             raise BadInput(f"cannot read the library {path}: {error.strerror}") from None
         if not self._code.startswith(b"\x7fELF"):
             raise BadInput(f"{path} is not a shared library; stencil.build makes one from source")
+        self._code = _elf.without_unique_symbols(self._code)
 
     def __getattr__(self, name: str) -> NativeKernel:
         if name.startswith("_"):

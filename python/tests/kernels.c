@@ -64,3 +64,8 @@ int hangs(stencil_task *task) {
   }
   return STENCIL_OK;
 }
+
+int c_send_three_bytes(stencil_task *task) {
+  if (stencil_neighbours(task, 0)) stencil_send(task, 0, 0, "abc", 3);
+  return STENCIL_OK;
+}

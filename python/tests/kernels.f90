@@ -26,6 +26,16 @@ contains
     f_send = STENCIL_OK
   end function
 
+  integer(c_int) function f_send_sections(task) bind(C)
+    type(stencil_task) :: task
+    real(c_double), pointer :: u(:, :)
+    call stencil_read(task, 2, u)
+    call stencil_send(task, 1, 1, u(1, :))
+    call stencil_send(task, 1, 1, u(3:1:-1, 2))
+    call stencil_send(task, 1, 1, u(1:0, 1))
+    f_send_sections = STENCIL_OK
+  end function
+
   integer(c_int) function f_receive(task) bind(C)
     type(stencil_task) :: task
     integer(c_int32_t), pointer :: list(:), got(:)

@@ -1,15 +1,18 @@
 """Every call of the C and Fortran interfaces."""
 
 import math
+import shutil
 
 import numpy as np
 import pytest
 
+import stencil
 from stencil import halo, write
 
-pytestmark = pytest.mark.parametrize("language", ["c", "f"])
+in_both_languages = pytest.mark.parametrize("language", ["c", "f"])
 
 
+@in_both_languages
 def test_tiles_parameters_and_sums(job, library, language):
     whole = np.random.default_rng(0).random((7, 9))
     grid = job.grid(whole.shape, (2, 3), halo=2, periodic=True)
@@ -21,6 +24,7 @@ def test_tiles_parameters_and_sums(job, library, language):
     assert float(total) == math.fsum(moved.flat)
 
 
+@in_both_languages
 def test_lists_and_messages(job, library, language):
     mail = job.graph(3, [(0, 2), (1, 2), (2, 1)]).messages("mail", np.int32)
     got = job.list("got", np.int32)
@@ -28,3 +32,58 @@ def test_lists_and_messages(job, library, language):
         job.launch(getattr(library, f"{language}_send"), write(mail))
         job.launch(getattr(library, f"{language}_receive"), write(got), halo(mail))
     assert [piece.tolist() for piece in got.fetch().values()] == [[], [221], [2, 112]]
+
+
+def test_fortran_sends_sections_of_any_stride(job, library):
+    def keep(got, mail):
+        got.items = np.concatenate([*mail.values()])
+
+    whole = np.arange(12.0).reshape(3, 4)
+    grid = job.grid(whole.shape, (1, 1), periodic=(True, False))
+    mail, got = grid.messages("mail"), job.list("got")
+    job.launch(library.f_send_sections, write(mail), grid.field("u", whole))
+    job.launch(keep, write(got), halo(mail))
+    assert got.fetch()[0].tolist() == [*whole[:, 0], *whole[1, 2::-1]]
+
+
+@pytest.mark.parametrize(
+    ("name", "dtype", "phrase"),
+    [
+        ("f_send", np.float64, "int32 rather than 1-D float64"),
+        ("c_send_three_bytes", np.int32, "3 bytes"),
+    ],
+)
+def test_messages_of_another_type(venue, library, name, dtype, phrase):
+    with pytest.raises(stencil.JobFailed, match=phrase), stencil.Job(**venue) as job:
+        job.launch(getattr(library, name), write(job.graph(2, [(0, 1)]).messages("mail", dtype)))
+
+
+def contributing(path, term, prelude=""):
+    """Builds a kernel that contributes `term`."""
+    linkage = 'extern "C"' if path.suffix == ".cpp" else ""
+    path.write_text(f"""#include "stencil.h"
+{prelude}
+{linkage} int kernel(stencil_task *task) {{
+  stencil_contribute(task, 0, {term});
+  return STENCIL_OK;
+}}""")
+    return stencil.build(path, flags=["-std=c++17"] if linkage else []).kernel
+
+
+@pytest.mark.skipif(not shutil.which("c++"), reason="there is no C++ compiler")
+def test_a_rebuilt_library_has_its_own_constants(job, tmp_path):
+    job.graph(2)
+    for weight in (1, 2):
+        table = f"inline constexpr double weights[] = {{{weight}, 10}};"
+        kernel = contributing(tmp_path / "k.cpp", "weights[task->partition]", table)
+        assert float(job.launch(kernel, reduce="sum")) == weight + 10
+
+
+def test_loading_a_library_does_not_change_how_numbers_are_rounded(job, tmp_path):
+    """Linking with -ffast-math can add an initialiser like this one."""
+    prelude = """#include <fenv.h>
+__attribute__((constructor)) static void meddle(void) { fesetround(FE_UPWARD); }
+static volatile double one = 1;"""
+    job.graph(8)
+    kernel = contributing(tmp_path / "k.c", "one + 1e-30", prelude)
+    assert float(job.launch(kernel, reduce="max")) == 1

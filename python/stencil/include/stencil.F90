@@ -25,6 +25,7 @@ module stencil
   integer(c_int), parameter, public :: STENCIL_OK = int(z'600D')
 
   integer(c_int), parameter :: U8 = 0, I32 = 1, I64 = 3, F32 = 5, F64 = 6, ANY_ARRAY = -1
+  integer(c_int), parameter :: TO_SEND = 2
 
   type, bind(C) :: calls
     type(c_funptr) :: array, real, integer, contribute, resize
@@ -57,6 +58,11 @@ module stencil
   !> Points `a` at what the nth neighbour shows of a field that is not tiled, or has sent.
   interface stencil_halo
     module procedure halo_f64, halo_f32, halo_i64, halo_i32, halo_u8
+  end interface
+
+  !> Sends items of the outbox's type to its nth reader. Several messages to one arrive joined.
+  interface stencil_send
+    module procedure send_f64, send_f32, send_i64, send_i32, send_u8
   end interface
 
   !> Adds a term, or an array of them, to one of the launch's reductions. A sum of them is exact.
@@ -197,19 +203,6 @@ contains
     if (present(side)) side = found
   end function
 
-  !> Sends a message to an outbox's nth reader. Several to one reader arrive joined.
-  subroutine stencil_send(task, arg, nth, items)
-    type(stencil_task) :: task
-    integer, intent(in) :: arg, nth
-    class(*), intent(in) :: items(:)
-    character(kind=c_char), allocatable, target :: bytes(:)
-    procedure(send_call), pointer :: f
-    task%first = 1
-    call c_f_procpointer(task%calls%send, f)
-    allocate (bytes, source=transfer(items, [c_null_char]))
-    if (size(bytes) > 0) call f(task, arg, nth, c_loc(bytes), size(bytes, kind=c_int64_t))
-  end subroutine
-
   !> Fails the job with this message. It does not return.
   subroutine stencil_fail(task, message)
     type(stencil_task) :: task
@@ -247,6 +240,7 @@ contains
 #define READ_ITEMS read_f64
 #define WRITE_ITEMS write_f64
 #define HALO_ITEMS halo_f64
+#define SEND_ITEMS send_f64
 #define POINT point_f64
 #include "stencil_items.inc"
 
@@ -255,6 +249,7 @@ contains
 #define READ_ITEMS read_f32
 #define WRITE_ITEMS write_f32
 #define HALO_ITEMS halo_f32
+#define SEND_ITEMS send_f32
 #define POINT point_f32
 #include "stencil_items.inc"
 
@@ -263,6 +258,7 @@ contains
 #define READ_ITEMS read_i64
 #define WRITE_ITEMS write_i64
 #define HALO_ITEMS halo_i64
+#define SEND_ITEMS send_i64
 #define POINT point_i64
 #include "stencil_items.inc"
 
@@ -271,6 +267,7 @@ contains
 #define READ_ITEMS read_i32
 #define WRITE_ITEMS write_i32
 #define HALO_ITEMS halo_i32
+#define SEND_ITEMS send_i32
 #define POINT point_i32
 #include "stencil_items.inc"
 
@@ -279,6 +276,7 @@ contains
 #define READ_ITEMS read_u8
 #define WRITE_ITEMS write_u8
 #define HALO_ITEMS halo_u8
+#define SEND_ITEMS send_u8
 #define POINT point_u8
 #include "stencil_items.inc"
 

@@ -130,7 +130,7 @@ static inline int64_t stencil_reader(stencil_task *t, int arg, int nth, int64_t 
   return t->calls.reader(t, arg, nth, side ? side : &unwanted);
 }
 
-/* Sends a message to an outbox's nth reader. Several to one reader arrive joined. */
+/* Sends items of the outbox's type to its nth reader. Several messages to one arrive joined. */
 static inline void stencil_send(stencil_task *t, int arg, int nth, const void *data,
                                 int64_t bytes) {
   t->calls.send(t, arg, nth, data, bytes);

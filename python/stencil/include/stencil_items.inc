@@ -22,6 +22,21 @@
     call POINT(a, describe_halo(task, arg, nth, DTYPE, rank(a), neighbour, side))
   end subroutine
 
+  subroutine SEND_ITEMS(task, arg, nth, items)
+    type(stencil_task) :: task
+    integer, intent(in) :: arg, nth
+    ITEM, intent(in) :: items(:)
+    ITEM, allocatable, target :: packed(:)
+    type(array) :: checked
+    procedure(send_call), pointer :: f
+    checked = describe(task, arg, DTYPE, 1, TO_SEND)
+    if (size(items) == 0) return
+    allocate (packed(size(items)))
+    packed(:) = items
+    call c_f_procpointer(task%calls%send, f)
+    call f(task, arg, nth, c_loc(packed), size(packed, kind=c_int64_t) * (storage_size(packed) / 8))
+  end subroutine
+
   subroutine POINT(a, d)
     ITEM, pointer, intent(inout) :: a(..)
     type(array), intent(in) :: d
@@ -56,4 +71,5 @@
 #undef READ_ITEMS
 #undef WRITE_ITEMS
 #undef HALO_ITEMS
+#undef SEND_ITEMS
 #undef POINT

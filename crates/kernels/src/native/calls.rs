@@ -7,7 +7,7 @@
 use std::ffi::{CStr, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use stencil_model::{KernelError, Layout, Link, Task, TopologyId, messages};
+use stencil_model::{Dtype, KernelError, Layout, Link, Task, TopologyId, messages};
 
 use crate::signature::{Argument, Signature, readers};
 use crate::view::{AXES_MAX, DTYPES, View, dtype_name};
@@ -16,6 +16,8 @@ use crate::view::{AXES_MAX, DTYPES, View, dtype_name};
 pub const INTERFACE_VERSION: c_int = 1;
 /// `STENCIL_OK`. It is not zero, which is what a function that gave up half way tends to return.
 const OK: c_int = 0x600D;
+/// In place of whether an array is written: Fortran asks if an outbox has the type that it sends.
+const TO_SEND: c_int = 2;
 
 pub type Entry = unsafe extern "C-unwind" fn(&mut Call<'_, '_>) -> c_int;
 
@@ -129,9 +131,9 @@ impl Call<'_, '_> {
         Array { data, stored, shape, stride, origin, margin, has_halos: 0, neighbour: -1, side: 0 }
     }
 
-    fn outbox(&self, number: c_int) -> (usize, TopologyId) {
+    fn outbox(&self, number: c_int) -> (usize, TopologyId, Dtype) {
         match self.argument(number) {
-            Argument::Outbox { index, topology, .. } => (index, topology),
+            Argument::Outbox { index, topology, dtype } => (index, topology, dtype),
             _ => self.mistaken(number, "an outbox"),
         }
     }
@@ -149,6 +151,10 @@ extern "C-unwind" fn array(
     axes: c_int,
     writes: c_int,
 ) -> Array {
+    if writes == TO_SEND {
+        let nothing = View::flat(call.outbox(number).2, 0);
+        return call.describe(number, [dtype, axes], &nothing, std::ptr::null_mut());
+    }
     let (field, stored, bytes, padded) = match call.argument(number) {
         Argument::Read { index, padded } if writes == 0 => {
             let buffer = &call.task.reads[index];
@@ -235,8 +241,14 @@ unsafe extern "C-unwind" fn send(
     data: *const u8,
     bytes: i64,
 ) {
-    let (index, topology) = call.outbox(number);
+    let (index, topology, dtype) = call.outbox(number);
     let link = call.reader(topology, which);
+    if bytes % dtype.bytes() as i64 != 0 {
+        abandon(format!(
+            "it sent {bytes} bytes, which are not whole items of {}",
+            dtype_name(dtype)
+        ));
+    }
     if bytes > 0 {
         // SAFETY: the kernel says that there are this many bytes.
         let message = unsafe { std::slice::from_raw_parts(data, bytes as usize) };

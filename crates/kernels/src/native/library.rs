@@ -64,7 +64,26 @@ fn open(code: &[u8]) -> Result<(Library, File), Box<dyn Error>> {
     file.write_all(code)?;
     let path = format!("/proc/self/fd/{}", file.as_raw_fd());
     // SAFETY: running the user's code, initialisers included, is the purpose.
-    Ok((unsafe { Library::open(Some(path.as_str()), RTLD_NOW | RTLD_LOCAL) }?, file))
+    let open = || unsafe { Library::open(Some(path.as_str()), RTLD_NOW | RTLD_LOCAL) };
+    Ok((keeping_float_modes(open)?, file))
+}
+
+/// A library that was linked with `-ffast-math` makes the thread that opens it flush tiny numbers to
+/// zero. That thread would then answer differently from the others, in every later job.
+fn keeping_float_modes<T>(action: impl FnOnce() -> T) -> T {
+    /// Room for `fenv_t`, which takes 32 bytes on x86-64 and less elsewhere.
+    type Environment = [u64; 16];
+    unsafe extern "C" {
+        fn fegetenv(to: &mut Environment) -> c_int;
+        fn fesetenv(from: &Environment) -> c_int;
+    }
+    let mut before = Environment::default();
+    // SAFETY: there is room, and it is aligned.
+    unsafe { fegetenv(&mut before) };
+    let result = action();
+    // SAFETY: these are the modes that Rust's own code ran under.
+    unsafe { fesetenv(&before) };
+    result
 }
 
 /// C holds back what it prints to a pipe, and a worker's output is one.
