@@ -96,7 +96,10 @@ class Source:
                 with netCDF4.Dataset(path) as dataset:
                     dataset.set_auto_maskandscale(False)
                     variable = self._pick(dataset.variables)
-                    yield variable, dict(vars(variable))
+                    # Unless a variable says otherwise, this stands for its missing floats.
+                    is_float = np.dtype(variable.dtype).kind == "f"
+                    default = {"_FillValue": netCDF4.default_fillvals["f8"]} if is_float else {}
+                    yield variable, default | vars(variable)
         except OSError as error:
             raise BadInput(f"cannot read {path} on {os.uname().nodename}: {error}") from None
 

@@ -91,7 +91,7 @@ class _StablePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _named, (_Unnamed(obj), self._keep_source(obj))
         if isinstance(obj, _Unnamed):
             return self.dispatch_table[CodeType](obj.code.replace(co_filename=""))
-        if _is_jitted(obj):
+        if is_jitted(obj):
             fixed = [] if obj._can_compile else obj.nopython_signatures
             return _jit, (obj.py_func, obj.targetoptions, obj.locals, fixed)
         if isinstance(obj, ModuleType):
@@ -134,7 +134,8 @@ class _Unpickler(pickle.Unpickler):
         return _CONTAINERS[pid[0]](pid[1:]) if type(pid) is list else pid
 
 
-def _is_jitted(obj: Any) -> bool:
+def is_jitted(obj: Any) -> bool:
+    """Whether it is a function that Numba compiles."""
     numba = sys.modules.get("numba.core.registry")
     return numba is not None and isinstance(obj, numba.CPUDispatcher)
 

@@ -166,7 +166,9 @@ class Store:
             # First stop showing records, but stay recognisable.
             (self._root / "zarr.json").write_text(json.dumps({"attributes": {_OWNER: ""}}))
         for entry in entries:
-            if entry.is_dir() and not entry.is_symlink():
+            # Anything but an array, such as a folder of plots or an export, is the user's.
+            is_array = entry.name == "time" or (entry / "c").is_dir()
+            if is_array and entry.is_dir() and not entry.is_symlink():
                 shutil.rmtree(entry)
 
     def _create(self, coords: Mapping[str, ArrayLike]) -> None:

@@ -12,7 +12,7 @@ from functools import partial
 from types import CellType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
-from stencil._shipping import folder_of
+from stencil._shipping import folder_of, is_jitted
 
 _UNSET = object()
 
@@ -55,6 +55,8 @@ class _Search:
             cells = [(cell, _contents(cell)) for cell in thing.__closure__ or ()]
             self.cells += cells
             self._pending += [value for _, value in cells] + [*(thing.__defaults__ or ())]
+        elif is_jitted(thing):
+            self._visit(thing.py_func, is_kernel)
         elif isinstance(thing, partial):
             self._pending += [thing.func, *thing.args, *thing.keywords.values()]
         elif isinstance(thing, MethodType):

@@ -2,6 +2,7 @@
 
 import shutil
 
+import netCDF4
 import numpy as np
 import pytest
 import xarray
@@ -78,6 +79,13 @@ def test_fill_values_in_zarr_version_2(tmp_path):
 def test_a_missing_value_with_more_digits_than_its_array(tmp_path):
     three([1, 1e20, 2], np.float32, missing_value=1e20).to_zarr(tmp_path / "f.zarr")
     np.testing.assert_array_equal(read(tmp_path / "f.zarr"), [1, np.nan, 2])
+
+
+def test_netcdfs_own_fill_value(tmp_path):
+    with netCDF4.Dataset(tmp_path / "f.nc", "w") as file:
+        file.createDimension("x", 3)
+        file.createVariable("u", "f4", ("x",))[:] = np.ma.masked_equal([1, 2, 3], 2)
+    np.testing.assert_array_equal(read(tmp_path / "f.nc"), [1, np.nan, 3])
 
 
 def test_packed_items_are_not_read_as_integers(tmp_path):
@@ -189,7 +197,9 @@ def test_only_stencils_own_output_is_ever_overwritten(tmp_path):
         write(tmp_path / "out", 1)
     with pytest.raises(stencil.BadInput, match="did not write"):
         write(tmp_path, 1, overwrite=True)
+    (plots := tmp_path / "out/plots").mkdir()
     write(tmp_path / "out", 1, overwrite=True)
+    assert plots.exists()
     assert len(opened(tmp_path / "out").time) == 1
     with pytest.raises(stencil.BadInput, match="cannot write the output folder /proc/out"):
         write("/proc/out", 1)
