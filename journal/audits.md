@@ -22,10 +22,12 @@ It could also have raised two false alarms. No run is known to have failed throu
 - **A worker that sleeps through a recovery.** One that stalls before its first task and is replaced can run that task
   after a later recovery, which was then blamed for going too far back. [The simulator](simulator.md) had the same mistake, and a unit test
   confirmed it here. The recorder now logs each job's workers. Such a task answers to the recovery that replaced its worker, but only if that
-  worker had no part in the latest, has run no first task since it was replaced, and runs another for each time that it is taken back. Where those lists
+  worker had no part in the latest, has run no first task in the seat that it lost or since, and runs another for each time that it is taken back. Where those lists
   leave any doubt, the latest recovery is blamed as before. We first thought of dating a task by the loading of its kernel, but that is on first use.
 - **A Python job that is opened while no controller leads** is rightly refused after 10 s. The recorder meant to run that driver again, but
   looked for exit codes that only `stencil run` gives. The solver now repeats the opening itself, and nothing else.
+
+A second reviewer checked both replacements, the soaks' coverage, and the tests changed in aaf49e9, 55ca780, 33a766e, a303db5, f30dfe2 and ad7c6f0. Only the first was weaker than it had to be: it also let off a worker that had not stalled at all, as a made-up record showed. That is mended.
 
 ## The third audit
 

@@ -77,7 +77,8 @@ impl<'a> Recoveries<'a> {
             rest.iter().take(seen + 1).map(|list| list.1.contains(worker)).collect();
         let stayed_out = seen > 0 && !listed[0];
         let returns = listed.windows(2).filter(|pair| *pair == [false, true]).count();
-        let has_spoken = own_us.clone().any(|other| other < at_us && count_at(other) >= lost);
+        // If it ran a task in the seat that it lost, it did not stall before its first.
+        let has_spoken = own_us.clone().any(|other| other < at_us && count_at(other) + 1 >= lost);
         // It owes another first task for each return.
         let later = own_us.filter(|&other| other > at_us && count_at(other) == now).count();
         let (_, event) = self.events.iter().find(|(count, _)| *count == lost)?;

@@ -205,6 +205,8 @@ fn any_other_answers_to_the_latest() {
     expect_of_m0(blamed, &[first, second, (2, "m0 m1")], &[(31, 110), (32, 210)]);
     expect_of_m0(blamed, &BACK, late);
     expect_of_m0(blamed, &REPLACED, &[(16, 105), (31, 110)]);
+    // It did not stall, so it must have come back and gone again between two lists.
+    expect_of_m0(blamed, &REPLACED, &[(3, 0), (31, 110)]);
     // It came back twice; it may have come back unseen.
     expect_of_m0(blamed, &[&BACK[..], &BACK[2..]].concat(), &[(31, 110), (32, 210)]);
     expect_of_m0(blamed, &[first, second, third, (3, "m0 m1")], late);
