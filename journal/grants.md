@@ -55,6 +55,7 @@ longer, and the gap came several commits *after* the new leader's first. Workers
 took two commits 0.2 s apart for the job's pace, and let out grants of 24 blocks in place of 8. Nothing stalled, but progress, patches and
 checkpoints all wait behind a grant. Now an inherited horizon may shrink but not grow, for the 11 commits that it takes the burst to leave the samples.
 Freezing it would have been simpler, but wrong for a job that slows down just then.
+At first a job that began with an upload was doubted too, since that commit logs a horizon before any block is timed.
 
 Emulated, in turn on a quiet host, two failovers a run (`bench/results/failover-1200.jsonl`):
 

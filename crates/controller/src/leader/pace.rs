@@ -47,12 +47,14 @@ impl Pacer {
 
     /// The horizon to log with a commit that reaches this count of blocks.
     pub fn advance(&mut self, job: &Job, now_us: u64, blocks: u64) -> Horizon {
-        let before = self.horizon.or(job.run.horizon).unwrap_or(Horizon::FIRST);
+        if self.horizon.is_none() && job.run.horizon.is_some() {
+            self.doubted = COMMITS_DOUBTED;
+        }
+        let before = *self.horizon.get_or_insert(job.run.horizon.unwrap_or(Horizon::FIRST));
         if blocks <= self.samples.back().map_or(job.run.committed_mark.blocks, |last| last.1) {
             return before;
         }
-        let is_inherited = self.samples.is_empty() && job.run.horizon.is_some();
-        self.doubted = if is_inherited { COMMITS_DOUBTED } else { self.doubted.saturating_sub(1) };
+        self.doubted = self.doubted.saturating_sub(u64::from(!self.samples.is_empty()));
         self.samples.push_back((now_us, blocks));
         while self.samples.len() > SAMPLES_MIN && now_us - self.samples[1].0 >= SAMPLE_SPAN_US {
             self.samples.pop_front();

@@ -1,5 +1,6 @@
 //! What a new leader measures, which begins in the middle of work that it did not see.
 
+use stencil_model::{FieldId, PartitionId, Statement};
 use stencil_protocol::worker::{Order, ToWorker};
 
 use super::*;
@@ -70,4 +71,21 @@ fn the_account_of_core_time_loses_nothing_however_soon_leaders_follow_each_other
         let passed_ms = world.now_ms - since_ms;
         assert!(gained_ms.abs_diff(passed_ms) < BLOCK_MS, "{gained_ms} ms of {passed_ms}");
     }
+}
+
+#[test]
+fn a_leader_that_saw_the_job_begin_has_nothing_to_doubt() {
+    let mut world = World::new(3);
+    let mut driver = Driver::open(&mut world, spec("job"), 6);
+    // This is committed before any block, and with a horizon.
+    let pieces = vec![(PartitionId(0), vec![0; 8].into())];
+    driver.issue(&mut world, vec![Statement::Upload(FieldId(0), pieces)]);
+    world.run(100);
+    world.slow_down();
+    world.machines.iter_mut().for_each(|machine| machine.worker.is_stuck = true);
+    driver.iterate(&mut world, 500);
+    let granted = |world: &World| world.machines[0].worker.unread.iter().map(blocks).sum::<u64>();
+    (0..6).for_each(|_| finish_a_grant(&mut world, 0));
+    world.run(TICK_MS);
+    assert!(granted(&world) > 16, "{} blocks are granted", granted(&world));
 }
