@@ -36,7 +36,7 @@ class _Search:
         self.bindings: dict[tuple[int, str], tuple[Mapping[str, Any], str, Any]] = {}
         self.cells: list[tuple[CellType, Any]] = []
         self._pending = [kernel]
-        self._words = {"__call__", "__init__"}
+        self._words = {"__call__"}
         # Each is the scopes in which one object's attributes or keys are looked up.
         self._objects: list[list[Mapping[str, Any]]] = []
         seen = set()
@@ -67,6 +67,10 @@ class _Search:
             self._pending.append(thing.fget)
         elif scopes := _scopes(thing):
             self._objects.append(scopes)
+            # A class may be called. But an object is made, and its constructor names all it has.
+            if isinstance(thing, type):
+                for scope in scopes:
+                    self._bind(scope, "__init__")
 
     def _read(self, code: CodeType, scope: dict[str, Any]) -> None:
         for step in dis.get_instructions(code):

@@ -3,6 +3,7 @@
 import math
 import os
 import time
+import warnings
 from functools import partial
 from types import SimpleNamespace
 
@@ -235,6 +236,30 @@ def test_so_it_does_through_helpers_attributes_and_keys(job):
     for rate in (1, 2, 3):
         outer = physics.rate = settings["rate"] = options.rate = rate
         assert [float(job.launch(each, reduce="sum")) for each in kernels] == [rate] * len(kernels)
+
+
+def test_an_attribute_that_only_the_constructor_names_ships_nothing(job):
+    class State:
+        def __init__(self):
+            self.rate, self.steps = outer, 0
+
+    def kernel():
+        return state.rate
+
+    def build():
+        return State().rate
+
+    job.graph(1)
+    outer = 1
+    state = State()
+    with warnings.catch_warnings():
+        warnings.filterwarnings("error", ".*shipped again and again")
+        for _ in range(60):
+            state.steps += 1
+            job.launch(kernel, reduce="sum")
+    # But a kernel that names the class may call it.
+    for outer in (2, 3):
+        assert float(job.launch(build, reduce="sum")) == outer
 
 
 def test_corners_are_zero_whatever_a_kernel_left_there(job):
