@@ -26,6 +26,19 @@ def check_dtype(field: str, dtype: np.dtype[Any], source: str, given: np.dtype[A
         )
 
 
+def check_digits(field: str, dtype: np.dtype[Any], given: Array) -> None:
+    """Fails if `dtype` would round an integer. NumPy calls int64 to float64 a safe cast."""
+    if dtype.kind == "f" and given.dtype.kind in "iu" and given.itemsize == 8:
+        large = given[(given > 2**53) | (given < -(2**53))]
+        # Python compares its integers and floats exactly.
+        rounded = large[large.astype(object) != large.astype(dtype).astype(object)]
+        if rounded.size:
+            raise BadInput(
+                f"`{field}` holds {dtype}, which would round {rounded[0]}; "
+                "convert it, or declare another dtype"
+            )
+
+
 class Source:
     """An array in a file. Called as a kernel, it reads one tile."""
 
@@ -53,9 +66,11 @@ class Source:
         with self._open() as (array, attributes):
             self._check(array.shape, array.dtype, attributes, at)
             stored = np.asarray(array[task.index if at is None else (at, *task.index)])
-        tile[...] = stored.astype(_meant(stored.dtype, attributes), copy=False)
+        tile[...] = meant = stored.astype(_meant(stored.dtype, attributes), copy=False)
         if tile.dtype.kind == "f":
             _unpack(tile, stored, attributes)
+            if meant.dtype.kind != "f":
+                check_digits(self._field, tile.dtype, meant[~np.isnan(tile)])
 
     def _check(
         self,

@@ -118,7 +118,7 @@ class Store:
         self._records = 0
         with self._explained():
             if _read_owner(self._root) == identity:
-                self._take_over()
+                self._take_over(coords)
             else:
                 self._clear(overwrite)
                 self._create(coords)
@@ -137,7 +137,7 @@ class Store:
                 self._write_metadata(records)
         shutil.rmtree(self._root / self.workspace, ignore_errors=True)
 
-    def _take_over(self) -> None:
+    def _take_over(self, coords: Mapping[str, ArrayLike]) -> None:
         # An earlier driver may only be paused. Without its drafts it can never rename one into
         # place, so it cannot shorten the store.
         for drafts in (self._root / self.workspace).glob("driver-*"):
@@ -146,6 +146,10 @@ class Store:
         for note in (self._root / self.workspace).glob("[0-9]*"):
             note.unlink(missing_ok=True)
         self._drafts.mkdir(parents=True)
+        # Coordinates are not in the job's record, so this driver's may be other ones.
+        for name in _coordinates(self._root) - set(coords):
+            shutil.rmtree(self._root / name, ignore_errors=True)
+        self._write_coordinates(coords)
         # It may also have died between two of the files. Each of them tells the truth.
         shown = [json.loads((self._root / name / "zarr.json").read_text()) for name in self._arrays]
         self._write_metadata(max(each["shape"][0] for each in shown if _grows(each)))
@@ -175,13 +179,17 @@ class Store:
         self._drafts.mkdir(parents=True)
         for name in self._arrays:
             (self._root / name / "c").mkdir(parents=True)
+        self._write_coordinates(coords)
+        self._write_metadata(0)
+        _sync(self._root.parent)
+
+    def _write_coordinates(self, coords: Mapping[str, ArrayLike]) -> None:
         for name, values in coords.items():
+            (self._root / name / "c").mkdir(parents=True, exist_ok=True)
             self._replace(
                 f"{name}/c/0", np.asarray(values, self._arrays[name]["data_type"]).tobytes()
             )
             self._replace(f"{name}/zarr.json", json.dumps(self._arrays[name]).encode())
-        self._write_metadata(0)
-        _sync(self._root.parent)
 
     def _write_metadata(self, records: int) -> None:
         for name, array in self._arrays.items():
@@ -216,6 +224,14 @@ class Store:
             raise BadInput(
                 f"cannot write the output folder {self._root}: {error.strerror}"
             ) from None
+
+
+def _coordinates(root: Path) -> set[str]:
+    """The names of those that the store at `root` shows, other than time."""
+    listing = json.loads((root / "zarr.json").read_text()).get("consolidated_metadata", {})
+    arrays = listing.get("metadata", {})
+    folders = (entry.name for entry in root.iterdir() if entry.name != "time")
+    return {name for name in folders if arrays.get(name, {}).get("dimension_names") == [name]}
 
 
 def _grows(array: Json) -> bool:

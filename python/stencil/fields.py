@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _input, _native, _venue
 from stencil.errors import BadInput
-from stencil.task import TASK, Array, unmasked
+from stencil.task import TASK, Array, converted, unmasked
 
 if TYPE_CHECKING:
     from stencil.job import Job
@@ -78,6 +78,7 @@ class Field:
         array = np.asarray(values, self.dtype) if is_number else unmasked(values, f"`{self.name}`")
         if array.size:
             _input.check_dtype(self.name, self.dtype, "what it was given", array.dtype)
+            _input.check_digits(self.name, self.dtype, array)
         if shape is not None and array.ndim == 0:
             array = np.broadcast_to(array, shape)
         if array.shape != (shape if shape is not None else (array.size,)):
@@ -224,5 +225,5 @@ def _map_overlap(
     shape = getattr(result, "shape", None)
     if shape != tile.shape and shape != padded.shape:
         raise BadInput(f"it returned shape {shape}, not {tile.shape} or, padded, {padded.shape}")
-    result = unmasked(result if shape == tile.shape else result[interior], "a field")
-    np.copyto(tile, result, casting="same_kind")
+    inside = result if shape == tile.shape else result[interior]
+    tile[...] = converted(inside, tile.dtype, "a field")

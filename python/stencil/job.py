@@ -74,6 +74,7 @@ class Job:
         self._launcher = Launcher(self._native)
         self._outputs: builtins.list[Output] = []
         self._subsets: dict[frozenset[int], Subset] = {}
+        self._tiles = 0  # In the grid that has most.
         self._is_open = True
 
     def __enter__(self) -> Job:
@@ -101,7 +102,8 @@ class Job:
             halo: How many cells deep a tile sees into its neighbours.
             periodic: Whether the axes wrap around: all of them, or each.
             corners: Whether diagonal neighbours count.
-            mask: True for sea, by cell or by tile. Tiles with no sea are left out of the job.
+            mask: True for sea, by cell or by tile. Tiles with no sea are left out of the job,
+                so all its grids must agree on them.
         """
         if np.ndim(shape) != 1 or np.ndim(tiles) != 1:
             raise BadInput("`shape` and `tiles` take a number for each axis, as in tiles=(4, 4)")

@@ -53,7 +53,7 @@ class List:
     def _outputs(self) -> list[tuple[int, bytes]]:
         if self.items is self._stored:
             return []
-        return [(0, _encode(self.items, self._stored.dtype, "a list"))]
+        return [(0, converted(self.items, self._stored.dtype, "a list").tobytes())]
 
 
 class Outbox:
@@ -71,7 +71,7 @@ class Outbox:
         """Sends `items`, flattened. Several messages to one reader arrive joined."""
         if to not in self.readers:
             raise KeyError(f"{to} does not read from this partition; {list(self.readers)} do")
-        self._sent.append((self.readers[to], _encode(items, self._dtype, "an outbox")))
+        self._sent.append((self.readers[to], converted(items, self._dtype, "an outbox").tobytes()))
 
     def _outputs(self) -> list[tuple[int, bytes]]:
         return self._sent
@@ -79,16 +79,28 @@ class Outbox:
 
 def unmasked(items: ArrayLike, what: str) -> Array:
     """`items` as a plain array. NumPy alone would drop a mask, and show what lies under it."""
-    if type(items) is not np.ndarray and np.ma.is_masked(items):
+    if type(items) is np.ndarray:
+        return items
+    array = np.asarray(items)
+    if _is_masked(items, array.ndim):
         raise BadInput(f"{what} cannot hold masked items; say what they become with filled()")
-    return np.asarray(items)
+    return array
 
 
-def _encode(items: ArrayLike, dtype: np.dtype[Any], what: str) -> bytes:
+def _is_masked(items: Any, axes: int) -> bool:
+    if isinstance(items, list | tuple):
+        return axes > 1 and any(_is_masked(row, axes - 1) for row in items)
+    return bool(np.ma.is_masked(items))
+
+
+def converted(items: ArrayLike, dtype: np.dtype[Any], what: str) -> Array:
+    """What a kernel gave, as `dtype`. Floats may be rounded, but integers never wrap around."""
     array = unmasked(items, what)
+    if array.dtype == dtype:
+        return array
     if array.size and not np.can_cast(array.dtype, dtype, "same_kind"):
         raise TypeError(f"{what} of {dtype} cannot take {array.dtype}; convert with astype")
-    converted = array.astype(dtype, copy=False)
-    if dtype.kind != "f" and converted is not array and (wrapped := array[converted != array]).size:
+    result = array.astype(dtype)
+    if dtype.kind != "f" and (wrapped := array[result != array]).size:
         raise OverflowError(f"{what} of {dtype} cannot take {wrapped[0]}")
-    return converted.tobytes()
+    return result

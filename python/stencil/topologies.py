@@ -13,6 +13,7 @@ from stencil import _native
 from stencil._tiling import Tiling
 from stencil.errors import BadInput
 from stencil.fields import Messages, TiledField
+from stencil.task import unmasked
 
 if TYPE_CHECKING:
     from stencil.job import Job
@@ -61,12 +62,26 @@ class Grid(Topology):
         if halo < 0:
             raise BadInput(f"a halo cannot be {halo} cells deep")
         wraps = list(periodic) if isinstance(periodic, Iterable) else [periodic] * len(self.tiles)
-        self._handle = job._native.grid(self.tiles, wraps, halo, corners, self._sea_tiles(mask))
+        sea = self._sea_tiles(mask)
+        self._check_against_job(sea)
+        self._handle = job._native.grid(self.tiles, wraps, halo, corners, sea)
+        job._tiles = max(job._tiles, len(sea))
+
+    def _check_against_job(self, sea: list[bool]) -> None:
+        """A mask cannot drop a partition, and must not flood the land of an earlier grid."""
+        present = set(self._job.partitions)
+        for tile, is_sea in enumerate(sea):
+            if is_sea != (tile in present) and (tile in present or tile < self._job._tiles):
+                mine, jobs = ("sea", "left out of") if is_sea else ("land", "already in")
+                raise BadInput(
+                    f"tile {tile} is {mine} on this grid, but is {jobs} the job; grids share the "
+                    "job's partitions, so give them one mask, and launch `over` a subset"
+                )
 
     def _sea_tiles(self, mask: ArrayLike | None) -> list[bool]:
         if mask is None:
             return [True] * prod(self.tiles)
-        sea = np.asarray(mask, bool)
+        sea = unmasked(mask, "a grid's mask").astype(bool)
         if sea.shape == self.shape:
             return [bool(sea[self.index(tile)].any()) for tile in range(prod(self.tiles))]
         if sea.shape != self.tiles:
@@ -96,8 +111,8 @@ class Grid(Topology):
         `extra` adds trailing axes that are not split, such as depth. It and `dtype` are taken from
         `initial` if that is an array; the dtype is otherwise float64.
         """
-        if np.ndim(initial) > 0:  # type: ignore[arg-type]
-            initial = np.asanyarray(initial)
+        if initial is not None and np.ndim(initial) > 0:
+            initial = unmasked(initial, f"`{name}`")
             dtype = dtype or (np.uint8 if initial.dtype == bool else initial.dtype)
             extra = extra or initial.shape[len(self.shape) :]
         field = TiledField(self, name, dtype or np.float64, tuple(extra))

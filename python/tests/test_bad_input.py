@@ -242,3 +242,41 @@ def test_mistakes_in_the_driver_are_refused_at_once_and_harm_nothing(job, tmp_pa
         with pytest.raises(stencil.BadInput, match=phrase):
             mistake()
     assert float(u.sum()) == 16
+
+
+def test_a_result_that_would_wrap_around(venue):
+    with pytest.raises(stencil.JobFailed, match="cannot take"), stencil.Job(**venue) as job:
+        u = job.grid((2,), (1,)).field("u", dtype=np.int32)
+        u.map_overlap(lambda u: u.astype(np.int64) + 2**32)
+
+
+def test_integers_that_a_float_would_round(tmp_path):
+    exact = np.array([2**62, -(2**63)])
+    with pytest.raises(stencil.JobFailed, match="would round"), stencil.Job(reference=True) as job:
+        u = job.grid((2,), (1,)).field("u", exact, dtype=np.float64)
+        assert u.fetch().tolist() == exact.tolist()
+        for rounded in (2**53 + 1, -(2**53) - 1, 2**63 - 1, 2**64 - 1):
+            with pytest.raises(stencil.BadInput, match=f"would round {rounded}"):
+                u.upload(np.array([rounded] * 2))
+        np.save(tmp_path / "ids.npy", exact + 1)
+        u.read(tmp_path / "ids.npy")
+
+
+def test_masks_on_a_grids_mask_and_inside_a_list():
+    row = np.ma.masked_equal([1.0, -999.0], -999)
+    with stencil.Job(reference=True) as job:
+        with pytest.raises(stencil.BadInput, match="masked items"):
+            job.grid((2,), (2,), mask=row != 0)
+        grid = job.grid((1, 2), (1, 1))
+        with pytest.raises(stencil.BadInput, match="masked items"):
+            grid.field("u", [row])
+
+
+def test_grids_that_disagree_about_land():
+    with stencil.Job(reference=True) as job:
+        job.grid((6,), (3,), mask=[1, 0, 1])
+        for mask in (None, [1, 0, 0]):
+            with pytest.raises(stencil.BadInput, match="share the job's partitions"):
+                job.grid((12,), (3,), mask=mask)
+        job.grid((12,), (4,), mask=[1, 0, 1, 1])
+        assert job.partitions == [0, 2, 3]

@@ -304,3 +304,22 @@ with stencil.Job() as job:
     finally:
         cluster.run("cancel", "ousted")
     assert opened(tmp_path / "out").u.values.tolist() == [[5] * 4]
+
+
+def test_a_driver_that_is_run_again_may_mend_its_coordinates(cluster, tmp_path):
+    (tmp_path / "driver.py").write_text("""
+import os, sys, stencil
+with stencil.Job() as job:
+    u = job.grid((2, 2, 2), (2, 1, 1)).field("u")
+    job.output("out", u, coords=eval(sys.argv[1])).write()
+    job.wait()
+    if len(sys.argv) > 2:
+        os._exit(7)
+""")
+    line = ["run", "driver.py", "--name", "relabelled", "--"]
+    cluster.run(*line, "dict(x=[1, 2], y=[3, 4])", "die", cwd=tmp_path, code=7)
+    cluster.run(*line, "dict(x=[0.5, 1.5], z=[5, 6])", cwd=tmp_path)
+    for consolidated in (True, False):
+        data = opened(tmp_path / "out", consolidated=consolidated)
+        assert (data.x.values.tolist(), data.z.values.tolist()) == ([0.5, 1.5], [5, 6])
+        assert "y" not in data.coords
