@@ -48,8 +48,8 @@ The cost, real, on a host of 32 cores with a load of 90 to 125. Both columns use
 |---|---|---|
 | Four-launch iterations issued a second, C kernel | 49,000-61,000 | 50,000-52,000 |
 | The same, with a Python kernel that names a helper, four attributes, two arrays and a list | 47,000-58,000 | 34,000-42,000 |
-| An empty NumPy task, µs of wall time | 9-12 | 9-11 |
-| The same, µs of processor time. That path did not change, so we blame the load | 14-15 | 18-19 |
+| An empty NumPy task, µs of wall time, with two more runs each at a load of 12 to 14 | 9-15 | 9-15 |
+| The same, µs of processor time, spinning included. The Python on that path did not change | 14-29 | 18-29 |
 
 ## Where we found nothing
 
