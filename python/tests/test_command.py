@@ -7,7 +7,9 @@ import sys
 from pathlib import Path
 
 import pytest
-from support import HERE, finish, run, start, wait_for
+from support import HERE, finish, run, start, state, wait_for
+
+import stencil
 
 KERNELS = f"stencil.build({str(HERE / 'kernels.c')!r}, {str(HERE / 'kernels.f90')!r})"
 
@@ -76,9 +78,26 @@ def test_ctrl_c_cancels_the_job(script, cluster, busy):
     driver = script("print(job.name, flush=True)", f"for _ in job.steps(): {busy}")
     process = start("run", driver, "--cluster", cluster.folder)
     name = process.stdout.readline().strip()
+    if busy.startswith("time.sleep"):
+        # Python sleeps through a signal that comes just as it enters `sleep`.
+        wait_for(lambda: state(process.pid) == "S")
     process.send_signal(signal.SIGINT)
     assert "Traceback" not in finish(process, 130)[1]
     assert cluster.job(name)["state"] == "cancelled"
+
+
+def test_the_thread_that_starts_with_a_job_cannot_take_ctrl_c(cluster):
+    def is_deaf(thread):
+        mask = int((thread / "status").read_text().split("SigBlk:")[1].split()[0], 16)
+        return mask >> (signal.SIGINT - 1) & 1
+
+    threads = Path("/proc/self/task")
+    before = set(threads.iterdir())
+    with stencil.Job(cluster=cluster.folder):
+        new = set(threads.iterdir()) - before
+        # Until a thread has run, it blocks every signal.
+        wait_for(lambda: all(state(thread.name) == "S" for thread in new))
+        assert any(map(is_deaf, new)) and not is_deaf(threads / str(os.getpid()))
 
 
 def test_a_cancelled_job_frees_cores_that_python_kernels_were_stuck_on(

@@ -85,6 +85,24 @@ pub fn on_signal() -> Interrupt {
     })
 }
 
+/// Calls `start`, whose threads will never take Ctrl-C. A thread that is just starting can snatch
+/// it from the main thread, which then sleeps on.
+#[allow(unsafe_code)]
+pub fn deaf_to_interrupt<T>(start: impl FnOnce() -> T) -> T {
+    // SAFETY: sets of signals are plain data, and both outlive the calls that are given them.
+    let before = unsafe {
+        let (mut interrupt, mut before) = (std::mem::zeroed(), std::mem::zeroed());
+        libc::sigemptyset(&mut interrupt);
+        libc::sigaddset(&mut interrupt, libc::SIGINT);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &interrupt, &mut before);
+        before
+    };
+    let started = start();
+    // SAFETY: as above.
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &before, std::ptr::null_mut()) };
+    started
+}
+
 /// Makes a call that may wait, while other Python threads run.
 pub fn blocking<T: Send>(
     py: Python<'_>,

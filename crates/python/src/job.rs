@@ -36,7 +36,7 @@ impl Job {
     pub fn new(name: &str, mut job: client::Job) -> Self {
         job.set_interrupt(on_signal());
         let monitor = job.monitor();
-        let bar = Some(bar::follow(name, monitor.clone()));
+        let bar = Some(deaf_to_interrupt(|| bar::follow(name, monitor.clone())));
         Self { driver: Mutex::new(Driver { job, kernels: BTreeMap::new(), bar }), monitor }
     }
 
