@@ -4,6 +4,21 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../docs/promises.md#the-last-audit), where the latest counts are. Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The fourth audit
+
+Its first pass was on 83dcb75, and **one check failed**.
+
+| Run | Faults | Comparisons | Violations |
+|---|---|---|---|
+| The 37 scenarios | | | All passed |
+| The four soaks with Python, seed 206 | 515 | 578,602 | 0 |
+| 50,000 simulator seeds from 4,050,000 | | | 0 |
+| Seeds with local recovery, from 5,050,000 | | | **Seed 5072922** |
+
+That seed has two machines at a time. One was destroyed at 39.3 s, with a copy of the pending checkpoint. Its successor
+had a copy by 41.7 s. The first had not yet been silent for 3 s, so the leader counted three, and acknowledged a checkpoint
+that had never been on three disks at once. No answer was wrong, and the two copies were kept.
+
 ## Mending the audit itself
 
 Before the fourth audit, its code was read for what it could miss, and for what it could wrongly report.
@@ -28,6 +43,9 @@ It could also have raised two false alarms. No run is known to have failed throu
   looked for exit codes that only `stencil run` gives. The solver now repeats the opening itself, and nothing else.
 
 A second reviewer checked both replacements, the soaks' coverage, and the tests changed in aaf49e9, 55ca780, 33a766e, a303db5, f30dfe2 and ad7c6f0. Only the first was weaker than it had to be: it also let off a worker that had not stalled at all, as a made-up record showed. That is mended.
+
+The fourth auditor checked that mend, 23c859b: it lets off only some of those that were let off before. They also checked 83dcb75, whose test of Ctrl-C now
+waits until the driver sleeps. That avoids a race of Python's own: with no Stencil, 4 of 3,000 signals were lost without the wait, and none with it.
 
 ## The third audit
 
