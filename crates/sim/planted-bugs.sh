@@ -25,6 +25,9 @@ acknowledge_at_two_copies() {
     plant checkpoint/src/inventory/copies.rs '>= COPIES' '>= 2'
     plant checkpoint/src/inventory/mod.rs 'entry.holders.len() >= COPIES' 'entry.holders.len() >= 2'
     plant checkpoint/src/inventory/mod.rs 'fewest.unwrap_or(COPIES) as u32' '3'
+    plant checkpoint/src/inventory/roll_call.rs 'count() < COPIES' 'count() < 2'
+    plant checkpoint/src/inventory/roll_call.rs '..COPIES =>' '..2 =>'
+    plant checkpoint/src/inventory/roll_call.rs 'fewest.try_into().unwrap_or(u32::MAX)' '3'
 }
 
 no_sync() {

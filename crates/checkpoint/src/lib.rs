@@ -23,7 +23,7 @@ mod transfer;
 
 pub use copysets::Copysets;
 pub use disk::{Disk, Folder, MemoryDisk};
-pub use inventory::{Inventory, Owner, Safety};
+pub use inventory::{Attendance, Inventory, Owner, RollCall, Safety};
 pub use manifest::Manifest;
 pub use schedule::{Load, Policy, Schedule, binding_cap_ms, span};
 pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError};

@@ -13,6 +13,10 @@ id_type! {
     Term(u64)
 }
 id_type! {
+    /// Rises each time that one leader asks who holds a checkpoint.
+    RollCallId(u64)
+}
+id_type! {
     /// Rises at each rollback of one job.
     Attempt(u32)
 }

@@ -34,6 +34,8 @@ pub enum FromNode {
     Printed(Printer, String),
     /// An errand succeeded, or why it failed.
     ErrandDone(ErrandId, Result<(), String>),
+    /// It was still there when this roll call came.
+    Present(RollCallId),
 }
 
 /// A process whose output the node captures.
@@ -126,6 +128,8 @@ pub enum ToNode {
     StopDriver(JobId),
     /// Write or read part of an export.
     Errand(ErrandId, Errand),
+    /// Answer at once. A checkpoint waits to hear that its holders are all still there.
+    RollCall(RollCallId),
 }
 
 /// Names an errand by what it achieves, so that an answer is true whichever leader asked.

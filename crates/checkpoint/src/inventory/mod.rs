@@ -2,15 +2,17 @@
 
 mod copies;
 mod restore;
+mod roll_call;
 mod tend;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use stencil_protocol::node::{FromNode, Hello};
-use stencil_protocol::{MachineName, PackId};
+use stencil_protocol::{MachineName, PackId, RollCallId};
 
 use self::copies::{Copies, GroupId};
+pub use self::roll_call::{Attendance, RollCall};
 pub use self::tend::Owner;
 use self::tend::Repair;
 use crate::{COPIES, Copysets, Manifest};
@@ -40,6 +42,8 @@ pub struct Inventory {
     /// What exports are reading.
     kept: BTreeSet<GroupId>,
     sessions: u64,
+    /// The latest.
+    roll_call: RollCallId,
     repairs: BTreeMap<PackId, Repair>,
     repaired: BTreeSet<(PackId, MachineName)>,
 }
@@ -49,9 +53,11 @@ struct Machine {
     session: u64,
     store: SocketAddr,
     packs: BTreeSet<PackId>,
+    /// The latest roll call that it has answered in this session.
+    answered: RollCallId,
 }
 
-/// The evidence that a checkpoint may be acknowledged.
+/// The evidence that a checkpoint may be acknowledged, if a [`RollCall`] bears it out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Safety {
     /// The fewest distinct machines that hold any of its packs.
@@ -71,6 +77,7 @@ impl Inventory {
             copies: Copies::default(),
             kept: BTreeSet::new(),
             sessions: 0,
+            roll_call: RollCallId(0),
             repairs: BTreeMap::new(),
             repaired: BTreeSet::new(),
         }
@@ -86,8 +93,8 @@ impl Inventory {
         self.copies.forget_away(name);
         let packs = hello.packs.iter().map(|&(pack, _)| pack).collect();
         self.sessions += 1;
-        self.machines
-            .insert(name.clone(), Machine { session: self.sessions, store: hello.store, packs });
+        let (session, store, answered) = (self.sessions, hello.store, RollCallId(0));
+        self.machines.insert(name.clone(), Machine { session, store, packs, answered });
     }
 
     /// Ends a node's session. Its copies stop counting at once, and are rebuilt after a grace.
@@ -117,6 +124,7 @@ impl Inventory {
                 self.failed_at_ms.insert(name.clone(), now_ms);
                 self.postpone_repair(pack, name);
             }
+            FromNode::Present(id) if id <= self.roll_call => machine.answered = id,
             _ => {}
         }
     }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use stencil_checkpoint::{Load, Safety, Schedule};
-use stencil_protocol::{CheckpointId, MachineName};
+use stencil_checkpoint::{Attendance, Load, RollCall, Safety, Schedule};
+use stencil_protocol::node::ToNode;
+use stencil_protocol::{CheckpointId, MachineName, RollCallId};
 
 use super::{Conductor, Proposal, Scene};
 use crate::state::{Acknowledgement, Advance, AttemptOp, Cut, JobOp};
@@ -25,6 +26,9 @@ pub(super) struct Checkpoints {
     /// Only one proposal about checkpoints is in flight.
     proposal: Proposal,
     began_ms: u64,
+    roll_call: Option<(CheckpointId, RollCall)>,
+    /// How many machines have yet to answer it.
+    unheard: usize,
     /// How many have failed since one was saved.
     failures: u32,
     /// The machines that have each kept one from being saved, since one last was.
@@ -38,6 +42,7 @@ pub(super) struct Checkpoints {
 impl Checkpoints {
     pub fn on_new_attempt(&mut self, scene: &Scene) {
         let (job, now) = (scene.job, scene.now_ms);
+        self.roll_call = None;
         match &mut self.schedule {
             _ if !job.is_running() => self.schedule = None,
             Some(schedule) => schedule.on_rollback(now),
@@ -51,6 +56,38 @@ impl Checkpoints {
                 self.failures = job.not_saved.is_some().into();
             }
         }
+    }
+
+    /// Whether this was the last answer to this job's roll call.
+    pub fn count_answer(&mut self, id: RollCallId) -> bool {
+        let is_ours = self.roll_call.as_ref().is_some_and(|(_, call)| call.id == id);
+        self.unheard = self.unheard.saturating_sub(is_ours.into());
+        is_ours && self.unheard == 0
+    }
+
+    /// Calls the roll once every copy has been reported, and is `None` until enough have answered.
+    fn proven_safety(&mut self, scene: &mut Scene, id: CheckpointId) -> Option<Safety> {
+        let call = self.roll_call.as_ref().filter(|(of, _)| *of == id);
+        let present = match call.map(|(_, call)| scene.inventory.attendance(call)) {
+            Some(Attendance::Waiting) => return None,
+            Some(Attendance::Enough(present)) => Some(present),
+            Some(Attendance::Void) | None => None,
+        };
+        let Some(safety) = scene.inventory.safety(&scene.job.manifest) else {
+            // Any copy that replaces the lost one is younger than the call.
+            self.roll_call = None;
+            return None;
+        };
+        if let Some(present) = present {
+            return Some(Safety { machines_min: safety.machines_min.min(present), ..safety });
+        }
+        let call = scene.inventory.call_roll(&scene.job.manifest);
+        for conn in call.machines().filter_map(|machine| scene.roster.node_conn(machine)) {
+            scene.out.tell_node(conn, ToNode::RollCall(call.id));
+        }
+        self.unheard = call.machines().count();
+        self.roll_call = Some((id, call));
+        None
     }
 }
 
@@ -173,7 +210,7 @@ impl Conductor {
             self.checkpoints.schedule.iter_mut().for_each(|each| each.on_unreached(scene.now_ms));
         }
         if (is_committed || is_held)
-            && let Some(safety) = scene.inventory.safety(&job.manifest)
+            && let Some(safety) = self.checkpoints.proven_safety(scene, cut.id)
         {
             let advance = self.advance_to(scene, cut.until);
             if is_committed || advance.is_some() {

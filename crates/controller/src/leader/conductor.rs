@@ -37,7 +37,7 @@ pub(super) struct Scene<'a> {
     pub now_ms: u64,
     pub out: &'a mut Output,
     pub roster: &'a mut Roster,
-    pub inventory: &'a Inventory,
+    pub inventory: &'a mut Inventory,
     pub health: &'a mut Health,
     pub staffing: &'a mut Staffing,
 }

@@ -230,7 +230,7 @@ impl Leader {
             now_ms: self.awake_us / 1000,
             out: &mut self.out,
             roster: &mut self.roster,
-            inventory: &self.inventory,
+            inventory: &mut self.inventory,
             health: &mut self.health,
             staffing: &mut self.staffing,
         };

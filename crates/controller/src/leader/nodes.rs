@@ -3,10 +3,10 @@
 use stencil_checkpoint::Owner;
 use stencil_protocol::client::Outcome;
 use stencil_protocol::node::{self, FromNode, HEARTBEAT_MS, ToNode, WorkerEnd};
-use stencil_protocol::{JobId, MachineName, WorkerName};
+use stencil_protocol::{JobId, MachineName, RollCallId, WorkerName};
 
-use super::Leader;
 use super::roster::{Node, SILENCE_MS};
+use super::{Conductor, Leader};
 use crate::state::{JobOp, Op};
 use crate::{ConnId, State};
 
@@ -44,6 +44,7 @@ impl Leader {
                 self.conduct(state, id, |job, scene| job.on_driver_ended(scene, &machine, end));
             }
             FromNode::Printed(by, text) => self.on_printed(state, machine, by, text),
+            FromNode::Present(call) => self.on_roll_call_answer(state, call),
             FromNode::Hello(_) | FromNode::Heartbeat | FromNode::Stored(..) | FromNode::Lost(_) => {
             }
         }
@@ -79,6 +80,14 @@ impl Leader {
         self.inventory.set_drained(&machine, state.is_drained(&machine));
         self.roster.add_node(conn, hello, now);
         self.drop_ended_workers(state, &machine);
+    }
+
+    /// A job may be held back for its checkpoint, so the last answer does not wait for a tick.
+    fn on_roll_call_answer(&mut self, state: &State, call: RollCallId) {
+        let is_last = |job: &mut Conductor| job.checkpoints.count_answer(call);
+        if let Some(id) = self.jobs.iter_mut().find_map(|(&id, job)| is_last(job).then_some(id)) {
+            self.conduct(state, id, Conductor::review_checkpoints);
+        }
     }
 
     /// Ends the sessions of a machine whose heartbeats have stopped. If it wakes, it starts afresh.

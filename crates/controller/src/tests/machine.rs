@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use stencil_model::Place;
 use stencil_protocol::node::{ErrandId, FromNode, ToNode, WorkerEnd};
 use stencil_protocol::worker::ToWorker;
-use stencil_protocol::{JobId, PackId};
+use stencil_protocol::{JobId, PackId, RollCallId};
 
 use super::world::World;
 use crate::ConnId;
@@ -24,6 +24,8 @@ pub struct Machine {
     pub drivers: BTreeSet<JobId>,
     /// They wait here until a test has them done.
     errands: Vec<ErrandId>,
+    /// The roll call that waits in its connection.
+    pub roll_call: Option<(ConnId, RollCallId)>,
 }
 
 pub struct Worker {
@@ -46,8 +48,18 @@ impl Worker {
 
 impl Machine {
     pub fn new(worker: Worker) -> Self {
-        let (conn, unsynced, packs, drivers, errands) = Default::default();
-        Self { is_up: true, is_full: false, unsynced, conn, worker, packs, drivers, errands }
+        let (conn, unsynced, packs, drivers, errands, roll_call) = Default::default();
+        Self {
+            is_up: true,
+            is_full: false,
+            unsynced,
+            conn,
+            worker,
+            packs,
+            drivers,
+            errands,
+            roll_call,
+        }
     }
 
     pub fn obey(&mut self, message: ToNode) {
@@ -87,6 +99,16 @@ impl World {
             self.deliver(index, message);
         }
         self.node_says(index, FromNode::Heartbeat);
+        self.answer_roll_call(index);
+    }
+
+    pub fn answer_roll_call(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        if let Some((conn, id)) = machine.roll_call.take_if(|_| machine.is_up)
+            && machine.conn == Some(conn)
+        {
+            self.node_says(index, FromNode::Present(id));
+        }
     }
 
     pub fn store_pack(&mut self, index: usize, pack: PackId) {

@@ -9,6 +9,7 @@ mod jobs;
 mod machine;
 mod new_leader;
 mod patches;
+mod roll_call;
 mod stalls;
 mod statements;
 mod world;

@@ -232,6 +232,12 @@ impl World {
                     false => machine.worker.unread.push_back(message),
                 }
             }
+            Action::Send(conn, Outgoing::Node(ToNode::RollCall(id))) => {
+                let found = self.machines.iter().position(|m| m.conn == Some(conn));
+                let Some(index) = found else { return };
+                self.machines[index].roll_call = Some((conn, id));
+                self.answer_roll_call(index);
+            }
             Action::Send(conn, Outgoing::Node(message)) => {
                 let found = self.machines.iter().position(|m| m.conn == Some(conn) && m.is_up);
                 let Some(index) = found else { return };

@@ -183,6 +183,7 @@ impl Node {
             // Only the leader of the highest term seen gives orders.
             _ if !from_leader => {}
             ToNode::Heartbeat => {}
+            ToNode::RollCall(id) => actions.push_back(Action::Send(call, FromNode::Present(id))),
             ToNode::Copy(pack, sources) => actions.push_back(Action::Copy(pack, sources)),
             ToNode::Errand(id, errand) => actions.push_back(Action::Errand(id, errand)),
             ToNode::Delete(packs) => actions.push_back(Action::Delete(packs)),

@@ -1,0 +1,72 @@
+//! Proves that a checkpoint's copies were all there at one moment (`journal/roll-call.md`).
+//!
+//! A destroyed machine stays connected until its silence is noticed, so reports alone can add up to
+//! three copies that never existed together. A holder that reported its copy before the roll was
+//! called, and answers afterwards in the same session, held it at the moment of the call.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stencil_protocol::{MachineName, RollCallId};
+
+use super::Inventory;
+use crate::{COPIES, Manifest};
+
+/// Who held the pending checkpoint's packs when the roll was called.
+#[derive(Clone, Debug)]
+pub struct RollCall {
+    /// What to ask each of them.
+    pub id: RollCallId,
+    /// The holders of each pack. Most packs share theirs with others.
+    holders: BTreeSet<BTreeSet<MachineName>>,
+    sessions: BTreeMap<MachineName, Option<u64>>,
+}
+
+/// How a roll call stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attendance {
+    /// Each pack has at least this many holders that answered, which is enough.
+    Enough(u32),
+    /// Enough may yet answer.
+    Waiting,
+    /// Too many have left, so it must be called again.
+    Void,
+}
+
+impl RollCall {
+    /// The machines to ask.
+    pub fn machines(&self) -> impl Iterator<Item = &MachineName> {
+        self.sessions.keys()
+    }
+}
+
+impl Inventory {
+    /// Begins a roll call, once [`Inventory::safety`] has found every copy. It costs O(packs).
+    pub fn call_roll(&mut self, manifest: &Manifest) -> RollCall {
+        self.roll_call = self.roll_call.next();
+        let sources = manifest.pending_sources().into_iter().flatten();
+        let packs = sources.flat_map(|(field, id)| manifest.packs(field, id));
+        let holders: BTreeSet<BTreeSet<_>> =
+            packs.map(|pack| self.holders(pack).cloned().collect()).collect();
+        let sessions = holders.iter().flatten().map(|name| (name.clone(), self.session(name)));
+        RollCall { id: self.roll_call, sessions: sessions.collect(), holders }
+    }
+
+    /// Counts the answers so far. An answer to a later call does for an earlier one.
+    pub fn attendance(&self, call: &RollCall) -> Attendance {
+        let asked = |name| {
+            self.machines.get(name).filter(|machine| Some(machine.session) == call.sessions[name])
+        };
+        let mut fewest = usize::MAX;
+        for holders in &call.holders {
+            let remaining = holders.iter().filter_map(asked);
+            if remaining.clone().count() < COPIES {
+                return Attendance::Void;
+            }
+            fewest = fewest.min(remaining.filter(|machine| machine.answered >= call.id).count());
+        }
+        match fewest {
+            ..COPIES => Attendance::Waiting,
+            _ => Attendance::Enough(fewest.try_into().unwrap_or(u32::MAX)),
+        }
+    }
+}
