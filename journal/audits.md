@@ -19,6 +19,26 @@ That seed has two machines at a time. One was destroyed at 39.3 s, with a copy o
 had a copy by 41.7 s. The first had not yet been silent for 3 s, so the leader counted three, and acknowledged a checkpoint
 that had never been on three disks at once. No answer was wrong, and the two copies were kept.
 
+The second pass was on its mend, b902a38, [the roll call](roll-call.md). **Another check failed**, on a new seed.
+
+| Run | Faults | Comparisons | Violations |
+|---|---|---|---|
+| The 37 scenarios | | | All passed |
+| The four soaks with Python, seed 206 | 512 | 360,190 | 0 |
+| The same 100,000 simulator seeds | | | 0 |
+| New seeds from 8,000,000, and with local recovery from 9,000,000 | | | **Seed 9026990** |
+
+That job committed 2,268 ms of progress against a cap on lost work of 2,209. The leader stopped counting progress during a local
+replay, here for 0.36 s, and so reached only 2,082. But a survivor went on with the orders that it had. No answer was wrong, and
+the checkpoint was saved 26 ms later. The simulator leaves out tasks that end during a replay too, so it saw this only through one long task that spanned it.
+
+**The roll call, reviewed.** Its changes to the tests are as strict. The test machines answer only while up, and on the connection that asked.
+The planted bug of two copies is still caught, in 32 of 53 seeds. Of its four tests, three fail without the call, three if an old
+answer counts, and one if sessions are ignored. Only those tests hold it: at an acknowledgement, the simulator and the audit
+both still count a copy that a fault has just destroyed.
+
+Machines for a run on 18 were asked for once in each pass, and could not be had.
+
 ## Mending the audit itself
 
 Before the fourth audit, its code was read for what it could miss, and for what it could wrongly report.
