@@ -45,5 +45,10 @@ was let go on healthy disks (emulated: `controller/src/tests/stalls.rs`). We fou
 uses up at most half the timeout, and the rest of it is not counted in the checkpoint's duration either: else one block of an hour would
 give a stalled disk four hours to hold the job. While an export waits, the timeout runs as before, since a job's allocation may be about to end.
 
+**Survivors work during a replay.** We stopped the clock for a local recovery's replay, which makes no new progress. But survivors go on with
+the orders that they have, and one seed in 200,000 (9026990, at b902a38) committed 2,268 ms against a cap of 2,209. The leader cannot see when
+they run out, so now the whole replay counts. That errs on the safe side: after a long replay the job may be held for one checkpoint
+that it did not need. The published times of local recovery are from before this.
+
 **Left alone.** A rollback during a checkpoint leaves the next one due, so that begins almost at the restored position. Putting it off
 would starve a job that fails more often than the delay, and we know of no delay that suits all jobs.
