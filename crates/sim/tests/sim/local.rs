@@ -63,6 +63,29 @@ fn a_replaced_worker_that_wakes_at_any_moment_does_no_harm() {
     }
 }
 
+/// Survivors go on with their orders during a replay, and the leader cannot see for how long.
+#[test]
+fn a_replay_counts_against_the_cap_on_lost_work() {
+    let holds = |replay_ms| {
+        let mut world = cluster(0, 6);
+        let (recovery, work_lost_max_ms) = (Some(Recovery::Local(None)), 2000);
+        let spec = JobSpec { recovery, spares: 1, work_lost_max_ms, ..spec(NAME) };
+        world.add_job(spec, ring(20, 3000), false);
+        wait_for_event(&mut world, is_saved);
+        world.run_for(100 * MS);
+        world.kill(member(&world, 1));
+        assert!(next_recovery(&mut world).0);
+        let workers = world.pids(Role::Worker);
+        workers.iter().for_each(|&pid| world.pause(pid));
+        world.run_for(replay_ms * MS);
+        workers.iter().for_each(|&pid| world.resume(pid));
+        let counts = conclude(world);
+        assert_eq!(counts.get("a local recovery ends"), Some(&1));
+        counts.contains_key("a job is held back for a checkpoint")
+    };
+    assert_eq!([0, 2100].map(holds), [false, true]);
+}
+
 /// It then finishes a task from before the checkpoint that the second recovery starts from.
 #[test]
 fn a_replaced_worker_that_sleeps_through_the_next_local_recovery_does_no_harm() {

@@ -97,9 +97,3 @@ fn a_seed_replays_exactly() {
         assert!(fingerprints.insert(first.fingerprint));
     }
 }
-
-/// In this seed a survivor's long task spans a local recovery's replay, just before the cap.
-#[test]
-fn work_done_during_a_replay_counts_against_the_cap() {
-    check_seeds(9_026_990..9_026_991, &[("a local recovery ends", 1)]);
-}
