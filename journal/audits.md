@@ -13,7 +13,7 @@ Its first pass was on 83dcb75, and **one check failed**.
 | The 37 scenarios | | | All passed |
 | The four soaks with Python, seed 206 | 515 | 578,602 | 0 |
 | 50,000 simulator seeds from 4,050,000 | | | 0 |
-| Seeds with local recovery, from 5,050,000 | | | **Seed 5072922** |
+| 50,000 with local recovery, from 5,050,000 | | | **Seed 5072922** |
 
 That seed has two machines at a time. One was destroyed at 39.3 s, with a copy of the pending checkpoint. Its successor
 had a copy by 41.7 s. The first had not yet been silent for 3 s, so the leader counted three, and acknowledged a checkpoint
@@ -26,7 +26,7 @@ The second pass was on its mend, b902a38, [the roll call](roll-call.md). **Anoth
 | The 37 scenarios | | | All passed |
 | The four soaks with Python, seed 206 | 512 | 360,190 | 0 |
 | The same 100,000 simulator seeds | | | 0 |
-| New seeds from 8,000,000, and with local recovery from 9,000,000 | | | **Seed 9026990** |
+| 50,000 new seeds from 8,000,000, and 50,000 with local recovery from 9,000,000 | | | **Seed 9026990** |
 
 That job committed 2,268 ms of progress against a cap on lost work of 2,209. The leader stopped counting progress during a local
 replay, here for 0.36 s, and so reached only 2,082. But a survivor went on with the orders that it had. No answer was wrong, and
@@ -37,7 +37,20 @@ The planted bug of two copies is still caught, in 32 of 53 seeds. Of its four te
 answer counts, and one if sessions are ignored. Only those tests hold it: at an acknowledgement, the simulator and the audit
 both still count a copy that a fault has just destroyed.
 
-Machines for a run on 18 were asked for once in each pass, and could not be had.
+The third pass was on 8dc1902, which [counts the replay](lost-work-cap.md). **No check failed**, and no run was repeated.
+
+| Run | Faults | Comparisons | Violations |
+|---|---|---|---|
+| The 37 scenarios | | | All passed |
+| The four soaks with Python, seed 206 | 513 | 409,928 | 0 |
+| The second pass's 100,000 new seeds, with 9026990 | | | 0 |
+| 50,000 new seeds from 10,000,000, and 50,000 with local recovery from 11,000,000 | | | 0 |
+
+**That mend, reviewed.** It only ever counts more time as progress. No checkpoint can begin during a replay, but a replay ends without a commit,
+so a job that is held cannot wait on itself. 7beac0c replaced its test, the seed, by a scenario, and changed nothing else. That passes, and fails without the mend.
+
+**No separate machines.** We asked for 18 once in each of the first two passes and twice in the third, and could not have them.
+So no commit after 2b34294 has met a real power loss, and the roll call has run only on one host and in the simulator.
 
 ## Mending the audit itself
 

@@ -37,7 +37,7 @@ and none that can be played again. How to run it is in `docs/testing.md`.
 ## Bugs found
 
 None gave a wrong bit. Their scenarios are in `crates/sim/tests/sim/`: `regressions.rs`, `lasting.rs`
-(6) and `local.rs` (10, 11). Bugs 9 and 12 have unit tests instead, in the node and the inventory.
+(6) and `local.rs` (10, 11, 15). Bugs 9, 12 and 14 have unit tests instead, in the node, the inventory and the controller.
 
 | | What happened | Cause | Fix |
 |---|---|---|---|
@@ -54,6 +54,8 @@ None gave a wrong bit. Their scenarios are in `crates/sim/tests/sim/`: `regressi
 | 11 | A move was never answered | It waited for a local replay, which waited for destroyed copies | It is refused then |
 | 12 | A job waited for a machine that never had the missing pack | Repairs were recorded by shard | They are recorded by pack |
 | 13 | A job waited for workers while it held a healthy one | That one was leaving, by a patch to a worker that had died | Leavers can take over in a rollback |
+| 14 | A checkpoint was called saved that had never been on three disks at once (seed 5072922) | A destroyed holder counted until it had been silent for 3 s | [A roll call](roll-call.md) |
+| 15 | A job passed its cap on lost work by 59 ms (seed 9026990) | Survivors work during a local replay, which the leader did not count | [The replay counts](lost-work-cap.md) |
 
 Bug 8 took about 5,000 seeds a time to show. Nothing in the system would have ended that hang: there is
 no watchdog on a job that makes no progress while all its workers live.
@@ -116,6 +118,9 @@ second. Stretches that were interrupted are not counted; those showed bugs 5 and
 | 20,000, and 20,000 with local recovery, at 29f6154 | 2,200,000; 3,200,000 | 2 | [The check's own](#a-check-that-was-wrong) |
 | 20,000, and 20,000 with local recovery, at d0159d1 with the check of 9cb7c9b | 2,300,000; 3,300,000 | 0 | |
 | 50,000, and 50,000 with local recovery, at 2b34294: 1,199 simulated hours, on 16 threads | 4,000,000; 5,000,000 | 0 | |
+| 50,000, and 50,000 with local recovery, at 83dcb75 | 4,050,000; 5,050,000 | 1 | 14 |
+| 50,000, and 50,000 with local recovery, at b902a38 | 8,000,000; 9,000,000 | 1 | 15 |
+| 50,000, and 50,000 with local recovery, at 8dc1902: 1,198 simulated hours, on 20 threads | 10,000,000; 11,000,000 | 0 | |
 
 The one at 89ce575 is seed 631583. A job whose every copy was destroyed named only an absent machine that
 never had the pack. The manifest lists a shard's intended holders, and never strikes off one that a
@@ -123,4 +128,6 @@ repair stood in for. Striking it off at the acknowledgement would mend this, but
 whose copy came late. So the present holders are named too, unless the leader saw an absent one with the pack.
 Its scenario in `regressions.rs` destroys a holder-to-be just as a checkpoint is ordered.
 
-The last 250,500 seeds found only that bug in the system, after about one in 10,000 before. Expect more.
+The seeds of 83dcb75 were run again on b902a38, and those of b902a38 on 8dc1902. None failed.
+
+The last 550,500 new seeds found three bugs in the system, after about one in 10,000 before. Expect more.
