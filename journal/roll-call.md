@@ -18,6 +18,9 @@ Only the last was built, since the others leave the hole open. The call notes wh
 neither a copy made after it nor a machine that came back empty can answer for a lost one. If too few of those remain, it is called again.
 A paused holder now delays the checkpoint for as long as it is paused, where before it could be overlooked.
 
+On one quiet host the ocean's goodput with checkpoints was 0.955-0.967 without it and 0.962-0.968 with it (real; three runs each, in turn).
+It has not been timed between machines, or with many.
+
 **What failed.** At first the answers were counted at the leader's next tick. A test of the cap on lost work failed by that one
 tick, and rightly: a job that is held back for its checkpoint is idle meanwhile. Now the last answer acts at once.
 
