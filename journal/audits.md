@@ -43,14 +43,16 @@ The third pass was on 8dc1902, which [counts the replay](lost-work-cap.md). **No
 |---|---|---|---|
 | The 37 scenarios | | | All passed |
 | The four soaks with Python, seed 206 | 513 | 409,928 | 0 |
+| 18 separate machines | 233 | 531,529 | 0 |
 | The second pass's 100,000 new seeds, with 9026990 | | | 0 |
 | 50,000 new seeds from 10,000,000, and 50,000 with local recovery from 11,000,000 | | | 0 |
 
 **That mend, reviewed.** It only ever counts more time as progress. No checkpoint can begin during a replay, but a replay ends without a commit,
 so a job that is held cannot wait on itself. 7beac0c replaced its test, the seed, by a scenario, and changed nothing else. That passes, and fails without the mend.
 
-**No separate machines.** We asked for 18 once in each of the first two passes and twice in the third, and could not have them.
-So no commit after 2b34294 has met a real power loss, and the roll call has run only on one host and in the simulator.
+**The 18 machines** could be had only at the sixth time of asking, so the first two passes had none. A controller exited twice, each time on a
+full disk, as it should. The last fault cut one controller's power, so that the one which had replaced a destroyed machine had to vote.
+The run before on 18 was the second audit's, of 6f8896c: 194 faults, 749,290 comparisons and no violation.
 
 ## Mending the audit itself
 
