@@ -68,7 +68,7 @@ pub(crate) fn write_record(path: &Path, record: &impl Serialize) -> Result<()> {
 }
 
 /// Writes a file durably and all at once.
-fn replace(path: &Path, text: &str) -> Result<()> {
+pub(crate) fn replace(path: &Path, text: &str) -> Result<()> {
     let folder = path.parent().expect("it is a file in a folder");
     let write = || {
         let mut file = tempfile::NamedTempFile::new_in(folder)?;

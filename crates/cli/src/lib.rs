@@ -27,6 +27,7 @@ mod roles;
 mod settings;
 mod table;
 mod target;
+mod timeouts;
 
 use std::ffi::OsString;
 

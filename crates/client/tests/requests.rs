@@ -159,7 +159,12 @@ fn events_are_followed_across_leaders_without_gaps_or_repeats() {
 
 /// Opens the job, and then either stays silent or commits all that it is sent, in order.
 async fn lead(is_silent: bool, mut connection: Connection) -> Result<(), stencil_net::Error> {
-    let opened = Opened { job: JobId(1), logged: StatementId(0), builtins: None };
+    let opened = Opened {
+        job: JobId(1),
+        logged: StatementId(0),
+        builtins: None,
+        timeouts: Default::default(),
+    };
     connection.send(&Reply::Opened(opened)).await?;
     let mut committed = StatementId(0);
     loop {

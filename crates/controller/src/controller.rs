@@ -6,7 +6,7 @@ use stencil_protocol::client::{FromDriver, Refusal, Reply, Request};
 use stencil_protocol::node::{FromNode, ToNode};
 use stencil_protocol::status::{Event, Process};
 use stencil_protocol::worker::{FromWorker, ToWorker};
-use stencil_protocol::{JobId, Term};
+use stencil_protocol::{JobId, Term, Timeouts};
 
 use crate::leader::{self, Leader};
 use crate::{Action, Command, ConnId, Now, Outgoing, State, Ticket};
@@ -20,6 +20,7 @@ pub const TICK_MS: u64 = 20;
 /// [`poll`](Self::poll) until it gives nothing. What arrives between two polls is batched.
 pub struct Controller {
     process: Process,
+    timeouts: Timeouts,
     state: State,
     now: Now,
     leader: Option<Leader>,
@@ -35,7 +36,22 @@ impl Controller {
     /// A controller with an empty state that follows nobody. `process` describes it in statuses.
     pub fn new(process: Process) -> Self {
         let (state, now, standby, actions) = Default::default();
-        Self { process, state, now, leader: None, following: None, standby, actions }
+        Self {
+            process,
+            timeouts: Timeouts::default(),
+            state,
+            now,
+            leader: None,
+            following: None,
+            standby,
+            actions,
+        }
+    }
+
+    /// Replaces the default timeouts. While this controller leads, nodes and drivers adopt them.
+    #[must_use]
+    pub fn with_timeouts(self, timeouts: Timeouts) -> Self {
+        Self { timeouts, ..self }
     }
 
     /// Sets the time for the calls that follow, and runs what is due.
@@ -74,7 +90,8 @@ impl Controller {
     /// until [`on_following`](Self::on_following) only this term's proposals are.
     pub fn on_leading(&mut self, term: Term) {
         self.on_following(None);
-        self.leader = Some(Leader::new(term, self.process.clone(), self.now, &self.state));
+        self.leader =
+            Some(Leader::new(term, self.process.clone(), self.timeouts, self.now, &self.state));
         self.announce(&self.process.address.clone());
     }
 

@@ -13,12 +13,14 @@ pub mod node;
 pub mod peer;
 pub mod status;
 pub mod survey;
+mod timeouts;
 pub mod trace;
 pub mod worker;
 
 pub use core_time::CoreTime;
 pub use ids::*;
 pub use stencil_placement::{Epoch, MemberId};
+pub use timeouts::{InvalidTimeouts, Timeouts};
 
 /// The size of a message on the wire, without framing.
 pub fn encoded_len(message: &impl serde::Serialize) -> usize {

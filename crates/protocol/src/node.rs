@@ -8,9 +8,6 @@ use stencil_model::Place;
 
 use crate::*;
 
-/// How often each side sends a heartbeat.
-pub const HEARTBEAT_MS: u64 = 200;
-
 /// From a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromNode {
@@ -112,8 +109,9 @@ pub enum ToNode {
     NotLeader(Option<String>),
     /// After `NotLeader`, unasked: this controller has since learnt of a leader, perhaps itself.
     Elected(String),
-    /// The first message of a session. A node hangs up on a term below one that it has seen.
-    Welcome(Term),
+    /// The first message of a session. A node hangs up on a term below one that it has seen, and
+    /// otherwise adopts the leader's timeouts.
+    Welcome(Term, Timeouts),
     /// The node may not join, and why.
     Rejected(String),
     /// It still leads.

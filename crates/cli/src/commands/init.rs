@@ -7,7 +7,7 @@ use serde_json::json;
 use stencil_net::Access;
 
 use crate::local::{CONTROLLER_COUNTS, Reservation};
-use crate::{ClusterArg, Context, Error, Result, address, folder};
+use crate::{ClusterArg, Context, Error, Result, address, folder, timeouts};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -17,15 +17,19 @@ pub(crate) struct Args {
     #[arg(long, required = true, value_name = "HOST:PORT,...", value_delimiter = ',')]
     #[arg(value_parser = address::host_and_port)]
     controllers: Vec<String>,
+    #[command(flatten)]
+    timeouts: timeouts::Options,
 }
 
-pub(crate) fn run(Args { cluster, controllers }: Args, context: &Context) -> Result<()> {
+pub(crate) fn run(Args { cluster, controllers, timeouts }: Args, context: &Context) -> Result<()> {
     let distinct = controllers.iter().collect::<BTreeSet<_>>().len();
     if distinct != controllers.len() || !CONTROLLER_COUNTS.contains(&(distinct as u32)) {
         return Err(Error::bad_input("give 1, 3 or 5 different addresses for the controllers"));
     }
     let path = folder::create(&cluster.folder)?;
+    timeouts.resolve(&path)?;
     let (access, _) = Access::create(&path)?;
+    timeouts.save(&path)?;
     folder::write_controllers(&path, &controllers)?;
     let folder = cluster.folder.display().to_string();
     let summary =

@@ -4,7 +4,7 @@ use serde_json::json;
 use stencil_client::words::count;
 
 use crate::local::{self, Census, Layout, Lifetime};
-use crate::{ClusterArg, Context, Error, Result, Shape};
+use crate::{ClusterArg, Context, Error, Result, Shape, timeouts};
 
 const MACHINES_FOR_CHECKPOINTS: usize = 3;
 
@@ -14,10 +14,13 @@ pub(crate) struct Args {
     cluster: ClusterArg,
     #[command(flatten)]
     shape: Shape,
+    #[command(flatten)]
+    timeouts: timeouts::Options,
 }
 
 pub(crate) fn up(args: Args, context: &Context) -> Result<()> {
     let (folder, shape) = (&args.cluster.folder, &args.shape);
+    let timeouts_changed = args.timeouts.save(folder)?;
     let up = local::up(&context.program, folder, shape, Lifetime::UntilDown)?;
     let (controllers, machines) = (&up.layout.controllers, &up.layout.machines);
     let workers = up.layout.workers();
@@ -47,6 +50,11 @@ pub(crate) fn up(args: Args, context: &Context) -> Result<()> {
     let differs = |asked: Option<u32>, has: u32| asked.is_some_and(|asked| asked != has);
     if machines.iter().any(|m| differs(shape.workers, m.workers) || differs(shape.cores, m.cores)) {
         context.note("Running machines keep their size. To resize them, run `stencil down` first.");
+    }
+    if timeouts_changed && up.started.len() < controllers.len() + machines.len() {
+        context.note(
+            "Running processes keep their timeouts. To change them, run `stencil down` first.",
+        );
     }
     if machines.len() < MACHINES_FOR_CHECKPOINTS {
         context.note("With fewer than 3 machines, no checkpoint can be saved.");

@@ -39,6 +39,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         advertise,
         controllers: membership.controllers,
         access: membership.access,
+        timeouts: membership.timeouts,
         trust_disk: args.trust_disk,
     };
     runtime()?.block_on(stencil_controller::serve(config)).map_err(|error| match error {

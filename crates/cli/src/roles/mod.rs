@@ -8,12 +8,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use stencil_net::{Access, Role, Service, connect_within};
-use stencil_protocol::MachineName;
+use stencil_protocol::{MachineName, Timeouts};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 
 use crate::data_folder::DataFolder;
-use crate::{ClusterArg, Error, Result, folder, host, logging};
+use crate::{ClusterArg, Error, Result, folder, host, logging, timeouts};
 
 /// The time for controllers to object to the access file. Those that are not up yet cannot.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -39,6 +39,7 @@ struct Membership {
     folder: PathBuf,
     access: Access,
     controllers: Vec<String>,
+    timeouts: Timeouts,
 }
 
 impl Common {
@@ -52,7 +53,12 @@ impl Common {
         if access.role() != Role::Cluster {
             return Err(Error::bad_input(stencil_net::Error::Forbidden));
         }
-        Ok(Membership { controllers: folder::read_controllers(&folder)?, folder, access })
+        Ok(Membership {
+            controllers: folder::read_controllers(&folder)?,
+            timeouts: timeouts::read(&folder)?,
+            folder,
+            access,
+        })
     }
 
     /// Takes the data folder and starts the log in it.

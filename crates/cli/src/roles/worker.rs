@@ -10,7 +10,7 @@ use stencil_protocol::JobId;
 use stencil_worker::{Config, TaskObserver};
 
 use super::runtime;
-use crate::{Context, Error, Result, logging};
+use crate::{Context, Error, Result, logging, timeouts};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -49,6 +49,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         listen: setup.listen,
         advertise: setup.advertise,
         access: Access::load_from(&setup.cluster_dir, Role::Cluster)?,
+        timeouts: timeouts::read(&setup.cluster_dir)?,
         loader: Arc::new(Loader::for_worker(context.kernels.clone())),
         leader,
         observer: Arc::new(Observer(scoreboard)),

@@ -9,6 +9,7 @@ mod submit;
 mod supervision;
 #[path = "../support/mod.rs"]
 mod support;
+mod timeouts;
 mod watching;
 
 /// Takes a moment.

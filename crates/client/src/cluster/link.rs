@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use stencil_net::{Connection, Receiver, Sender};
-use stencil_protocol::JobId;
 use stencil_protocol::client::{Refusal, Reply, Request, ToDriver};
+use stencil_protocol::{JobId, Timeouts};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -15,8 +15,7 @@ use crate::{End, Error, Monitor, Session};
 
 /// How long a statement waits for others to share its message, unless the driver blocks first.
 const LINGER: Duration = Duration::from_millis(1);
-/// A leader that misses three heartbeats is given up on.
-const SILENCE_MIN: Duration = Duration::from_millis(700);
+/// The limit on silence starts at the leader being overdue, and doubles up to this.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// After this many messages, a connection has shown that the limit on silence is not too tight.
 const MESSAGES_TO_TRUST: usize = 50;
@@ -54,26 +53,30 @@ impl Link {
         controllers: Arc<Controllers>,
         open: Request,
         job: JobId,
+        timeouts: Timeouts,
         mut connection: Connection,
     ) {
-        let mut silence = SILENCE_MIN;
+        let mut overdue = Duration::from_millis(timeouts.overdue_ms());
+        let mut silence = overdue;
         loop {
             let leader = connection.peer_addr();
             let (sender, receiver) = connection.split();
             tokio::select! {
                 () = self.write(sender) => {}
-                () = self.read(receiver, &mut silence) => {}
+                () = self.read(receiver, overdue, &mut silence) => {}
             }
             self.session.lock().on_closed();
             if self.session.lock().end().is_some() {
                 return;
             }
             match self.reconnect(&controllers, &open, job).await {
-                Ok(next) => connection = next,
+                Ok((next, timeouts)) => {
+                    (connection, overdue) = (next, Duration::from_millis(timeouts.overdue_ms()));
+                }
                 Err(end) => return self.tell(|session| session.close(end)),
             }
             if connection.peer_addr() != leader {
-                silence = SILENCE_MIN;
+                silence = overdue;
             }
         }
     }
@@ -96,7 +99,7 @@ impl Link {
     }
 
     /// Reads until the session ends, the connection breaks or the leader falls silent.
-    async fn read(&self, mut receiver: Receiver, silence: &mut Duration) {
+    async fn read(&self, mut receiver: Receiver, overdue: Duration, silence: &mut Duration) {
         for count in 1.. {
             let message = match timeout(*silence, receiver.recv::<ToDriver>()).await {
                 Ok(Ok(ToDriver::Refused(Refusal::NotLeader(_))) | Err(_)) => return,
@@ -105,7 +108,7 @@ impl Link {
                 Err(_) => return *silence = SILENCE_MAX.min(*silence * 2),
             };
             if count == MESSAGES_TO_TRUST {
-                *silence = SILENCE_MIN;
+                *silence = overdue;
             }
             let mut has_ended = false;
             self.tell(|session| {
@@ -125,7 +128,7 @@ impl Link {
         controllers: &Arc<Controllers>,
         open: &Request,
         job: JobId,
-    ) -> Result<Connection, End> {
+    ) -> Result<(Connection, Timeouts), End> {
         let mut patience = Some(LEADERLESS_NOTICE);
         loop {
             match controllers.clone().ask(open.clone(), true, patience).await {
@@ -134,7 +137,7 @@ impl Link {
                         self.monitor.notify("a controller leads again".into());
                     }
                     self.session.lock().on_opened(opened.logged);
-                    return Ok(connection);
+                    return Ok((connection, opened.timeouts));
                 }
                 Ok((reply, _)) => return Err(End::Broken(format!("job {job} became {reply:?}"))),
                 Err(Error::Refused(refusal)) => return Err(End::Refused(refusal)),

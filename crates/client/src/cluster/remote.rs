@@ -39,7 +39,13 @@ impl Remote {
         let Request::Open(_, spec) = &open else { unreachable!("only Open opens a job") };
         let (name, link) = (spec.name.clone(), Arc::new(Link::default()));
         link.session.lock().on_opened(opened.logged);
-        let run = link.clone().run(cluster.controllers.clone(), open, opened.job, connection);
+        let run = link.clone().run(
+            cluster.controllers.clone(),
+            open,
+            opened.job,
+            opened.timeouts,
+            connection,
+        );
         Self {
             name,
             job: opened.job,

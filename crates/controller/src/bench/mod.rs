@@ -88,6 +88,7 @@ pub fn control(
             advertise: addresses[index].clone(),
             controllers: addresses.clone(),
             access: access.clone(),
+            timeouts: Default::default(),
             trust_disk: false,
         };
         start.send(config).ok();

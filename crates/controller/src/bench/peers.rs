@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stencil_net::{Access, Connection, Error, Service, connect};
-use stencil_protocol::node::{FromNode, HEARTBEAT_MS, Hello};
+use stencil_protocol::Timeouts;
+use stencil_protocol::node::{FromNode, Hello};
 use stencil_protocol::worker::WorkerInfo;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -53,7 +54,7 @@ async fn node(mut connection: Connection, hello: Hello) -> Result<()> {
     let (mut sender, mut receiver) = connection.split();
     tokio::spawn(async move { while receiver.recv_bytes().await.is_ok() {} });
     loop {
-        tokio::time::sleep(Duration::from_millis(HEARTBEAT_MS)).await;
+        tokio::time::sleep(Duration::from_millis(Timeouts::default().heartbeat_ms())).await;
         sender.send(&FromNode::Heartbeat).await?;
     }
 }

@@ -2,8 +2,8 @@
 
 use stencil_checkpoint::Inventory;
 use stencil_placement::Balancer;
-use stencil_protocol::Attempt;
 use stencil_protocol::status::Traffic;
+use stencil_protocol::{Attempt, Timeouts};
 
 use super::alarm::Alarm;
 use super::cap::Exposure;
@@ -26,15 +26,13 @@ use super::{Output, Proposal};
 use crate::State;
 use crate::state::Job;
 
-/// How long a new leader gives everyone to reconnect before it remarks on their absence.
-const GATHERING_MS: u64 = 3000;
-
 /// What a conductor may see and use.
 pub(super) struct Scene<'a> {
     pub state: &'a State,
     pub job: &'a Job,
     pub now_us: u64,
     pub now_ms: u64,
+    pub timeouts: Timeouts,
     pub out: &'a mut Output,
     pub roster: &'a mut Roster,
     pub inventory: &'a mut Inventory,
@@ -85,7 +83,7 @@ impl Conductor {
 
     /// Whether whoever is not connected is really away, and not just finding the new leader.
     pub fn has_heard_all(&self, scene: &Scene) -> bool {
-        !self.inherited || scene.now_ms >= GATHERING_MS
+        !self.inherited || scene.now_ms >= scene.timeouts.failure_ms()
     }
 
     /// Catches up with a command, before any other event is handled.

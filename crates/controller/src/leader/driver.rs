@@ -6,7 +6,6 @@ use stencil_model::{Failure, Statement, StatementId, ValueId};
 use stencil_protocol::client::{
     FromDriver, Opened, Progress, RUN_AHEAD_MAX, Refusal, Reply, RetryKey, ToDriver,
 };
-use stencil_protocol::node::HEARTBEAT_MS;
 
 use super::fetch::Fetching;
 use super::notices::Topic;
@@ -71,7 +70,12 @@ impl Conductor {
             throttled: false,
         });
         let (job, builtins) = (scene.job, scene.roster.builtins.clone());
-        let opened = Opened { job: job.id, logged: job.history.head.statement, builtins };
+        let opened = Opened {
+            job: job.id,
+            logged: job.history.head.statement,
+            builtins,
+            timeouts: scene.timeouts,
+        };
         scene.out.reply(conn, Reply::Opened(opened));
     }
 
@@ -129,7 +133,7 @@ impl Conductor {
         }
         let news = (driver.accepted, job.committed.statement, job.crew.cores);
         let mut due = session.told.replace(news) != Some(news)
-            || scene.now_ms >= session.told_ms + HEARTBEAT_MS - TICK_MS;
+            || scene.now_ms >= session.told_ms + scene.timeouts.heartbeat_ms() - TICK_MS;
         while due {
             let values = job.history.values.iter_from(next_value.0).take(VALUES_PER_MESSAGE);
             let (first_value, values) = (*next_value, values.copied().collect::<Vec<_>>());

@@ -9,7 +9,6 @@ use stencil_protocol::node::ErrandId;
 use stencil_protocol::{CheckpointId, JobId, MachineName};
 
 use super::notices::Topic;
-use super::roster::SILENCE_MS;
 use super::{Conductor, Leader, Proposal};
 use crate::State;
 use crate::state::{Exported, Job, JobOp};
@@ -41,7 +40,7 @@ impl Leader {
     pub(super) fn tend_exports(&mut self, state: &State) {
         let mut before = std::mem::take(&mut self.exports.0);
         // Until the nodes have found a new leader, it would take every pack for missing.
-        if self.inherited && self.now_ms() < SILENCE_MS {
+        if self.inherited && self.now_ms() < self.timeouts.failure_ms() {
             return;
         }
         for job in state.live.values() {

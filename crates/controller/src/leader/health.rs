@@ -115,7 +115,7 @@ impl Leader {
         if state.excluded.is_empty() || !self.out.is_applied(self.health.pardoning) {
             return;
         }
-        let needed = self.now_ms() > super::roster::SILENCE_MS
+        let needed = self.now_ms() > self.timeouts.failure_ms()
             && self.roster.all_usable().all(|w| state.excluded.contains_key(&w.name.machine));
         // An end that is too far off was set by a clock that was ahead of this one.
         let to_come = self.out.wall_ms + 1..self.out.wall_ms + 2 * QUARANTINE_MS;

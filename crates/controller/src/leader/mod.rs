@@ -45,10 +45,10 @@ use output::{Output, Proposal};
 pub(crate) use status::bare_status;
 use stencil_checkpoint::Inventory;
 use stencil_protocol::client::ToDriver;
-use stencil_protocol::node::{HEARTBEAT_MS, ToNode};
+use stencil_protocol::node::ToNode;
 use stencil_protocol::status::Process;
 use stencil_protocol::worker::ToWorker;
-use stencil_protocol::{JobId, Term};
+use stencil_protocol::{JobId, Term, Timeouts};
 
 use crate::state::{Applying, Effect, Op};
 use crate::{Action, ConnId, Now, State, TICK_MS};
@@ -58,6 +58,7 @@ const STEP_MAX_US: u64 = 250_000;
 
 pub(crate) struct Leader {
     process: Process,
+    timeouts: Timeouts,
     /// Whether the cluster has had jobs, and so has nodes that are looking for this leader.
     inherited: bool,
     /// Time for which this leader has been running. All silences are measured by it, so neither a
@@ -83,16 +84,17 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(term: Term, process: Process, now: Now, state: &State) -> Self {
+    pub fn new(term: Term, process: Process, timeouts: Timeouts, now: Now, state: &State) -> Self {
         let mut leader = Self {
             process: Process { leader: true, ..process },
+            timeouts,
             inherited: state.next_job > JobId(0),
             awake_us: 0,
             last_tick_us: now.monotonic_us,
             next_review_ms: 0,
             next_heartbeat_ms: 0,
             out: Output::new(term, now.wall_ms),
-            roster: Default::default(),
+            roster: roster::Roster::new(timeouts),
             inventory: Inventory::new(0),
             health: Default::default(),
             staffing: Default::default(),
@@ -181,7 +183,7 @@ impl Leader {
     fn settle(&mut self, state: &State) {
         let now = self.now_ms();
         if now >= self.next_heartbeat_ms {
-            self.next_heartbeat_ms = now + HEARTBEAT_MS - TICK_MS;
+            self.next_heartbeat_ms = now + self.timeouts.heartbeat_ms() - TICK_MS;
             self.roster.node_conns().for_each(|conn| self.out.tell_node(conn, ToNode::Heartbeat));
             self.tend_exports(state);
             self.tend_stores(state);
@@ -228,6 +230,7 @@ impl Leader {
             job,
             now_us: self.awake_us,
             now_ms: self.awake_us / 1000,
+            timeouts: self.timeouts,
             out: &mut self.out,
             roster: &mut self.roster,
             inventory: &mut self.inventory,

@@ -2,10 +2,10 @@
 
 use stencil_checkpoint::Owner;
 use stencil_protocol::client::Outcome;
-use stencil_protocol::node::{self, FromNode, HEARTBEAT_MS, ToNode, WorkerEnd};
+use stencil_protocol::node::{self, FromNode, ToNode, WorkerEnd};
 use stencil_protocol::{JobId, MachineName, RollCallId, WorkerName};
 
-use super::roster::{Node, SILENCE_MS};
+use super::roster::Node;
 use super::{Conductor, Leader};
 use crate::state::{JobOp, Op};
 use crate::{ConnId, State};
@@ -61,7 +61,7 @@ impl Leader {
             // A folder is locked by its node, so a successor in the same one is no impostor.
             let succeeds = other.incarnation == hello.incarnation
                 || (other.store.ip() == hello.store.ip() && other.data_dir == hello.data_dir);
-            if !succeeds && now - other.heard_ms < 3 * HEARTBEAT_MS {
+            if !succeeds && now - other.heard_ms < self.timeouts.suspicion_ms() {
                 let why = format!(
                     "the node at {} is called `{machine}` already; give each machine its own name",
                     other.store
@@ -71,7 +71,7 @@ impl Leader {
             }
             self.hang_up(state, earlier);
         }
-        self.out.tell_node(conn, ToNode::Welcome(self.out.term));
+        self.out.tell_node(conn, ToNode::Welcome(self.out.term, self.timeouts));
         // Those that are stopped must not count as running, in case their jobs come back here.
         for id in hello.drivers.extract_if(.., |&mut id| !may_host(state, id, &machine)) {
             self.out.tell_node(conn, ToNode::StopDriver(id));
@@ -93,7 +93,7 @@ impl Leader {
     /// Ends the sessions of a machine whose heartbeats have stopped. If it wakes, it starts afresh.
     pub(super) fn drop_silent_machines(&mut self, state: &State) {
         let now = self.now_ms();
-        let is_silent = |node: &Node| now - node.heard_ms >= SILENCE_MS;
+        let is_silent = |node: &Node| now - node.heard_ms >= self.timeouts.failure_ms();
         let silent = self.roster.nodes.iter().filter(|(_, node)| is_silent(node));
         let conns =
             silent.flat_map(|(name, n)| n.conn.into_iter().chain(self.roster.sessions_on(name)));

@@ -7,16 +7,11 @@ use stencil_protocol::{MachineName, MemberId};
 
 use super::health::{Incident, Verdict};
 use super::notices::Topic;
-use super::roster::SILENCE_MS;
 use super::{Conductor, Scene, list};
 use crate::state::{AttemptOp, Job, JobOp, Rollback};
 
-/// Failures this close together share one recovery.
-const GATHER_MS: u64 = 150;
 /// How long a node is given to replace a worker that ended. The new one has the data at hand.
 const RESTART_MS: u64 = 700;
-/// A machine this quiet may be about to fall silent, so a recovery waits to find out.
-const DOUBT_MS: u64 = 700;
 /// How often a recovery that lacks machines or workers looks again.
 const RETRY_MS: u64 = 100;
 
@@ -34,9 +29,11 @@ impl Conductor {
             return self.admit_held_back(scene);
         }
         let waited = now - *self.view.alarm.since_ms.get_or_insert(now);
-        let gather = GATHER_MS << self.futile_attempts.saturating_sub(2).min(5);
+        let gather =
+            scene.timeouts.recovery_batch_ms() << self.futile_attempts.saturating_sub(2).min(5);
         if waited < gather
-            || (waited < gather + SILENCE_MS && self.is_unfolding(scene, &lost, waited))
+            || (waited < gather + scene.timeouts.failure_ms()
+                && self.is_unfolding(scene, &lost, waited))
         {
             return;
         }
@@ -73,7 +70,7 @@ impl Conductor {
                 format!("worker {name} ended")
             } else if scene.roster.is_silent(&name.machine, now) {
                 format!("machine {} fell silent", name.machine)
-            } else if now - absence.since_ms >= SILENCE_MS
+            } else if now - absence.since_ms >= scene.timeouts.failure_ms()
                 || (absence.hung_up && alarm.accused.contains(&id))
             {
                 format!("worker {name} was cut off")
@@ -89,7 +86,7 @@ impl Conductor {
     fn is_unfolding(&self, scene: &Scene, lost: &BTreeMap<MemberId, String>, waited: u64) -> bool {
         let (roster, now) = (&*scene.roster, scene.now_ms);
         let in_doubt = |(id, worker): (MemberId, &WorkerInfo)| {
-            let quiet = roster.quiet_ms(&worker.name.machine, now) >= DOUBT_MS;
+            let quiet = roster.quiet_ms(&worker.name.machine, now) >= scene.timeouts.overdue_ms();
             if !lost.contains_key(&id) {
                 return quiet || self.view.seats.absent.contains_key(&id);
             }

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use stencil_protocol::JobId;
 use stencil_protocol::client::{Refusal, Reply, Request, RetryKey};
 
-use super::roster::SILENCE_MS;
 use super::why::Inquiry;
 use super::{Leader, bare_status};
 use crate::state::{Answer, Ask, Op};
@@ -217,7 +216,8 @@ impl Leader {
                 matches!(ask, Err(Refusal::Invalid(_))) || matches!(ask, Ok(Ask::Drain(_, true)));
             let is_replaying = |id| state.job(id).is_some_and(|job| job.run.replaying.is_some());
             let must_wait = matches!(ask, Ok(Ask::Move(id, ..)) if is_replaying(id));
-            if must_wait || (hasty && self.inherited && self.now_ms() < SILENCE_MS) {
+            if must_wait || (hasty && self.inherited && self.now_ms() < self.timeouts.failure_ms())
+            {
                 return drop(self.requests.deferred.insert(conn, request));
             }
             self.out.propose(Op::Ask(key, Box::new(ask.unwrap_or_else(Ask::Refuse))));

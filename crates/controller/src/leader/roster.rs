@@ -5,13 +5,9 @@ use std::net::SocketAddr;
 
 use stencil_protocol::node::{Hello, WorkerProcess};
 use stencil_protocol::worker::WorkerInfo;
-use stencil_protocol::{Incarnation, JobId, MachineName, WorkerName};
+use stencil_protocol::{Incarnation, JobId, MachineName, Timeouts, WorkerName};
 
 use crate::{ConnId, State};
-
-/// A machine or a worker that has not been heard for this long is lost. It outlasts a pause of a
-/// second together with a failover.
-pub(super) const SILENCE_MS: u64 = 3000;
 
 /// A node, as of its latest session.
 pub(super) struct Node {
@@ -28,6 +24,7 @@ pub(super) struct Node {
 
 #[derive(Default)]
 pub(super) struct Roster {
+    timeouts: Timeouts,
     pub nodes: BTreeMap<MachineName, Node>,
     machines: BTreeMap<ConnId, MachineName>,
     workers: BTreeMap<ConnId, WorkerInfo>,
@@ -40,6 +37,10 @@ pub(super) struct Roster {
 }
 
 impl Roster {
+    pub fn new(timeouts: Timeouts) -> Self {
+        Self { timeouts, ..Self::default() }
+    }
+
     pub fn add_node(&mut self, conn: ConnId, hello: Hello, now_ms: u64) {
         let Hello { machine, incarnation, store, pid, data_dir, workers, drivers, .. } = hello;
         let (drivers, heard_ms) = (drivers.into_iter().collect(), now_ms);
@@ -110,7 +111,7 @@ impl Roster {
     }
 
     pub fn is_silent(&self, machine: &MachineName, now_ms: u64) -> bool {
-        self.quiet_ms(machine, now_ms) >= SILENCE_MS
+        self.quiet_ms(machine, now_ms) >= self.timeouts.failure_ms()
     }
 
     /// Whether a worker that its node once listed is listed no longer.

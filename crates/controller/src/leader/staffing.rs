@@ -6,7 +6,6 @@ use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{MemberId, WorkerName};
 
 use super::notices::Topic;
-use super::roster::SILENCE_MS;
 use super::{Conductor, Leader, Proposal, Scene, list};
 use crate::State;
 use crate::state::{AttemptOp, Job, JobOp, PlannedPatch};
@@ -148,7 +147,7 @@ impl Conductor {
             return Some(self.rearranging);
         }
         // A spare that is away may only be restarting, or finding the new leader.
-        let settled = scene.now_ms >= scene.roster.changed_ms + SILENCE_MS;
+        let settled = scene.now_ms >= scene.roster.changed_ms + scene.timeouts.failure_ms();
         let away = job.crew.spares().len() - spares.len();
         candidates.truncate(job.spec.spares as usize);
         let improves = if away > 0 { settled } else { candidates.len() > spares.len() };

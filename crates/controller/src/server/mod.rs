@@ -13,8 +13,8 @@ use std::time::{Duration, Instant, SystemTime};
 use connections::Connections;
 use stencil_consensus::{Log, Update};
 use stencil_net::{Access, Connection, Listener, Service};
-use stencil_protocol::MachineName;
 use stencil_protocol::status::{Process, Role};
+use stencil_protocol::{MachineName, Timeouts};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use turn::{Chore, Input};
@@ -39,6 +39,8 @@ pub struct Config {
     pub controllers: Vec<String>,
     /// The cluster's credentials.
     pub access: Access,
+    /// The cluster's failure detection settings.
+    pub timeouts: Timeouts,
     /// The operator's word that this disk was never restored from an old copy.
     pub trust_disk: bool,
 }
@@ -71,7 +73,7 @@ pub async fn serve(config: Config) -> Result<(), ServeError> {
 }
 
 pub(crate) async fn serve_on(listener: Listener, config: Config) -> Result<(), ServeError> {
-    let Config { dir, machine, advertise, controllers, access, trust_disk, .. } = config;
+    let Config { dir, machine, advertise, controllers, access, timeouts, trust_disk, .. } = config;
     let process = Process {
         role: Role::Controller,
         machine,
@@ -84,12 +86,14 @@ pub(crate) async fn serve_on(listener: Listener, config: Config) -> Result<(), S
         job: None,
     };
     let threads = LogThreads::start()?;
-    let config = stencil_consensus::Config::new(dir.join("log"), advertise, controllers, access);
+    let mut config =
+        stencil_consensus::Config::new(dir.join("log"), advertise, controllers, access);
+    config.timing.lease = Duration::from_millis(timeouts.leader_lease_ms());
     let (log, updates) = threads.handle.spawn(Log::open(config)).await??;
     if trust_disk {
         log.trust_disk();
     }
-    run(Controller::new(process), listener, log, updates).await
+    run(Controller::new(process).with_timeouts(timeouts), listener, log, updates).await
 }
 
 async fn run(

@@ -13,12 +13,12 @@ use std::time::Instant;
 use mio::Token;
 use mio::net::TcpStream;
 
+use super::Link;
 use super::circuit::{Circuit, Duty};
 use super::opening::MeshId;
 use super::session::Session;
 use super::switchboard::Switchboard;
 use super::wire::{Scratch, Wire};
-use super::{LINK_TIMEOUT, Link};
 use crate::{Error, socket};
 
 pub(super) struct Circuits {
@@ -93,14 +93,14 @@ impl Circuits {
             // Until then a big frame is under way, and the socket has its own timeout.
             Duty::Releases { .. } if !circuit.wire.said_goodbye() => return true,
             Duty::Releases { awaited, .. } => {
-                if awaited.get_or_insert_with(Instant::now).elapsed() < LINK_TIMEOUT {
+                if awaited.get_or_insert_with(Instant::now).elapsed() < self.board.link_timeout {
                     return true;
                 }
             }
             _ if circuit.opening.peer().is_none() => {}
             _ => return false,
         }
-        self.fail(token, &Error::TimedOut(LINK_TIMEOUT));
+        self.fail(token, &Error::TimedOut(self.board.link_timeout));
         false
     }
 
@@ -113,7 +113,7 @@ impl Circuits {
     ) -> Result<(), Error> {
         // It is for a sender to notice a failure soon. A mere receiver only frees its memory.
         let (session, timeout) = match link {
-            Some(_) => (Session::dialer(&self.board.access)?, LINK_TIMEOUT),
+            Some(_) => (Session::dialer(&self.board.access)?, self.board.link_timeout),
             None => (Session::listener(&self.board.access)?, socket::SILENCE_MAX),
         };
         let wire = Wire::new(socket, session, self.board.registry.clone(), token)?;
@@ -138,7 +138,7 @@ impl Circuits {
             return None;
         };
         let link = link.clone();
-        self.all[&theirs].wire.set_timeout(LINK_TIMEOUT).ok()?;
+        self.all[&theirs].wire.set_timeout(self.board.link_timeout).ok()?;
         self.all.get_mut(&theirs)?.duty = Duty::Awaits(link.clone());
         self.moved.insert(ours, theirs);
         link.leave_wire();

@@ -30,7 +30,7 @@ use crate::{Access, Error, Role, socket};
 /// The longest frame that a [`Link`] carries.
 pub const MESH_FRAME_LIMIT: usize = 1 << 30;
 
-/// A [`Link`] breaks if it is not established, or its peer takes no data, for this long.
+/// By default, a [`Link`] breaks if it is not established, or its peer takes no data, for this long.
 pub const LINK_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// What [`Mesh::poll`] reports.
@@ -73,6 +73,15 @@ pub struct Mesh {
 impl Mesh {
     /// Listens on `addr`. Needs [`Role::Cluster`].
     pub fn bind(addr: SocketAddr, access: &Access) -> Result<Self, Error> {
+        Self::bind_with_timeout(addr, access, LINK_TIMEOUT)
+    }
+
+    /// Like [`Self::bind`], with `link_timeout` in place of [`LINK_TIMEOUT`].
+    pub fn bind_with_timeout(
+        addr: SocketAddr,
+        access: &Access,
+        link_timeout: Duration,
+    ) -> Result<Self, Error> {
         if access.role() != Role::Cluster {
             return Err(Error::Forbidden);
         }
@@ -80,7 +89,7 @@ impl Mesh {
             socket::listen(addr).map_err(|cause| Error::Bind { addr: addr.to_string(), cause })?;
         let local_addr = listener.local_addr()?;
         let poll = mio::Poll::new()?;
-        let board = Arc::new(Switchboard::new(poll.registry(), access.clone())?);
+        let board = Arc::new(Switchboard::new(poll.registry(), access.clone(), link_timeout)?);
         let poller = Mutex::new(Poller::new(poll, listener, board.clone())?);
         Ok(Self { local_addr, board, poller })
     }

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 
+use super::Event;
 use super::circuits::Circuits;
 use super::switchboard::{LISTENER, Notice, Switchboard, WAKER};
-use super::{Event, LINK_TIMEOUT};
 
 /// The most sockets served, and the most accepted, in one poll.
 const BATCH_MAX: usize = 64;
@@ -128,7 +128,7 @@ impl Sockets {
     }
 
     fn start_deadline(&mut self, token: Token) {
-        self.deadlines.push_back((Instant::now() + LINK_TIMEOUT, token));
+        self.deadlines.push_back((Instant::now() + self.board.link_timeout, token));
     }
 
     fn next_timer(&self) -> Option<Instant> {

@@ -12,9 +12,9 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use stencil_model::{Place, id_type};
 use stencil_protocol::node::{
-    Driver, DriverEnd, Errand, ErrandId, FromNode, HEARTBEAT_MS, Hello, Printer, ToNode, WorkerEnd,
+    Driver, DriverEnd, Errand, ErrandId, FromNode, Hello, Printer, ToNode, WorkerEnd,
 };
-use stencil_protocol::{Incarnation, JobId, MachineName, PackId};
+use stencil_protocol::{Incarnation, JobId, MachineName, PackId, Timeouts};
 
 use drivers::Drivers;
 use search::Search;
@@ -95,6 +95,8 @@ type Actions = VecDeque<Action>;
 /// A node's state. Give it events through the `on_` methods, and drain [`Node::poll`] after each.
 pub struct Node {
     settings: Settings,
+    /// The defaults, until a leader has told this node the cluster's.
+    timeouts: Timeouts,
     /// The time of the last tick, as given.
     ticked_ms: Option<u64>,
     /// Time that the node has been awake. A pause of its own adds almost nothing, so when it
@@ -112,6 +114,7 @@ impl Node {
     /// A node that has started nothing yet. Its first tick does.
     pub fn new(settings: Settings) -> Self {
         Self {
+            timeouts: Timeouts::default(),
             ticked_ms: None,
             now_ms: 0,
             heartbeat_due_ms: 0,
@@ -140,13 +143,13 @@ impl Node {
     /// Time has passed, on any monotonic clock.
     pub fn on_tick(&mut self, time_ms: u64) {
         let before = self.ticked_ms.replace(time_ms).unwrap_or(time_ms);
-        self.now_ms += time_ms.saturating_sub(before).min(HEARTBEAT_MS);
+        self.now_ms += time_ms.saturating_sub(before).min(self.timeouts.heartbeat_ms());
         if self.now_ms >= self.heartbeat_due_ms {
             // Half a tick early, so that jitter does not round it up to the tick after.
-            self.heartbeat_due_ms = self.now_ms + HEARTBEAT_MS - TICK_MS / 2;
+            self.heartbeat_due_ms = self.now_ms + self.timeouts.heartbeat_ms() - TICK_MS / 2;
             self.broadcast(&FromNode::Heartbeat);
         }
-        for end in self.workers.tick(self.now_ms, &mut self.actions) {
+        for end in self.workers.tick(self.now_ms, self.timeouts, &mut self.actions) {
             self.report_worker(end);
         }
         self.search.tick(self.now_ms, &mut self.actions);
@@ -174,8 +177,9 @@ impl Node {
             ToNode::NotLeader(hint) => self.search.on_not_leader(call, hint, now, actions),
             ToNode::Elected(address) => self.search.take_hint(address, now, actions),
             ToNode::Rejected(why) => self.search.on_rejected(call, &why, now, actions),
-            ToNode::Welcome(term) => {
-                if let Some(address) = self.search.on_welcome(call, term, now, actions) {
+            ToNode::Welcome(term, timeouts) => {
+                if let Some(address) = self.search.on_welcome(call, term, timeouts, now, actions) {
+                    self.timeouts = timeouts;
                     actions.extend(self.unsent.drain(..).map(|report| Action::Send(call, report)));
                     self.workers.follow(address, actions);
                 }

@@ -3,19 +3,11 @@
 //! A silent leader is not hung up on at once: the others are asked while its session stays open.
 //! So a leader that was only paused loses nobody, and a dead one costs no timeout.
 
-use stencil_protocol::Term;
+use stencil_protocol::{Term, Timeouts};
 
 use super::{Action, Actions, CallId, TICK_MS};
 
-/// After three missed heartbeats, the other controllers are dialled.
-const SILENCE_TO_SEARCH_MS: u64 = 600;
-/// Those on standby announce a new leader unasked. Asking them too is only a backstop, and is left
-/// until an election should be over, because a thousand nodes' questions would slow it.
-const SILENCE_TO_ASK_STANDBY_MS: u64 = 1000;
-/// After this the connection itself may be the trouble, and a new one is made.
-const SILENCE_TO_HANG_UP_MS: u64 = 5000;
-/// The time for a dial or an answer. It doubles with each timeout, in case the peer is only busy.
-const PATIENCE_MS: u64 = 2000;
+/// The time for a dial or an answer doubles with each timeout, in case the peer is only busy.
 const DOUBLINGS_MAX: u32 = 2;
 const RETRY_MAX_MS: u64 = 400;
 const REJECTED_RETRY_MS: u64 = 1000;
@@ -48,7 +40,7 @@ struct Line {
     /// When it was last dialled or asked.
     tried_ms: Option<u64>,
     retry_ms: u64,
-    timeouts: u32,
+    expiries: u32,
     /// Someone said that it leads.
     hinted: bool,
     /// It turned this node away, and hints are no reason to ask sooner.
@@ -57,6 +49,7 @@ struct Line {
 
 pub(super) struct Search {
     lines: Vec<Line>,
+    timeouts: Timeouts,
     /// The highest term that has welcomed this node.
     term: Term,
     next_call: CallId,
@@ -67,7 +60,13 @@ pub(super) struct Search {
 impl Search {
     pub fn new(controllers: &[String]) -> Self {
         let lines = controllers.iter().cloned().map(Line::new).collect();
-        Self { lines, term: Term(0), next_call: CallId(0), led_ms: 0 }
+        Self {
+            lines,
+            timeouts: Timeouts::default(),
+            term: Term(0),
+            next_call: CallId(0),
+            led_ms: 0,
+        }
     }
 
     pub fn leader(&self) -> Option<CallId> {
@@ -81,14 +80,16 @@ impl Search {
     }
 
     pub fn is_searching(&self, now: u64) -> bool {
-        self.leader().is_none() || now - self.led_ms >= SILENCE_TO_SEARCH_MS
+        self.leader().is_none() || now - self.led_ms >= self.timeouts.suspicion_ms()
     }
 
     pub fn tick(&mut self, now: u64, actions: &mut Actions) {
         let searching = self.is_searching(now);
-        let overdue = now - self.led_ms >= SILENCE_TO_ASK_STANDBY_MS;
+        // Those on standby announce a new leader unasked. Asking them too is only a backstop, and
+        // waits until an election should be over, because a thousand nodes' questions would slow it.
+        let overdue = now - self.led_ms >= self.timeouts.election_ms();
         for line in &mut self.lines {
-            line.expire(now, actions);
+            line.expire(now, self.timeouts, actions);
             if line.is_due(now, if line.call.is_some() { overdue } else { searching }) {
                 line.ask(now, &mut self.next_call, actions);
             }
@@ -126,9 +127,10 @@ impl Search {
         now: u64,
         actions: &mut Actions,
     ) {
+        let retry_ms = now + self.timeouts.election_ms();
         let Some(line) = self.line(id) else { return };
         line.enter(Stage::Standby, now);
-        (line.retry_ms, line.timeouts) = (now + SILENCE_TO_ASK_STANDBY_MS, 0);
+        (line.retry_ms, line.expiries) = (retry_ms, 0);
         if let Some(address) = hint {
             self.take_hint(address, now, actions);
         }
@@ -147,6 +149,7 @@ impl Search {
         &mut self,
         id: CallId,
         term: Term,
+        timeouts: Timeouts,
         now: u64,
         actions: &mut Actions,
     ) -> Option<String> {
@@ -159,13 +162,13 @@ impl Search {
             return None;
         }
         line.enter(Stage::Leader, now);
-        (line.timeouts, line.hinted) = (0, false);
+        (line.expiries, line.hinted) = (0, false);
         let address = line.address.clone();
         let deposed = |call: Call| call.stage == Stage::Leader && call.id != id;
         for line in self.lines.iter_mut().filter(|line| line.call.is_some_and(deposed)) {
             line.hang_up(actions);
         }
-        (self.term, self.led_ms) = (term, now);
+        (self.term, self.timeouts, self.led_ms) = (term, timeouts, now);
         tracing::info!(address, %term, "joined the leader");
         Some(address)
     }
@@ -225,16 +228,18 @@ impl Line {
         }
     }
 
-    fn expire(&mut self, now: u64, actions: &mut Actions) {
+    fn expire(&mut self, now: u64, timeouts: Timeouts, actions: &mut Actions) {
         let Some(call) = self.call else { return };
         let limit_ms = match call.stage {
-            Stage::Dialing | Stage::Asked => PATIENCE_MS << self.timeouts.min(DOUBLINGS_MAX),
+            Stage::Dialing | Stage::Asked => {
+                timeouts.request_ms() << self.expiries.min(DOUBLINGS_MAX)
+            }
             Stage::Standby => return,
-            Stage::Leader => SILENCE_TO_HANG_UP_MS,
+            Stage::Leader => timeouts.reconnect_ms(),
         };
         if now - call.since_ms >= limit_ms {
             tracing::warn!(address = self.address, "a controller does not answer");
-            self.timeouts += 1;
+            self.expiries += 1;
             self.hang_up(actions);
         }
     }

@@ -28,7 +28,7 @@ impl Rig {
         rig.node.on_worker_started(0, 10);
         rig.node.on_worker_answer(0);
         (0..3).for_each(|call| rig.node.on_connected(CallId(call)));
-        rig.hear(0, ToNode::Welcome(Term(5)));
+        rig.hear(0, ToNode::Welcome(Term(5), Timeouts::default()));
         rig.hear(1, ToNode::NotLeader(Some("a:1".into())));
         rig.hear(2, ToNode::NotLeader(None));
         rig
@@ -95,7 +95,7 @@ fn a_silent_leader_is_kept_until_another_answers() {
     assert!(actions.contains(&Action::Greet(CallId(2))));
     assert!(!actions.contains(&Action::HangUp(CallId(0))));
     assert_eq!(
-        rig.hear(2, ToNode::Welcome(Term(6))),
+        rig.hear(2, ToNode::Welcome(Term(6), Timeouts::default())),
         [Action::HangUp(CallId(0)), Action::TellWorker(0, Directive::Leader("c:1".into()))]
     );
 }
@@ -105,8 +105,11 @@ fn a_deposed_leader_is_not_obeyed() {
     let mut rig = Rig::led();
     rig.pass(1000);
     assert_eq!(rig.hear(1, ToNode::Delete(Vec::new())), []);
-    assert_eq!(rig.hear(1, ToNode::Welcome(Term(4))), [Action::HangUp(CallId(1))]);
-    rig.hear(2, ToNode::Welcome(Term(6)));
+    assert_eq!(
+        rig.hear(1, ToNode::Welcome(Term(4), Timeouts::default())),
+        [Action::HangUp(CallId(1))]
+    );
+    rig.hear(2, ToNode::Welcome(Term(6), Timeouts::default()));
     assert_eq!(rig.hear(0, ToNode::Delete(Vec::new())), []);
     assert_eq!(rig.hear(2, ToNode::Delete(Vec::new())), [Action::Delete(Vec::new())]);
 }
@@ -204,7 +207,7 @@ fn a_crash_with_no_leader_is_reported_to_the_next() {
     rig.crash_worker();
     rig.pass(100);
     assert_eq!(rig.hear(1, ToNode::Elected("b:1".into())), [Action::Greet(CallId(1))]);
-    let actions = rig.hear(1, ToNode::Welcome(Term(6)));
+    let actions = rig.hear(1, ToNode::Welcome(Term(6), Timeouts::default()));
     assert!(matches!(actions[..], [Action::Send(CallId(1), FromNode::WorkerEnded(_))]));
 }
 
@@ -244,5 +247,8 @@ fn a_new_leader_hears_of_a_driver_that_ended_since_its_hello() {
     assert!(rig.pass(1100).contains(&Action::Greet(CallId(1))));
     rig.node.on_driver_ended(JobId(1), DriverEnd::Killed);
     let report = FromNode::DriverEnded(JobId(1), DriverEnd::Killed);
-    assert!(rig.hear(1, ToNode::Welcome(Term(6))).contains(&Action::Send(CallId(1), report)));
+    assert!(
+        rig.hear(1, ToNode::Welcome(Term(6), Timeouts::default()))
+            .contains(&Action::Send(CallId(1), report))
+    );
 }

@@ -1,14 +1,10 @@
 //! Keeping a machine's workers running.
 
-use stencil_protocol::Incarnation;
 use stencil_protocol::node::{WorkerEnd, WorkerProcess};
+use stencil_protocol::{Incarnation, Timeouts};
 
 use super::{Action, Actions, Directive};
 
-const PING_MS: u64 = 400;
-/// From here on, the operating system is asked whether the worker only lacks a core.
-const SILENCE_TO_INSPECT_MS: u64 = 1500;
-const SILENCE_TO_KILL_MS: u64 = 3000;
 /// The time for a first answer. An interpreter can be slow to load from shared storage.
 const START_MAX_MS: u64 = 120_000;
 /// A worker that ends sooner than this after its first answer has died young.
@@ -62,13 +58,13 @@ impl Workers {
     }
 
     /// Returns the workers that it has killed for their silence.
-    pub fn tick(&mut self, now: u64, actions: &mut Actions) -> Vec<WorkerEnd> {
+    pub fn tick(&mut self, now: u64, timeouts: Timeouts, actions: &mut Actions) -> Vec<WorkerEnd> {
         self.start_rested(now, actions);
         if now < self.ping_due_ms {
             return Vec::new();
         }
-        self.ping_due_ms = now + PING_MS;
-        self.slots.iter_mut().filter_map(|slot| slot.check(now, actions)).collect()
+        self.ping_due_ms = now + timeouts.worker_ping_ms();
+        self.slots.iter_mut().filter_map(|slot| slot.check(now, timeouts, actions)).collect()
     }
 
     /// Has the workers connect afresh, even to the same leader: whatever ended the node's last
@@ -133,19 +129,19 @@ impl Workers {
 }
 
 impl Slot {
-    fn check(&mut self, now: u64, actions: &mut Actions) -> Option<WorkerEnd> {
+    fn check(&mut self, now: u64, timeouts: Timeouts, actions: &mut Actions) -> Option<WorkerEnd> {
         let State::Running(run) = &self.state else { return None };
         let (index, silence_ms) = (run.process.index, now - run.heard_ms);
-        let limit_ms = if run.ready_ms.is_some() { SILENCE_TO_KILL_MS } else { START_MAX_MS };
+        let limit_ms = if run.ready_ms.is_some() { timeouts.failure_ms() } else { START_MAX_MS };
         if silence_ms >= limit_ms {
-            let how = format!("silent for {} s, so its node killed it", limit_ms / 1000);
+            let how = format!("silent for {} s, so its node killed it", limit_ms as f64 / 1000.0);
             let end = WorkerEnd { process: run.process.clone(), how, suspects: Vec::new() };
             self.state = State::Dying;
             actions.push_back(Action::KillWorker(index));
             return Some(end);
         }
         actions.push_back(Action::TellWorker(index, Directive::Ping));
-        if silence_ms >= SILENCE_TO_INSPECT_MS {
+        if silence_ms >= timeouts.worker_inspection_ms() {
             actions.push_back(Action::InspectWorker(index));
         }
         None

@@ -27,6 +27,8 @@ pub struct Opened {
     pub logged: StatementId,
     /// The kernels compiled into the cluster's workers, unless none has connected yet.
     pub builtins: Option<Vec<String>>,
+    /// The cluster's timeouts, which say when a silent leader is overdue.
+    pub timeouts: crate::Timeouts,
 }
 
 /// From a job's driver.
@@ -51,7 +53,7 @@ pub enum FromDriver {
 /// To a job's driver.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDriver {
-    /// Sent on every change, and at least every [`HEARTBEAT_MS`](crate::node::HEARTBEAT_MS).
+    /// Sent on every change, and at least once a [heartbeat](crate::Timeouts::heartbeat_ms).
     Progress(Progress),
     /// Part of the answer to the fetch after this many statements, and whether it is the last part.
     /// Parts come in any order, and after a rollback a partition may come twice.

@@ -54,6 +54,8 @@ pub struct Config {
     pub advertise: IpAddr,
     /// The cluster's credentials.
     pub access: Access,
+    /// The cluster's failure detection settings.
+    pub timeouts: stencil_protocol::Timeouts,
     /// Loads the kernels that jobs declare.
     pub loader: Arc<dyn KernelLoader>,
     /// The leader's address, as the node knows it. The worker reconnects at each change.
@@ -91,7 +93,11 @@ pub enum StartError {
 /// Runs a worker for as long as the process lives, or until `config.leader` is closed.
 pub async fn serve(config: Config) -> Result<(), StartError> {
     let Config { name, incarnation, cores, memory_bytes, access, observer, .. } = config;
-    let mut mesh = Mesh::bind(config.listen, &access)?;
+    let mut mesh = Mesh::bind_with_timeout(
+        config.listen,
+        &access,
+        Duration::from_millis(config.timeouts.link_ms()),
+    )?;
     if cores >= CONTENDING_CORES {
         mesh.keep_loopback_apart();
     }
