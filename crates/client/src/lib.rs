@@ -53,7 +53,6 @@ mod launch;
 mod monitor;
 mod reference;
 mod session;
-pub mod words;
 
 pub use backend::{Backend, Interrupt};
 pub use cluster::{Cluster, Events, Key, Status, job_spec};
@@ -66,3 +65,4 @@ pub use reference::ReferenceBackend;
 pub use session::{End, RUN_AHEAD_BYTES_MAX, Session};
 pub use stencil_model as model;
 pub use stencil_protocol as protocol;
+pub use stencil_protocol::words;

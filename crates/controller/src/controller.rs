@@ -8,6 +8,7 @@ use stencil_protocol::status::{Event, Process};
 use stencil_protocol::worker::{FromWorker, ToWorker};
 use stencil_protocol::{JobId, Term, Timeouts};
 
+use crate::decisions::DecisionLog;
 use crate::leader::{self, Leader};
 use crate::{Action, Command, ConnId, Now, Outgoing, State, Ticket};
 
@@ -29,13 +30,14 @@ pub struct Controller {
     /// Nodes that were sent to another controller. They stay connected and are told of each new
     /// leader, so an election is not slowed by a thousand of them dialling to ask.
     standby: BTreeSet<ConnId>,
+    decisions: DecisionLog,
     actions: VecDeque<Action>,
 }
 
 impl Controller {
     /// A controller with an empty state that follows nobody. `process` describes it in statuses.
     pub fn new(process: Process) -> Self {
-        let (state, now, standby, actions) = Default::default();
+        let (state, now, standby, decisions, actions) = Default::default();
         Self {
             process,
             timeouts: Timeouts::default(),
@@ -44,6 +46,7 @@ impl Controller {
             leader: None,
             following: None,
             standby,
+            decisions,
             actions,
         }
     }
@@ -57,6 +60,7 @@ impl Controller {
     /// Sets the time for the calls that follow, and runs what is due.
     pub fn on_tick(&mut self, now: Now) {
         self.now = now;
+        self.decisions.on_tick(now);
         if let Some(leader) = &mut self.leader {
             leader.on_tick(now);
         }
@@ -64,7 +68,7 @@ impl Controller {
 
     /// Applies the next committed command.
     pub fn on_apply(&mut self, command: Command) {
-        let applied = self.state.apply(command);
+        let applied = self.decisions.apply(&mut self.state, command, self.leader.is_some());
         if let Some(leader) = &mut self.leader {
             leader.on_applied(&self.state, applied);
         }

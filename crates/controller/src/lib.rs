@@ -9,6 +9,7 @@
 mod action;
 pub mod bench;
 mod controller;
+mod decisions;
 mod leader;
 mod server;
 pub mod state;

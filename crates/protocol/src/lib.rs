@@ -15,6 +15,7 @@ pub mod status;
 pub mod survey;
 mod timeouts;
 pub mod trace;
+pub mod words;
 pub mod worker;
 
 pub use core_time::CoreTime;

@@ -29,7 +29,18 @@ fn killed_and_stopped_workers_are_replaced_and_the_answer_is_right() {
         assert!(!is_alive(victim));
         assert_eq!(lab.pids("worker").len(), 4);
         assert_eq!(lab.events("j", "resumed").len(), 1);
+        await_decision(lab, "allocation", "started on 4 workers: m0/0, m1/0");
+        await_decision(lab, "checkpoint", "saved");
+        await_decision(lab, "rollback", "since worker m1/0 ended");
     }
+}
+
+/// Waits until the leader's log has a decision of this kind, with these words.
+fn await_decision(lab: Lab, decision: &str, words: &str) {
+    let leader = lab.processes().into_iter().find(|process| process["leader"] == true).unwrap();
+    let path = format!("{}/logs/controller.log", leader["data_dir"].as_str().unwrap());
+    let is_it = |line: &str| line.contains(&format!("\"{decision}\"")) && line.contains(words);
+    eventually(words, || std::fs::read_to_string(&path).unwrap().lines().any(is_it));
 }
 
 #[test]

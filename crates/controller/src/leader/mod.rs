@@ -242,7 +242,7 @@ impl Leader {
 }
 
 /// The first few of some names, for a sentence.
-fn list(names: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
+pub(crate) fn list(names: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
     const SHOWN: usize = 8;
     let mut names = names.into_iter();
     let shown: Vec<_> = names.by_ref().take(SHOWN).map(|name| name.to_string()).collect();

@@ -1,9 +1,8 @@
-//! Jobs and their events in words, the same in the command and on the dashboard.
+//! Jobs and their events in words, the same in the command, on the dashboard and in logs.
 
-use indicatif::HumanBytes;
-use stencil_protocol::MachineName;
-use stencil_protocol::client::Outcome;
-use stencil_protocol::status::{EventKind, JobState};
+use crate::MachineName;
+use crate::client::Outcome;
+use crate::status::{EventKind, JobState};
 
 /// What happened, as a phrase.
 pub fn event(kind: &EventKind) -> String {
@@ -11,7 +10,7 @@ pub fn event(kind: &EventKind) -> String {
         EventKind::Started { workers } => format!("started on {}", count(*workers, "worker")),
         EventKind::Committed => "committed".to_owned(),
         EventKind::CheckpointSaved { machines_min, bytes, policy, .. } => {
-            format!("saved {} on {machines_min} machines; {policy}", HumanBytes(*bytes))
+            format!("saved {} on {machines_min} machines; {policy}", size(*bytes))
         }
         EventKind::CheckpointFailed { reason } => format!("no checkpoint: {reason}"),
         EventKind::Resumed { reason, .. } => format!("resumed: {reason}"),
@@ -51,4 +50,12 @@ pub fn state(state: &JobState) -> &'static str {
 pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
     let number = number.try_into().unwrap_or(u64::MAX);
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// Such as "512 B" or "1.50 MiB".
+fn size(bytes: u64) -> String {
+    const UNITS: [&str; 7] = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
+    let power = bytes.max(1).ilog(1024);
+    let decimals = if power == 0 { 0 } else { 2 };
+    format!("{:.decimals$} {}", bytes as f64 / 1024_f64.powi(power as i32), UNITS[power as usize])
 }

@@ -1,0 +1,143 @@
+//! Writes each of the cluster's decisions to the controller's log file, with its reason.
+//!
+//! A decision takes effect only as a command in the replicated log, and every command is applied
+//! through [`DecisionLog::apply`]. So no decision can go unlogged, and every controller's file
+//! tells the same story. Most lines are read from what the command changed, which leaves out
+//! commands that turned out to be stale.
+
+use std::collections::BTreeMap;
+
+use stencil_protocol::status::{Event, EventKind};
+use stencil_protocol::{JobId, MachineName, words};
+
+use crate::leader::list;
+use crate::state::{Applying, Ask, AttemptOp, Exclusion, Job, JobOp, Op};
+use crate::{Command, Now, State};
+
+/// Applies commands, and logs what they decide.
+#[derive(Default)]
+pub(crate) struct DecisionLog {
+    /// When this process started. Older commands are replayed from disk, and were logged before.
+    started_ms: Option<u64>,
+}
+
+impl DecisionLog {
+    pub fn on_tick(&mut self, now: Now) {
+        self.started_ms.get_or_insert(now.wall_ms);
+    }
+
+    pub fn apply(&self, state: &mut State, command: Command, is_leading: bool) -> Applying {
+        let is_news = is_leading || self.started_ms <= Some(command.time_ms);
+        if !is_news || !tracing::enabled!(tracing::Level::INFO) {
+            return state.apply(command);
+        }
+        log_command(state, &command.op);
+        let before = Before::of(state, &command.op);
+        let applied = state.apply(command);
+        before.log_changes(state, applied.job);
+        applied
+    }
+}
+
+/// The parts of the state that show what a command decided.
+struct Before {
+    /// The index of the next event, for each job that the command may concern.
+    next_events: BTreeMap<JobId, u64>,
+    /// `None` if the command cannot change them.
+    excluded: Option<BTreeMap<MachineName, Exclusion>>,
+}
+
+impl Before {
+    fn of(state: &State, op: &Op) -> Self {
+        let next_event = |job: &Job| (job.id, job.events.next());
+        match op {
+            Op::Job(id, _) | Op::Attempt(id, ..) => Self {
+                next_events: state.job(*id).map(next_event).into_iter().collect(),
+                excluded: None,
+            },
+            _ => Self {
+                next_events: state.jobs().map(next_event).collect(),
+                excluded: Some(state.excluded.clone()),
+            },
+        }
+    }
+
+    fn log_changes(self, state: &State, job: Option<JobId>) {
+        if let Some(job) = job.and_then(|id| state.job(id)) {
+            let first = self.next_events.get(&job.id).copied().unwrap_or(0);
+            job.events.since(first).iter().for_each(|event| log_event(job, event));
+        }
+        let Some(excluded) = self.excluded else { return };
+        for machine in excluded.keys().filter(|machine| !state.excluded.contains_key(machine)) {
+            tracing::info!(decision = "readmission", %machine, "{machine} may have work again");
+        }
+        for (machine, exclusion) in state.excluded.iter().filter(|e| excluded.get(e.0) != Some(e.1))
+        {
+            let (decision, text) = match exclusion {
+                Exclusion::Drained => ("drain", "drained, since an operator asked for it".into()),
+                Exclusion::Quarantined { reason, .. } => {
+                    ("quarantine", format!("quarantined, since {reason}"))
+                }
+            };
+            tracing::info!(decision, %machine, "{machine} is {text}");
+        }
+    }
+}
+
+fn log_event(job: &Job, Event { iteration, kind, .. }: &Event) {
+    let (name, mut text) = (&job.spec.name, words::event(kind));
+    let decision = match kind {
+        EventKind::Committed => return,
+        EventKind::Started { .. } => {
+            text += &format!(": {}", list(job.crew.iter().map(|(_, rank)| &rank.info.name)));
+            "allocation"
+        }
+        EventKind::Resumed { local: false, reason, .. } => {
+            text = format!("rolled back to iteration {iteration}, since {reason}");
+            "rollback"
+        }
+        EventKind::Patched { .. } => "patch",
+        EventKind::CheckpointSaved { .. } | EventKind::CheckpointFailed { .. } => "checkpoint",
+        _ => "job",
+    };
+    tracing::info!(decision, job = name, iteration = iteration.0, "job `{name}`: {text}");
+}
+
+/// Logs the decisions that leave no event behind.
+fn log_command(state: &State, op: &Op) {
+    let (id, decision, text) = match op {
+        Op::Lead(term) => {
+            let text = "a new leader has taken over the jobs";
+            return tracing::info!(decision = "leadership", term = term.0, "{text}");
+        }
+        Op::Ask(_, ask) => {
+            if let Ask::Refuse(refusal) = &**ask {
+                tracing::info!(decision = "refusal", "a request is refused: {refusal}");
+            }
+            return;
+        }
+        Op::Job(id, JobOp::Reserve(spares)) => {
+            let names = list(spares.iter().map(|worker| &worker.name));
+            (id, "allocation", format!("its spares changed, and are now [{names}]"))
+        }
+        Op::Job(id, JobOp::HostDriver(machine)) => {
+            (id, "allocation", format!("its driver is not running, so it starts on {machine}"))
+        }
+        Op::Job(id, JobOp::Crashed(places, how)) => {
+            (id, "blame", format!("a worker ended ({how}) in {}", list(places)))
+        }
+        Op::Job(id, JobOp::Repaired(copies)) => {
+            (id, "repair", format!("rebuilt {} lost copies of its checkpoint", copies.len()))
+        }
+        Op::Job(id, JobOp::Forget) => {
+            (id, "checkpoint", "its history is dropped, since it cannot save a checkpoint".into())
+        }
+        Op::Attempt(id, _, AttemptOp::Checkpoint(..)) => {
+            (id, "checkpoint", "a checkpoint is due, and begins".into())
+        }
+        _ => return,
+    };
+    if let Some(name) = state.live.get(id).map(|job| &job.spec.name) {
+        tracing::info!(decision, job = name, "job `{name}`: {text}");
+    }
+}
