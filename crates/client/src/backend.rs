@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use stencil_model::{FieldId, PartitionId, Pieces, Scalar, Statement, ValueId};
 use stencil_protocol::JobId;
+use stencil_protocol::client::Resources;
 use stencil_protocol::status::Traffic;
 
-use crate::{Error, Monitor, Result};
+use crate::{Error, Monitor, Result, TilingBasis};
 
 /// Called now and then on a thread that waits, with no lock held. If it returns true, the call
 /// ends with [`Error::Interrupted`].
@@ -38,6 +39,12 @@ pub trait Backend: Send {
 
     /// The names of the built-in kernels, if they are known.
     fn builtins(&self) -> Option<Vec<String>>;
+
+    /// Waits until automatic tiles can be chosen. Without a cluster they are chosen for a few
+    /// cores, the same on every host.
+    fn tiling_basis(&mut self) -> Result<TilingBasis> {
+        Ok(TilingBasis::Resources(Resources { workers: 1, cores: 5, round_trip_us: 0 }))
+    }
 
     /// Sets the hook that ends waits early.
     fn set_interrupt(&mut self, _interrupt: Interrupt) {}

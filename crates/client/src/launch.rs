@@ -49,6 +49,9 @@ pub struct Launch {
     pub params: Vec<Param>,
     /// What its tasks contribute to.
     pub reductions: Vec<Reduce>,
+    /// Whether tasks get whole tiles even where those are automatic. This is for launches that
+    /// store or audit tiles; nothing then checks that their results are independent of the tiles.
+    pub whole_tiles: bool,
 }
 
 impl Launch {
@@ -62,6 +65,7 @@ impl Launch {
             halos: Vec::new(),
             params: Vec::new(),
             reductions: Vec::new(),
+            whole_tiles: false,
         }
     }
 

@@ -58,7 +58,7 @@ pub use backend::{Backend, Interrupt};
 pub use cluster::{Cluster, Events, Key, Status, job_spec};
 pub use error::{Error, Exit, Misuse, Result};
 pub use handle::{FieldRef, KernelRef, SubsetRef, TopologyRef, Value, Variable};
-pub use job::{Job, STATEMENT_BYTES_MAX};
+pub use job::{Job, STATEMENT_BYTES_MAX, TilingBasis};
 pub use launch::{Launch, Param};
 pub use monitor::{Monitor, Progress};
 pub use reference::ReferenceBackend;

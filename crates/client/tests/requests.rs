@@ -163,6 +163,7 @@ async fn lead(is_silent: bool, mut connection: Connection) -> Result<(), stencil
         job: JobId(1),
         logged: StatementId(0),
         builtins: None,
+        auto_tiles: None,
         timeouts: Default::default(),
     };
     connection.send(&Reply::Opened(opened)).await?;

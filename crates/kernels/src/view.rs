@@ -61,7 +61,7 @@ impl View {
         }
         if let Layout::Tiled { .. } = declared.layout {
             let off_grid = || format!("this partition is not on the grid of `{}`", declared.name);
-            let tile = task.schema.tile(field, task.partition).ok_or_else(off_grid)?;
+            let tile = task.tile(field).ok_or_else(off_grid)?;
             view.shape[..tile.axes].copy_from_slice(&tile.extent[..tile.axes]);
             view.origin[..tile.axes].copy_from_slice(&tile.origin[..tile.axes]);
             view.margin[..tile.axes].fill(tile.width);

@@ -44,7 +44,7 @@ impl Structure {
     pub fn check_change(&self, change: &Change) -> Checked {
         match change {
             Change::Declare(Declaration::Field(field)) => self.check_new_field(field),
-            Change::Declare(Declaration::Topology(Topology::Grid(grid))) => check_grid(grid),
+            Change::Declare(Declaration::Topology(topology)) => self.check_topology(topology),
             Change::Declare(Declaration::Kernel(spec)) => match &spec.source {
                 KernelSource::Builtin => Ok(()),
                 KernelSource::Native(hash) | KernelSource::Python(hash) => {
@@ -87,7 +87,48 @@ impl Structure {
                 })?;
             }
         }
-        Ok(())
+        let is_divisible = schema.auto_tiles().is_some() && !launch.whole_tiles;
+        if is_divisible { self.check_divisible(launch) } else { Ok(()) }
+    }
+
+    /// Checks that a launch on automatic tiles means the same however the cells are divided.
+    fn check_divisible(&self, launch: &Launch) -> Checked {
+        let schema = self.schema();
+        let refuse = |why: String| {
+            let kernel = &schema.kernel(launch.kernel).name;
+            Err(ModelError::NeedsFixedTiles(format!("`{kernel}` {why}")))
+        };
+        if launch.over.is_some() {
+            return refuse("runs over a subset of partitions".into());
+        }
+        let mut cells = None;
+        let halos = launch.halos.iter().map(|channel| &channel.field);
+        for &id in launch.reads.iter().chain(&launch.writes).chain(halos) {
+            let Field { name, layout, .. } = schema.field(id);
+            let (Layout::Tiled { shape, .. }, Some((_, grid))) = (layout, schema.auto_grid(id))
+            else {
+                return refuse(format!("uses `{name}`, which has a value for each partition"));
+            };
+            let own = &shape[..grid.tiles.len()];
+            if *cells.get_or_insert(own) != own {
+                return refuse(format!("uses `{name}` with a field of another grid's shape"));
+            }
+        }
+        if cells.is_none() { refuse("uses no field, and runs once a tile".into()) } else { Ok(()) }
+    }
+
+    /// A job's topologies are all automatic grids with the same tile counts, or none of them is.
+    fn check_topology(&self, topology: &Topology) -> Checked {
+        let mut auto_tiles = None;
+        if let Topology::Grid(grid) = topology {
+            check_grid(grid)?;
+            auto_tiles = grid.auto.then_some(&grid.tiles[..]);
+        }
+        let is_first = self.schema().topologies.is_empty() && self.partitions().is_empty();
+        require(is_first || auto_tiles == self.schema().auto_tiles(), || {
+            let why = "automatic tiles cannot share a job with a graph, or with other tiles";
+            ModelError::NeedsFixedTiles(why.into())
+        })
     }
 
     /// Checks that each piece fits `field`.

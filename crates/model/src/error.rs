@@ -30,6 +30,10 @@ pub enum ModelError {
         "`{kernel}` reads halos of the tiled field `{field}`, which arrive in its margins; list it as read or written too"
     )]
     HaloWithoutField { kernel: String, field: String },
+    #[error(
+        "{0}, so the answer would depend on the tiles, which this job leaves to Stencil; give its grids a fixed number of tiles instead"
+    )]
+    NeedsFixedTiles(String),
     #[error("bad grid: {0}")]
     BadGrid(&'static str),
     #[error("bad shape for `{field}`: {why}")]

@@ -21,6 +21,10 @@ pub struct Grid {
     pub width: u32,
     /// Whether diagonal neighbours count.
     pub corners: bool,
+    /// Whether Stencil chose the tiles. Every kernel must then work on any rectangle: it computes
+    /// each cell from its global index and the cells within `width` of it, as they were before the
+    /// launch, and contributes terms to sums one by one. It may be run on a [`Part`](crate::Part).
+    pub auto: bool,
 }
 
 impl Grid {
@@ -29,7 +33,8 @@ impl Grid {
 
     /// A grid with closed edges, halos one cell deep and no corners.
     pub fn new(tiles: &[u32]) -> Self {
-        Self { tiles: tiles.to_vec(), periodic: vec![false; tiles.len()], width: 1, corners: false }
+        let periodic = vec![false; tiles.len()];
+        Self { tiles: tiles.to_vec(), periodic, width: 1, corners: false, auto: false }
     }
 
     /// The number of tiles, land included.

@@ -5,8 +5,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use crate::{
-    Accumulator, Buffer, Halo, Iteration, KernelSource, KernelSpec, Launch, Link, PartitionId,
-    Scalar, Schema,
+    Accumulator, Buffer, FieldId, Halo, Iteration, KernelSource, KernelSpec, Launch, Link,
+    PartitionId, Rectangle, Scalar, Schema, Tile,
 };
 
 /// Why a kernel could not be loaded, or why its task failed.
@@ -46,6 +46,8 @@ impl From<&str> for KernelError {
 pub struct Task<'a> {
     /// Where it runs.
     pub partition: PartitionId,
+    /// Its cells, if it runs on only a [`Part`](crate::Part) of a tile. `partition` then names none.
+    pub part: Option<&'a Rectangle>,
     /// When it runs.
     pub iteration: Iteration,
     /// The launch's parameters.
@@ -67,12 +69,24 @@ pub struct Task<'a> {
 }
 
 impl Task<'_> {
+    /// The geometry of `field` as this task has it, if the field is tiled and the task on its grid.
+    pub fn tile(&self, field: FieldId) -> Option<Tile> {
+        match self.part {
+            None => self.schema.tile(field, self.partition),
+            Some(cells) => Some(self.schema.tile(field, PartitionId(0))?.narrowed(cells)),
+        }
+    }
+
     /// Runs `kernel`. A panic, a bad contribution or a resized array is an error like any other.
     pub fn run(&mut self, kernel: &dyn Kernel) -> Result<(), KernelError> {
         let outcome = catch_unwind(AssertUnwindSafe(|| kernel.run(self))).map_err(panic_message);
         outcome.flatten().map_err(KernelError::shortened)?;
         for (&field, buffer) in self.launch.writes.iter().zip(&*self.writes) {
-            if self.schema.stored_bytes(field, self.partition).is_some_and(|n| n != buffer.len()) {
+            let bytes = match self.part {
+                None => self.schema.stored_bytes(field, self.partition),
+                Some(_) => self.tile(field).map(|tile| tile.stored_bytes()),
+            };
+            if bytes.is_some_and(|bytes| bytes != buffer.len()) {
                 let name = &self.schema.field(field).name;
                 return Err(format!("it resized the array `{name}`; declare that as a list").into());
             }

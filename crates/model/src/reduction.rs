@@ -20,6 +20,8 @@ pub enum Reduce {
 pub struct Accumulator {
     reduce: Reduce,
     sum: ExactSum,
+    /// How many floats have been added to the sum.
+    terms: u64,
     extreme: f64,
     /// The first term that could not be taken. It fails the task that gave it.
     rejected: Option<f64>,
@@ -29,13 +31,16 @@ impl Accumulator {
     /// A reduction with no terms yet.
     pub fn new(reduce: Reduce) -> Self {
         let extreme = if reduce == Reduce::Min { f64::INFINITY } else { f64::NEG_INFINITY };
-        Self { reduce, sum: ExactSum::default(), extreme, rejected: None }
+        Self { reduce, sum: ExactSum::default(), terms: 0, extreme, rejected: None }
     }
 
     /// Contributes one term.
     pub fn add(&mut self, term: f64) {
         match self.reduce {
-            Reduce::Sum if term.is_finite() => self.sum.add(term),
+            Reduce::Sum if term.is_finite() => {
+                self.sum.add(term);
+                self.terms += 1;
+            }
             Reduce::Min | Reduce::Max if !term.is_nan() => self.take_if_extreme(term),
             _ => self.rejected = self.rejected.or(Some(term)),
         }
@@ -44,7 +49,10 @@ impl Accumulator {
     /// Contributes every term of `other`.
     pub fn merge(&mut self, other: &Self) {
         match self.reduce {
-            Reduce::Sum => self.sum.merge(&other.sum),
+            Reduce::Sum => {
+                self.sum.merge(&other.sum);
+                self.terms = self.terms.wrapping_add(other.terms);
+            }
             Reduce::Min | Reduce::Max => self.take_if_extreme(other.extreme),
         }
     }
@@ -67,6 +75,12 @@ impl Accumulator {
         } else {
             Err("its sum overflows a 64-bit float".into())
         }
+    }
+
+    /// How many terms of the sum a kernel may have rounded. If that number depends on how cells
+    /// are divided among tasks, the terms are subtotals.
+    pub(crate) fn rounded_terms(&self) -> u64 {
+        self.terms
     }
 
     fn take_if_extreme(&mut self, term: f64) {

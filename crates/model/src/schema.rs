@@ -176,6 +176,19 @@ impl Schema {
         grid.contains(partition).then(|| Tile::new(grid, shape, dtype.bytes(), partition))
     }
 
+    /// The grid of `field`, if the field is tiled and the grid's tiles are automatic.
+    pub fn auto_grid(&self, field: FieldId) -> Option<(TopologyId, &Grid)> {
+        let Layout::Tiled { grid: id, .. } = self.field(field).layout else { return None };
+        let Topology::Grid(grid) = self.topology(id) else { return None };
+        grid.auto.then_some((id, grid))
+    }
+
+    /// The tile counts of all the job's grids, if they are automatic.
+    pub fn auto_tiles(&self) -> Option<&[u32]> {
+        let Topology::Grid(grid) = self.topologies.first()? else { return None };
+        grid.auto.then_some(&grid.tiles)
+    }
+
     /// The size of `field` as stored in `partition`, unless kernels may change it.
     pub fn stored_bytes(&self, field: FieldId, partition: PartitionId) -> Option<usize> {
         match &self.field(field).layout {

@@ -96,6 +96,9 @@ pub struct Launch {
     pub params: Vec<Operand>,
     /// What its tasks contribute to, and where each result goes.
     pub reductions: Vec<(Reduce, Register)>,
+    /// Whether its tasks must be given whole tiles even where those are automatic, because they
+    /// store or audit tiles. What such a launch computes may depend on the tiles.
+    pub whole_tiles: bool,
 }
 
 /// A field as seen through a topology.

@@ -6,6 +6,15 @@ use crate::{Buffer, Grid, PartitionId, Side};
 
 type PerAxis<T> = [T; Grid::AXES_MAX];
 
+/// Some cells of a grid, by their global indices.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rectangle {
+    /// The index of the first cell.
+    pub origin: PerAxis<usize>,
+    /// The number of cells.
+    pub extent: PerAxis<usize>,
+}
+
 /// The geometry of one partition's piece of a tiled field.
 ///
 /// The piece is stored row-major with a margin of `width` cells around each of the grid's axes, so
@@ -77,6 +86,55 @@ impl Tile {
             Some(strip) => self.write(&margin, stored, strip),
             None => self.rows(&margin, &mut |row| stored[row].fill(0)),
         }
+    }
+
+    /// The cells that the neighbour on `side` reads.
+    pub fn strip(&self, grid: &Grid, side: Side) -> Rectangle {
+        let stored = self.inside(grid.offsets(side));
+        Rectangle {
+            origin: std::array::from_fn(|axis| self.origin[axis] + stored[axis].start - self.width),
+            extent: std::array::from_fn(|axis| stored[axis].len()),
+        }
+    }
+
+    /// The geometry of a copy of `cells`, stored with the same margins.
+    pub fn narrowed(&self, cells: &Rectangle) -> Self {
+        Self { origin: cells.origin, extent: cells.extent, ..*self }
+    }
+
+    /// Cuts the interior into up to four spans on each axis: the strips at both ends, and two
+    /// between them that meet at an odd index, so that a kernel that counts cells from its tile's
+    /// corner gives other results in parts.
+    pub(crate) fn parts(&self) -> Vec<Rectangle> {
+        let mut parts = vec![Rectangle { origin: self.origin, extent: self.extent }];
+        for axis in 0..self.axes {
+            let (cells, depth) = (self.extent[axis], self.width.max(1));
+            let mut cuts = vec![0, depth, (cells / 3) | 1, cells - depth, cells];
+            cuts.sort_unstable();
+            cuts.dedup();
+            let slice = |part: &Rectangle, span: &[usize]| {
+                let mut part = part.clone();
+                (part.origin[axis], part.extent[axis]) =
+                    (self.origin[axis] + span[0], span[1] - span[0]);
+                part
+            };
+            parts = parts.iter().flat_map(|p| cuts.windows(2).map(|span| slice(p, span))).collect();
+        }
+        parts
+    }
+
+    /// Visits the runs of stored bytes that hold `cells` and `margin` more cells on every side.
+    pub(crate) fn visit_rows(
+        &self,
+        cells: &Rectangle,
+        margin: usize,
+        mut visit: impl FnMut(Range<usize>),
+    ) {
+        let region = std::array::from_fn(|axis| {
+            let start = cells.origin[axis] - self.origin[axis] + self.width;
+            start - margin..start + cells.extent[axis] + margin
+        });
+        self.rows(&region, &mut visit);
     }
 
     fn inside(&self, offsets: PerAxis<i8>) -> PerAxis<Range<usize>> {

@@ -119,7 +119,7 @@ fn worlds() -> impl Strategy<Value = World> {
                 .collect();
             let (tiles, periodic) =
                 axes.iter().map(|&(tiles, periodic, _)| (tiles, periodic)).unzip();
-            World { grid: Grid { tiles, periodic, width, corners }, cells, depth, sea }
+            World { grid: Grid { tiles, periodic, width, corners, auto: false }, cells, depth, sea }
         },
     )
 }

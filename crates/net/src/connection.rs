@@ -1,6 +1,7 @@
 //! An authenticated connection.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -17,6 +18,7 @@ pub struct Connection {
     role: Role,
     peer_addr: SocketAddr,
     local_addr: SocketAddr,
+    round_trip: Duration,
 }
 
 impl Connection {
@@ -24,8 +26,9 @@ impl Connection {
         let (socket, session) = stream.get_ref();
         let (peer_addr, local_addr) = (socket.peer_addr()?, socket.local_addr()?);
         let role = tls::peer_role(session);
+        let round_trip = crate::socket::least_round_trip(socket).unwrap_or_default();
         let (sender, receiver) = halves::split(stream);
-        Ok(Self { sender, receiver, service, role, peer_addr, local_addr })
+        Ok(Self { sender, receiver, service, role, peer_addr, local_addr, round_trip })
     }
 
     /// The service that the dialer named.
@@ -46,6 +49,11 @@ impl Connection {
     /// This end's address, which shows by which interface the peer is reached.
     pub fn local_addr(&self) -> SocketAddr {
         self.local_addr
+    }
+
+    /// The shortest round trip of the handshake, or zero if the system does not tell.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     /// See [`Sender::send`].

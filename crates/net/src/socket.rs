@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -38,4 +38,20 @@ pub(crate) fn tune(socket: &impl AsFd, silence_max: Duration) -> io::Result<()> 
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(probe_gap).with_interval(probe_gap))?;
     socket.set_tcp_user_timeout(Some(silence_max))
+}
+
+/// The shortest round trip that TCP has seen on `socket`. The system times acknowledgements, so a
+/// busy process at either end does not lengthen it.
+#[allow(unsafe_code)]
+pub(crate) fn least_round_trip(socket: &impl AsRawFd) -> Option<Duration> {
+    let mut len = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` is all integers, so zeros are valid, and the system writes at most `len`
+    // bytes of it.
+    let (status, info) = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (fd, place) = (socket.as_raw_fd(), (&raw mut info).cast());
+        (libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut len), info)
+    };
+    let is_known = status == 0 && info.tcpi_min_rtt != u32::MAX;
+    is_known.then(|| Duration::from_micros(info.tcpi_min_rtt.into()))
 }

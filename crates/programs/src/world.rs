@@ -103,7 +103,7 @@ fn grid(tiles_max: u32, random: &mut Random) -> Grid {
     }
     let periodic = tiles.iter().map(|_| random.random()).collect();
     let width = *[0, 1, 1, 1, 2].choose(random).expect("it is not empty");
-    Grid { tiles, periodic, width, corners: random.random() }
+    Grid { tiles, periodic, width, corners: random.random(), auto: false }
 }
 
 /// A field whose tiles are uneven, and whose cells are whole words.

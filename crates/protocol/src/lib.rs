@@ -7,6 +7,7 @@ pub mod client;
 mod core_time;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
+mod grain;
 mod ids;
 pub mod local_recovery;
 pub mod node;
@@ -19,6 +20,7 @@ pub mod words;
 pub mod worker;
 
 pub use core_time::CoreTime;
+pub use grain::GrainTuning;
 pub use ids::*;
 pub use stencil_placement::{Epoch, MemberId};
 pub use timeouts::{InvalidTimeouts, Timeouts};

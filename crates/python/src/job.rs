@@ -108,7 +108,7 @@ impl Job {
         corners: bool,
         sea: Vec<bool>,
     ) -> PyResult<Topology> {
-        let grid = Grid { tiles, periodic, width, corners };
+        let grid = Grid { tiles, periodic, width, corners, auto: false };
         self.call(py, |job| job.masked_grid(grid, &sea)).map(Topology)
     }
 

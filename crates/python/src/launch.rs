@@ -75,6 +75,7 @@ impl Launch {
             if is_integer { integer(param) } else { convert::operand(param) }
         });
         Ok(client::Launch {
+            whole_tiles: false,
             kernel: self.kernel.expect("a launch is declared before it is issued"),
             over: self.over,
             reads: self.reads.clone(),

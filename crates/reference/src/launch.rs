@@ -75,7 +75,7 @@ impl Reference {
 fn run_task(
     &Shared { kernel, launch, params, iteration, schema }: &Shared<'_>,
     partition: PartitionId,
-    Partition { fields, links }: &mut Partition,
+    Partition { fields, links, checks }: &mut Partition,
     halos: &[Vec<Halo>],
 ) -> Result<Vec<Accumulator>, KernelError> {
     for (&channel, halos) in launch.halos.iter().zip(halos) {
@@ -86,8 +86,9 @@ fn run_task(
     let mut writes: Vec<Buffer> = launch.writes.iter().map(take).collect();
     let reads: Vec<_> = launch.reads.iter().map(|field| fields[field.index()].clone()).collect();
     let mut reductions = accumulators(launch);
-    let outcome = Task {
+    let mut task = Task {
         partition,
+        part: None,
         iteration,
         params,
         reads: &reads,
@@ -97,8 +98,8 @@ fn run_task(
         links,
         launch,
         schema,
-    }
-    .run(kernel);
+    };
+    let outcome = checks.run(&mut task, kernel);
     for (field, written) in launch.writes.iter().zip(writes) {
         fields[field.index()] = Arc::new(written);
     }

@@ -29,6 +29,7 @@ struct Partition {
     fields: Vec<Arc<Buffer>>,
     /// By [`TopologyId`].
     links: Vec<Vec<Link>>,
+    checks: RectangleChecks,
 }
 
 impl Reference {
@@ -92,7 +93,7 @@ impl Reference {
         }
         self.partitions.retain(|id, _| structure.partitions().contains(id));
         for &id in structure.partitions() {
-            let Partition { fields, links } = self.partitions.entry(id).or_default();
+            let Partition { fields, links, .. } = self.partitions.entry(id).or_default();
             let missing = (fields.len() as u32..schema.fields.len() as u32).map(FieldId);
             fields.extend(missing.map(|field| Arc::new(schema.initial(field, id))));
             *links = structure.topologies().map(|topology| structure.links(id, topology)).collect();

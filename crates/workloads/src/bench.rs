@@ -16,7 +16,8 @@ pub trait Workload {
     /// What it is called.
     fn name(&self) -> &'static str;
 
-    /// How many partitions it has. Every launch that declares time covers them all.
+    /// How many partitions it has on fixed tiles. Every launch that declares time declares the
+    /// mean for each of them, whatever tiles it runs on.
     fn partitions(&self) -> u64;
 
     /// How many launches declare time in the first `steps` steps.
@@ -58,6 +59,7 @@ struct Mark {
 /// What is seen of one run.
 struct Run {
     digest: String,
+    partitions: u64,
     wall: Duration,
     warm: Mark,
     done: Mark,
@@ -132,20 +134,23 @@ impl<W: Workload> Bench<W> {
             Ok(())
         })?;
         let wall = submitted.elapsed();
+        let partitions = job.structure().partitions().len() as u64;
         job.finish()?;
         let (warm, done) = warm.zip(done).expect("a workload reports every step");
-        Ok(Run { digest, wall, warm, done, timeline: timeline.join().expect("it cannot panic") })
+        let timeline = timeline.join().expect("it cannot panic");
+        Ok(Run { digest, partitions, wall, warm, done, timeline })
     }
 
     fn report(&self, run: Run, (kernel, label): (&'static str, &'static str)) -> Report {
-        let Run { digest, wall, warm, done, timeline } = run;
-        let tasks = |steps| self.workload.launches(steps) * self.workload.partitions();
+        let Run { digest, partitions, wall, warm, done, timeline } = run;
+        let tasks = |steps| self.workload.launches(steps) * partitions;
+        let task_us = self.pace.task_us * (self.workload.partitions() as f64 / partitions as f64);
         let (all_tasks, timed_tasks) = (tasks(done.steps), tasks(done.steps) - tasks(warm.steps));
         let (wall_s, timed_wall_s) = (wall.as_secs_f64(), (done.time - warm.time).as_secs_f64());
         let share_of_cores = |tasks: u64, seconds: f64| {
-            ratio(tasks as f64 * self.pace.task_us / 1e6, f64::from(timeline.cores) * seconds)
+            ratio(tasks as f64 * task_us / 1e6, f64::from(timeline.cores) * seconds)
         };
-        let lost = |time, tasks: u64| LostTime::new(time, tasks as f64 * self.pace.task_us);
+        let lost = |time, tasks: u64| LostTime::new(time, tasks as f64 * task_us);
         let spread = timeline.spread((warm.time, warm.steps));
         let ms = |time: Duration| time.as_secs_f64() * 1e3;
         Report {
@@ -156,10 +161,10 @@ impl<W: Workload> Bench<W> {
             kernel,
             label,
             resumed: false,
-            partitions: self.workload.partitions(),
+            partitions,
             steps: self.steps,
             timed_steps: done.steps - warm.steps,
-            task_us: self.pace.task_us,
+            task_us,
             tasks: all_tasks,
             cores: timeline.cores,
             wall_s,

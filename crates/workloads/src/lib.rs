@@ -23,7 +23,7 @@ mod timeline;
 
 pub use bench::{Bench, Workload};
 pub use lost_time::LostTime;
-pub use ocean::{Ocean, Steering};
+pub use ocean::{Ocean, Steering, Tiles};
 pub use pace::{Burn, Pace};
 pub use report::Report;
 pub use ring::Ring;

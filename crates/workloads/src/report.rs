@@ -73,7 +73,7 @@ impl std::fmt::Display for Report {
             let Self { efficiency, cores, kernel, task_us, .. } = self;
             writeln!(
                 f,
-                "  efficiency      {efficiency:.3} of {cores} cores, {task_us} us {kernel}"
+                "  efficiency      {efficiency:.3} of {cores} cores, {task_us:.0} us {kernel}"
             )?;
             writeln!(f, "  goodput         {:.3}", self.goodput)?;
             writeln!(f, "  lost time       {}", self.lost_time)?;

@@ -7,6 +7,7 @@ mod sharing;
 #[path = "../support/mod.rs"]
 mod support;
 mod templates;
+mod tiling;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

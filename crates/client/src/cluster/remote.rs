@@ -14,7 +14,7 @@ use super::Cluster;
 use super::background::Running;
 use super::link::Link;
 use crate::backend::Interrupter;
-use crate::{Backend, End, Error, Interrupt, Monitor, Result, Session};
+use crate::{Backend, End, Error, Interrupt, Monitor, Result, Session, TilingBasis};
 
 /// This many statements are sent without lingering for more.
 const BATCH: u64 = 64;
@@ -28,6 +28,7 @@ pub(super) struct Remote {
     job: JobId,
     link: Arc<Link>,
     builtins: Option<Vec<String>>,
+    auto_tiles: Option<Vec<u32>>,
     is_finishing: bool,
     interrupter: Interrupter,
     _link_task: Running,
@@ -51,6 +52,7 @@ impl Remote {
             job: opened.job,
             link,
             builtins: opened.builtins,
+            auto_tiles: opened.auto_tiles,
             is_finishing: false,
             interrupter: cluster.interrupter.clone(),
             _link_task: cluster.background.spawn(run),
@@ -144,6 +146,13 @@ impl Backend for Remote {
 
     fn builtins(&self) -> Option<Vec<String>> {
         self.builtins.clone()
+    }
+
+    fn tiling_basis(&mut self) -> Result<TilingBasis> {
+        match self.auto_tiles.clone() {
+            Some(tiles) => Ok(TilingBasis::Recorded(tiles)),
+            None => self.wait_for(|session| session.resources()).map(TilingBasis::Resources),
+        }
     }
 
     fn set_interrupt(&mut self, interrupt: Interrupt) {

@@ -21,6 +21,7 @@ impl Job {
             reads: fields(&launch.reads)?,
             writes: fields(&launch.writes)?,
             halos: launch.halos.iter().map(channel).collect::<Result<_, Misuse>>()?,
+            whole_tiles: launch.whole_tiles,
             ..Default::default()
         };
         self.structure.check_launch(&checked)?;

@@ -43,6 +43,9 @@ impl Job {
 
     /// Adds and removes partitions and edges, at any point of the job.
     pub fn edit(&mut self, edit: Edit) -> Result<()> {
+        if self.structure.schema().auto_tiles().is_some() {
+            return Err(ModelError::NeedsFixedTiles("an edit names partitions".into()).into());
+        }
         self.change(Change::Edit(edit), "edit the graph")
     }
 
@@ -128,7 +131,7 @@ impl Job {
             |tile: &PartitionId| is_sea(*tile) && !self.structure.partitions().contains(tile);
         let new: Vec<_> = (0..tiles as u32).map(PartitionId).filter(is_new).collect();
         if !new.is_empty() {
-            self.add_partitions(new)?;
+            self.change(Change::Edit(Edit { add: new, ..Edit::default() }), "edit the graph")?;
         }
         Ok(topology)
     }

@@ -7,6 +7,7 @@ mod block;
 mod compute;
 mod data;
 mod declare;
+mod tiling;
 
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use stencil_protocol::JobId;
 use stencil_protocol::status::Traffic;
 
 use self::block::OpenBlock;
+pub use self::tiling::TilingBasis;
 use crate::handle::Owner;
 use crate::{Backend, Interrupt, Misuse, Monitor, ReferenceBackend, Result};
 

@@ -8,7 +8,7 @@ mod tests;
 use stencil_model::{
     FieldId, Iteration, PartitionId, Pieces, Scalar, Statement, StatementId, ValueId,
 };
-use stencil_protocol::client::{FromDriver, Outcome, Progress, Refusal, ToDriver};
+use stencil_protocol::client::{FromDriver, Outcome, Progress, Refusal, Resources, ToDriver};
 use stencil_protocol::status::Traffic;
 
 use self::fetch::Fetcher;
@@ -39,6 +39,7 @@ pub struct Session {
     values: Vec<Scalar>,
     iterations: Iteration,
     cores: u32,
+    resources: Option<Resources>,
     /// How many statements were in the log when this driver first opened the job.
     inherited: Option<StatementId>,
     is_counting: bool,
@@ -77,6 +78,7 @@ impl Session {
             ToDriver::Progress(progress) => self.on_progress(progress),
             ToDriver::Fetched(at, pieces, is_last) => self.fetcher.on_part(at, pieces, is_last),
             ToDriver::Traffic(traffic) => (self.is_counting, self.traffic) = (false, Some(traffic)),
+            ToDriver::Resources(resources) => self.resources = Some(resources),
             ToDriver::Refused(refusal) => self.close(End::Refused(refusal)),
             ToDriver::Ended(outcome) => self.close(End::Job(outcome)),
         }
@@ -192,6 +194,11 @@ impl Session {
     /// The worker cores that the job holds.
     pub fn cores(&self) -> u32 {
         self.cores
+    }
+
+    /// What the job runs on, once it has started.
+    pub fn resources(&self) -> Option<Resources> {
+        self.resources
     }
 
     /// Why the session is over, if it is.

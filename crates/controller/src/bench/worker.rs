@@ -30,6 +30,7 @@ impl InstantWorker {
     pub fn hello(&self) -> FromWorker {
         let seated = self.seat.map(|seat| (seat, self.done));
         FromWorker::Hello(Box::new(Hello {
+            round_trip_us: 0,
             worker: self.info.clone(),
             builtins: Vec::new(),
             seated,

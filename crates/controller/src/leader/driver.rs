@@ -35,6 +35,7 @@ pub(super) struct Session {
     /// What was last sent: how many statements were accepted and committed, and the cores.
     told: Option<(StatementId, StatementId, u32)>,
     told_ms: u64,
+    told_resources: bool,
     told_end: bool,
     throttled: bool,
 }
@@ -66,6 +67,7 @@ impl Conductor {
             unlogged: VecDeque::new(),
             told: None,
             told_ms: 0,
+            told_resources: false,
             told_end: false,
             throttled: false,
         });
@@ -74,6 +76,7 @@ impl Conductor {
             job: job.id,
             logged: job.history.head.statement,
             builtins,
+            auto_tiles: job.history.head_structure.schema().auto_tiles().map(<[_]>::to_vec),
             timeouts: scene.timeouts,
         };
         scene.out.reply(conn, Reply::Opened(opened));
@@ -130,6 +133,11 @@ impl Conductor {
         let Some(next_value) = &mut session.watch else { return };
         for text in self.notices.take_unheard() {
             scene.out.tell_driver(session.conn, ToDriver::Notice(text));
+        }
+        if !session.told_resources && job.crew.staying().next().is_some() {
+            session.told_resources = true;
+            let resources = scene.roster.resources(job.crew.staying().map(|(_, worker)| worker));
+            scene.out.tell_driver(session.conn, ToDriver::Resources(resources));
         }
         let news = (driver.accepted, job.committed.statement, job.crew.cores);
         let mut due = session.told.replace(news) != Some(news)

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use stencil_protocol::client::Resources;
 use stencil_protocol::node::{Hello, WorkerProcess};
-use stencil_protocol::worker::WorkerInfo;
+use stencil_protocol::worker::{self, WorkerInfo};
 use stencil_protocol::{Incarnation, JobId, MachineName, Timeouts, WorkerName};
 
 use crate::{ConnId, State};
@@ -28,6 +29,8 @@ pub(super) struct Roster {
     pub nodes: BTreeMap<MachineName, Node>,
     machines: BTreeMap<ConnId, MachineName>,
     workers: BTreeMap<ConnId, WorkerInfo>,
+    /// The round trip to each machine, as its latest worker to connect has timed it.
+    round_trips_us: BTreeMap<MachineName, u32>,
     /// By incarnation too, so that a worker that wakes late cannot displace its successor.
     sessions: BTreeMap<WorkerName, BTreeMap<Incarnation, ConnId>>,
     /// The kernels compiled into the latest worker to connect.
@@ -57,7 +60,9 @@ impl Roster {
         Some(machine)
     }
 
-    pub fn add_worker(&mut self, conn: ConnId, worker: WorkerInfo, now_ms: u64) {
+    pub fn add_worker(&mut self, conn: ConnId, hello: &worker::Hello, now_ms: u64) {
+        let worker = hello.worker.clone();
+        self.round_trips_us.insert(worker.name.machine.clone(), hello.round_trip_us);
         self.sessions.entry(worker.name.clone()).or_default().insert(worker.incarnation, conn);
         self.workers.insert(conn, worker);
         self.changed_ms = now_ms;
@@ -72,6 +77,25 @@ impl Roster {
         }
         self.changed_ms = now_ms;
         Some(worker)
+    }
+
+    /// What these workers offer together. No links between them exist before a job has halos, so
+    /// the median round trip from their machines to the leader stands in for theirs.
+    pub fn resources<'a>(&self, workers: impl Iterator<Item = &'a WorkerInfo>) -> Resources {
+        let mut resources = Resources { workers: 0, cores: 0, round_trip_us: 0 };
+        let mut machines = BTreeSet::new();
+        for worker in workers {
+            resources.workers += 1;
+            resources.cores = resources.cores.saturating_add(worker.cores);
+            machines.insert(&worker.name.machine);
+        }
+        let mut round_trips: Vec<_> =
+            machines.into_iter().filter_map(|machine| self.round_trips_us.get(machine)).collect();
+        round_trips.sort_unstable();
+        if round_trips.len() > 1 {
+            resources.round_trip_us = *round_trips[round_trips.len() / 2];
+        }
+        resources
     }
 
     pub fn machine_on(&self, conn: ConnId) -> Option<&MachineName> {

@@ -79,7 +79,7 @@ impl Leader {
         if let Some(earlier) = self.roster.session(worker) {
             self.hang_up(state, earlier);
         }
-        self.roster.add_worker(conn, worker.clone(), now);
+        self.roster.add_worker(conn, hello, now);
         self.roster.builtins = Some(hello.builtins.clone());
         self.staffing.stir();
         self.out.tell_worker(conn, ToWorker::Welcome(self.out.term));

@@ -48,7 +48,7 @@ fn given(argument: Argument, task: &Task<'_>) -> Result<Given, KernelError> {
         Argument::Integer { index } => Given::Integer(task.params[index].i64()),
         Argument::Task => {
             let mut fields = launch.writes.iter().chain(&launch.reads);
-            let tile = fields.find_map(|&field| task.schema.tile(field, task.partition));
+            let tile = fields.find_map(|&field| task.tile(field));
             let spans = tile.iter().flat_map(|tile| {
                 (0..tile.axes)
                     .map(|axis| (tile.origin[axis], tile.origin[axis] + tile.extent[axis]))

@@ -27,6 +27,8 @@ pub struct Opened {
     pub logged: StatementId,
     /// The kernels compiled into the cluster's workers, unless none has connected yet.
     pub builtins: Option<Vec<String>>,
+    /// The automatic tile counts that an earlier driver chose, if they are in the log.
+    pub auto_tiles: Option<Vec<u32>>,
     /// The cluster's timeouts, which say when a silent leader is overdue.
     pub timeouts: crate::Timeouts,
 }
@@ -62,10 +64,23 @@ pub enum ToDriver {
     Notice(String),
     /// This leader's traffic with the job's workers.
     Traffic(Traffic),
+    /// What the job runs on. Sent once on each connection, when the job has started.
+    Resources(Resources),
     /// The driver may not go on: it was replaced, or strayed from its record. The job is unchanged.
     Refused(Refusal),
     /// The job is over. Every value has been sent.
     Ended(Outcome),
+}
+
+/// What a job's automatic tiles are chosen for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resources {
+    /// How many workers run it, not counting spares.
+    pub workers: u32,
+    /// How many cores they have together.
+    pub cores: u32,
+    /// The typical round trip between their machines; zero if they share one.
+    pub round_trip_us: u32,
 }
 
 /// How far a job has come. All of it is in the log, so none of it is ever taken back.

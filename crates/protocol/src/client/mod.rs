@@ -18,7 +18,7 @@ use crate::*;
 
 pub use driver::{
     FromDriver, Opened, Outcome, PIECE_BYTES_MAX, Progress, RECORDED_BYTES_MAX, RUN_AHEAD_MAX,
-    ToDriver,
+    Resources, ToDriver,
 };
 pub use spec::{JobSpec, Recovery};
 

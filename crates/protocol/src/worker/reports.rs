@@ -58,6 +58,8 @@ pub struct Hello {
     /// Its seat, and the end of its grants. After `Welcome` it sends a report that repeats every
     /// value that it has not seen logged.
     pub seated: Option<(Seat, Position)>,
+    /// The shortest round trip on this connection so far, as the operating system has timed it.
+    pub round_trip_us: u32,
 }
 
 /// One run of a worker process.

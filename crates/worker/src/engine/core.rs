@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stencil_model::{
-    Accumulator, Buffer, Failure, Halo, Iteration, KernelError, Launch, PartitionId, Place, Scalar,
-    Task, halo,
+    Accumulator, Buffer, Failure, Halo, Iteration, KernelError, Launch, Part, PartitionId, Place,
+    Scalar, Schema, Task, halo,
 };
 use stencil_protocol::local_recovery::NOBODY;
 use stencil_protocol::peer::{Content, Header};
@@ -15,6 +15,7 @@ use stencil_protocol::worker::Trouble;
 use stencil_protocol::{MemberId, Seat, Tick};
 
 use super::context::Context;
+use super::edges::{self, HaloHash};
 use super::load::TIGHT_SLACK;
 use super::partition::Partition;
 use super::tape::{Exchange, Stamp};
@@ -26,7 +27,7 @@ const HALO_BYTES_MAX: usize = 1000 << 20;
 /// A task, and the scratch memory that one thread reuses from task to task.
 ///
 /// A task is a launch in one partition together with the sends that follow it; or sends alone; or
-/// a partition's departure. The core owns the partition meanwhile.
+/// the [edges](super::edges) of a launch with their sends; or a partition's departure. The core owns the partition meanwhile.
 #[derive(Default)]
 pub struct Core {
     pub(super) context: Option<Arc<Context>>,
@@ -40,6 +41,12 @@ pub struct Core {
     pub(super) sends: Vec<(Exchange, Stamp)>,
     pub(super) departs_to: Option<MemberId>,
     pub(super) slack: f32,
+    /// Present if the task computes only the edges of its launch.
+    pub(super) edges: Option<Part>,
+    /// The last send that the edges of this launch have made already, if they have.
+    pub(super) sent_early_until: Option<Tick>,
+    /// How long the core was idle before the task.
+    pub(super) waited: Duration,
     /// One for each link of each send, and perhaps spare ones after those.
     pub(super) outgoing: Vec<Halo>,
     pub(super) reductions: Vec<Accumulator>,
@@ -68,6 +75,11 @@ impl Core {
         Some((&context.schema.kernel(launch.kernel).name, self.id, self.iteration))
     }
 
+    /// Notes how long the core was idle before the task that it has been given.
+    pub fn set_waited(&mut self, waited: Duration) {
+        self.waited = waited;
+    }
+
     /// The other workers that the task may send halos to.
     pub(crate) fn destinations(&self) -> impl Iterator<Item = SocketAddr> {
         let sender = self.partition.as_ref().filter(|_| !self.sends.is_empty());
@@ -83,12 +95,25 @@ impl Core {
     /// How long the task took last time, if it has run before.
     pub(crate) fn forecast(&self) -> Option<Duration> {
         let Some(launch) = &self.launch else { return Some(Duration::ZERO) };
-        self.partition.as_ref()?.luggage.load.latest(launch.kernel)
+        let partition = self.partition.as_ref()?;
+        match self.edges {
+            Some(_) => Some(partition.edges.cost(launch.kernel)),
+            None => partition.luggage.load.latest(launch.kernel),
+        }
     }
 
     /// How long the partition can wait after a task that took `elapsed`, before it holds others up.
     pub(crate) fn slack(&self, elapsed: Duration) -> Duration {
-        Duration::from_nanos((elapsed.as_nanos() as f32 * self.slack) as u64)
+        let scaled =
+            |time: Duration, by| Duration::from_nanos((time.as_nanos() as f32 * by) as u64);
+        match (&self.edges, &self.launch, &self.partition) {
+            // Halos from edges also have the whole task's time to travel in.
+            (Some(_), Some(launch), Some(partition)) => {
+                let whole = partition.luggage.load.latest(launch.kernel).unwrap_or(elapsed);
+                scaled(whole, self.slack + 1.0)
+            }
+            _ => scaled(elapsed, self.slack),
+        }
     }
 
     /// Whether the partition can hardly wait at all.
@@ -111,12 +136,16 @@ impl Core {
         if let Some(to) = self.departs_to {
             handover::send(*partition, |content, payload| post(to, self.stamp, content, payload));
         } else {
+            let count =
+                self.sends.iter().map(|&(exchange, _)| partition.links(exchange).0.len()).sum();
+            self.outgoing.resize_with(self.outgoing.len().max(count), Halo::default);
             if let Some(launch) = self.launch.take() {
                 self.trouble = self.run_launch(&context, &launch, &mut partition).err();
                 self.launch = Some(launch);
             }
             if self.trouble.is_none() {
-                self.trouble = self.cut_halos(&context, &mut partition, post).err();
+                self.cut_halos(&context, &mut partition);
+                self.trouble = self.post_halos(&context, &mut partition, post).err();
             }
             self.partition = Some(partition);
         }
@@ -130,19 +159,16 @@ impl Core {
         partition: &mut Partition,
     ) -> Result<(), Trouble> {
         let (schema, id, iteration) = (&*context.schema, self.id, self.iteration);
-        let place = || Place {
-            kernel: schema.kernel(launch.kernel).name.clone(),
-            partition: Some(id),
-            iteration,
-        };
-        let failed =
-            |KernelError(message)| Trouble::Failed(Failure::Kernel { place: place(), message });
+        let place = || place(schema, launch, id, iteration);
+        let failed = |error| kernel_failure(place(), error);
         let kernel = context.kernel(launch.kernel).map_err(failed)?;
         self.gather(context, launch, partition).ok_or_else(|| {
             Trouble::Inconsistent(format!("{} was about to read stale halos", place()))
         })?;
-        let outcome = Task {
+        let mut checks = take(&mut partition.checks);
+        let mut task = Task {
             partition: id,
+            part: None,
             iteration,
             params: &self.params,
             reads: &self.reads,
@@ -152,8 +178,16 @@ impl Core {
             links: partition.all_links(),
             launch,
             schema,
-        }
-        .run(kernel);
+        };
+        let outcome = match &mut self.edges {
+            None => checks.run(&mut task, kernel),
+            Some(part) => {
+                let (_, owners) = partition.links(self.sends[0].0);
+                let is_remote = |link: usize| owners[link] != context.seat.member;
+                edges::compute((&task, kernel), part, &self.sends, is_remote, &mut self.outgoing)
+            }
+        };
+        partition.checks = checks;
         self.reads.clear();
         for (&field, buffer) in launch.writes.iter().zip(self.writes.drain(..)) {
             *Arc::make_mut(partition.field(field, schema)) = buffer;
@@ -194,36 +228,75 @@ impl Core {
         Some(())
     }
 
+    /// Fills `outgoing` from the partition's fields, unless the task's edges have filled it.
+    fn cut_halos(&mut self, context: &Context, partition: &mut Partition) {
+        if self.edges.is_some() {
+            return;
+        }
+        let mut unused = &mut self.outgoing[..];
+        for &(exchange, _) in &self.sends {
+            let stored = partition.field(exchange.channel.field, &context.schema).clone();
+            let (links, _) = partition.links(exchange);
+            let halos;
+            (halos, unused) = unused.split_at_mut(links.len());
+            halo::cut(&context.schema, exchange.channel, self.id, &stored, links, halos);
+        }
+    }
+
     /// Posts the halos for other workers, and leaves the rest in `outgoing` for the engine.
-    fn cut_halos(
-        &mut self,
+    fn post_halos(
+        &self,
         context: &Context,
         partition: &mut Partition,
         mut post: impl FnMut(MemberId, Stamp, Content, &[u8]),
     ) -> Result<(), Trouble> {
-        let count = self.sends.iter().map(|&(exchange, _)| partition.links(exchange).0.len()).sum();
-        self.outgoing.resize_with(self.outgoing.len().max(count), Halo::default);
-        let mut unused = &mut self.outgoing[..];
+        let (mut outgoing, mut early) = (self.outgoing.iter(), HaloHash::default());
         for &(exchange, stamp) in &self.sends {
-            let stored = partition.field(exchange.channel.field, &context.schema).clone();
+            let was_sent = self.was_sent_early(&context.schema, exchange, stamp.tick);
             let (links, owners) = partition.links(exchange);
-            let halos;
-            (halos, unused) = unused.split_at_mut(links.len());
-            halo::cut(&context.schema, exchange.channel, self.id, &stored, links, halos);
-            for ((link, &owner), halo) in links.iter().zip(owners).zip(&*halos) {
+            for ((link, &owner), halo) in links.iter().zip(owners).zip(&mut outgoing) {
                 // Even within this worker, or the job's fate would depend on its placement.
                 if halo.data.len() > HALO_BYTES_MAX {
                     return Err(too_large(context, exchange, halo));
                 }
-                if owner != context.seat.member && owner != NOBODY {
+                if owner == context.seat.member {
+                    continue;
+                }
+                if was_sent || self.edges.is_some() {
+                    early.add(halo);
+                }
+                if !was_sent && owner != NOBODY {
                     let content =
                         Content::Halo { to: link.neighbour, from: halo.from, side: halo.side };
                     post(owner, stamp, content, &halo.data);
                 }
             }
         }
+        match (&self.edges, self.sends.last(), &self.launch) {
+            (Some(_), Some((_, last)), _) => partition.edges.on_sent(last.tick, early),
+            (None, _, Some(launch)) => partition.edges.confirm(early).map_err(|error| {
+                kernel_failure(place(&context.schema, launch, self.id, self.iteration), error)
+            })?,
+            _ => {}
+        }
         Ok(())
     }
+
+    /// Whether the launch's edges have made this send already, for other workers.
+    pub(super) fn was_sent_early(&self, schema: &Schema, exchange: Exchange, tick: Tick) -> bool {
+        self.sent_early_until.is_some_and(|until| tick <= until)
+            && self.launch.as_ref().is_some_and(|l| edges::can_supply(schema, l, exchange))
+    }
+}
+
+#[cold]
+fn place(schema: &Schema, launch: &Launch, partition: PartitionId, iteration: Iteration) -> Place {
+    let kernel = schema.kernel(launch.kernel).name.clone();
+    Place { kernel, partition: Some(partition), iteration }
+}
+
+fn kernel_failure(place: Place, KernelError(message): KernelError) -> Trouble {
+    Trouble::Failed(Failure::Kernel { place, message })
 }
 
 #[cold]

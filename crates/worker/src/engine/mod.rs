@@ -2,6 +2,7 @@
 
 mod context;
 mod core;
+mod edges;
 mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
@@ -104,6 +105,7 @@ impl Engine {
             worker: self.info.clone(),
             builtins: self.loader.builtins(),
             seated: self.run.as_ref().map(|run| (run.seat(), run.granted())),
+            round_trip_us: 0,
         }))
     }
 

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Buffer, Channel, FieldId, Halo, Launch, Link, PartitionId, Schema, TopologyId,
+    Buffer, Channel, FieldId, Halo, Launch, Link, PartitionId, RectangleChecks, Schema, TopologyId,
 };
 use stencil_placement::{Reroute, Routes};
 use stencil_protocol::worker::PartitionLoad;
 use stencil_protocol::{Attempt, MemberId, Tick};
 
+use super::edges::Edges;
 use super::inbox::Pool;
 use super::load::Load;
 use super::tape::{Cursor, Exchange, Stamp};
@@ -25,6 +26,8 @@ pub struct Partition {
     /// checkpoints and fetches.
     pub fields: Vec<Option<Arc<Buffer>>>,
     pub luggage: Luggage,
+    pub edges: Edges,
+    pub checks: RectangleChecks,
     routes: Routes,
     /// The part of `routes` that the latest patch added.
     new_routes: Routes,

@@ -34,6 +34,8 @@ struct Thread<'a> {
     fed: Vec<SocketAddr>,
     unflushed: Unflushed,
     polled: Instant,
+    /// When its last task ended.
+    idle_since: Instant,
     vigil: Vigil,
 }
 
@@ -54,6 +56,7 @@ pub fn run(
         fed: Vec::new(),
         unflushed: Unflushed::default(),
         polled: Instant::now(),
+        idle_since: Instant::now(),
         vigil: Vigil::new(),
     };
     let mut state = shared.lock();
@@ -168,6 +171,7 @@ impl<'a> Thread<'a> {
         });
         let ended = Instant::now();
         self.observer.end(self.index);
+        self.core.set_waited(began - std::mem::replace(&mut self.idle_since, ended));
         (ended, ended - began)
     }
 }

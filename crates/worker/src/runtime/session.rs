@@ -52,10 +52,16 @@ async fn session(
     access: &Access,
     address: &str,
 ) -> Result<(), Error> {
-    let (sender, receiver) = stencil_net::connect(address, access, Service::Worker).await?.split();
+    let connection = stencil_net::connect(address, access, Service::Worker).await?;
+    let round_trip = connection.round_trip();
+    let (sender, receiver) = connection.split();
     let (to_leader, outgoing) = mpsc::unbounded_channel();
     shared.with(|state| {
-        drop(to_leader.send(state.engine.hello()));
+        let mut message = state.engine.hello();
+        if let FromWorker::Hello(hello) = &mut message {
+            hello.round_trip_us = round_trip.as_micros() as u32;
+        }
+        drop(to_leader.send(message));
         state.to_leader = Some(to_leader);
     });
     let hunger = Mutex::default();

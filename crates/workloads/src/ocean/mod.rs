@@ -1,16 +1,17 @@
 //! The ocean benchmark: a job with the shape of a real ocean model, and hashes for its physics.
 
+mod cells;
 mod coast;
 mod cost;
 mod kernels;
 
 use std::collections::VecDeque;
 
-use stencil_client::model::{Arithmetic, Dtype, Grid, Reduce};
+use stencil_client::model::{Arithmetic, Dtype, Grid, Reduce, Registry};
 use stencil_client::{FieldRef, Job, Launch, Param, Result, Value};
 
+use self::cells::World;
 use self::cost::HotSpots;
-pub(crate) use self::kernels::register;
 use self::kernels::{COLUMNS, Config, LEVELS, WIND_WORDS};
 use crate::deep::{STAGES, words_in};
 use crate::mix::{digest, encode, hash};
@@ -31,6 +32,31 @@ pub enum Steering {
     Read,
 }
 
+/// How the ocean is cut into tiles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Tiles {
+    /// One for each tile of its size, with kernels that take whole tiles. This is the headline job.
+    #[default]
+    Fixed,
+    /// As Stencil chooses, with kernels that work on any rectangle. The digest is not the fixed
+    /// job's, but is the same for every choice.
+    Auto,
+    /// The same job as [`Self::Auto`] on this many tiles, to compare other choices with Stencil's.
+    Forced(Size),
+}
+
+impl std::str::FromStr for Tiles {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "fixed" => Ok(Self::Fixed),
+            "auto" => Ok(Self::Auto),
+            _ => text.parse().map(Self::Forced).map_err(|_| "write `fixed`, `auto`, or like 16x10"),
+        }
+    }
+}
+
 /// The ocean benchmark.
 #[derive(Clone, Debug)]
 pub struct Ocean {
@@ -43,7 +69,10 @@ pub struct Ocean {
     /// How many tiles east the hot spots move in 1,000 steps.
     pub drift: f64,
     /// The share of each stage that is a second launch, which runs while the halos travel.
+    /// It applies to fixed tiles only.
     pub interior: f64,
+    /// How it is cut into tiles.
+    pub tiles: Tiles,
     size: Size,
     seed: u64,
     sea: Vec<bool>,
@@ -52,11 +81,24 @@ pub struct Ocean {
 /// The launches that make up the job, still without their parameters.
 struct Model {
     stage: Launch,
-    interior: Launch,
+    interior: Option<Launch>,
     force: Launch,
     diagnose: Launch,
     summarise: Launch,
-    summary: FieldRef,
+    summary: Summary,
+}
+
+/// Where the last launch leaves its hashes of the state.
+enum Summary {
+    /// In each partition's piece of this field.
+    Field(FieldRef),
+    /// In reductions over all columns.
+    Sums,
+}
+
+pub(crate) fn register(registry: &mut Registry) {
+    kernels::register(registry);
+    cells::register(registry);
 }
 
 impl Ocean {
@@ -69,6 +111,7 @@ impl Ocean {
             steering: Steering::Unread,
             drift: 0.0,
             interior: 0.0,
+            tiles: Tiles::Fixed,
             size,
             seed,
             sea,
@@ -77,6 +120,16 @@ impl Ocean {
 
     /// Declares the job, and fills its fields.
     fn start(&self, job: &mut Job, config: &Config) -> Result<Model> {
+        let Config { pace, seed, hot, .. } = config.clone();
+        let world = World { pace, seed, hot, size: self.size, sea: self.sea.clone() };
+        match self.tiles {
+            Tiles::Fixed => self.start_on_fixed_tiles(job, config),
+            Tiles::Auto => world.start(job, None, self.state_mib),
+            Tiles::Forced(tiles) => world.start(job, Some(tiles), self.state_mib),
+        }
+    }
+
+    fn start_on_fixed_tiles(&self, job: &mut Job, config: &Config) -> Result<Model> {
         let Size { x, y } = self.size;
         let grid = Grid { periodic: vec![false, true], ..Grid::new(&[y, x]) };
         let globe = job.masked_grid(grid, &self.sea)?;
@@ -89,11 +142,11 @@ impl Ocean {
         let start = launch("ocean.start")?.writes(water).writes(deep);
         let model = Model {
             stage: launch("ocean")?.writes(water).writes(deep).reads(wind).halos(water, globe),
-            interior: launch("ocean.interior")?.reads(deep),
+            interior: Some(launch("ocean.interior")?.reads(deep)),
             force: launch("ocean.force")?.writes(wind),
             diagnose: launch("ocean.diagnose")?.reads(water).halos(water, globe),
             summarise: launch("ocean.summarise")?.reads(water).reads(deep).writes(summary),
-            summary,
+            summary: Summary::Field(summary),
         };
         job.launch(&start)?;
         Ok(model)
@@ -160,9 +213,9 @@ impl Workload for Ocean {
             let stage = |stage: u64| timed(&model.stage).param(stage).param(steer);
             for early in 0..STAGES - 1 {
                 job.launch(&stage(early))?;
-                self.launch_interior(job, Some(timed(&model.interior)))?;
+                self.launch_interior(job, model.interior.as_ref().map(timed))?;
             }
-            last_interior = Some(timed(&model.interior));
+            last_interior = model.interior.as_ref().map(timed);
             energies.push_back(job.launch(&stage(STAGES - 1).reduce(Reduce::Sum))?[0].into());
             if (step + 1) % DIAGNOSTICS_EVERY == 0 {
                 // Reading the last period's, not this one's, keeps the workers supplied.
@@ -174,8 +227,17 @@ impl Workload for Ocean {
             reached(job)?;
         }
         self.launch_interior(job, last_interior)?;
-        job.launch(&model.summarise)?;
-        let summaries = job.fetch(model.summary)?;
+        let summaries = match model.summary {
+            Summary::Field(summary) => {
+                job.launch(&model.summarise)?;
+                job.fetch(summary)?
+            }
+            Summary::Sums => {
+                let sums = Launch { reductions: vec![Reduce::Sum; 4], ..model.summarise };
+                unread.extend(job.launch(&sums)?);
+                Vec::new()
+            }
+        };
         read_into(job, &unread, &mut diagnostics)?;
         let summaries = summaries.iter().map(|(_, summary)| &summary[..]);
         Ok(digest(summaries.chain([&diagnostics[..]])))

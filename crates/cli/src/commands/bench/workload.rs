@@ -1,6 +1,6 @@
 //! `stencil bench ring` and `stencil bench ocean`.
 
-use stencil_workloads::{Bench, Burn, Ocean, Pace, Ring, Size, Steering, Workload};
+use stencil_workloads::{Bench, Burn, Ocean, Pace, Ring, Size, Steering, Tiles, Workload};
 
 use super::job::{JobArgs, amount};
 use crate::commands::resume::ResumeArg;
@@ -61,6 +61,9 @@ pub(crate) struct OceanArgs {
     #[arg(long, value_name = "PERCENT", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u8).range(..100))]
     interior: u8,
+    /// `auto` lets Stencil choose the tiles, for the same declared time; PXxPY forces its choice
+    #[arg(long, value_name = "fixed|auto|PXxPY", default_value = "fixed")]
+    tiles: Tiles,
     #[command(flatten)]
     common: Args,
 }
@@ -83,6 +86,10 @@ pub(crate) fn ring(args: RingArgs, context: &Context) -> Result<()> {
 pub(crate) fn ocean(args: OceanArgs, context: &Context) -> Result<()> {
     let mut ocean = Ocean::new(args.common.grid, args.seed);
     (ocean.state_mib, ocean.lag, ocean.drift) = (args.state_mib, args.lag, args.drift);
+    if args.interior > 0 && args.tiles != Tiles::Fixed {
+        return Err(Error::bad_input("--interior splits fixed tiles by hand; leave out --tiles"));
+    }
+    ocean.tiles = args.tiles;
     ocean.interior = f64::from(args.interior) / 100.0;
     ocean.steering = if args.read { Steering::Read } else { Steering::Unread };
     run(ocean, &args.common, context)

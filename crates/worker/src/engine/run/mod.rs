@@ -20,7 +20,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use stencil_model::{Buffer, FieldId, Halo, KernelLoader, PartitionId};
+use stencil_model::{Buffer, FieldId, Halo, KernelLoader, Part, PartitionId};
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, Grant, Join, Trouble};
 use stencil_protocol::{MemberId, PackId, Position, Seat, Tick};
@@ -32,6 +32,7 @@ use self::retire::Watermark;
 use self::slot::Slot;
 use self::unroll::Unroller;
 use super::context::Context;
+use super::edges::HaloLateness;
 use super::inbox::Pool;
 use super::load::Burden;
 use super::sent_log::SentLog;
@@ -54,6 +55,9 @@ pub struct Run {
     reductions: BTreeMap<Tick, Reduction>,
     pool: Pool,
     burden: Burden,
+    lateness: HaloLateness,
+    /// Memory for computing edges, which a core borrows for one task.
+    parts: Vec<Part>,
     watermark: Watermark,
     answer: Option<Answer>,
     /// `None` until the checkpoint has been read; then what partitions have not yet claimed of it.
@@ -96,6 +100,8 @@ impl Run {
             reductions: BTreeMap::new(),
             pool: Pool::default(),
             burden: Burden::new(cores),
+            lateness: HaloLateness::default(),
+            parts: Vec::new(),
             watermark: Watermark::new(position),
             answer: None,
             restored: (!restores).then(BTreeMap::new),

@@ -21,6 +21,8 @@ struct Urgency {
     runs_kernel: bool,
     /// Then the oldest.
     cursor: Cursor,
+    /// Then the edges of tiles, which are short and are sent at once.
+    is_whole: bool,
     /// Then those that can least afford to wait.
     has_slack: bool,
     /// Then those whose halos have the network to cross,
@@ -41,6 +43,7 @@ impl ReadyQueue {
         self.0.push(Reverse(Urgency {
             runs_kernel: tape.get(cursor).is_some_and(|step| matches!(step.work, Work::Launch(..))),
             cursor,
+            is_whole: !partition.edges.are_planned(),
             has_slack: burden.slack(&partition.luggage.load) >= TIGHT_SLACK,
             interior: peer.is_none(),
             peer,

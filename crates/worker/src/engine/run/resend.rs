@@ -57,9 +57,10 @@ impl Run {
         let is_behind = !core.context.as_ref().is_some_and(|c| Arc::ptr_eq(c, &self.context));
         let mut outgoing = core.outgoing.iter();
         for &(exchange, Stamp { epoch, tick, .. }) in &core.sends {
+            let is_logged = core.was_sent_early(&self.context.schema, exchange, tick);
             let (links, owners) = partition.links(exchange);
             for ((link, &owner), halo) in links.iter().zip(owners).zip(&mut outgoing) {
-                if owner == self.context.seat.member {
+                if owner == self.context.seat.member || is_logged {
                     continue;
                 }
                 let content =

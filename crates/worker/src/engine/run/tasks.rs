@@ -7,9 +7,9 @@ use stencil_model::Halo;
 
 use super::Run;
 use super::slot::State;
-use crate::engine::Core;
 use crate::engine::partition::Partition;
 use crate::engine::tape::{Amendment, Cursor, Work};
+use crate::engine::{Core, edges};
 
 impl Run {
     pub fn ready(&self) -> usize {
@@ -32,6 +32,7 @@ impl Run {
         (core.id, core.stamp, core.iteration) = (id, step.stamp, step.iteration);
         (core.launch, core.departs_to) = (None, None);
         core.slack = self.burden.slack(&partition.luggage.load);
+        core.sent_early_until = partition.edges.sent_until();
         core.sends.clear();
         match &step.work {
             Work::Launch(launch, params) => {
@@ -39,6 +40,11 @@ impl Run {
                 core.params.clear();
                 core.params.extend(params.iter().filter_map(|cell| cell.get()));
                 partition.sent_until = self.list_sends(cursor.next(), core);
+                if partition.edges.are_planned() {
+                    let schema = &self.context.schema;
+                    core.sends.retain(|&(send, _)| edges::can_supply(schema, launch, send));
+                    core.edges = Some(self.parts.pop().unwrap_or_default());
+                }
             }
             Work::Patch(amendments) => {
                 let Some(&Amendment::Move(to)) = amendments.get(&id) else {
@@ -86,15 +92,25 @@ impl Run {
     }
 
     fn take_back(&mut self, mut partition: Box<Partition>, core: &mut Core, elapsed: Duration) {
-        let kernel = core.launch.as_ref().map(|launch| launch.kernel);
-        partition.luggage.load.add(core.iteration, kernel, elapsed);
+        let (kernel, edges) = (core.launch.as_ref().map(|launch| launch.kernel), core.edges.take());
+        partition.luggage.load.add(core.iteration, kernel.filter(|_| edges.is_none()), elapsed);
         self.burden.add(partition.load());
         self.watermark.busy += elapsed;
         self.keep_halos(&partition, core);
-        self.deliver_local_halos(&partition, core);
-        if core.launch.is_some() {
-            self.contribute(core.stamp.tick, &core.reductions);
-            self.pass(&mut partition);
+        if self.context.schema.auto_tiles().is_some() {
+            let reads_halos = core.launch.as_ref().is_some_and(|launch| !launch.halos.is_empty());
+            self.lateness.add(if reads_halos { core.waited } else { Duration::ZERO }, elapsed);
+        }
+        if let Some((kernel, part)) = kernel.zip(edges) {
+            // The partition stays at the launch, which is still to run over the whole tile.
+            partition.edges.on_measured(kernel, elapsed);
+            self.parts.push(part);
+        } else {
+            self.deliver_local_halos(&partition, core);
+            if core.launch.is_some() {
+                self.contribute(core.stamp.tick, &core.reductions);
+                self.pass(&mut partition);
+            }
         }
         let slot = self.slots.get_mut(&core.id).expect("a running partition has a slot");
         (slot.state, slot.partition) = (State::Woken, Some(partition));

@@ -4,6 +4,7 @@ use stencil_model::{Halo, PartitionId};
 
 use super::Run;
 use super::slot::State;
+use crate::engine::edges;
 use crate::engine::inbox::Inbox;
 use crate::engine::partition::Partition;
 use crate::engine::tape::{Amendment, Stamp, TapeStep, Work};
@@ -34,7 +35,13 @@ impl Run {
             Stop::Wait(state) => {
                 match state {
                     State::Parked => self.parked.push(id),
-                    State::Ready => self.ready.push(&partition, &self.tape, &self.burden),
+                    State::Ready => {
+                        if self.lateness.is_high() {
+                            let schema = &self.context.schema;
+                            edges::consider(&mut partition, &self.tape, schema, &self.burden);
+                        }
+                        self.ready.push(&partition, &self.tape, &self.burden)
+                    }
                     _ => {}
                 }
                 (slot.state, slot.partition) = (state, Some(partition));

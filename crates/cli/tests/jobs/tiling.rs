@@ -1,0 +1,31 @@
+//! Jobs whose tiles Stencil chooses.
+
+use crate::Bed;
+use crate::support::reference;
+
+const OCEAN: &str = "bench ocean --grid 5x4 --state-mib 0.1 --kernel wait --task-us 1000";
+
+#[test]
+fn the_automatic_ocean_has_one_digest_on_any_tiles() {
+    let (bed, bench) = (Bed::new(3, 2), format!("{OCEAN} --steps 70"));
+    let right = reference(&format!("{bench} --tiles auto"));
+    let mut partitions = Vec::new();
+    // Too few tiles for the cores leave them waiting, so workers compute edges first.
+    for tiles in ["auto", "auto --use-workers 1", "3x2", "13x7"] {
+        let report = bed.lab().ask(&format!("{bench} --tiles {tiles}")).remove(0);
+        assert_eq!(report["digest"], right, "on tiles {tiles}");
+        partitions.push(report["partitions"].as_u64().unwrap());
+    }
+    assert!(partitions[0] >= 3 * 6 && partitions[1] < partitions[0], "{partitions:?}");
+}
+
+#[test]
+fn a_driver_that_is_run_again_keeps_the_tiles_though_the_job_has_lost_workers() {
+    let (bed, bench) = (Bed::new(4, 2), format!("{OCEAN} --steps 300 --read --tiles auto"));
+    let first = bed.lab().start(&format!("{bench} --name sea"));
+    bed.lab().await_event("sea", "committed");
+    drop(first);
+    bed.lab().ask("drain m2");
+    let report = &bed.lab().ask(&format!("{bench} --name sea"))[0];
+    assert_eq!((&report["digest"], &report["resumed"]), (&reference(&bench), &true.into()));
+}

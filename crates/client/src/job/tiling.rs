@@ -1,0 +1,149 @@
+//! Chooses the tiles of a grid, for a driver that leaves them to Stencil.
+
+use stencil_model::{Grid, ModelError};
+use stencil_protocol::GrainTuning;
+use stencil_protocol::client::Resources;
+
+use crate::{Job, Result};
+
+/// Where a job's automatic tiles come from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TilingBasis {
+    /// An earlier driver of the job chose these counts, and they are in its record.
+    Recorded(Vec<u32>),
+    /// They are still to be chosen, for these workers.
+    Resources(Resources),
+}
+
+impl Job {
+    /// A grid for arrays of `shape` cells with halos `width` deep, whose tiles Stencil chooses.
+    /// `sea_share` is the share of the cells that are not land. Set what else is needed, such as
+    /// periodic axes, and declare it with [`Job::grid`].
+    ///
+    /// The job thereby promises that its kernels work on any rectangle: see [`Grid::auto`].
+    /// This waits until the job has its workers. All of a job's grids get the same tile counts,
+    /// and a driver that is run again gets those in the job's record.
+    pub fn auto_tiles(&mut self, shape: &[u64], width: u32, sea_share: f64) -> Result<Grid> {
+        if !(1..=Grid::AXES_MAX).contains(&shape.len()) || shape.contains(&0) {
+            return Err(ModelError::BadGrid("it needs one to six axes, none empty").into());
+        }
+        let basis = match self.structure.schema().auto_tiles() {
+            Some(tiles) => TilingBasis::Recorded(tiles.to_vec()),
+            None => self.backend()?.tiling_basis()?,
+        };
+        let tiles = match basis {
+            TilingBasis::Recorded(tiles) => tiles,
+            TilingBasis::Resources(resources) => {
+                let (sea_share, tuning) = (sea_share.clamp(1e-3, 1.0), GrainTuning::DEFAULT);
+                Chooser { shape, width: width.max(1).into(), sea_share, resources, tuning }.choose()
+            }
+        };
+        Ok(Grid { width, auto: true, ..Grid::new(&tiles) })
+    }
+}
+
+struct Chooser<'a> {
+    shape: &'a [u64],
+    width: u64,
+    sea_share: f64,
+    resources: Resources,
+    tuning: GrainTuning,
+}
+
+impl Chooser<'_> {
+    /// Tries the counts near those of cubic tiles, and takes the best.
+    fn choose(&self) -> Vec<u32> {
+        let wanted = self.tiles_wanted();
+        let mut best = (f64::INFINITY, Vec::new());
+        self.search(&mut Vec::new(), wanted, &mut |tiles| {
+            let penalty = self.penalty(tiles, wanted);
+            if penalty < best.0 {
+                best = (penalty, tiles.to_vec());
+            }
+        });
+        best.1
+    }
+
+    /// How many tiles the grid should have, land included.
+    fn tiles_wanted(&self) -> f64 {
+        let (Resources { workers, cores, round_trip_us }, tuning) = (self.resources, &self.tuning);
+        let per_core = (f64::from(round_trip_us) / tuning.round_trip_us_per_tile)
+            .clamp(tuning.tiles_per_core_min, tuning.tiles_per_core_max);
+        let to_balance =
+            if workers > 1 { f64::from(workers) * tuning.tiles_per_worker_min } else { 0.0 };
+        let narrowest = self.width as f64 * tuning.halos_across_min;
+        let wide_enough: f64 =
+            self.shape.iter().map(|&cells| (cells as f64 / narrowest).max(1.0)).product();
+        let cores = f64::from(cores.max(1)) / self.sea_share;
+        (cores * per_core).max(to_balance / self.sea_share).min(wide_enough).max(cores)
+    }
+
+    /// Extends `tiles` over the remaining axes, which should have about `wanted` tiles together.
+    fn search(&self, tiles: &mut Vec<u32>, wanted: f64, visit: &mut impl FnMut(&[u32])) {
+        let rest = &self.shape[tiles.len()..];
+        let Some(&cells) = rest.first() else { return visit(tiles) };
+        let cubic = cells as f64 / cube_side(rest, wanted);
+        let latitude = if rest.len() > 1 { 2.0 } else { 1.0 };
+        let most = (cells / self.width).clamp(1, u32::MAX.into()) as u32;
+        let [low, high] = [(cubic / latitude).floor(), (cubic * latitude).ceil()];
+        for count in (low as u32).clamp(1, most)..=(high as u32).clamp(1, most) {
+            tiles.push(count);
+            self.search(tiles, wanted / f64::from(count), visit);
+            tiles.pop();
+        }
+    }
+
+    /// Lower is better: few cells on cuts, about the wanted count, and no core short of a tile.
+    fn penalty(&self, tiles: &[u32], wanted: f64) -> f64 {
+        let count: f64 = tiles.iter().map(|&tiles| f64::from(tiles)).product();
+        let cut = |(&tiles, &cells): (&u32, &u64)| f64::from(tiles) / cells as f64;
+        let surface: f64 = tiles.iter().zip(self.shape).map(cut).sum();
+        // With land, the number of tiles at sea is not known here.
+        let per_core = count / f64::from(self.resources.cores.max(1));
+        let uneven = if self.sea_share < 1.0 { 0.0 } else { (per_core.ceil() / per_core).ln() };
+        surface.ln() + (count / wanted).ln().abs() + 4.0 * uneven
+    }
+}
+
+/// The side of the cubes that cut `shape` into `tiles`. Axes shorter than that are not cut.
+fn cube_side(shape: &[u64], tiles: f64) -> f64 {
+    let mut lengths: Vec<f64> = shape.iter().map(|&cells| cells as f64).collect();
+    loop {
+        let side = (lengths.iter().product::<f64>() / tiles).powf(1.0 / lengths.len() as f64);
+        match lengths.iter().position(|&length| length < side) {
+            Some(short) if lengths.len() > 1 => lengths.swap_remove(short),
+            _ => return side,
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tiles(shape: &[u64], width: u64, [workers, cores, round_trip_us]: [u32; 3]) -> Vec<u32> {
+        let resources = Resources { workers, cores, round_trip_us };
+        Chooser { shape, width, sea_share: 1.0, resources, tuning: GrainTuning::DEFAULT }.choose()
+    }
+
+    #[test]
+    fn a_slow_network_gets_finer_tiles() {
+        assert_eq!(tiles(&[2048, 3072], 1, [4, 32, 40]), [8, 12]);
+        assert_eq!(tiles(&[2048, 4096], 1, [4, 32, 2000]), [12, 24]);
+    }
+
+    #[test]
+    fn tiles_stay_wide_unless_cores_would_have_none() {
+        assert_eq!(tiles(&[96, 192], 1, [2, 16, 2000]), [4, 8]);
+        assert_eq!(tiles(&[96, 96], 4, [2, 16, 2000]), [4, 4]);
+    }
+
+    #[test]
+    fn any_shape_gets_tiles_as_wide_as_their_halo() {
+        assert_eq!(tiles(&[4, 20_000], 1, [1, 8, 0]), [1, 24]);
+        assert_eq!(tiles(&[20_000, 4], 1, [1, 8, 0]), [24, 1]);
+        assert_eq!(tiles(&[5, 7], 2, [100, 800, 0]), [2, 3]);
+        assert_eq!(tiles(&[1], 1, [100, 800, 0]), [1]);
+        assert_eq!(tiles(&[40; 6], 1, [1200, 9600, 0]).iter().product::<u32>(), 9600);
+    }
+}

@@ -1,0 +1,185 @@
+//! Runs a kernel on a part of its tile.
+//!
+//! A job with [automatic tiles](crate::Grid::auto) promises that its kernels work on any rectangle
+//! of cells. Stencil uses that to compute a tile's edges ahead of the rest, and checks it by
+//! comparing a task with the same task done in parts. A part always runs on a copy of its cells,
+//! so the tile itself is only ever changed by a run over all of it.
+
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::{Accumulator, Buffer, Kernel, KernelError, KernelId, PartitionId, Rectangle, Task};
+
+/// What a task on a part is told that its partition is. A kernel whose result depends on its
+/// partition's number therefore fails the comparison with the whole task.
+const NO_PARTITION: PartitionId = PartitionId(u32::MAX);
+
+/// A task on a part of a tile: copies of its inputs, and then its results. Reusing one for parts
+/// of the same launch does not allocate.
+#[derive(Default)]
+pub struct Part {
+    reads: Vec<Arc<Buffer>>,
+    writes: Vec<Buffer>,
+    reductions: Vec<Accumulator>,
+}
+
+impl Part {
+    /// Runs `kernel` on copies of the `cells` of `whole`, which is left as it is.
+    pub fn run(
+        &mut self,
+        whole: &Task<'_>,
+        kernel: &dyn Kernel,
+        cells: &Rectangle,
+    ) -> Result<(), KernelError> {
+        let Task { launch, .. } = whole;
+        let (reads, writes) = (launch.reads.len(), launch.writes.len());
+        self.reads.resize_with(self.reads.len().max(reads), Arc::default);
+        self.writes.resize_with(self.writes.len().max(writes), Buffer::default);
+        let read_copies = self.reads.iter_mut().map(Arc::make_mut);
+        let read = launch.reads.iter().zip(whole.reads.iter().map(Arc::as_ref)).zip(read_copies);
+        let written = launch.writes.iter().zip(&*whole.writes).zip(&mut self.writes);
+        for ((&field, stored), copy) in read.chain(written) {
+            let tile = whole.tile(field).expect("only launches on tiled fields have parts");
+            copy.clear();
+            tile.visit_rows(cells, tile.width, |row| copy.append(&stored[row]));
+        }
+        self.reductions.clear();
+        self.reductions.extend(launch.reductions.iter().map(|r| Accumulator::new(r.0)));
+        Task {
+            partition: NO_PARTITION,
+            part: Some(cells),
+            reads: &self.reads[..reads],
+            writes: &mut self.writes[..writes],
+            reductions: &mut self.reductions,
+            ..*whole
+        }
+        .run(kernel)
+        .map_err(|error| depends_on_tiles(&format!("it fails on a part of its tile ({error})")))
+    }
+
+    /// The part's copy of the field at `index` in the launch's writes, stored like a tile.
+    pub fn written(&self, index: usize) -> &[u8] {
+        &self.writes[index]
+    }
+}
+
+/// The error of a kernel that does not work on any rectangle, as `evidence` shows.
+pub fn depends_on_tiles(evidence: &str) -> KernelError {
+    format!(
+        "with tiles=\"auto\" a kernel must work on any rectangle, but {evidence}. Compute each \
+         cell only from its global index and from the cells within the halo's depth, as they were \
+         before the launch; or give the grid a fixed number of tiles"
+    )
+    .into()
+}
+
+/// Decides which of one partition's tasks are compared with the same task done in parts: each
+/// kernel's first, then ever fewer, down to one in [`Self::INTERVAL_MAX`].
+#[derive(Default)]
+pub struct RectangleChecks {
+    /// How many tasks each kernel has run, by [`KernelId`].
+    runs: Vec<u64>,
+}
+
+impl RectangleChecks {
+    /// A check costs a little more than the task, so this bounds the loss to about 0.1%.
+    const INTERVAL_MAX: u64 = 1024;
+
+    /// Runs `task`. If it is on automatic tiles and its turn has come, also runs it in parts, and
+    /// fails unless those give the same bits.
+    pub fn run(&mut self, task: &mut Task<'_>, kernel: &dyn Kernel) -> Result<(), KernelError> {
+        let Task { launch, schema, .. } = *task;
+        let first_field = launch.writes.iter().chain(&launch.reads).next();
+        match first_field.filter(|&&field| !launch.whole_tiles && schema.auto_grid(field).is_some())
+        {
+            Some(&field) if self.is_due(launch.kernel) => {
+                run_twice(task, kernel, &task.tile(field).expect("it is tiled").parts())
+            }
+            _ => task.run(kernel),
+        }
+    }
+
+    fn is_due(&mut self, kernel: KernelId) -> bool {
+        self.runs.resize(self.runs.len().max(kernel.index() + 1), 0);
+        let earlier = self.runs[kernel.index()];
+        self.runs[kernel.index()] += 1;
+        let is_power_of_four = earlier.is_power_of_two() && earlier.ilog2().is_multiple_of(2);
+        is_power_of_four || earlier.is_multiple_of(Self::INTERVAL_MAX)
+    }
+}
+
+/// What a task wrote, as a hash for each field, and what it contributed to reductions.
+struct Results {
+    hashes: Vec<Xxh3Default>,
+    reductions: Vec<Accumulator>,
+}
+
+impl Results {
+    fn new(task: &Task<'_>) -> Self {
+        let reductions = task.launch.reductions.iter().map(|r| Accumulator::new(r.0)).collect();
+        Self { hashes: vec![Xxh3Default::new(); task.writes.len()], reductions }
+    }
+
+    fn of_parts(
+        whole: &Task<'_>,
+        kernel: &dyn Kernel,
+        parts: &[Rectangle],
+    ) -> Result<Self, KernelError> {
+        let (mut results, mut part) = (Self::new(whole), Part::default());
+        for cells in parts {
+            part.run(whole, kernel, cells)?;
+            for (index, &field) in whole.launch.writes.iter().enumerate() {
+                let tile = whole.tile(field).expect("it is tiled").narrowed(cells);
+                let (hash, stored) = (&mut results.hashes[index], part.written(index));
+                tile.visit_rows(cells, 0, |row| hash.update(&stored[row]));
+            }
+            let totals = results.reductions.iter_mut();
+            totals.zip(&part.reductions).for_each(|(total, terms)| total.merge(terms));
+        }
+        Ok(results)
+    }
+
+    /// Hashes the cells in the same order as [`Self::of_parts`].
+    fn of_whole(task: &Task<'_>, parts: &[Rectangle]) -> Self {
+        let mut results = Self { reductions: task.reductions.to_vec(), ..Self::new(task) };
+        for (index, &field) in task.launch.writes.iter().enumerate() {
+            let (tile, hash) = (task.tile(field).expect("it is tiled"), &mut results.hashes[index]);
+            for cells in parts {
+                tile.visit_rows(cells, 0, |row| hash.update(&task.writes[index][row]));
+            }
+        }
+        results
+    }
+}
+
+fn run_twice(
+    task: &mut Task<'_>,
+    kernel: &dyn Kernel,
+    parts: &[Rectangle],
+) -> Result<(), KernelError> {
+    let in_parts = Results::of_parts(task, kernel, parts);
+    // A kernel that also fails on the whole tile is reported plainly.
+    task.run(kernel)?;
+    let (in_parts, whole) = (in_parts?, Results::of_whole(task, parts));
+    for ((&field, a), b) in task.launch.writes.iter().zip(&whole.hashes).zip(&in_parts.hashes) {
+        if a.digest() != b.digest() {
+            let name = &task.schema.field(field).name;
+            return Err(depends_on_tiles(&format!(
+                "it wrote other values to `{name}` when its tile was done in parts"
+            )));
+        }
+    }
+    for (a, b) in whole.reductions.iter().zip(&in_parts.reductions) {
+        if a.rounded_terms() != b.rounded_terms() {
+            return Err("with tiles=\"auto\" a kernel must contribute its terms to a sum one by \
+                        one, since the rounding of a subtotal depends on the tiles. Give the whole \
+                        array of terms (`u * u`, not `(u * u).sum()`), and Stencil adds them exactly"
+                .into());
+        }
+        if a.finish() != b.finish() {
+            return Err(depends_on_tiles("it reduced to another value when done in parts"));
+        }
+    }
+    Ok(())
+}

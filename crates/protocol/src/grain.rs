@@ -1,0 +1,47 @@
+//! The constants by which Stencil sizes the work of a job with automatic tiles.
+
+/// How a driver chooses tiles, and when a worker computes a tile's edges first.
+/// `journal/automatic-tiles.md` has the measurements behind each default.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct GrainTuning {
+    /// Tiles for each core on a fast network: enough to balance uneven load.
+    pub tiles_per_core_min: f64,
+    /// Tiles for each core on a slow network. More would hide no further latency.
+    pub tiles_per_core_max: f64,
+    /// Between those, each core gets one tile for each so many microseconds of a round trip. This
+    /// is about what a Python task costs, so more tiles never cost more than the wait they hide.
+    pub round_trip_us_per_tile: f64,
+    /// The fewest tiles for each of several workers, so that one tile is a small step for the
+    /// balancer.
+    pub tiles_per_worker_min: f64,
+    /// Tiles are not made narrower than this many halo depths, unless cores would have no tile.
+    /// It bounds the share of a tile that is copied as halos.
+    pub halos_across_min: f64,
+    /// Edges go first only in tiles that take at least this share of a stage, since their halos
+    /// leave earlier by just the task's length.
+    pub stage_share_min: f32,
+    /// Edges go first only while computing them takes at most this share of the task's time.
+    pub edge_cost_max: f32,
+    /// A worker begins to compute edges first when its cores wait for halos this share of the time,
+    pub waiting_to_begin: f32,
+    /// and stops when they wait less than this share.
+    pub waiting_to_stop: f32,
+    /// How many recent tasks that share is averaged over.
+    pub tasks_remembered: f32,
+}
+
+impl GrainTuning {
+    /// What every job uses.
+    pub const DEFAULT: Self = Self {
+        tiles_per_core_min: 3.0,
+        tiles_per_core_max: 9.0,
+        round_trip_us_per_tile: 100.0,
+        tiles_per_worker_min: 8.0,
+        halos_across_min: 24.0,
+        stage_share_min: 0.25,
+        edge_cost_max: 0.25,
+        waiting_to_begin: 0.1,
+        waiting_to_stop: 0.04,
+        tasks_remembered: 512.0,
+    };
+}
