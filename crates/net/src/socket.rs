@@ -55,3 +55,14 @@ pub(crate) fn least_round_trip(socket: &impl AsRawFd) -> Option<Duration> {
     let is_known = status == 0 && info.tcpi_min_rtt != u32::MAX;
     is_known.then(|| Duration::from_micros(info.tcpi_min_rtt.into()))
 }
+
+/// How many of the bytes written to a socket its peer has not acknowledged.
+#[allow(unsafe_code)]
+pub(crate) fn unacknowledged_bytes(socket: &impl AsFd) -> usize {
+    /// For a system that will not say: more than Linux's default limit on a send buffer.
+    const ASSUMED_BYTES: usize = 8 << 20;
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the socket is open, and this request writes one `c_int` to the address given.
+    let status = unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    if status == 0 { bytes as usize } else { ASSUMED_BYTES }
+}

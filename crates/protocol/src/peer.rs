@@ -1,4 +1,4 @@
-//! Between two workers of one job. Only a local recovery resends: a broken link means a rollback.
+//! Between two workers of one job. A link that cannot reconnect is broken, and means a rollback.
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{Accumulator, FieldId, PartitionId, Scalar, Side};

@@ -133,10 +133,15 @@ impl Timeouts {
         2 * self.failure_timeout_ms / 3
     }
 
-    /// How long a link between workers may carry nothing. It exceeds the failure timeout, so that a
-    /// failed machine is blamed before its links are.
+    /// How long a connection between workers may carry nothing before it is replaced.
     pub fn link_ms(self) -> u64 {
         4 * self.failure_timeout_ms / 3
+    }
+
+    /// How long a link between workers tries to replace its connection, before the job rolls back.
+    /// It exceeds the failure timeout, so that a failed machine is blamed before its links are.
+    pub fn link_reconnect_ms(self) -> u64 {
+        4 * self.failure_timeout_ms
     }
 
     /// The silence after which a node suspects its connection to the leader, and makes a new one.

@@ -13,6 +13,10 @@ impl Buffer {
         self.start == self.end
     }
 
+    pub fn len(&self) -> usize {
+        self.end - self.start
+    }
+
     pub fn filled(&mut self) -> &mut [u8] {
         &mut self.bytes[self.start..self.end]
     }
@@ -43,7 +47,8 @@ impl Buffer {
         if self.bytes.len() < self.end + len {
             self.bytes.copy_within(self.start..self.end, 0);
             (self.start, self.end) = (0, self.end - self.start);
-            self.bytes.resize(self.bytes.len().max(self.end + len), 0);
+            // Slack in proportion, so that a long queue is not moved again for each append.
+            self.bytes.resize(self.bytes.len().max(self.end + self.end / 2 + len), 0);
         }
         &mut self.bytes[self.end..]
     }

@@ -7,12 +7,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
+use super::Link;
+use super::inbound::{Cursor, Streams};
 use super::opening::{MeshId, Opening};
 use super::session::Say;
 use super::wire::{Scratch, TURN_BYTES, Wire};
-use super::{Link, MESH_FRAME_LIMIT};
 use crate::Error;
-use crate::frame::Deframer;
 
 pub(super) struct Circuit {
     pub wire: Arc<Wire>,
@@ -20,7 +20,9 @@ pub(super) struct Circuit {
     pub opening: Opening,
     pub duty: Duty,
     pub heard_goodbye: bool,
-    deframer: Deframer,
+    /// When the opening must be over.
+    pub open_by: Instant,
+    pub cursor: Cursor,
 }
 
 /// What our direction is for.
@@ -42,13 +44,18 @@ pub(super) enum Duty {
 
 impl Circuit {
     /// A circuit that was dialled for `link`, or else accepted.
-    pub fn new(wire: Arc<Wire>, addr: SocketAddr, link: Option<Arc<Link>>) -> Self {
-        let (opening, deframer) = (Opening::new(link.is_some()), Deframer::new(MESH_FRAME_LIMIT));
+    pub fn new(
+        wire: Arc<Wire>,
+        addr: SocketAddr,
+        link: Option<Arc<Link>>,
+        open_by: Instant,
+    ) -> Self {
+        let opening = Opening::new(link.as_ref().map(|link| link.token));
         let duty = link.map_or(Duty::Spare, Duty::Awaits);
-        Self { wire, addr, opening, duty, heard_goodbye: false, deframer }
+        Self { wire, addr, opening, duty, heard_goodbye: false, open_by, cursor: Cursor::default() }
     }
 
-    /// The link that breaks if this circuit does.
+    /// The link that must reconnect if this circuit fails.
     pub fn link(&self) -> Option<&Arc<Link>> {
         match &self.duty {
             Duty::Awaits(link) | Duty::Carries(link) | Duty::Releases { link, .. } => Some(link),
@@ -56,27 +63,31 @@ impl Circuit {
         }
     }
 
-    /// Reads for one turn, and delivers the frames that this completes.
+    /// Reads for one turn, and delivers the frames that this completes. Returns whether the
+    /// socket may hold more, which a later poll reports.
     pub fn receive(
         &mut self,
         ours: MeshId,
         hangup: bool,
         scratch: &mut Scratch,
+        streams: &mut Streams,
         deliver: &mut impl FnMut(&[u8]),
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let mut total = 0;
         while total < TURN_BYTES {
             let reading = self.wire.read(hangup, scratch)?;
             let mut input = &scratch.plaintext[..];
             if self.opening.peer().is_none() {
-                self.opening.advance(&self.wire, ours, &mut input)?;
+                self.opening.advance(&self.wire, ours, streams, &mut input)?;
             }
-            self.deframer.feed(input, deliver)?;
+            if let Some(peer) = self.opening.peer() {
+                streams.feed(peer, &mut self.cursor, input, deliver)?;
+            }
             self.heard_goodbye = reading.goodbye;
-            let Some(len) = reading.more else { return Ok(()) };
+            let Some(len) = reading.more else { return Ok(false) };
             total += len;
         }
-        self.wire.resume_later()
+        self.wire.resume_later().map(|()| true)
     }
 
     /// Goes on with writing that had to stop. It must not flush a link otherwise, since the link's

@@ -22,8 +22,9 @@ const BACKLOG_BYTES_MAX: usize = 4 * MESH_FRAME_LIMIT;
 /// An ordered stream of frames to one peer's [`Mesh`](super::Mesh).
 ///
 /// The peer receives a prefix of the frames pushed, each whole and once: all of them, unless the
-/// link breaks. Nothing is ever sent again. There is no order between links, so the last frames of
-/// a broken one can arrive after the first of its replacement.
+/// link breaks. A connection that fails is replaced, and the link breaks only if that cannot be done
+/// in time. There is no order between links, so the last frames of a broken one can arrive after
+/// the first of its replacement.
 pub struct Link {
     pub(super) token: Token,
     addr: SocketAddr,
@@ -32,8 +33,8 @@ pub struct Link {
     backlog: AtomicUsize,
     /// Calls of `drive` not yet served. The thread that raises this from zero serves them all.
     requests: AtomicUsize,
-    /// Locked by that thread, and by the poller when the link has no wire and is to get one.
-    outbound: Mutex<Option<Outbound>>,
+    /// Locked by that thread, and by the poller when the link changes its wire.
+    outbound: Mutex<Outbound>,
     /// The link is to say goodbye on its wire, at the end of a frame, and wait for another.
     leaving: AtomicBool,
     established: AtomicBool,
@@ -49,7 +50,7 @@ impl Link {
             queue: Mutex::default(),
             backlog: AtomicUsize::new(0),
             requests: AtomicUsize::new(0),
-            outbound: Mutex::new(None),
+            outbound: Mutex::default(),
             leaving: AtomicBool::new(false),
             established: AtomicBool::new(false),
             broken: AtomicBool::new(false),
@@ -92,15 +93,30 @@ impl Link {
         self.broken.load(Acquire)
     }
 
-    /// Sends on `wire` from now on. The link has none: it is new, or has left its first.
-    pub(super) fn attach(&self, wire: Arc<Wire>) {
+    /// How many bytes it has sent so far.
+    pub(super) fn sent(&self) -> u64 {
+        self.outbound.lock().sent()
+    }
+
+    /// Sends on `wire` from now on, after the `received` bytes that the peer has. The link has no
+    /// wire: it is new, or has left or lost its last.
+    pub(super) fn attach(&self, wire: Arc<Wire>, received: u64) -> Result<(), Error> {
         {
             let mut outbound = self.outbound.lock();
+            if self.is_broken() {
+                return Ok(());
+            }
             self.leaving.store(false, Release);
-            *outbound = Some(Outbound::new(wire));
+            outbound.attach(wire, self.token, received)?;
         }
         self.established.store(true, Release);
         self.drive();
+        Ok(())
+    }
+
+    /// Lets go of a wire that has failed.
+    pub(super) fn detach(&self) {
+        self.outbound.lock().detach();
     }
 
     pub(super) fn leave_wire(&self) {
@@ -161,30 +177,30 @@ impl Link {
         }
         let mut pending = 1;
         while pending > 0 {
-            if let Err(error) = self.serve() {
-                self.fail(&error);
-            }
+            self.serve();
             pending = self.requests.fetch_sub(pending, AcqRel) - pending;
         }
     }
 
-    fn serve(&self) -> Result<(), Error> {
-        let mut slot = self.outbound.lock();
+    fn serve(&self) {
+        let mut outbound = self.outbound.lock();
         if self.is_broken() {
-            *slot = None;
+            return *outbound = Outbound::default();
         }
-        let Some(outbound) = slot.as_mut() else { return Ok(()) };
         let leaving = self.leaving.load(Acquire);
-        let written = outbound.send(|batch| {
+        let mut outcome = outbound.send(|batch| {
             if !leaving {
                 self.queue.lock().refill(batch);
             }
-        })?;
-        self.backlog.fetch_sub(written, Release);
-        if let Some(outbound) = slot.take_if(|outbound| leaving && outbound.is_idle()) {
-            outbound.say_goodbye()?;
+        });
+        self.backlog.fetch_sub(outbound.take_written(), Release);
+        if leaving && outcome.is_ok() {
+            outcome = outbound.leave_if_idle();
         }
-        Ok(())
+        // The poller sees the connection end, and dials another.
+        if outcome.is_err() {
+            outbound.detach().iter().for_each(|wire| wire.shut_down());
+        }
     }
 }
 

@@ -7,6 +7,7 @@
 mod buffer;
 mod circuit;
 mod circuits;
+mod inbound;
 mod link;
 mod opening;
 mod outbound;
@@ -30,8 +31,20 @@ use crate::{Access, Error, Role, socket};
 /// The longest frame that a [`Link`] carries.
 pub const MESH_FRAME_LIMIT: usize = 1 << 30;
 
-/// By default, a [`Link`] breaks if it is not established, or its peer takes no data, for this long.
-pub const LINK_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a [`Link`] bears with its peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkTimeouts {
+    /// A connection is replaced once the peer has taken no data for this long.
+    pub silence: Duration,
+    /// The link breaks once it has had no connection for this long.
+    pub reconnect: Duration,
+}
+
+impl Default for LinkTimeouts {
+    fn default() -> Self {
+        Self { silence: Duration::from_secs(4), reconnect: Duration::from_secs(12) }
+    }
+}
 
 /// What [`Mesh::poll`] reports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +58,7 @@ pub enum Event<'a> {
 /// One worker's end of the halo network.
 ///
 /// It has no thread of its own. Nothing is accepted or received except in [`Self::poll`], so some
-/// thread must poll well within every [`LINK_TIMEOUT`], or peers may take this end for dead.
+/// thread must poll well within the [`LinkTimeouts`], or peers may take this end for dead.
 ///
 /// ```
 /// # fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -73,15 +86,6 @@ pub struct Mesh {
 impl Mesh {
     /// Listens on `addr`. Needs [`Role::Cluster`].
     pub fn bind(addr: SocketAddr, access: &Access) -> Result<Self, Error> {
-        Self::bind_with_timeout(addr, access, LINK_TIMEOUT)
-    }
-
-    /// Like [`Self::bind`], with `link_timeout` in place of [`LINK_TIMEOUT`].
-    pub fn bind_with_timeout(
-        addr: SocketAddr,
-        access: &Access,
-        link_timeout: Duration,
-    ) -> Result<Self, Error> {
         if access.role() != Role::Cluster {
             return Err(Error::Forbidden);
         }
@@ -89,7 +93,7 @@ impl Mesh {
             socket::listen(addr).map_err(|cause| Error::Bind { addr: addr.to_string(), cause })?;
         let local_addr = listener.local_addr()?;
         let poll = mio::Poll::new()?;
-        let board = Arc::new(Switchboard::new(poll.registry(), access.clone(), link_timeout)?);
+        let board = Arc::new(Switchboard::new(poll.registry(), access.clone())?);
         let poller = Mutex::new(Poller::new(poll, listener, board.clone())?);
         Ok(Self { local_addr, board, poller })
     }
@@ -99,7 +103,12 @@ impl Mesh {
     /// Linux puts a thread to sleep if it reads a socket that another is writing. Where many threads
     /// send all the time, that costs far more than acknowledgements which never leave the host.
     pub fn keep_loopback_apart(&mut self) {
-        self.poller.get_mut().keep_loopback_apart();
+        self.poller.get_mut().circuits().keeps_loopback_apart = true;
+    }
+
+    /// Replaces the default timeouts.
+    pub fn set_timeouts(&mut self, timeouts: LinkTimeouts) {
+        self.poller.get_mut().circuits().timeouts = timeouts;
     }
 
     /// The address listened on, with the port that the system chose if it was 0.
@@ -137,6 +146,17 @@ impl Mesh {
         on_event: &mut impl FnMut(Event<'_>),
     ) -> bool {
         self.poller.try_lock().map(|mut poller| poller.poll(timeout, on_event)).is_some()
+    }
+
+    /// Ends every connection. Another thread may be polling.
+    #[cfg(test)]
+    pub(crate) fn sever_all(&self) {
+        loop {
+            self.wake();
+            if let Some(mut poller) = self.poller.try_lock_for(Duration::from_millis(1)) {
+                return poller.circuits().sever_all();
+            }
+        }
     }
 
     /// Whether it is this mesh's link that moves, when the two have links to each other.

@@ -1,9 +1,12 @@
-//! What two meshes say before any frame: the greetings, and then who they are.
+//! What two meshes say before any frame: the greetings, and then who they are. The dialer adds
+//! which of its links it dials for, and the listener how many bytes of that link it already has.
 
 use std::io;
 
+use mio::Token;
 use rustix::rand::{GetRandomFlags, getrandom};
 
+use super::inbound::Streams;
 use super::session::Say;
 use super::wire::Wire;
 use crate::greeting::{self, PartialGreeting};
@@ -21,32 +24,54 @@ impl MeshId {
     }
 }
 
+/// A mesh's id, and then a link's token or a count of bytes.
+type Introduction = [u8; 24];
+
 #[derive(Default)]
 pub(super) struct Opening {
-    pub is_dialer: bool,
+    /// The link that the connection was dialled for, unless it was accepted.
+    link: Option<Token>,
     greeted: bool,
     greeting: PartialGreeting,
-    peer: MeshId,
-    peer_len: usize,
+    theirs: Introduction,
+    theirs_len: usize,
 }
 
 impl Opening {
-    pub fn new(is_dialer: bool) -> Self {
-        Self { is_dialer, ..Self::default() }
+    pub fn new(link: Option<Token>) -> Self {
+        Self { link, ..Self::default() }
+    }
+
+    pub fn is_dialer(&self) -> bool {
+        self.link.is_some()
     }
 
     /// The other mesh, once the opening is over.
     pub fn peer(&self) -> Option<MeshId> {
-        (self.peer_len == self.peer.0.len()).then_some(self.peer)
+        let id = self.theirs.first_chunk().filter(|_| self.theirs_len == self.theirs.len());
+        id.copied().map(MeshId)
+    }
+
+    /// The number that the other mesh gave with its id.
+    pub fn number(&self) -> u64 {
+        self.theirs.last_chunk().copied().map_or(0, u64::from_le_bytes)
     }
 
     /// Consumes the front of `input`, and says what is due. A refusal is written before it is returned.
-    pub fn advance(&mut self, wire: &Wire, ours: MeshId, input: &mut &[u8]) -> Result<(), Error> {
-        if self.is_dialer && !self.greeted {
-            self.greeted = wire.say(Say::Data(&greeting::request(Service::Peer)))?;
+    pub fn advance(
+        &mut self,
+        wire: &Wire,
+        ours: MeshId,
+        streams: &Streams,
+        input: &mut &[u8],
+    ) -> Result<(), Error> {
+        let introduction = |number: u64| [&ours.0[..], &number.to_le_bytes()].concat();
+        if let Some(link) = self.link.filter(|_| !self.greeted) {
+            let words = [&greeting::request(Service::Peer)[..], &introduction(link.0 as u64)];
+            self.greeted = wire.say(Say::Data(&words.concat()))?;
         }
         if let Some(theirs) = self.greeting.absorb(input) {
-            if self.is_dialer {
+            if self.link.is_some() {
                 greeting::check_answer(theirs, Service::Peer)?;
             } else {
                 let verdict = greeting::judge(theirs, wire.peer_role(), &[Service::Peer]);
@@ -55,9 +80,11 @@ impl Opening {
                     return wire.write().and(Err(refusal));
                 }
             }
-            wire.say(Say::Data(&ours.0))?;
         }
-        self.peer_len += frame::fill(&mut self.peer.0[self.peer_len..], input);
+        self.theirs_len += frame::fill(&mut self.theirs[self.theirs_len..], input);
+        if let Some(peer) = self.peer().filter(|_| !self.is_dialer()) {
+            wire.say(Say::Data(&introduction(streams.received(peer, self.number()))))?;
+        }
         Ok(())
     }
 }

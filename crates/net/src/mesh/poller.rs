@@ -50,8 +50,8 @@ impl Poller {
         Ok(Self { poll, events: Events::with_capacity(BATCH_MAX), sockets })
     }
 
-    pub fn keep_loopback_apart(&mut self) {
-        self.sockets.circuits.keeps_loopback_apart = true;
+    pub fn circuits(&mut self) -> &mut Circuits {
+        &mut self.sockets.circuits
     }
 
     pub fn poll(&mut self, timeout: Option<Duration>, on_event: &mut impl FnMut(Event<'_>)) {
@@ -64,7 +64,7 @@ impl Poller {
         for event in &self.events {
             match event.token() {
                 WAKER => self.sockets.read_notices(on_event),
-                LISTENER => self.sockets.accept(),
+                LISTENER => self.sockets.accept(on_event),
                 token => {
                     let hangup = event.is_read_closed() || event.is_error();
                     self.sockets.serve(token, hangup, on_event);
@@ -72,7 +72,7 @@ impl Poller {
             }
         }
         if until_timer == Some(Duration::ZERO) {
-            self.sockets.run_timers();
+            self.sockets.run_timers(on_event);
         }
     }
 }
@@ -88,10 +88,7 @@ impl Sockets {
     fn read_notices(&mut self, on_event: &mut impl FnMut(Event<'_>)) {
         for notice in self.board.take_notices() {
             match notice {
-                Notice::Made(token) => {
-                    self.circuits.dial(token);
-                    self.start_deadline(token);
-                }
+                Notice::Made(token) => self.dial(token),
                 Notice::Ended(token) => self.circuits.on_link_ended(token),
                 Notice::Failed(token) => {
                     if let Some(link) = self.board.forget(token) {
@@ -102,13 +99,17 @@ impl Sockets {
         }
     }
 
-    fn accept(&mut self) {
+    fn dial(&mut self, link: Token) {
+        self.circuits.dial(link).into_iter().for_each(|circuit| self.start_deadline(circuit));
+    }
+
+    fn accept(&mut self, on_event: &mut impl FnMut(Event<'_>)) {
         let was_retrying = self.accept_at.take().is_some();
         for _ in 0..BATCH_MAX {
             match self.listener.accept() {
                 Ok((socket, peer)) => {
                     if self.deadlines.len() >= HANDSHAKES_MAX {
-                        self.expire_oldest();
+                        self.expire_oldest(true, on_event);
                     }
                     let token = self.board.new_token();
                     self.circuits.accept(token, socket, peer);
@@ -128,26 +129,30 @@ impl Sockets {
     }
 
     fn start_deadline(&mut self, token: Token) {
-        self.deadlines.push_back((Instant::now() + self.board.link_timeout, token));
+        self.deadlines.push_back((Instant::now() + self.circuits.timeouts.silence, token));
     }
 
     fn next_timer(&self) -> Option<Instant> {
-        self.deadlines.front().map(|&(at, _)| at).into_iter().chain(self.accept_at).min()
+        let deadline = self.deadlines.front().map(|&(at, _)| at);
+        [deadline, self.accept_at, self.circuits.next_dial()].into_iter().flatten().min()
     }
 
-    fn run_timers(&mut self) {
+    fn run_timers(&mut self, on_event: &mut impl FnMut(Event<'_>)) {
         let now = Instant::now();
         while self.deadlines.front().is_some_and(|&(at, _)| at <= now) {
-            self.expire_oldest();
+            self.expire_oldest(false, on_event);
+        }
+        while let Some(link) = self.circuits.take_due_link(now) {
+            self.dial(link);
         }
         if self.accept_at.is_some_and(|at| at <= now) {
-            self.accept();
+            self.accept(on_event);
         }
     }
 
-    fn expire_oldest(&mut self) {
+    fn expire_oldest(&mut self, is_crowded: bool, on_event: &mut impl FnMut(Event<'_>)) {
         let Some((_, token)) = self.deadlines.pop_front() else { return };
-        if self.circuits.expire(token) {
+        if self.circuits.expire(token, is_crowded, &mut |frame| on_event(Event::Frame(frame))) {
             self.start_deadline(token);
         }
     }

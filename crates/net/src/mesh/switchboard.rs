@@ -5,7 +5,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
@@ -28,7 +27,6 @@ pub(super) enum Notice {
 
 pub(super) struct Switchboard {
     pub access: Access,
-    pub link_timeout: Duration,
     pub registry: Arc<Registry>,
     pub id: MeshId,
     waker: Waker,
@@ -47,10 +45,9 @@ struct Links {
 }
 
 impl Switchboard {
-    pub fn new(registry: &Registry, access: Access, link_timeout: Duration) -> io::Result<Self> {
+    pub fn new(registry: &Registry, access: Access) -> io::Result<Self> {
         Ok(Self {
             access,
-            link_timeout,
             registry: Arc::new(registry.try_clone()?),
             id: MeshId::random()?,
             waker: Waker::new(registry, WAKER)?,

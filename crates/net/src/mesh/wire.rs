@@ -61,6 +61,16 @@ impl Wire {
         socket::tune(&self.socket, silence_max)
     }
 
+    /// Ends the connection. What has arrived can still be read, and the poller gets an event.
+    pub fn shut_down(&self) {
+        _ = self.socket.shutdown(std::net::Shutdown::Both);
+    }
+
+    /// How much of what was written the peer's system may not have.
+    pub fn unacknowledged_bytes(&self) -> usize {
+        socket::unacknowledged_bytes(&self.socket)
+    }
+
     pub fn peer_role(&self) -> Role {
         self.session.lock().peer_role()
     }

@@ -124,9 +124,10 @@ async fn a_mesh_admits_only_honest_dialers() {
     let mut greedy = dial(peer.addr(), &ours, Some(&ours));
     greedy.write_all(&greeting::request(Service::Peer)).unwrap();
     greedy.read_exact(&mut Greeting::default()).unwrap();
-    let mut mesh_id = [0; 16];
-    greedy.read_exact(&mut mesh_id).unwrap();
-    greedy.write_all(&mesh_id).unwrap();
+    let (mut introduction, preamble) = ([0; 24], [0; 16]);
+    greedy.write_all(&introduction).unwrap();
+    greedy.read_exact(&mut introduction).unwrap();
+    greedy.write_all(&preamble).unwrap();
     greedy.write_all(&[1, 0, 0, 0, 9]).unwrap();
     peer.expect_frame(&[9]);
     until_dropped(greedy, &(crate::MESH_FRAME_LIMIT as u32 + 1).to_le_bytes());

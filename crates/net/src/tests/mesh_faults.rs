@@ -87,6 +87,28 @@ fn a_short_pause_breaks_nothing() {
     a.expect_nothing();
 }
 
+/// The connection times out with both systems' buffers full.
+#[test]
+fn a_pause_that_outlasts_the_connection_loses_nothing() {
+    let access = cluster();
+    let [a, b] = [(); 2].map(|()| Mesh::bind(any_port(), &access).unwrap());
+    let (payload, link) = (pattern(BIG), a.link(b.local_addr()));
+    let poll_a = || a.poll(Some(Duration::from_millis(1)), &mut |event| panic!("{event:?}"));
+    wait_until(|| {
+        poll_a();
+        b.try_poll(Some(Duration::ZERO), &mut |_| {}) && link.is_established()
+    });
+    link.push(&[&payload]);
+    link.flush();
+    let paused = std::time::Instant::now();
+    while paused.elapsed() < Duration::from_secs(7) {
+        poll_a();
+    }
+    let (a, b) = (Polled::start(a), Polled::start(b));
+    b.expect_frame(&payload);
+    a.expect_nothing();
+}
+
 #[test]
 fn a_peer_that_takes_nothing_breaks_the_link_and_gets_no_torn_frame() {
     let (a, link, b, _) = stalled();

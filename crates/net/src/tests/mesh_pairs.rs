@@ -96,13 +96,44 @@ fn closing_a_link_in_mid_frame_spares_the_other_direction() {
 #[test]
 fn a_shared_connection_breaks_with_the_peer() {
     let access = cluster();
-    for _ in 0..12 {
+    let lose_peer = || {
         let (a, b) = (Polled::new(&access), Polled::new(&access));
         let (link, _) = pair(&a, &b);
         drop(b);
         assert_eq!(a.next(), Seen::Broken(link.addr()));
         a.expect_nothing();
-    }
+    };
+    std::thread::scope(|scope| (0..12).for_each(|_| drop(scope.spawn(lose_peer))));
+}
+
+/// Connections are cut at either end: in frames, between them, while links move and while they dial.
+#[test]
+fn every_frame_arrives_once_and_in_order_while_connections_keep_failing() {
+    let (access, bytes) = (cluster(), pattern(7 << 20));
+    let frames = || (0..600).map(|n| &bytes[n..n + if n % 50 == 7 { 6 << 20 } else { 9 * n }]);
+    let (a, b) = (Polled::new(&access), Polled::new(&access));
+    let links = [a.mesh.link(b.addr()), b.mesh.link(a.addr())];
+    std::thread::scope(|scope| {
+        for link in &links {
+            scope.spawn(|| {
+                for frame in frames() {
+                    link.push(&[frame]);
+                    link.flush();
+                    std::thread::sleep(Duration::from_millis(2));
+                }
+            });
+        }
+        for (index, frame) in frames().enumerate() {
+            a.expect_frame(frame);
+            b.expect_frame(frame);
+            if index % 25 == 6 {
+                std::thread::sleep(Duration::from_micros(index as u64 * 5));
+                [&a, &b][index / 50 % 2].mesh.sever_all();
+            }
+        }
+    });
+    assert!(links.iter().all(|link| !link.is_broken()));
+    [a, b].iter().for_each(Polled::expect_nothing);
 }
 
 #[test]
@@ -134,14 +165,13 @@ fn a_link_breaks_if_its_peer_pauses_while_it_moves() {
     let access = cluster();
     let [one, other] = [(); 2].map(|()| Mesh::bind(any_port(), &access).unwrap());
     let (a, b) = if one.moves_to(&other) { (one, other) } else { (other, one) };
-    let a = Polled::start(a);
-    let establish = |link: Arc<Link>| {
+    // The poll that establishes the second link also begins its move, and `b` never answers.
+    for (from, to) in [(&b, &a), (&a, &b)] {
+        let link = from.link(to.local_addr());
         wait_until(|| {
-            b.poll(Some(Duration::ZERO), &mut |_| {});
+            [to, from].iter().for_each(|mesh| mesh.poll(Some(Duration::ZERO), &mut |_| {}));
             link.is_established()
-        })
-    };
-    establish(a.mesh.link(b.local_addr()));
-    establish(b.link(a.addr()));
-    assert_eq!(a.next(), Seen::Broken(b.local_addr()));
+        });
+    }
+    assert_eq!(Polled::start(a).next(), Seen::Broken(b.local_addr()));
 }

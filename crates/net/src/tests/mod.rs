@@ -67,7 +67,9 @@ impl Polled {
         Self::start(Mesh::bind(any_port(), access).unwrap())
     }
 
-    fn start(mesh: Mesh) -> Self {
+    fn start(mut mesh: Mesh) -> Self {
+        let silence = Duration::from_secs(4);
+        mesh.set_timeouts(crate::LinkTimeouts { silence, reconnect: silence });
         let (mesh, stop) = (Arc::new(mesh), Arc::new(AtomicBool::new(false)));
         let (report, seen) = mpsc::channel();
         let (polled, stopped) = (mesh.clone(), stop.clone());

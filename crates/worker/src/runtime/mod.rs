@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stencil_model::{Iteration, KernelLoader, PartitionId};
-use stencil_net::{Access, Mesh};
+use stencil_net::{Access, LinkTimeouts, Mesh};
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{Incarnation, JobId, WorkerName};
 use tokio::sync::watch;
@@ -93,11 +93,11 @@ pub enum StartError {
 /// Runs a worker for as long as the process lives, or until `config.leader` is closed.
 pub async fn serve(config: Config) -> Result<(), StartError> {
     let Config { name, incarnation, cores, memory_bytes, access, observer, .. } = config;
-    let mut mesh = Mesh::bind_with_timeout(
-        config.listen,
-        &access,
-        Duration::from_millis(config.timeouts.link_ms()),
-    )?;
+    let mut mesh = Mesh::bind(config.listen, &access)?;
+    mesh.set_timeouts(LinkTimeouts {
+        silence: Duration::from_millis(config.timeouts.link_ms()),
+        reconnect: Duration::from_millis(config.timeouts.link_reconnect_ms()),
+    });
     if cores >= CONTENDING_CORES {
         mesh.keep_loopback_apart();
     }

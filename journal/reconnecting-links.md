@@ -1,0 +1,33 @@
+# A link outlives its connection
+
+## The problem
+
+A link between two workers was one TCP connection. If the peer took nothing for 4 s, or the connection was reset, the link
+was broken and the whole job rolled back. On 24 noisy machines that happened with no fault injected, while 2.5 GB
+checkpoints filled the network. We do not know which timeout fired there. Four retransmissions lost in a row, a receiver that
+did not read, and a slow handshake would each have been enough.
+
+## The options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A longer timeout | TCP backs off, so an outage of 26 s would stall the job for 51 s. A reset would still cost a rollback |
+| Resend from the worker's engine, back to the committed position | Keeps every halo of the whole horizon in memory, out of the cache |
+| Acknowledgements of our own | More packets, which cost 180 µs each between virtual machines, and one direction of a connection may be closed |
+| **Keep what the socket says is unacknowledged, and resend it on a new connection** | Chosen. No packet is added |
+
+## How it works
+
+A link is a stream of bytes with a name. The sender keeps a copy of its last bytes. After every 96 KiB it asks the socket how
+much the peer's system has not acknowledged, and drops the rest but for 32 KiB. When a connection fails, both ends first read
+what their systems had accepted. The sender dials again, the receiver says how much of the stream it has, and the sender goes on from
+there, even in the middle of a frame. The receiver skips bytes that an older connection has already brought.
+
+The link breaks only if it gets no new connection for four failure timeouts (12 s), if another process answers at the address,
+or if five connections in a row carry nothing. A slow link is therefore never broken: each connection that moves a byte starts the
+count again. Since a broken link now means a lasting fault, the controller [acts on the first one](stragglers.md#broken-links).
+
+A proxy that acknowledges bytes and then loses them defeats the copy. The receiver's count then shows the gap, the link breaks,
+and the job rolls back as it always did.
