@@ -2,7 +2,7 @@
 
 use stencil_client::job_spec;
 use stencil_model::Iteration;
-use stencil_programs::Program;
+use stencil_programs::{Call, Program};
 use stencil_protocol::client::{JobSpec, Request};
 
 use crate::faults::Storm;
@@ -17,7 +17,16 @@ const HASTY_EVERY: u64 = 5;
 const LARGE_EVERY: u64 = 97;
 
 /// Runs one seed.
-pub fn run(mut setup: Setup) -> Report {
+pub fn run(setup: Setup) -> Report {
+    run_jobs(setup, None)
+}
+
+/// Runs one seed, with these calls in place of its random programs.
+pub fn run_program(setup: Setup, calls: &[Call]) -> Report {
+    run_jobs(setup, Some(calls))
+}
+
+fn run_jobs(mut setup: Setup, calls: Option<&[Call]>) -> Report {
     let has_faults = !setup.seed.is_multiple_of(FAULT_FREE_EVERY);
     let haste = if setup.seed % HASTY_EVERY == 1 { 30 } else { 1 };
     if setup.seed % LARGE_EVERY == 1 {
@@ -28,7 +37,7 @@ pub fn run(mut setup: Setup) -> Report {
     let start = world.dice.within(0..=2 * SECOND);
     world.run_for(start);
     let names = if world.dice.one_in(4) { &["a", "b"][..] } else { &["a"] };
-    names.iter().for_each(|name| world.add_random_job(name));
+    names.iter().for_each(|name| world.add_random_job(name, calls));
     if names.len() > 1 && world.dice.one_in(3) {
         let delay = world.dice.within(0..=8 * SECOND);
         world.after(delay, |world| world.request(|key| Request::Cancel(key, "b".into())));
@@ -63,7 +72,7 @@ pub fn run(mut setup: Setup) -> Report {
 }
 
 impl World {
-    fn add_random_job(&mut self, name: &str) {
+    fn add_random_job(&mut self, name: &str, calls: Option<&[Call]>) {
         let recovery = self.setup.recovery;
         let dice = &mut self.dice;
         let program = Program {
@@ -86,7 +95,8 @@ impl World {
         };
         let (is_submitted, is_held) = (dice.one_in(3), dice.one_in(3));
         self.trace(crate::Pid(0), format_args!("{program:?} {spec:?}"));
-        self.add_job(spec, program.script().expect("a random program is valid"), is_submitted);
+        let random = || program.script().expect("a random program is valid");
+        self.add_job(spec, calls.map_or_else(random, <[_]>::to_vec), is_submitted);
         self.hold(name, is_held);
     }
 }

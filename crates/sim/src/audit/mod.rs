@@ -64,6 +64,7 @@ impl Audit {
     pub fn new() -> Self {
         let mut kernels = stencil_programs::kernels();
         crate::ring::register(&mut kernels);
+        crate::plate::register(&mut kernels);
         Self {
             witness: Witness::new(kernels),
             observer: new_controller(Host(0), Pid(0)),

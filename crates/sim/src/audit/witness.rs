@@ -50,6 +50,10 @@ impl Witness {
     }
 
     fn see(&self, task: &Task<'_>) {
+        // A part has copies of its tile's inputs, which the task over the whole tile shows too.
+        if task.part.is_some() {
+            return;
+        }
         let (inputs, mut memory) = (hash_inputs(task), self.memory.lock());
         if self.is_learning {
             memory.right.insert(inputs);

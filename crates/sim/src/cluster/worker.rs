@@ -20,7 +20,8 @@ const REDIAL: Micros = 50 * MS;
 pub(crate) struct WorkerProcess {
     pub node: Pid,
     pub engine: Engine,
-    idle: Vec<Core>,
+    /// With the time since when each has been idle.
+    idle: Vec<(Core, Micros)>,
     tenure: Tenure,
     leader: Option<SocketAddr>,
     /// The connection to it, and whether a session has begun on that.
@@ -82,7 +83,7 @@ impl World {
         let process = WorkerProcess {
             node,
             engine: Engine::new(info, self.audit.witness.checking_loader()),
-            idle: (0..cores).map(|_| Core::default()).collect(),
+            idle: (0..cores).map(|_| (Core::default(), self.now)).collect(),
             tenure: Tenure { worker: pid, number: 0 },
             leader: None,
             session: None,
@@ -130,11 +131,12 @@ impl World {
     /// Gives a running worker an event, does what it asks, and sets its idle cores to work.
     pub(super) fn tell_worker(&mut self, pid: Pid, event: impl FnOnce(&mut Engine)) {
         event(&mut self.worker(pid).engine);
-        while let Some(mut core) = self.worker(pid).idle.pop() {
+        while let Some((mut core, since)) = self.worker(pid).idle.pop() {
             if !self.worker(pid).engine.start(&mut core) {
-                self.worker(pid).idle.push(core);
+                self.worker(pid).idle.push((core, since));
                 break;
             }
+            core.set_waited(Duration::from_micros(self.now - since));
             let (time, tenure) = (self.task_time(pid, &core), self.worker(pid).tenure);
             self.later(pid, time, move |world| world.finish_task(tenure, core, time));
         }
@@ -166,7 +168,12 @@ impl World {
         let is_hot = self.setup.has_hot_spots && partition.0 % 8 < 2;
         let slowness = self.machines[&self.host_of(pid)].slowness;
         let usual = self.setup.task_time * slowness * if is_hot { 4 } else { 1 };
-        self.dice.within(usual / 2..=usual * 3 / 2)
+        let time = self.dice.within(usual / 2..=usual * 3 / 2);
+        if core.computes_edges() {
+            self.count("a task computes only edges");
+            return time / 16 + 1;
+        }
+        time
     }
 
     fn finish_task(&mut self, tenure: Tenure, mut core: Core, time: Micros) {
@@ -193,9 +200,10 @@ impl World {
             }
         }
         late.into_iter().for_each(|(address, frames)| self.deliver_late(address, frames));
+        let now = self.now;
         let worker = self.worker(pid);
         worker.engine.finish(&mut core, Duration::from_micros(time));
-        worker.idle.push(core);
+        worker.idle.push((core, now));
         self.tell_worker(pid, |_| {});
     }
 

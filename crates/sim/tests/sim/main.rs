@@ -1,6 +1,7 @@
 //! The simulator's tests: random seeds, named scenarios, costs, and bugs that seeds once found.
 
 mod costs;
+mod edges;
 mod fetches;
 mod hangs;
 mod lasting;

@@ -75,6 +75,11 @@ impl Core {
         Some((&context.schema.kernel(launch.kernel).name, self.id, self.iteration))
     }
 
+    /// Whether the task runs its kernel on only the edges of the tile.
+    pub fn computes_edges(&self) -> bool {
+        self.edges.is_some()
+    }
+
     /// Notes how long the core was idle before the task that it has been given.
     pub fn set_waited(&mut self, waited: Duration) {
         self.waited = waited;

@@ -1,0 +1,52 @@
+//! Edges that are computed before their tiles: when workers choose to, and that it is safe.
+
+use stencil_protocol::client::Outcome;
+use stencil_protocol::status::JobState;
+use stencil_sim::{LOCAL_SEEDS, flawed_plate, plate, run_program};
+
+use crate::*;
+
+const EDGES: &str = "a task computes only edges";
+
+/// Four machines of one core, with tasks of 2 ms and this latency between them.
+fn four_cores(latency: u64) -> World {
+    let mut world = World::new(Setup { cores_max: 1, task_time: 2 * MS, latency, ..setup(0, 4) });
+    world.run_for(2 * SECOND);
+    world
+}
+
+fn edge_tasks(tiles: [u32; 2], latency: u64) -> u64 {
+    let mut world = four_cores(latency);
+    world.add_job(spec(NAME), plate(tiles), false);
+    conclude(world).get(EDGES).copied().unwrap_or(0)
+}
+
+#[test]
+fn edges_go_first_only_in_tiles_that_fill_a_stage() {
+    // Each of the four tiles has 160 tasks.
+    assert!(edge_tasks([2, 2], 2 * MS) > 500);
+    assert_eq!(edge_tasks([6, 6], 2 * MS), 0);
+}
+
+#[test]
+fn edges_that_differ_from_their_tile_fail_the_job() {
+    let mut world = four_cores(2 * MS);
+    world.add_job(spec(NAME), flawed_plate([2, 2]), false);
+    world.run_for(10 * SECOND);
+    let job = world.status().jobs.remove(0);
+    let JobState::Ended(Outcome::Failed(failure)) = &job.state else { panic!("{job:?}") };
+    assert!(failure.to_string().contains("edges came out differently"), "{failure}");
+    assert!(job.iteration.0 <= 40, "a wrong halo was committed: {}", job.iteration);
+}
+
+#[test]
+fn edges_keep_every_promise_in_storms() {
+    let (mut edges, mut local_recoveries) = (0, 0);
+    for seed in (2..22).chain(LOCAL_SEEDS + 2..LOCAL_SEEDS + 42) {
+        let report = run_program(Setup::new(seed), &plate([3, 2 + seed as u32 % 3]));
+        assert!(report.problems.is_empty(), "seed {seed}: {:#?}", report.problems);
+        edges += report.counts.get(EDGES).unwrap_or(&0);
+        local_recoveries += report.counts.get("a local recovery ends").unwrap_or(&0);
+    }
+    assert!(edges > 1000 && local_recoveries > 0, "{edges} edges, {local_recoveries} recoveries");
+}
