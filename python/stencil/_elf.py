@@ -1,8 +1,8 @@
 """Keeps a shared library's data its own.
 
 GCC marks C++'s inline variables, and the statics of templates and inline functions, as *unique*.
-The dynamic linker keeps one of each name in a process, however the libraries were opened. A worker
-outlives its jobs, so a library that was edited and rebuilt would read the old one's constants.
+The dynamic linker keeps one of each name in a process, however the libraries were opened. So each
+core's copy of a library would share them, and a rebuilt one would read the old one's constants.
 """
 
 import struct

@@ -53,8 +53,11 @@ def serve(host: _native.Host, printer: Labelled) -> None:
                     del kernels[next(iter(kernels))]
                 kernel = kernels[key] = load(code)
             try:
+                # An import, or an earlier task, may have changed them.
+                _native.reset_float_modes()
                 result = kernel.function(*arguments)
             finally:
+                _native.reset_float_modes()
                 if printer.unfinished:
                     printer.write("\n")
             outputs = [(at, to, data) for at in sized for to, data in arguments[at]._outputs()]

@@ -2,14 +2,18 @@
 
 import base64
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
+from math import fsum, prod
 from typing import Any
 
 import numpy as np
 
+from stencil import _native
 from stencil.errors import BadInput
 from stencil.task import Array, Task
+
+_COMPARED_ITEMS_MAX = 1 << 22
 
 
 def no_data(dtype: np.dtype[Any]) -> float:
@@ -61,7 +65,23 @@ class Source:
         if self._found is not None:
             self._check(*self._found, at)
 
-    def __call__(self, tile: Array, task: Task, record: int) -> None:
+    def compare_here(self, at: int | None, tiles: Mapping[int, Any], checksum: float) -> None:
+        """Fails if the workers' `checksum` of these `tiles`, by partition, is not the driver's.
+
+        Each machine may have a file of its own under the path. Large arrays are not read again.
+        """
+        if prod(self._shape) > _COMPARED_ITEMS_MAX or not os.path.exists(self._path):
+            return
+        with self._open() as (array, _):
+            whole = np.asarray(array[... if at is None else at])
+        if checksum != fsum(_native.checksum(whole[i].tobytes(), p) for p, i in tiles.items()):
+            raise BadInput(
+                f"the workers read other values from {self._path} than the driver does; put the "
+                "same file on every machine, and do not change it while it is being read"
+            )
+
+    def __call__(self, tile: Array, task: Task, record: int) -> float:
+        """Returns a checksum. The job records it, so a replay that reads other values fails."""
         at = None if record < 0 else record
         with self._open() as (array, attributes):
             self._check(array.shape, array.dtype, attributes, at)
@@ -71,6 +91,7 @@ class Source:
             _unpack(tile, stored, attributes)
             if meant.dtype.kind != "f":
                 check_digits(self._field, tile.dtype, meant[~np.isnan(tile)])
+        return _native.checksum(stored.tobytes(), task.partition)
 
     def _check(
         self,

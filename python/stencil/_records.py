@@ -18,6 +18,7 @@ from typing import TypeAlias
 
 import numpy as np
 
+from stencil import _native
 from stencil._input import no_data
 from stencil._tiling import Tiling
 from stencil.errors import BadInput
@@ -83,7 +84,7 @@ def _background() -> queue.Queue[tuple[Plan, int, Array, list[Array]]]:
     def save_all() -> None:
         while True:
             # Trouble is reported when the record is settled.
-            with suppress(OSError):
+            with suppress(OSError, BadInput):
                 _save(*waiting.get())
 
     threading.Thread(target=save_all, daemon=True).start()
@@ -103,7 +104,15 @@ def _save(plan: Plan, partition: int, stamp: Array, tiles: Sequence[Array]) -> N
         names = (*plan.names, "time", "iteration")
         folders = [_open(stack, f"{plan.path}/{name}/c", os.O_RDONLY) for name in names]
         note = _open(stack, f"{plan.path}/{plan.workspace}/{partition}", os.O_RDWR | os.O_CREAT)
-        if int.from_bytes(os.pread(note, 8, 0), "little") >= records:
+        hashes = (_native.checksum(tile.tobytes(), partition) for tile in tiles)
+        checksum = 1 + int(sum(hashes))
+        if _read_note(note, 0) >= records:
+            if _read_note(note, records) not in (0, checksum):
+                raise BadInput(
+                    f"a replay gave other values for record {records - 1} of {plan.path} than were "
+                    f"written, so a kernel that writes {' or '.join(plan.names)} is not "
+                    "deterministic"
+                )
             return
         for folder, tile in zip(folders, tiles, strict=False):
             _write_tile(plan, folder, records - 1, partition, tile)
@@ -113,7 +122,13 @@ def _save(plan: Plan, partition: int, stamp: Array, tiles: Sequence[Array]) -> N
                 folders[-2:], (stamp[2:], stamp[1:2].astype("int64")), strict=True
             ):
                 _write_chunk(folder, [chunk], [TIME_CHUNK], [((slice(at, at + 1),), item)])
+        os.pwrite(note, checksum.to_bytes(8, "little"), 8 * records)
         os.pwrite(note, records.to_bytes(8, "little"), 0)
+
+
+def _read_note(note: int, index: int) -> int:
+    """A note holds the number of records that are written, and then the checksum of each."""
+    return int.from_bytes(os.pread(note, 8, 8 * index), "little")
 
 
 def _write_tile(plan: Plan, folder: int, record: int, partition: int, tile: Array) -> None:

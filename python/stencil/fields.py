@@ -132,14 +132,24 @@ class TiledField(Field):
 
         `variable` names the array, and is this field's name by default. With `at`, the array has
         one more leading axis, such as time, and that record is read. Every machine must see the
-        file under this path, and it must not change while the job runs.
+        file under this path.
+
+        This waits until the tiles are read, so the script may then replace the file. But a rollback
+        reads it again, and fails the job if it finds other values.
         """
         where = (_venue.resolve(path), variable or self.name)
         if where not in self._sources:
             self._sources[where] = _input.Source(*where, self.name, self.shape, self.dtype.name)
         self._sources[where].check_here(at)
         record = -1 if at is None else at
-        self._job.launch(self._sources[where], Use(self, True, None), TASK, record)
+        source, job = self._sources[where], self._job
+        checksum = job.launch(source, Use(self, True, None), TASK, record, reduce="sum")
+        if not job._native.is_in_loop():
+            is_news = not job.is_catching_up
+            total = float(checksum)
+            if is_news:
+                tiles = {each: self.grid.index(each) for each in self.grid.partitions}
+                source.compare_here(at, tiles, total)
 
     def map_overlap(self, function: Callable[..., Array], *arguments: Argument) -> None:
         """Replaces each tile by `function(padded_tile, *arguments)`.

@@ -111,11 +111,10 @@ class Launcher:
             else:
                 launch.param(integer=kind is int)
         if isinstance(kernel, NativeKernel):
-            self._job.declare(launch, kernel.name, kernel.code, native=True)
-            return _Prepared(launch, lambda: True)
+            return _Prepared(launch, kernel._declare(self._job, launch))
         function = kernel.function if isinstance(kernel, Adapted) else kernel
         name = _name(function)
-        self._job.declare(launch, name, self._serialise(name, kernel, function), native=False)
+        self._job.declare(launch, name, self._serialise(name, kernel, function))
         return _Prepared(launch, watch(function))
 
     def _serialise(self, name: str, kernel: Callable[..., Any], function: Any) -> bytes:

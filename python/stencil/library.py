@@ -5,11 +5,11 @@ import shlex
 import shutil
 import subprocess
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from stencil import _elf
+from stencil import _elf, _linking, _native, _platform
 from stencil.errors import BadInput
 
 # With fused multiply-adds, which the compiler may use on one machine and not on another, about one
@@ -25,31 +25,50 @@ class NativeKernel:
 
     name: str
     code: bytes
+    reads_environment: bool = False
 
     def __repr__(self) -> str:
         return f"<native kernel {self.name}>"
+
+    def _declare(self, job: _native.Job, launch: _native.Launch) -> Callable[[], bool]:
+        """Makes it the kernel of `launch`. Returns a test of whether that is still up to date."""
+        seen = dict(os.environb)
+        # Fortran's run-time library reads these, which set the byte order of files, for example.
+        carried = [each for each in seen.items() if each[0].startswith(b"GFORTRAN_")]
+        if not self.reads_environment:
+            job.declare_native(launch, self.name, self.code, sorted(carried))
+            return lambda: True
+        job.declare_native(launch, self.name, self.code, sorted(seen.items()))
+        return lambda: os.environb._data == seen  # type: ignore[attr-defined]
 
 
 class Library:
     """A shared library of kernels, which are its attributes: `job.launch(library.step, ...)`.
 
-    The file is read now and shipped with the job, so workers need no copy of it. They do need
-    whatever it links to, and each keeps the version of that which it loaded first.
+    The file is read now and shipped with the job, and so are your own libraries that it links to.
+    Workers need only the system's libraries, which are compared with this machine's.
+    `search` gives folders in which to look for libraries, after those in `LD_LIBRARY_PATH`.
     """
 
-    def __init__(self, path: str | os.PathLike[str]) -> None:
+    def __init__(self, path: str | os.PathLike[str], *, search: Sequence[str] = ()) -> None:
         try:
-            self._code = Path(path).read_bytes()
+            code = Path(path).read_bytes()
         except OSError as error:
             raise BadInput(f"cannot read the library {path}: {error.strerror}") from None
-        if not self._code.startswith(b"\x7fELF"):
+        if not code.startswith(b"\x7fELF"):
             raise BadInput(f"{path} is not a shared library; stencil.build makes one from source")
-        self._code = _elf.without_unique_symbols(self._code)
+        shipped, compared = _linking.dependencies(Path(path).absolute(), search)
+        files = [("its library", code), *shipped.items()]
+        self._code, self._reads_environment = _native.pack_library(
+            [(name, _elf.without_unique_symbols(each)) for name, each in files],
+            compared,
+            _platform.compares_machines(),
+        )
 
     def __getattr__(self, name: str) -> NativeKernel:
         if name.startswith("_"):
             raise AttributeError(name)
-        kernel = vars(self)[name] = NativeKernel(name, self._code)
+        kernel = vars(self)[name] = NativeKernel(name, self._code, self._reads_environment)
         return kernel
 
 
@@ -76,7 +95,8 @@ def build(*sources: str | os.PathLike[str], flags: Sequence[str] = ()) -> Librar
         # Symbolic, so that a kernel's helper called `step` is not the C library's.
         link = ["-shared", "-s", "-Wl,-Bsymbolic", "-o", "kernels.so", *objects, *flags]
         _run(linker, [*link, *extra, "-lm"], folder)
-        return Library(Path(folder, "kernels.so"))
+        search = [flag[2:] for flag in flags if flag.startswith("-L")]
+        return Library(Path(folder, "kernels.so"), search=search)
 
 
 def _language(path: Path) -> str:
@@ -92,7 +112,7 @@ def _compile(path: Path, folder: Path, flags: Sequence[str]) -> str:
     folder.mkdir()
     shutil.copy(path, folder)
     language, source = _language(path), f"{folder.name}/{path.name}"
-    # Fortran would otherwise keep large local arrays in static memory, which threads share.
+    # Fortran would otherwise keep large local arrays in static memory, where writes cause audits.
     ours = [*_FLAGS, *(["-frecursive"] if language == "FC" else [])]
     includes = [f"-I{path.parent}", f"-I{include_folder()}"]
     _run(language, [*ours, *includes, *flags, "-c", source, "-o", f"{source}.o"], folder.parent)

@@ -96,6 +96,8 @@ class Output:
             raise BadInput(f"`time` is a number; xarray shows dates if the output has {units}")
         time = self._job.iteration if time is None else time
         time = time if isinstance(time, Value) else float(time)
+        for field in self._fields:
+            self._job._native.checksum(field._handle, None)
         staged = [write(field) for field in (self._stamp, *self._staged)]
         self._job.launch(self._launches()[0], TASK, self._written, time, *staged, *self._fields)
         self._note_settled()

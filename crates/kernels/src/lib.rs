@@ -4,7 +4,10 @@
 //! function runs in a *host* process, one for each thread that runs tasks, on memory that it shares
 //! with the worker. Either kind takes the positional arguments that its [`Signature`] lists.
 
+pub mod checksum;
+pub mod float_modes;
 mod native;
+mod platform;
 pub mod python;
 mod signals;
 mod signature;
@@ -13,9 +16,11 @@ mod view;
 use std::sync::Arc;
 
 use stencil_model::{
-    Kernel, KernelError, KernelLoader, KernelSource, KernelSpec, Registry, Schema,
+    CHECKSUM_KERNEL, Kernel, KernelError, KernelLoader, KernelSource, KernelSpec, Registry, Schema,
 };
 
+pub use native::{Bundle, NativeConfig};
+pub use platform::Platform;
 pub use signature::{Argument, Signature};
 pub use view::{DTYPES, dtype_name};
 
@@ -31,19 +36,25 @@ enum Role {
 /// Loads built-in, native and Python kernels.
 pub struct Loader {
     builtins: Registry,
+    libraries: native::Libraries,
     role: Role,
 }
 
 impl Loader {
     /// For a worker. If a Python host is killed in the middle of a task, the whole process ends.
     pub fn for_worker(builtins: Registry) -> Self {
-        Self { builtins, role: Role::Worker }
+        Self::new(builtins, Role::Worker)
     }
 
     /// For the reference run. It checks that no native task changes its inputs, and names the place
     /// if one crashes the process.
     pub fn for_reference(builtins: Registry) -> Self {
-        Self { builtins, role: Role::Reference }
+        Self::new(builtins, Role::Reference)
+    }
+
+    fn new(mut builtins: Registry, role: Role) -> Self {
+        builtins.add(CHECKSUM_KERNEL, checksum::run);
+        Self { builtins, libraries: Default::default(), role }
     }
 }
 
@@ -53,7 +64,7 @@ impl KernelLoader for Loader {
         Ok(match &spec.source {
             KernelSource::Builtin => self.builtins.load(spec, schema)?,
             KernelSource::Native(hash) => {
-                Arc::new(native::NativeKernel::load(spec, *hash, code(hash)?, self.role)?)
+                Arc::new(self.libraries.kernel(spec, *hash, code(hash)?, self.role)?)
             }
             KernelSource::Python(hash) => {
                 code(hash)?;

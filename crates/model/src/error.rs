@@ -80,7 +80,9 @@ pub enum Failure {
     #[error("{place} crashed its worker {times} times ({how})")]
     Crashes { place: Place, times: u32, how: String },
     #[error(
-        "{place} is not deterministic, or reads from a kernel that is not: a replay gave another reduced value"
+        "{place} is not deterministic, or reads from a kernel or a file that has changed: a replay \
+         gave another result than the one that was already reported, fetched or written; seed \
+         random numbers from the task, keep no state between tasks, and leave input files alone"
     )]
     NotDeterministic { place: Place },
     #[error(
@@ -104,4 +106,11 @@ pub enum Failure {
          its workers is sound, this is a bug in Stencil"
     )]
     Hangs { iteration: Iteration, times: u32, reason: String },
+    #[error(
+        "{place} would give other bits than on the driver's machine, because every machine of the \
+         cluster differs from that one; for example in {difference}. Install the same versions \
+         everywhere, run the driver on a worker's machine with `stencil submit`, or set \
+         STENCIL_COMPARE_MACHINES=0 for the driver to accept differences in the last bits"
+    )]
+    UnlikeMachines { place: Place, difference: String },
 }

@@ -28,7 +28,7 @@ pub use exact_sum::ExactSum;
 pub use grid::{Grid, Side};
 pub use halo::{Halo, Link};
 pub use ids::*;
-pub use kernel::{Kernel, KernelError, KernelLoader, Registry, Task};
+pub use kernel::{CHECKSUM_KERNEL, Kernel, KernelError, KernelLoader, Registry, Task};
 pub use part::{Part, RectangleChecks, depends_on_tiles};
 pub use reduction::{Accumulator, Reduce};
 pub use scalar::{Arithmetic, Scalar};

@@ -117,6 +117,13 @@ pub struct KernelSpec {
     pub config: Bytes,
 }
 
+impl KernelSpec {
+    /// Whether it is in a shared library, which runs inside the worker's process.
+    pub fn is_native(&self) -> bool {
+        matches!(self.source, KernelSource::Native(_))
+    }
+}
+
 /// An addition to the [`Schema`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Declaration {
@@ -152,6 +159,11 @@ impl Schema {
             Declaration::Kernel(kernel) => self.kernels.push(kernel),
             Declaration::Code(code) => drop(self.code.insert(CodeHash::of(&code), code)),
         }
+    }
+
+    /// Whether any kernel is in a shared library.
+    pub fn has_native_kernels(&self) -> bool {
+        self.kernels.iter().any(KernelSpec::is_native)
     }
 
     /// The field with this id.

@@ -124,6 +124,8 @@ pub enum ToNode {
     StartDriver(JobId, String, Driver),
     /// Kill this job's driver.
     StopDriver(JobId),
+    /// Replace this worker process by a fresh one, unless it has ended. It holds no job.
+    RestartWorker(Incarnation),
     /// Write or read part of an export.
     Errand(ErrandId, Errand),
     /// Answer at once. A checkpoint waits to hear that its holders are all still there.

@@ -80,7 +80,7 @@ impl Host {
         let reductions = reductions.map(|(&reduce, terms)| accumulate(reduce, terms));
         let reductions: Vec<_> = reductions.collect::<PyResult<_>>()?;
         if let Err(why) = reductions.iter().try_for_each(Accumulator::check) {
-            return self.failed(&why.0);
+            return self.failed(&why.message);
         }
         let outputs = outputs.iter().map(|(argument, reader, bytes)| Output {
             argument: *argument,

@@ -7,9 +7,10 @@ use bytes::Bytes;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use stencil_client::{self as client, KernelRef, Monitor, bar};
-use stencil_kernels::Loader;
+use stencil_kernels::{Loader, NativeConfig};
 use stencil_model::{
-    CodeHash, Edit, Grid, Iteration, KernelSource, KernelSpec, Layout, PartitionId, Registry,
+    CHECKSUM_KERNEL, CodeHash, Edit, Grid, Iteration, KernelSource, KernelSpec, Layout,
+    PartitionId, Reduce, Registry,
 };
 
 use crate::convert::*;
@@ -29,6 +30,7 @@ struct Driver {
     job: client::Job,
     /// By code, name and signature.
     kernels: BTreeMap<(CodeHash, String, Bytes), KernelRef>,
+    checksum: Option<KernelRef>,
     bar: Option<bar::Following>,
 }
 
@@ -37,7 +39,10 @@ impl Job {
         job.set_interrupt(on_signal());
         let monitor = job.monitor();
         let bar = Some(deaf_to_interrupt(|| bar::follow(name, monitor.clone())));
-        Self { driver: Mutex::new(Driver { job, kernels: BTreeMap::new(), bar }), monitor }
+        Self {
+            driver: Mutex::new(Driver { job, kernels: BTreeMap::new(), checksum: None, bar }),
+            monitor,
+        }
     }
 
     fn driver(&self) -> PyResult<MutexGuard<'_, Driver>> {
@@ -173,15 +178,35 @@ impl Job {
         launch: &mut Launch,
         name: String,
         code: &[u8],
-        native: bool,
     ) -> PyResult<()> {
         let Driver { job, kernels, .. } = &mut *self.driver()?;
         let hash = blocking(py, || job.ship(Bytes::copy_from_slice(code)))?;
         let key = (hash, name.clone(), Bytes::from(launch.signature.encode()));
         if !kernels.contains_key(&key) {
-            let source =
-                if native { KernelSource::Native(hash) } else { KernelSource::Python(hash) };
+            let source = KernelSource::Python(hash);
             let spec = KernelSpec { name, source, config: key.2.clone() };
+            kernels.insert(key.clone(), blocking(py, || job.kernel(spec))?);
+        }
+        launch.kernel = Some(kernels[&key]);
+        Ok(())
+    }
+
+    /// Gives `launch` a kernel in the library `code`, which sees these environment variables.
+    fn declare_native(
+        &self,
+        py: Python<'_>,
+        launch: &mut Launch,
+        name: String,
+        code: &[u8],
+        environment: Vec<(Vec<u8>, Vec<u8>)>,
+    ) -> PyResult<()> {
+        let Driver { job, kernels, .. } = &mut *self.driver()?;
+        let hash = blocking(py, || job.ship(Bytes::copy_from_slice(code)))?;
+        let config = NativeConfig { signature: launch.signature.clone(), environment }.encode();
+        let key = (hash, name.clone(), Bytes::from(config));
+        if !kernels.contains_key(&key) {
+            let spec =
+                KernelSpec { name, source: KernelSource::Native(hash), config: key.2.clone() };
             kernels.insert(key.clone(), blocking(py, || job.kernel(spec))?);
         }
         launch.kernel = Some(kernels[&key]);
@@ -241,12 +266,33 @@ impl Job {
         self.call(py, |job| job.upload(field.0, pieces))
     }
 
+    /// Puts a hash of `field` in the job's record, so that a replay which changes it fails the job.
+    /// With `between`, only the partitions from one id to another count.
+    fn checksum(&self, py: Python<'_>, field: Field, between: Option<(u32, u32)>) -> PyResult<()> {
+        let Driver { job, checksum, .. } = &mut *self.driver()?;
+        // The reference run has no replays, and nothing can leave a job from inside a loop.
+        if job.id().is_none() || job.is_in_loop() {
+            return Ok(());
+        }
+        let kernel = match *checksum {
+            Some(kernel) => kernel,
+            None => *checksum.insert(blocking(py, || job.builtin(CHECKSUM_KERNEL))?),
+        };
+        let (first, last) = between.unwrap_or((0, u32::MAX));
+        let launch = client::Launch::new(kernel).reads(field.0).reduce(Reduce::Sum);
+        let launch = launch.param(i64::from(first)).param(i64::from(last));
+        blocking(py, || job.launch(&client::Launch { whole_tiles: true, ..launch })).map(drop)
+    }
+
     fn fetch<'py>(
         &self,
         py: Python<'py>,
         field: Field,
         some: Option<Vec<u32>>,
     ) -> PyResult<Pieces<'py>> {
+        let (first, last) =
+            some.iter().flatten().fold((u32::MAX, 0), |(a, b), &id| (a.min(id), b.max(id)));
+        self.checksum(py, field, some.as_ref().map(|_| (first, last)))?;
         let pieces = self.call(py, |job| match some {
             Some(some) => job.fetch_from(field.0, &partitions(some)),
             None => job.fetch(field.0),

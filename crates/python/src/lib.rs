@@ -7,6 +7,7 @@ mod convert;
 mod host;
 mod job;
 mod launch;
+mod platform;
 
 use pyo3::prelude::*;
 
@@ -17,5 +18,9 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<job::Job>()?;
     module.add_class::<launch::Launch>()?;
     module.add_class::<cluster::Cluster>()?;
+    module.add_function(wrap_pyfunction!(platform::pack_library, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::checksum, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::maths_fingerprint, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::reset_float_modes, module)?)?;
     module.add_function(wrap_pyfunction!(command::main, module)?)
 }

@@ -167,7 +167,7 @@ fn failure(
     kernel: &KernelSpec,
     partition: Option<PartitionId>,
     iteration: Iteration,
-    KernelError(message): KernelError,
+    error: KernelError,
 ) -> Failure {
-    Failure::Kernel { place: Place { kernel: kernel.name.clone(), partition, iteration }, message }
+    error.at(Place { kernel: kernel.name.clone(), partition, iteration })
 }

@@ -11,7 +11,9 @@
 ! Arguments, reductions and neighbours are counted from 1. Axes are NumPy's, reversed: u[j, i] is
 ! u(i, j). A tile is u(1:nx, 1:ny), and with halos of width 1 it is u(0:nx+1, 0:ny+1).
 ! A call that does not match the launch fails the job with a message, and does not return.
-! Many threads run a kernel at once, so it must not write to module variables or saved ones.
+! Each core has its own copy of the library. So module variables and saved ones may hold scratch data
+! and constants, but nothing that one task leaves for another. To set constants, define
+! `subroutine stencil_init() bind(C)`, which is called once in each copy, before any task.
 module stencil
   use, intrinsic :: iso_c_binding
   implicit none

@@ -9,8 +9,11 @@
  *     }
  *
  * Arguments, reductions and neighbours are counted from 0. A call that does not match the launch
- * fails the job with a message, and does not return. Many threads run a kernel at once, so it must
- * not write to static data; and only the thread that runs a task may make these calls on it.
+ * fails the job with a message, and does not return. Only the thread that runs a task may make
+ * these calls on it.
+ *
+ * Each core has its own copy of the library. So static variables may hold scratch data, and constants
+ * that a constructor, a first call or stencil_init sets; but nothing that one task leaves for another.
  */
 #ifndef STENCIL_H
 #define STENCIL_H
@@ -140,6 +143,9 @@ static inline void stencil_send(stencil_task *t, int arg, int nth, const void *d
 static inline void stencil_fail(stencil_task *t, const char *message) {
   t->calls.fail(t, message);
 }
+
+/* Define this to set constants. It is called once in each copy of the library, before any task. */
+void stencil_init(void);
 
 /* Tells the worker which interface the library was built for. */
 int stencil_interface_version(void);

@@ -31,6 +31,7 @@ impl InstantWorker {
         let seated = self.seat.map(|seat| (seat, self.done));
         FromWorker::Hello(Box::new(Hello {
             round_trip_us: 0,
+            dedicated_to: None,
             worker: self.info.clone(),
             builtins: Vec::new(),
             seated,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use stencil_model::Failure;
 use stencil_protocol::node::WorkerEnd;
 use stencil_protocol::worker::Trouble;
 use stencil_protocol::{MemberId, WorkerName};
@@ -62,6 +63,18 @@ impl Conductor {
         let name = |id| job.crew.get(id).map(|member| &member.info.name);
         let Some(worker) = name(member) else { return };
         match trouble {
+            Trouble::Failed(Failure::UnlikeMachines { place, difference }) => {
+                let machine = worker.machine.clone();
+                alarm.raise(format!(
+                    "{machine} is left out of the job, because it differs from the driver's \
+                     machine in {difference}, on which the kernel `{}` depends",
+                    place.kernel
+                ));
+                let failure = Failure::UnlikeMachines { place, difference };
+                let avoid = JobOp::AvoidMachine { machine, failure };
+                // The rollback is planned once this is in the state.
+                self.rearranging = scene.out.propose_for_job(job, avoid);
+            }
             Trouble::Failed(failure) => drop(scene.out.propose_for_job(job, JobOp::Fail(failure))),
             Trouble::LinkBroken(peer) => {
                 let Some(other) = name(peer) else { return };

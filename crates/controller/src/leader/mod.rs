@@ -34,6 +34,7 @@ mod staffing;
 mod status;
 mod survey;
 mod traces;
+mod used_workers;
 mod watchdog;
 mod why;
 mod workers;
@@ -132,7 +133,10 @@ impl Leader {
         for effect in applied.effects {
             match effect {
                 Effect::Settled(key) => self.on_settled(state, key),
-                Effect::Released(worker, seat) => {
+                Effect::Released { worker, seat, ran_native_code } => {
+                    if ran_native_code {
+                        self.mark_used(state, &worker, seat.job);
+                    }
                     self.staffing.hurry();
                     self.jobs.entry(seat.job).and_modify(|job| job.unseat(seat));
                     let conn = self.roster.session(&worker);
@@ -205,6 +209,7 @@ impl Leader {
     /// Everything that depends on the passing of time.
     fn review(&mut self, state: &State) {
         self.drop_silent_machines(state);
+        self.restart_used_workers(state);
         self.pardon(state);
         let ended = self.drivers.values().filter(|id| !state.live.contains_key(id));
         self.stirred.extend(ended);

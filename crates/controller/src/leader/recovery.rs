@@ -140,6 +140,15 @@ impl Conductor {
             rollback = self.plan_rollback(scene, &lost, &verdict.unfit);
         }
         let Some(mut rollback) = rollback else {
+            let unlike = &scene.job.unlike;
+            if let Some(failure) = unlike.values().next()
+                && scene.roster.nodes.keys().all(|machine| unlike.contains_key(machine))
+                && self.has_heard_all(scene)
+            {
+                self.rearranging =
+                    scene.out.propose_for_job(scene.job, JobOp::Fail(failure.clone()));
+                return false;
+            }
             let text =
                 "the job waits for workers, since too few are left to hold it; add a machine";
             self.notices.set(Topic::Workers, self.has_heard_all(scene).then_some(text));
@@ -181,7 +190,9 @@ impl Conductor {
         let (job, roster) = (scene.job, &*scene.roster);
         let is_fit = |worker: &&WorkerInfo| {
             let machine = &worker.name.machine;
-            !unfit.contains_key(machine) && !scene.state.excluded.contains_key(machine)
+            !unfit.contains_key(machine)
+                && !job.unlike.contains_key(machine)
+                && !scene.state.excluded.contains_key(machine)
         };
         let spares = job.crew.spares().filter_map(|name| roster.usable(name));
         // Only a commit or this rollback frees those, so nothing else would offer them.
@@ -191,6 +202,7 @@ impl Conductor {
         let (mut gone, mut recruits, mut memory) = (BTreeSet::new(), Vec::new(), 0_u64);
         for (id, worker) in job.crew.staying() {
             let is_kept = !lost.contains_key(&id)
+                && !job.unlike.contains_key(&worker.name.machine)
                 && (is_fit(&worker) || scene.state.is_drained(&worker.name.machine));
             let successor = match is_kept {
                 true => Some(worker),

@@ -8,6 +8,7 @@ use stencil_protocol::node::{Hello, WorkerProcess};
 use stencil_protocol::worker::{self, WorkerInfo};
 use stencil_protocol::{Incarnation, JobId, MachineName, Timeouts, WorkerName};
 
+use super::used_workers::UsedWorkers;
 use crate::{ConnId, State};
 
 /// A node, as of its latest session.
@@ -35,6 +36,8 @@ pub(super) struct Roster {
     sessions: BTreeMap<WorkerName, BTreeMap<Incarnation, ConnId>>,
     /// The kernels compiled into the latest worker to connect.
     pub builtins: Option<Vec<String>>,
+    /// The workers that must be restarted before they are given another job.
+    pub used: UsedWorkers,
     /// When a worker last came or went.
     pub changed_ms: u64,
 }
@@ -123,6 +126,10 @@ impl Roster {
         self.sessions.get(&worker.name)?.get(&worker.incarnation).copied()
     }
 
+    pub fn has_session(&self, name: &WorkerName, incarnation: Incarnation) -> bool {
+        self.sessions.get(name).is_some_and(|runs| runs.contains_key(&incarnation))
+    }
+
     pub fn sessions_on(&self, machine: &MachineName) -> Vec<ConnId> {
         let name = |index| WorkerName { machine: machine.clone(), index };
         let runs = self.sessions.range(name(0)..=name(u32::MAX));
@@ -145,11 +152,13 @@ impl Roster {
         self.nodes.get(&worker.name.machine).is_some_and(|node| !lists_it(node))
     }
 
-    /// The worker of this name, if it is connected and so is a node that vouches for it.
+    /// The worker of this name, if it is connected and so is a node that vouches for it, and it is
+    /// not about to be restarted.
     pub fn usable(&self, name: &WorkerName) -> Option<&WorkerInfo> {
         let node = self.nodes.get(&name.machine).filter(|node| node.conn.is_some())?;
         let process = node.workers.iter().find(|process| process.index == name.index)?;
-        self.workers.get(self.sessions.get(name)?.get(&process.incarnation)?)
+        let worker = self.workers.get(self.sessions.get(name)?.get(&process.incarnation)?)?;
+        (!self.used.contains(worker)).then_some(worker)
     }
 
     /// In order of name, so that one machine's workers get neighbouring partitions.

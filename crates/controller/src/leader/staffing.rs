@@ -66,6 +66,9 @@ impl Leader {
 
     /// First come, first served, but a job that the cluster is too small for blocks nobody.
     fn admit(&mut self, state: &State, idle: &[WorkerInfo]) -> Queue {
+        if self.roster.used.are_expected_back(self.now_ms()) {
+            return Queue::Blocked;
+        }
         let mut queue = Queue::Empty;
         let mut total = None;
         let is_ready = |job: &&Job| job.driver.is_some() && !job.exports.is_importing;
@@ -123,11 +126,14 @@ impl Conductor {
     ) -> Option<Proposal> {
         let (job, state) = (scene.job, scene.state);
         let members = job.crew.staying().count();
-        let is_excluded = |name: &WorkerName| state.excluded.contains_key(&name.machine);
+        let is_excluded = |name: &WorkerName| {
+            state.excluded.contains_key(&name.machine) || job.unlike.contains_key(&name.machine)
+        };
         let evicted = job.crew.staying().filter(|(_, worker)| is_excluded(&worker.name));
         let evicted: BTreeSet<_> = evicted.map(|(id, _)| id).collect();
         let spares = job.crew.spares().filter(|name| !is_excluded(name));
         let spares: Vec<_> = spares.filter_map(|name| scene.roster.usable(name)).collect();
+        let idle = idle.iter().filter(|worker| !is_excluded(&worker.name));
         let mut candidates: VecDeque<_> = spares.iter().copied().chain(idle).cloned().collect();
 
         let mut vacancies = (job.crew.strength + evicted.len()).saturating_sub(members);

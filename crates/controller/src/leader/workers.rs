@@ -86,6 +86,9 @@ impl Leader {
 
         let holder = state.holder(&worker.name);
         let seat = holder.and_then(|job| Some(job.seat(job.crew.member(worker)?)));
+        if let Some(job) = hello.dedicated_to {
+            self.mark_used(state, worker, job);
+        }
         let (kept, stale) = match hello.seated {
             Some((held, granted)) if Some(held) == seat => (Some(granted), None),
             seated => (None, seated),

@@ -80,6 +80,9 @@ pub enum JobOp {
     Fail(Failure),
     /// A worker ended in this way while it ran these tasks.
     Crashed(Vec<Place>, String),
+    /// Keep the job off this machine. It fails in this way if that leaves no machine.
+    #[allow(missing_docs)]
+    AvoidMachine { machine: MachineName, failure: Failure },
     /// The submitted driver is to run on this machine.
     HostDriver(MachineName),
     /// The job waits for one of these machines; or for none, any more.
@@ -209,7 +212,7 @@ pub(crate) enum Effect {
     /// The request with this key is settled. Without an answer its plan was stale: make another.
     Settled(RetryKey),
     /// This worker no longer has this seat.
-    Released(WorkerInfo, Seat),
+    Released { worker: WorkerInfo, seat: Seat, ran_native_code: bool },
     /// The driver with this key may not go on.
     Strayed(JobId, RetryKey, Refusal),
     /// This fetch has this position, and these members will answer.

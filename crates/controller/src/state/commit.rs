@@ -1,11 +1,13 @@
 //! Commits what every member has finished.
 
-use stencil_model::{Failure, Op, Place, Register, Scalar, Statement, ValueId};
+use std::collections::BTreeMap;
+
+use stencil_model::{CHECKSUM_KERNEL, Failure, Op, Place, Register, Scalar, Statement, ValueId};
 use stencil_protocol::Position;
 use stencil_protocol::client::Outcome;
 use stencil_protocol::status::EventKind;
 
-use super::{Applying, Effect, Horizon, Job};
+use super::{Applying, Horizon, Job};
 
 impl Job {
     pub(super) fn commit(
@@ -40,7 +42,7 @@ impl Job {
             self.run.committed_mark = batch.mark;
             for &member in &batch.leavers {
                 let seat = self.seat(member);
-                cx.effects.extend(self.crew.remove(member).map(|w| Effect::Released(w, seat)));
+                cx.effects.extend(self.crew.remove(member).map(|w| self.release(w, seat)));
             }
             if let Some(past) = &mut self.run.past {
                 past.push(batch);
@@ -60,31 +62,46 @@ impl Job {
         }
     }
 
-    /// The launch that made a value, or the last reduction before the arithmetic that did.
+    /// The launch that made a value, or the last reduction before the arithmetic that did. For a
+    /// field's checksum, it is the last launch that wrote the field.
     fn source_of(&self, value: ValueId) -> Place {
         let mut mark = self.history.base;
-        let mut kernel = None;
+        let schema = self.history.head_structure.schema();
+        let mut writers = BTreeMap::new();
+        let mut source = None;
         while let Some((statement, next)) = self.history.read(mark) {
-            if let Statement::Block(block) = statement
-                && next.value > value
-            {
-                let register = Register(value.0.saturating_sub(mark.value.0) as u32);
-                let sets_it = |op: &Op| match op {
-                    Op::Launch(launch) => launch.reductions.iter().any(|r| r.1 == register),
-                    Op::Compute(compute) => compute.out == register,
-                    Op::Repeat | Op::Until(_) => false,
-                };
-                let end = block.body.ops.iter().rposition(sets_it).map_or(0, |at| at + 1);
-                kernel = block.body.ops[..end].iter().rev().find_map(|op| match op {
-                    Op::Launch(launch) if !launch.reductions.is_empty() => Some(launch.kernel),
-                    _ => None,
-                });
+            let Statement::Block(block) = statement else {
+                mark = next;
+                continue;
+            };
+            let register = Register(value.0.saturating_sub(mark.value.0) as u32);
+            let sets_it = |op: &Op| match op {
+                Op::Launch(launch) => launch.reductions.iter().any(|r| r.1 == register),
+                Op::Compute(compute) => compute.out == register,
+                Op::Repeat | Op::Until(_) => false,
+            };
+            let (ops, is_here) = (&block.body.ops, next.value > value);
+            let end = if is_here {
+                ops.iter().rposition(sets_it).map_or(0, |at| at + 1)
+            } else {
+                ops.len()
+            };
+            for op in &ops[..end] {
+                let Op::Launch(launch) = op else { continue };
+                let here = (launch.kernel, mark.iteration);
+                writers.extend(launch.writes.iter().map(|&field| (field, here)));
+                if is_here && !launch.reductions.is_empty() {
+                    let is_checksum = schema.kernel(launch.kernel).name == CHECKSUM_KERNEL;
+                    let writer = launch.reads.first().and_then(|field| writers.get(field));
+                    source = Some(*writer.filter(|_| is_checksum).unwrap_or(&here));
+                }
+            }
+            if is_here {
                 break;
             }
             mark = next;
         }
-        let schema = self.history.head_structure.schema();
-        let kernel = kernel.map_or("(unknown)".into(), |id| schema.kernel(id).name.clone());
-        Place { kernel, partition: None, iteration: mark.iteration }
+        let kernel = source.map_or("(unknown)".into(), |(id, _)| schema.kernel(id).name.clone());
+        Place { kernel, partition: None, iteration: source.map_or(mark.iteration, |(_, at)| at) }
     }
 }

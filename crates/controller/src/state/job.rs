@@ -1,5 +1,7 @@
 //! One job, from its opening to its end.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Manifest;
 use stencil_model::Failure;
@@ -7,6 +9,7 @@ use stencil_placement::Placement;
 use stencil_protocol::client::{JobSpec, Outcome};
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::{EventKind, JobState, JobStatus, Traffic};
+use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
 
 use super::blame::Blame;
@@ -49,6 +52,8 @@ pub(crate) struct Job {
     pub exports: Exports,
     /// It needs one of these to resume.
     pub waiting: Vec<MachineName>,
+    /// The machines on which its kernels would give other bits than on the driver's, and why.
+    pub unlike: BTreeMap<MachineName, Failure>,
     /// How it ran its blocks. The leader fills in the rest.
     pub traffic: Traffic,
     /// When the core-time in `traffic` was logged.
@@ -91,6 +96,7 @@ impl Job {
             policy: String::new(),
             exports: Exports::default(),
             waiting: Vec::new(),
+            unlike: BTreeMap::new(),
             traffic: Traffic::default(),
             accounted_ms: 0,
             outcome: None,
@@ -148,6 +154,7 @@ impl Job {
             JobOp::Reserve(spares) => self.crew.reserve(spares),
             JobOp::Fail(failure) => self.fail(failure, cx),
             JobOp::Crashed(places, how) => self.count_crash(places, how, cx),
+            JobOp::AvoidMachine { machine, failure } => drop(self.unlike.insert(machine, failure)),
             JobOp::HostDriver(machine) => {
                 self.submitted.iter_mut().for_each(|s| s.host = Some(machine.clone()));
             }
@@ -209,10 +216,15 @@ impl Job {
         self.outcome = Some(outcome);
     }
 
+    /// Says that `worker` has left the job.
+    pub(super) fn release(&self, worker: WorkerInfo, seat: Seat) -> Effect {
+        let ran_native_code = self.history.head_structure.schema().has_native_kernels();
+        Effect::Released { worker, seat, ran_native_code }
+    }
+
     /// Releases the workers of an ended job, and drops all that nobody will ask for.
     pub(super) fn retire(self, cx: &mut Applying) -> Self {
-        let released =
-            self.crew.iter().map(|(id, m)| Effect::Released(m.info.clone(), self.seat(id)));
+        let released = self.crew.iter().map(|(id, m)| self.release(m.info.clone(), self.seat(id)));
         cx.effects.extend(released);
         let host = self.submitted.as_ref().map(|submitted| Submitted {
             driver: Driver { files: Vec::new(), command: Vec::new() },

@@ -12,7 +12,7 @@ use stencil_protocol::worker::WorkerInfo;
 use super::crew::capacity;
 use super::local_recovery::Past;
 use super::orders::{Joining, Run};
-use super::{Applying, Batch, Effect, Job, Rollback};
+use super::{Applying, Batch, Job, Rollback};
 
 impl Job {
     pub(super) fn start(
@@ -67,7 +67,7 @@ impl Job {
         }
         for member in gone {
             let seat = self.seat(member);
-            cx.effects.extend(self.crew.remove(member).map(|w| Effect::Released(w, seat)));
+            cx.effects.extend(self.crew.remove(member).map(|w| self.release(w, seat)));
         }
         self.attempt = self.attempt.next();
         self.run = Run::starting_at(base, self.history.base_structure.clone());

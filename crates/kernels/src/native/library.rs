@@ -1,106 +1,195 @@
-//! Opens shipped libraries, and finds kernels in them.
-#![allow(unsafe_code)]
+//! Gives each running task an instance of its library to itself, and audits some tasks.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry as Slot;
-use std::error::Error;
-use std::ffi::{c_int, c_void};
-use std::fs::File;
-use std::io::Write;
-use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::ThreadId;
+use std::time::Instant;
 
-use libloading::os::unix::{Library, RTLD_LOCAL, RTLD_NOW};
 use parking_lot::Mutex;
-use rustix::fs::{MemfdFlags, memfd_create};
-use stencil_model::{CodeHash, KernelError};
+use stencil_model::{Accumulator, Buffer, KernelError, Task};
 
-use super::calls::{Entry, INTERFACE_VERSION};
+use super::audit::{AuditBudget, AuditSchedule};
+use super::bundle::Bundle;
+use super::instance::{Function, Image, Instance};
+use super::redirect::Environment;
+use super::statics::Statics;
+use crate::Signature;
 
-type Version = unsafe extern "C" fn() -> c_int;
+/// Unloading does not free what a library has allocated. After this many such leaks, the copy for
+/// audits is reloaded only for a kernel's first.
+const LEAKS_MAX: u32 = 4;
 
-/// Libraries stay open for good: a task that outlives its job may still be inside one, and the
-/// dynamic linker tells them apart by path, so a file's number must not be used again.
-static OPEN: Mutex<BTreeMap<CodeHash, (Library, File)>> = Mutex::new(BTreeMap::new());
+const ADVICE: &str = "Static and module variables may hold scratch data, and constants that are the \
+    same for every task. Keep anything else in a field or pass it as an argument, and set constants \
+    in `stencil_init` rather than in a kernel of their own";
 
-/// The function called `name` in the library `code`, whose hash is `hash`.
-pub fn find(hash: CodeHash, code: &[u8], name: &str) -> Result<Entry, KernelError> {
-    let mut libraries = OPEN.lock();
-    let (library, _) = match libraries.entry(hash) {
-        Slot::Occupied(slot) => slot.into_mut(),
-        Slot::Vacant(slot) => slot.insert(open(code).map_err(|error| {
-            let why = error.source().map_or(error.to_string(), ToString::to_string);
-            format!("its library cannot be loaded on this machine: {why}")
-        })?),
-    };
-    // SAFETY: `stencil.h` gives this symbol this type in every version of the interface.
-    let version = *unsafe { library.get::<Version>("stencil_interface_version") }.map_err(
-        |_| "its library has no interface version; include stencil.h, or link the Fortran module",
-    )?;
-    // SAFETY: as above.
-    let built_for = unsafe { version() };
-    if built_for != INTERFACE_VERSION {
-        return Err(format!(
-            "its library was built for interface version {built_for}, and this worker has version \
-             {INTERFACE_VERSION}; rebuild it with this release's stencil.h"
+/// A kernel, and what its tasks have in common.
+pub struct Callable {
+    function: Function,
+    pub signature: Signature,
+    environment: Environment,
+    was_audited: AtomicBool,
+}
+
+impl Callable {
+    fn run(&self, instance: &mut Instance, task: &mut Task<'_>) -> Result<(), KernelError> {
+        instance.run(self.function, &self.signature, self.environment, task)
+    }
+}
+
+/// An instance that runs tasks for the job.
+struct Pooled {
+    statics: Statics,
+    instance: Instance,
+    schedule: AuditSchedule,
+    /// The thread that had it last, whose cache holds its scratch arrays.
+    thread: ThreadId,
+}
+
+/// The instance that runs tasks a second time.
+#[derive(Default)]
+struct Auditor {
+    instance: Option<Instance>,
+    leaks: u32,
+}
+
+/// A shipped library, as one process runs it for one job.
+pub struct Library {
+    image: Image,
+    budget: AuditBudget,
+    /// There are as many instances as tasks have ever run at once.
+    idle: Mutex<Vec<Pooled>>,
+    auditor: Mutex<Auditor>,
+}
+
+impl Library {
+    /// Loads the library in `code`, and compares this machine with the driver's.
+    pub fn load(
+        code: &[u8],
+        budget: AuditBudget,
+        environment: Environment,
+    ) -> Result<Self, KernelError> {
+        let bundle = Bundle::decode(code)?;
+        let (idle, auditor) = Default::default();
+        let library = Self { image: Image::new(&bundle)?, budget, idle, auditor };
+        let first = library.another(environment)?;
+        if let Some(drivers) = &bundle.platform {
+            library.image.platform(&bundle.compared).check_against(drivers)?;
+        }
+        library.idle.lock().push(first);
+        Ok(library)
+    }
+
+    /// The kernel called `name`.
+    pub fn find(
+        &self,
+        name: &str,
+        signature: Signature,
+        environment: Environment,
+    ) -> Result<Callable, KernelError> {
+        let idle = self.idle.lock().pop();
+        let pooled = idle.map_or_else(|| self.another(environment), Ok)?;
+        let function = pooled.instance.find(name);
+        self.idle.lock().push(pooled);
+        Ok(Callable { function: function?, signature, environment, was_audited: false.into() })
+    }
+
+    /// Runs one task.
+    pub fn run(&self, kernel: &Callable, task: &mut Task<'_>) -> Result<(), KernelError> {
+        let mut pooled = self.take(kernel)?;
+        let Pooled { statics, instance, schedule, .. } = &mut pooled;
+        let began = Instant::now();
+        let was_audited = kernel.was_audited.load(Relaxed);
+        let is_audited = schedule.begin(kernel.function, was_audited, || statics.has_new_writes());
+        let inputs = is_audited.then(|| (task.writes.to_vec(), task.reductions.to_vec()));
+        let called = Instant::now();
+        let mut outcome = kernel.run(instance, task);
+        let (task_time, mut checks_time) = (called.elapsed(), called - began);
+        if let (Ok(()), Some((mut writes, mut reductions))) = (&outcome, inputs) {
+            let mut again = Task { writes: &mut writes, reductions: &mut reductions, ..*task };
+            outcome = self.audit(kernel, schedule, task, &mut again);
+            checks_time = began.elapsed() - task_time;
+        }
+        schedule.end(task_time.as_secs_f64(), checks_time.as_secs_f64());
+        self.idle.lock().push(pooled);
+        outcome
+    }
+
+    /// An instance that has run only other kernels comes first, so that whatever they left for
+    /// this kernel is found wherever the tasks run.
+    fn take(&self, kernel: &Callable) -> Result<Pooled, KernelError> {
+        let (thread, mut idle) = (std::thread::current().id(), self.idle.lock());
+        let merit = |p: &Pooled| (p.schedule.is_untried(kernel.function), p.thread == thread);
+        match (0..idle.len()).max_by_key(|&index| merit(&idle[index])) {
+            Some(best) => Ok(Pooled { thread, ..idle.swap_remove(best) }),
+            None => {
+                drop(idle);
+                self.another(kernel.environment)
+            }
+        }
+    }
+
+    fn another(&self, environment: Environment) -> Result<Pooled, KernelError> {
+        let instance = Instance::load(&self.image, environment)?;
+        let schedule = AuditSchedule::new(self.budget, self.image.has_hidden_state());
+        Ok(Pooled {
+            statics: instance.watch(),
+            instance,
+            schedule,
+            thread: std::thread::current().id(),
+        })
+    }
+
+    /// Runs `again`, which has the inputs that `done` had, and compares the two.
+    fn audit(
+        &self,
+        kernel: &Callable,
+        schedule: &mut AuditSchedule,
+        done: &Task<'_>,
+        again: &mut Task<'_>,
+    ) -> Result<(), KernelError> {
+        let Auditor { instance, leaks } = &mut *self.auditor.lock();
+        let is_first = !kernel.was_audited.swap(true, Relaxed);
+        let leaks_now = instance.as_ref().is_some_and(Instance::may_leak);
+        let fresh = match instance.take() {
+            None => Instance::load(&self.image, kernel.environment)?,
+            Some(used) if leaks_now && *leaks >= LEAKS_MAX && !is_first => {
+                schedule.on_stale_audit();
+                used
+            }
+            Some(used) => {
+                *leaks += u32::from(leaks_now && !is_first);
+                used.reload(&self.image, kernel.environment)?
+            }
+        };
+        let symptom = match kernel.run(instance.insert(fresh), again) {
+            Err(why) => format!("failed ({why})"),
+            Ok(()) => match difference(done, again) {
+                Some(what) => format!("gave another {what}"),
+                None => return Ok(()),
+            },
+        };
+        Err(format!(
+            "it depends on state that earlier tasks left in its library: in a fresh copy of the \
+             library, the same task {symptom}. {ADVICE}"
         )
-        .into());
+        .into())
     }
-    // SAFETY: the user named this symbol as a kernel, and the interface gives kernels this type.
-    let entry = unsafe { library.get::<Entry>(name) }.ok().map(|symbol| *symbol);
-    // A lookup also searches dependencies, and the C library has a `step` and an `advance`.
-    let is_own = |entry: &Entry| home(*entry as *const c_void) == home(version as *const c_void);
-    entry.filter(is_own).ok_or_else(|| {
-        format!(
-            "its library has no symbol `{name}`; check the spelling, and use bind(C) in Fortran \
-             or extern \"C\" in C++"
-        )
-        .into()
-    })
 }
 
-fn open(code: &[u8]) -> Result<(Library, File), Box<dyn Error>> {
-    print_by_line();
-    let mut file = File::from(memfd_create("stencil-kernels", MemfdFlags::CLOEXEC)?);
-    file.write_all(code)?;
-    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-    // SAFETY: running the user's code, initialisers included, is the purpose.
-    let open = || unsafe { Library::open(Some(path.as_str()), RTLD_NOW | RTLD_LOCAL) };
-    Ok((keeping_float_modes(open)?, file))
-}
-
-/// A library that was linked with `-ffast-math` makes the thread that opens it flush tiny numbers to
-/// zero. That thread would then answer differently from the others, in every later job.
-fn keeping_float_modes<T>(action: impl FnOnce() -> T) -> T {
-    /// Room for `fenv_t`, which takes 32 bytes on x86-64 and less elsewhere.
-    type Environment = [u64; 16];
-    unsafe extern "C" {
-        fn fegetenv(to: &mut Environment) -> c_int;
-        fn fesetenv(from: &Environment) -> c_int;
+/// What differs between the results of two runs of one task. Margins do not count.
+fn difference(one: &Task<'_>, other: &Task<'_>) -> Option<String> {
+    let written = one.launch.writes.iter().zip(one.writes.iter().zip(&*other.writes));
+    for (&field, (a, b)) in written {
+        let interior = |stored| {
+            let mut interior = Buffer::default();
+            one.tile(field).map(|tile| tile.read_interior(stored, &mut interior))?;
+            Some(interior)
+        };
+        if a != b && interior(a).is_none_or(|inside| Some(inside) != interior(b)) {
+            return Some(format!("`{}`", one.schema.field(field).name));
+        }
     }
-    let mut before = Environment::default();
-    // SAFETY: there is room, and it is aligned.
-    unsafe { fegetenv(&mut before) };
-    let result = action();
-    // SAFETY: these are the modes that Rust's own code ran under.
-    unsafe { fesetenv(&before) };
-    result
-}
-
-/// C holds back what it prints to a pipe, and a worker's output is one.
-fn print_by_line() {
-    unsafe extern "C" {
-        static stdout: *mut libc::FILE;
-    }
-    // SAFETY: the C library's own stream, which keeps its own buffer.
-    unsafe { libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0) };
-}
-
-/// Where the library that holds `address` is loaded.
-fn home(address: *const c_void) -> *mut c_void {
-    // SAFETY: zeros are a valid `Dl_info`, and `dladdr` accepts any address.
-    unsafe {
-        let mut info: libc::Dl_info = std::mem::zeroed();
-        libc::dladdr(address, &mut info);
-        info.dli_fbase
-    }
+    let totals = [one, other].map(|task| task.reductions.iter().map(Accumulator::finish));
+    let [a, b] = totals;
+    a.ne(b).then(|| "reduced value".to_owned())
 }

@@ -1,44 +1,94 @@
 //! Kernels in a shared library.
+//!
+//! Each running task has an [instance](instance) of the library to itself, so static variables can
+//! be used as scratch space. [Audits](audit) find kernels that use them for anything more.
 
+mod audit;
+mod bundle;
 mod calls;
+mod elf;
+mod instance;
 mod last_words;
 mod library;
+mod redirect;
+mod statics;
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use stencil_model::{CodeHash, Kernel, KernelError, KernelSpec, Task};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::audit::AuditBudget;
+pub use self::bundle::Bundle;
+use self::library::{Callable, Library};
+use self::redirect::Environment;
 use crate::{Role, Signature};
 
 /// Nothing stops C from writing to an input, and hashing inputs costs as much as a small kernel.
 /// So a worker checks only this many of a kernel's first tasks.
 const CHECKED_TASKS: u32 = 16;
 
-pub struct NativeKernel {
+/// Encoded, it is the [`KernelSpec::config`] of a native kernel.
+#[derive(Serialize, Deserialize)]
+pub struct NativeConfig {
+    /// Its arguments.
+    pub signature: Signature,
+    /// The names and values of the environment variables that it sees.
+    pub environment: Vec<(Vec<u8>, Vec<u8>)>,
+}
+
+impl NativeConfig {
+    /// The bytes for [`KernelSpec::config`].
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a config always encodes")
+    }
+}
+
+/// The libraries of one job. They are unloaded when this and their kernels have been dropped.
+#[derive(Default)]
+pub(crate) struct Libraries(Mutex<BTreeMap<CodeHash, Arc<Library>>>);
+
+impl Libraries {
+    pub fn kernel(
+        &self,
+        spec: &KernelSpec,
+        hash: CodeHash,
+        code: &[u8],
+        role: Role,
+    ) -> Result<NativeKernel, KernelError> {
+        let NativeConfig { signature, environment } =
+            postcard::from_bytes(&spec.config).map_err(|_| "its config is damaged")?;
+        let (environment, mut loaded) = (Environment::new(environment), self.0.lock());
+        let budget =
+            if role == Role::Worker { AuditBudget::WORKER } else { AuditBudget::REFERENCE };
+        let library = match loaded.get(&hash) {
+            Some(library) => library.clone(),
+            None => Arc::new(Library::load(code, budget, environment)?),
+        };
+        loaded.insert(hash, library.clone());
+        let callable = library.find(&spec.name, signature, environment)?;
+        Ok(NativeKernel { name: spec.name.clone(), library, callable, role, checked: 0.into() })
+    }
+}
+
+pub(crate) struct NativeKernel {
     name: String,
-    entry: calls::Entry,
-    signature: Signature,
+    library: Arc<Library>,
+    callable: Callable,
     role: Role,
     checked: AtomicU32,
 }
 
 impl NativeKernel {
-    pub(crate) fn load(
-        spec: &KernelSpec,
-        hash: CodeHash,
-        code: &[u8],
-        role: Role,
-    ) -> Result<Self, KernelError> {
-        let (entry, signature) = (library::find(hash, code, &spec.name)?, Signature::of(spec)?);
-        Ok(Self { name: spec.name.clone(), entry, signature, role, checked: AtomicU32::new(0) })
-    }
-
     fn run_checked(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
         let before: Vec<u64> = task.reads.iter().map(|input| xxh3_64(input)).collect();
-        calls::call(self.entry, &self.signature, task)?;
+        let outcome = self.library.run(&self.callable, task);
         let changed = task.reads.iter().zip(before).position(|(input, old)| xxh3_64(input) != old);
-        let Some(index) = changed else { return Ok(()) };
+        let Some(index) = changed else { return outcome };
         let name = &task.schema.field(task.launch.reads[index]).name;
         Err(format!("it wrote to `{name}`, which is read-only; launch it with write({name})")
             .into())
@@ -47,7 +97,7 @@ impl NativeKernel {
 
 impl Kernel for NativeKernel {
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
-        self.signature.clear_outboxes(task);
+        self.callable.signature.clear_outboxes(task);
         if self.role == Role::Reference {
             let _running = last_words::Running::begin(&self.name, task);
             return self.run_checked(task);
@@ -56,6 +106,6 @@ impl Kernel for NativeKernel {
             self.checked.fetch_add(1, Relaxed);
             return self.run_checked(task);
         }
-        calls::call(self.entry, &self.signature, task)
+        self.library.run(&self.callable, task)
     }
 }

@@ -196,6 +196,10 @@ impl Node {
                     actions.push_back(Action::StartDriver(job, name, driver));
                 }
             }
+            ToNode::RestartWorker(incarnation) => {
+                self.workers.restart(incarnation, actions);
+                self.broadcast(&FromNode::Workers(self.workers.list()));
+            }
             ToNode::StopDriver(job) => {
                 if self.drivers.stop(job) {
                     actions.push_back(Action::StopDriver(job));

@@ -95,6 +95,14 @@ impl Workers {
         }
     }
 
+    /// Kills this run of a worker. That is no fault, so its successor starts with no delay.
+    pub fn restart(&mut self, incarnation: Incarnation, actions: &mut Actions) {
+        if let Some(worker) = self.list().iter().find(|worker| worker.incarnation == incarnation) {
+            self.slots[worker.index as usize].state = State::Dying;
+            actions.push_back(Action::KillWorker(worker.index));
+        }
+    }
+
     /// Arranges a successor, and returns the process unless the leader knows that it is gone.
     pub fn on_ended(
         &mut self,

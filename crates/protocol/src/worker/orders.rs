@@ -115,6 +115,13 @@ pub enum Order {
     Checkpoint(Box<ShardWrite>),
 }
 
+impl Order {
+    /// Whether it has the worker load a shared library.
+    pub fn declares_native_kernel(&self) -> bool {
+        matches!(self, Self::Declare(Declaration::Kernel(kernel)) if kernel.is_native())
+    }
+}
+
 /// One run of a block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Instance {

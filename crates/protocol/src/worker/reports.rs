@@ -55,6 +55,8 @@ pub struct Hello {
     pub worker: WorkerInfo,
     /// The kernels compiled into it.
     pub builtins: Vec<String>,
+    /// The job whose C or Fortran code it may have loaded. It must never run another job.
+    pub dedicated_to: Option<JobId>,
     /// Its seat, and the end of its grants. After `Welcome` it sends a report that repeats every
     /// value that it has not seen logged.
     pub seated: Option<(Seat, Position)>,
@@ -100,7 +102,7 @@ pub struct Report {
 /// What a worker cannot mend by itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Trouble {
-    /// The job cannot go on.
+    /// The job cannot go on. After [`Failure::UnlikeMachines`] it can, without this machine.
     Failed(Failure),
     /// Messages to this member may have been lost. Only a rollback mends that.
     LinkBroken(MemberId),

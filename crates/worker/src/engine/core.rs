@@ -300,8 +300,8 @@ fn place(schema: &Schema, launch: &Launch, partition: PartitionId, iteration: It
     Place { kernel, partition: Some(partition), iteration }
 }
 
-fn kernel_failure(place: Place, KernelError(message): KernelError) -> Trouble {
-    Trouble::Failed(Failure::Kernel { place, message })
+fn kernel_failure(place: Place, error: KernelError) -> Trouble {
+    Trouble::Failed(error.at(place))
 }
 
 #[cold]

@@ -26,7 +26,7 @@ use stencil_model::{Buffer, FieldId, KernelLoader, PartitionId};
 use stencil_protocol::worker::{
     FromWorker, Hello, Join, PackRead, Pulse, ShardWrite, ToWorker, Trouble, WorkerInfo,
 };
-use stencil_protocol::{CheckpointId, PackId, Seat, Term};
+use stencil_protocol::{CheckpointId, JobId, PackId, Seat, Term};
 
 pub use self::core::Core;
 use self::guest::Guest;
@@ -72,6 +72,8 @@ pub struct Engine {
     welcomed: bool,
     run: Option<Box<Run>>,
     guest: Option<Guest>,
+    /// The job whose native code this process has been given.
+    dedicated_to: Option<JobId>,
     /// Rises with each run, and each [`Action::Redial`].
     wiring: u64,
     /// How many tasks have ended, and frames have come.
@@ -90,6 +92,7 @@ impl Engine {
             welcomed: false,
             run: None,
             guest: None,
+            dedicated_to: None,
             wiring: 0,
             deeds: 0,
             waiting_room: WaitingRoom::default(),
@@ -104,6 +107,7 @@ impl Engine {
         FromWorker::Hello(Box::new(Hello {
             worker: self.info.clone(),
             builtins: self.loader.builtins(),
+            dedicated_to: self.dedicated_to,
             seated: self.run.as_ref().map(|run| (run.seat(), run.granted())),
             round_trip_us: 0,
         }))
@@ -119,7 +123,12 @@ impl Engine {
             }
             _ if !self.welcomed => {}
             ToWorker::Join(join) => self.on_join(*join),
-            ToWorker::Grant(grant) => self.in_seat(grant.seat, |run| run.on_grant(grant)),
+            ToWorker::Grant(grant) => {
+                if grant.entries.iter().any(|entry| entry.order.declares_native_kernel()) {
+                    self.dedicated_to = Some(grant.seat.job);
+                }
+                self.in_seat(grant.seat, |run| run.on_grant(grant));
+            }
             ToWorker::Leave(seat) if self.seat() == Some(seat) => self.vacate(),
             ToWorker::Leave(_) | ToWorker::Trace(..) => {}
             ToWorker::Measure(seat, most) => {
@@ -245,6 +254,9 @@ impl Engine {
 
     fn begin_run(&mut self, join: Join, host: Seat) -> Box<Run> {
         let seat = join.seat;
+        if join.schema.has_native_kernels() {
+            self.dedicated_to = Some(seat.job);
+        }
         self.wiring += 1;
         let mut run =
             Box::new(Run::new(join, host, self.wiring, self.info.cores, self.loader.clone()));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stencil_model::{Accumulator, Failure, Iteration, KernelError, Launch, Place, Scalar, Schema};
+use stencil_model::{Accumulator, Failure, Iteration, Launch, Place, Scalar, Schema};
 use stencil_placement::Branch;
 use stencil_protocol::local_recovery::NOBODY;
 use stencil_protocol::peer::{Content, Header};
@@ -224,9 +224,9 @@ impl Run {
         }
         match open.accumulators.iter().map(Accumulator::finish).collect::<Result<Vec<_>, _>>() {
             Ok(totals) => self.on_totals(stamp, &totals),
-            Err(KernelError(message)) => {
+            Err(error) => {
                 let place = open.place(&self.context.schema);
-                self.halt(Trouble::Failed(Failure::Kernel { place, message }));
+                self.halt(Trouble::Failed(error.at(place)));
             }
         }
     }

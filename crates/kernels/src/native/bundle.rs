@@ -1,0 +1,66 @@
+//! What the driver ships for a library of kernels.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use stencil_model::KernelError;
+
+use super::elf::Elf;
+use crate::platform::Platform;
+
+/// A library, the user's other libraries that it links to, and what it needs of a machine.
+#[derive(Serialize, Deserialize)]
+pub struct Bundle {
+    /// Each file under the name by which the others link to it. The one with the kernels is first.
+    pub(super) files: Vec<(String, Vec<u8>)>,
+    /// The names of the libraries that are compared with each machine's own, and not shipped.
+    pub(super) compared: Vec<String>,
+    /// The driver's, unless the user has turned the comparison off.
+    pub(super) platform: Option<Platform>,
+}
+
+impl Bundle {
+    /// Packs `files`. `compared` gives the paths of the other libraries whose version matters.
+    pub fn new(
+        files: Vec<(String, Vec<u8>)>,
+        compared: BTreeMap<String, PathBuf>,
+        compares_machines: bool,
+    ) -> Result<Self, KernelError> {
+        let mut bundle =
+            Self { files, compared: compared.keys().cloned().collect(), platform: None };
+        let imports = imports(&bundle.parse()?);
+        bundle.platform = compares_machines.then(|| Platform::of_library(&imports, &compared));
+        Ok(bundle)
+    }
+
+    /// The code to ship.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a bundle always encodes")
+    }
+
+    /// Whether any of the files asks for environment variables.
+    pub fn reads_environment(&self) -> bool {
+        let reads = |name: &String| name.contains("getenv") || name.contains("get_environment");
+        self.parse().is_ok_and(|files| imports(&files).iter().any(reads))
+    }
+
+    pub(super) fn decode(code: &[u8]) -> Result<Self, KernelError> {
+        let bundle =
+            postcard::from_bytes(code).ok().filter(|bundle: &Self| !bundle.files.is_empty());
+        bundle.ok_or_else(|| "its library was shipped by another release of Stencil".into())
+    }
+
+    pub(super) fn parse(&self) -> Result<Vec<(String, Elf)>, KernelError> {
+        let parse = |(name, bytes): &(String, Vec<u8>)| match Elf::parse(bytes.clone()) {
+            Some(elf) => Ok((name.clone(), elf)),
+            None => Err(format!("{name} is damaged, or is not a 64-bit shared library").into()),
+        };
+        self.files.iter().map(parse).collect()
+    }
+}
+
+/// The symbols that any of `files` takes from another library.
+pub(super) fn imports(files: &[(String, Elf)]) -> BTreeSet<String> {
+    files.iter().flat_map(|(_, elf)| elf.imports()).map(str::to_owned).collect()
+}

@@ -1,0 +1,333 @@
+//! Loads a library many times in one process, each time with static variables of its own.
+//!
+//! The dynamic linker loads a file once, so each instance has its own files, in memory. They are
+//! edited to link to each other by path (`journal/native-state.md`).
+#![allow(unsafe_code)]
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error;
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::fs::File;
+use std::io::Write;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
+
+use libloading::os::unix::{Library, RTLD_LAZY, RTLD_LOCAL, RTLD_NOW};
+use rustix::fs::{MemfdFlags, memfd_create};
+use stencil_model::{KernelError, Task};
+
+use super::bundle::{self, Bundle};
+use super::calls::{self, Entry, INTERFACE_VERSION};
+use super::elf::Elf;
+use super::redirect::{self, Environment};
+use super::statics::Statics;
+use crate::platform::Platform;
+use crate::{Signature, float_modes};
+
+/// Fortran's run-time library holds the open units and the random generator. Each instance gets a
+/// copy of the machine's own, so that two cores can both read a namelist from unit 10.
+const FORTRAN_RUNTIME: &str = "libgfortran";
+
+/// The files from which instances are made.
+pub struct Image {
+    /// The one with the kernels is first.
+    files: Vec<(String, Elf)>,
+    /// What the user's own files take from others.
+    imports: BTreeSet<String>,
+}
+
+impl Image {
+    pub fn new(bundle: &Bundle) -> Result<Self, KernelError> {
+        print_by_line();
+        let mut files = bundle.parse()?;
+        let imports = bundle::imports(&files);
+        let is_shipped = |name: &str| files.iter().any(|(shipped, _)| shipped == name);
+        let runtime = files
+            .iter()
+            .flat_map(|(_, elf)| elf.needed())
+            .find(|name| name.starts_with(FORTRAN_RUNTIME) && !is_shipped(name));
+        let runtime = runtime.and_then(|name| {
+            let (_, path) = locate(name, 0)?;
+            Some((name.to_owned(), Elf::parse(std::fs::read(path).ok()?)?))
+        });
+        files.extend(runtime);
+        Ok(Self { files, imports })
+    }
+
+    /// Whether its kernels can keep state that is not in static variables, where it would be seen.
+    pub fn has_hidden_state(&self) -> bool {
+        let is_random = |name: &String| name.starts_with("_gfortran_") && name.contains("rand");
+        self.imports.iter().any(is_random)
+            || self.user_files().any(|(_, elf)| elf.has_thread_locals())
+    }
+
+    /// This machine's side of the comparison with the driver's. An instance must be loaded.
+    pub fn platform(&self, compared: &[String]) -> Platform {
+        let path = |name| locate(name, libc::RTLD_NOLOAD).unwrap_or_default().1;
+        let paths = compared.iter().map(|name| (name.clone(), path(name))).collect();
+        Platform::of_library(&self.imports, &paths)
+    }
+
+    /// With their indexes.
+    fn user_files(&self) -> impl Iterator<Item = (usize, &Elf)> {
+        let files = self.files.iter().enumerate();
+        files.filter(|(_, (name, _))| !name.starts_with(FORTRAN_RUNTIME)).map(|(i, f)| (i, &f.1))
+    }
+
+    fn starts_threads(&self) -> bool {
+        let starts = |name: &String| name == "pthread_create" || name.contains("_M_start_thread");
+        self.imports.iter().any(starts)
+    }
+
+    fn write_files(&self) -> Result<Vec<File>, Box<dyn Error>> {
+        let create = |_| memfd_create("stencil-kernels", MemfdFlags::CLOEXEC).map(File::from);
+        let files: Vec<File> = self.files.iter().map(create).collect::<Result<_, _>>()?;
+        let names = self.files.iter().map(|(name, _)| &**name);
+        let paths: BTreeMap<&str, String> = names.zip(files.iter().map(path)).collect();
+        for ((_, elf), mut file) in self.files.iter().zip(&files) {
+            let own_path = path(file);
+            let path_of = |name: &str| paths.get(name).map(String::as_str);
+            let relinked = elf.relinked(&own_path, path_of, redirect::address_of);
+            file.write_all(&relinked.ok_or("it has over 4 GiB of static variables")?)?;
+        }
+        Ok(files)
+    }
+
+    /// OpenMP's idle threads would crash if its library went with the last instance.
+    fn keep_openmp_loaded(&self) {
+        let needed = self.files.iter().flat_map(|(_, elf)| elf.needed());
+        for name in needed.filter(|name| name.contains("omp")) {
+            locate(name, libc::RTLD_NOLOAD | libc::RTLD_NODELETE);
+        }
+    }
+}
+
+/// A kernel's function, as a distance from the address at which its library is loaded.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Function(usize);
+
+/// One loaded copy of an [`Image`]. It runs one task at a time.
+pub struct Instance {
+    /// `None` once it is unloaded.
+    library: Option<Library>,
+    files: Vec<File>,
+    /// The address at which the file with the kernels is loaded.
+    base: usize,
+    variables: Vec<Range<usize>>,
+    /// Code that a thread of its own may be running is never unloaded.
+    is_permanent: bool,
+    set_openmp_threads: Option<unsafe extern "C" fn(c_int)>,
+}
+
+impl Instance {
+    /// Loads a copy, and runs its constructors and its `stencil_init`.
+    pub fn load(image: &Image, environment: Environment) -> Result<Self, KernelError> {
+        Self::open(image, image.write_files().map_err(|error| cannot_load(&*error))?, environment)
+    }
+
+    /// Unloads it and loads it again, which resets all of its variables.
+    pub fn reload(mut self, image: &Image, environment: Environment) -> Result<Self, KernelError> {
+        match self.unload() {
+            Some(files) => Self::open(image, files, environment),
+            None => Self::load(image, environment),
+        }
+    }
+
+    fn open(
+        image: &Image,
+        files: Vec<File>,
+        environment: Environment,
+    ) -> Result<Self, KernelError> {
+        // SAFETY: running the user's code, constructors included, is the purpose.
+        let open = || unsafe { Library::open(Some(path(&files[0])), RTLD_NOW | RTLD_LOCAL) };
+        let library = run_user_code(environment, open).0.map_err(|error| cannot_load(&error))?;
+        image.keep_openmp_loaded();
+        let base = |index: usize| Some(locate(&path(&files[index]), libc::RTLD_NOLOAD)?.0);
+        let loaded = image.user_files().filter_map(|(index, elf)| Some((base(index)?, elf)));
+        let variables = loaded.flat_map(|(base, elf)| {
+            elf.writable().map(move |range| base + range.start..base + range.end)
+        });
+        let instance = Self {
+            base: base(0).unwrap_or_default(),
+            variables: variables.collect(),
+            is_permanent: image.starts_threads(),
+            // SAFETY: OpenMP gives it this type.
+            set_openmp_threads: unsafe { library.get("omp_set_num_threads") }.ok().map(|f| *f),
+            library: Some(library),
+            files,
+        };
+        instance.check_version()?;
+        if let Some(init) = instance.own_symbol("stencil_init") {
+            // SAFETY: `stencil.h` gives it this type.
+            let init = unsafe { std::mem::transmute::<usize, unsafe extern "C" fn()>(init) };
+            // SAFETY: it is the user's code.
+            instance.on_one_thread(environment, || unsafe { init() });
+        }
+        Ok(instance)
+    }
+
+    fn check_version(&self) -> Result<(), KernelError> {
+        let version = self.own_symbol("stencil_interface_version").ok_or(
+            "its library has no interface version; include stencil.h, or link the Fortran module",
+        )?;
+        // SAFETY: `stencil.h` gives this symbol this type in every version of the interface.
+        let built_for =
+            unsafe { std::mem::transmute::<usize, extern "C" fn() -> c_int>(version) }();
+        if built_for == INTERFACE_VERSION {
+            return Ok(());
+        }
+        Err(format!(
+            "its library was built for interface version {built_for}, and this worker has version \
+             {INTERFACE_VERSION}; rebuild it with this release's stencil.h"
+        )
+        .into())
+    }
+
+    /// The kernel called `name`, which is valid for every instance of the same image.
+    pub fn find(&self, name: &str) -> Result<Function, KernelError> {
+        let address = self.own_symbol(name).ok_or_else(|| {
+            format!(
+                "its library has no symbol `{name}`; check the spelling, and use bind(C) in Fortran \
+                 or extern \"C\" in C++"
+            )
+        })?;
+        Ok(Function(address - self.base))
+    }
+
+    /// A lookup also searches dependencies, and the C library has a `step` and an `advance`.
+    fn own_symbol(&self, name: &str) -> Option<usize> {
+        // SAFETY: only the address is taken.
+        let address = *unsafe { self.library.as_ref()?.get::<*const c_void>(name) }.ok()?;
+        (library_at(address as usize) == Some(self.base)).then_some(address as usize)
+    }
+
+    /// Runs one task.
+    pub fn run(
+        &mut self,
+        function: Function,
+        signature: &Signature,
+        environment: Environment,
+        task: &mut Task<'_>,
+    ) -> Result<(), KernelError> {
+        // SAFETY: the user named this symbol as a kernel, and the interface gives kernels this type.
+        let entry = unsafe { std::mem::transmute::<usize, Entry>(self.base + function.0) };
+        match self.on_one_thread(environment, || calls::call(entry, signature, task)) {
+            (Ok(()), true) => {
+                Err("it drew from `rand` or a relative without seeding it first, so the \
+                numbers would depend on earlier tasks; seed it in every task, from the partition \
+                and the iteration"
+                    .into())
+            }
+            (outcome, _) => outcome,
+        }
+    }
+
+    /// Each core has a task already, and the order of an OpenMP sum depends on its threads.
+    fn on_one_thread<T>(&self, environment: Environment, action: impl FnOnce() -> T) -> (T, bool) {
+        if let Some(set_threads) = self.set_openmp_threads {
+            // SAFETY: it only changes a setting of the calling thread.
+            unsafe { set_threads(1) };
+        }
+        run_user_code(environment, action)
+    }
+
+    /// Starts to watch its static variables. The watch must not outlive the instance.
+    pub fn watch(&self) -> Statics {
+        // SAFETY: they are mapped for as long as the instance is loaded.
+        unsafe { Statics::new(&self.variables) }
+    }
+
+    /// Whether reloading it may leak memory: it cannot be unloaded, or a static variable seems to
+    /// point to something that it has allocated.
+    pub fn may_leak(&self) -> bool {
+        let words =
+            |range: &Range<usize>| (range.start.next_multiple_of(8)..range.end - 7).step_by(8);
+        // SAFETY: the variables are mapped, and the address is aligned.
+        let read = |address: usize| unsafe { (address as *const usize).read_volatile() };
+        self.is_permanent || self.variables.iter().flat_map(words).map(read).any(is_on_heap)
+    }
+
+    /// Returns the files, unless the dynamic linker still knows a library by one of their paths.
+    /// Those must stay open for good, so that no later file is mistaken for one of them.
+    fn unload(&mut self) -> Option<Vec<File>> {
+        let (library, files) = (self.library.take()?, std::mem::take(&mut self.files));
+        match self.is_permanent {
+            true => std::mem::forget(library),
+            false => float_modes::isolated(|| drop(library)),
+        }
+        if files.iter().any(|file| locate(&path(file), libc::RTLD_NOLOAD).is_some()) {
+            std::mem::forget(files);
+            return None;
+        }
+        Some(files)
+    }
+}
+
+impl Drop for Instance {
+    fn drop(&mut self) {
+        self.unload();
+    }
+}
+
+fn run_user_code<T>(environment: Environment, action: impl FnOnce() -> T) -> (T, bool) {
+    float_modes::isolated(|| redirect::with(environment, action))
+}
+
+fn path(file: &File) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
+}
+
+fn cannot_load(error: &dyn Error) -> KernelError {
+    format!("its library cannot be loaded on this machine: {}", error.source().unwrap_or(error))
+        .into()
+}
+
+/// Opens the library called `name` for a moment, and returns its address and its path.
+fn locate(name: &str, flags: c_int) -> Option<(usize, PathBuf)> {
+    /// The start of `struct link_map`.
+    #[repr(C)]
+    struct LinkMap {
+        base: usize,
+        path: *const c_char,
+    }
+    // SAFETY: this loads nothing but the Fortran run-time library. The linker's record of a
+    // library is valid until it is closed.
+    unsafe {
+        let handle = Library::open(Some(name), RTLD_LAZY | RTLD_LOCAL | flags).ok()?.into_raw();
+        let _closes = Library::from_raw(handle);
+        let mut map: *const LinkMap = std::ptr::null();
+        libc::dlinfo(handle, libc::RTLD_DI_LINKMAP, (&raw mut map).cast());
+        let LinkMap { base, path } = *map.as_ref()?;
+        Some((base, CStr::from_ptr(path).to_str().ok()?.into()))
+    }
+}
+
+/// Where the library that holds `address` is loaded, if one does.
+fn library_at(address: usize) -> Option<usize> {
+    // SAFETY: zeros are a valid `Dl_info`, and `dladdr` accepts any address.
+    unsafe {
+        let mut info: libc::Dl_info = std::mem::zeroed();
+        (libc::dladdr(address as *const c_void, &mut info) != 0).then_some(info.dli_fbase as usize)
+    }
+}
+
+/// Whether `word` is an aligned address in memory that is mapped and belongs to no library.
+fn is_on_heap(word: usize) -> bool {
+    const ADDRESSES: Range<usize> = 1 << 22..1 << 48;
+    let is_mapped = || {
+        let page = word - word % rustix::param::page_size();
+        // SAFETY: this changes nothing, and fails if the page is not mapped.
+        unsafe { libc::msync(page as *mut c_void, 1, libc::MS_ASYNC) == 0 }
+    };
+    word.is_multiple_of(8) && ADDRESSES.contains(&word) && is_mapped() && library_at(word).is_none()
+}
+
+/// C holds back what it prints to a pipe, and a worker's output is one.
+fn print_by_line() {
+    unsafe extern "C" {
+        static stdout: *mut libc::FILE;
+    }
+    // SAFETY: the C library's own stream, which keeps its own buffer.
+    unsafe { libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0) };
+}

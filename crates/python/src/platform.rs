@@ -1,0 +1,38 @@
+//! What kernels depend on in a machine: libraries, the C library's arithmetic and floating-point modes.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use pyo3::prelude::*;
+use stencil_kernels::{Bundle, Platform, float_modes};
+use stencil_model::PartitionId;
+
+use crate::convert::BadInput;
+
+/// The code to ship for a library of kernels, and whether it asks for environment variables.
+#[pyfunction]
+pub fn pack_library(
+    files: Vec<(String, Vec<u8>)>,
+    compared: BTreeMap<String, PathBuf>,
+    compares_machines: bool,
+) -> PyResult<(Vec<u8>, bool)> {
+    let bundle = Bundle::new(files, compared, compares_machines);
+    let bundle = bundle.map_err(|error| BadInput::new_err(error.message))?;
+    Ok((bundle.encode(), bundle.reads_environment()))
+}
+
+/// A hash that can be added to many others in a float.
+#[pyfunction]
+pub fn checksum(data: &[u8], partition: u32) -> f64 {
+    stencil_kernels::checksum::term(data, PartitionId(partition))
+}
+
+#[pyfunction]
+pub fn maths_fingerprint() -> u64 {
+    Platform::maths_fingerprint()
+}
+
+#[pyfunction]
+pub fn reset_float_modes() {
+    float_modes::reset();
+}

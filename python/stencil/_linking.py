@@ -1,0 +1,62 @@
+"""Finds what a library of kernels links to, and decides what to ship with it."""
+
+import os
+import re
+import subprocess
+from collections.abc import Sequence
+from pathlib import Path
+
+from stencil.errors import BadInput
+
+_SHIPPED_BYTES_MAX = 32 << 20
+"""Shipped code must fit in one entry of the controllers' log."""
+
+_SYSTEM_FOLDERS = ("/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/")
+_RUNTIMES = re.compile(
+    r"(ld-linux.*|lib(c|m|mvec|dl|rt|util|pthread|gcc_s|stdc\+\+|c\+\+(abi)?|[gi]?omp5?))\.so.*"
+)
+"""A process can hold only one of each of these. The maths functions are compared one by one."""
+_FORTRAN_RUNTIMES = re.compile(r"lib(gfortran|quadmath)\.so.*")
+_LINE = re.compile(r"\s*(?:(\S+) => )?(not found|/.*?)(?: \(0x\w+\))?")
+
+
+def dependencies(library: Path, search: Sequence[str]) -> tuple[dict[str, bytes], dict[str, str]]:
+    """The contents of the libraries to ship, and the paths of those to compare, by name.
+
+    The user's own are shipped, the smallest first, for as long as they fit. The rest must be
+    installed on every machine in the version that this one has.
+    """
+    shipped, compared, room = {}, {}, _SHIPPED_BYTES_MAX - library.stat().st_size
+    found = _resolve(library, search)
+    for name in sorted(found, key=lambda name: (found[name].stat().st_size, name)):
+        path, is_system = found[name], str(found[name].resolve()).startswith(_SYSTEM_FOLDERS)
+        if _RUNTIMES.fullmatch(Path(name).name) or (
+            is_system and _FORTRAN_RUNTIMES.fullmatch(name)
+        ):
+            continue
+        if not is_system and path.stat().st_size <= room:
+            shipped[name] = path.read_bytes()
+            room -= len(shipped[name])
+        else:
+            compared[name] = str(path)
+    return shipped, compared
+
+
+def _resolve(library: Path, search: Sequence[str]) -> dict[str, Path]:
+    """Asks the dynamic linker for everything that `library` needs, directly or not."""
+    folders = os.pathsep.join(filter(None, [os.environ.get("LD_LIBRARY_PATH"), *search]))
+    variables = {"PATH": os.environ.get("PATH", os.defpath), "LD_LIBRARY_PATH": folders}
+    try:
+        listing = subprocess.run(["ldd", library], env=variables, capture_output=True, text=True)
+    except FileNotFoundError:
+        raise BadInput("`ldd` is not installed; it comes with the C library's tools") from None
+    found = {}
+    for match in filter(None, map(_LINE.fullmatch, listing.stdout.splitlines())):
+        name, path = match[1] or match[2], match[2]
+        if path == "not found":
+            raise BadInput(
+                f"the library of kernels links to {name}, which cannot be found here to be "
+                "shipped; add its folder to LD_LIBRARY_PATH"
+            )
+        found[name] = Path(path)
+    return found
