@@ -15,6 +15,8 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from stencil.draws import noise as noise
+    from stencil.draws import random as random
     from stencil.errors import BadInput as BadInput
     from stencil.errors import Error as Error
     from stencil.errors import JobFailed as JobFailed
@@ -45,6 +47,7 @@ else:
     # Names are imported on first use: every process of a cluster starts through this package, and
     # must not pay for NumPy.
     _EXPORTS = {
+        "draws": ["noise", "random"],
         "errors": ["BadInput", "Error", "JobFailed", "OutcomeUnknown", "Refused"],
         "fields": ["Field", "LocalField", "Messages", "TiledField"],
         "job": ["Job"],
@@ -56,7 +59,8 @@ else:
         "values": ["Loop", "Value", "Variable"],
     }
     _HOMES = {name: module for module, names in _EXPORTS.items() for name in names}
-    __all__ = sorted(_HOMES)
+    # `from stencil import *` must not hide the standard module `random`.
+    __all__ = sorted(_HOMES.keys() - {"random"})
 
     def __getattr__(name):
         if name not in _HOMES:
@@ -65,4 +69,4 @@ else:
         return globals()[name]
 
     def __dir__():
-        return __all__
+        return sorted(_HOMES)

@@ -61,7 +61,7 @@ def serve(host: _native.Host, printer: Labelled) -> None:
                 if printer.unfinished:
                     printer.write("\n")
             outputs = [(at, to, data) for at in sized for to, data in arguments[at]._outputs()]
-            host.done(terms(result, reductions), outputs)
+            host.done(terms(result, reductions, host), outputs)
         except BadInput as mistake:
             host.failed(str(mistake))
         except BaseException as error:
@@ -82,8 +82,8 @@ def missing(error: ModuleNotFoundError) -> str:
     )
 
 
-def terms(result: Any, reductions: int) -> list[Any]:
-    """What the kernel returned, as a float or a flat array of them for each reduction."""
+def terms(result: Any, reductions: int, host: _native.Host) -> list[Any]:
+    """What the kernel returned, as a float or a flat array of numbers for each reduction."""
     if reductions == 0:
         if result is None:
             return []
@@ -94,14 +94,30 @@ def terms(result: Any, reductions: int) -> list[Any]:
     results = result if isinstance(result, tuple) else (result,)
     if len(results) != reductions or any(each is None for each in results):
         raise BadInput(f"it must return {reductions} result(s), a number or array for each reduce")
+    if coast := host.coast():
+        results = tuple(at_sea(each, *coast) for each in results)
     return [each if isinstance(each, float) else flat(each) for each in results]
+
+
+def at_sea(result: Any, sea: Any, subtotal_advice: str | None) -> Any:
+    """Leaves out the terms of land cells."""
+    array = np.asanyarray(result)
+    if array.shape[: sea.ndim] == sea.shape:
+        return array[sea]
+    if array.shape == (sea.size,):
+        return array[sea.ravel()]
+    if subtotal_advice and array.size:
+        raise BadInput(subtotal_advice)
+    return result
 
 
 def flat(result: Any) -> Any:
     if hasattr(result, "compressed"):
         # A masked array, whose masked items are no terms.
         result = result.compressed()
-    return np.asarray(result).astype(np.float64, casting="safe", copy=False).ravel()
+    array = np.asarray(result)
+    widest = {"b": np.int64, "i": np.int64, "u": np.uint64}.get(array.dtype.kind, np.float64)
+    return array.astype(widest, casting="safe", copy=False).ravel()
 
 
 def describe(error: BaseException, kernel: _shipping.Shipped | None) -> str:

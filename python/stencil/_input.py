@@ -2,17 +2,21 @@
 
 import base64
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from copy import deepcopy
+from functools import partial
 from math import fsum, prod
-from typing import Any
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
 from stencil import _native
+from stencil._axes import Alignment, Axes, Labels
 from stencil.errors import BadInput
 from stencil.task import Array, Task
 
+_ReadLabels: TypeAlias = Callable[[], Labels | None]
 _COMPARED_ITEMS_MAX = 1 << 22
 
 
@@ -43,37 +47,72 @@ def check_digits(field: str, dtype: np.dtype[Any], given: Array) -> None:
             )
 
 
+class Target(NamedTuple):
+    """The field that a file is read into."""
+
+    name: str
+    shape: tuple[int, ...]
+    dtype: str
+    dims: tuple[str, ...]
+
+
+class _Layout(NamedTuple):
+    """Where a field's items are in a file's array."""
+
+    alignment: Alignment
+    record_axis: int
+
+    def take(self, array: Any, box: tuple[slice, ...], at: int | None) -> Array:
+        return self.alignment.take(array, box, None if at is None else (self.record_axis, at))
+
+
 class Source:
     """An array in a file. Called as a kernel, it reads one tile."""
 
-    def __init__(self, path: str, variable: str, field: str, shape: tuple[int, ...], dtype: str):
-        self.__name__ = f"read {field}"
-        self._arguments = (path, variable, field, shape, dtype)
-        self._path, self._variable, self._field, self._shape, self._dtype = self._arguments
+    def __init__(
+        self,
+        path: str,
+        variable: str,
+        target: Target,
+        axes: Axes | None,
+        layout: _Layout | None = None,
+    ) -> None:
+        self.__name__ = f"read {target.name}"
+        self._path, self._variable, self._axes, self._layout = path, variable, axes, layout
+        self._target = target
+        self._field, self._shape, self._dtype, _ = target
         self._found: tuple[tuple[int, ...], np.dtype[Any], dict[str, Any]] | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Source, self._arguments
+        # Workers need the grid's axes only if the driver could not see the file.
+        axes = self._axes if self._layout is None else None
+        return Source, (self._path, self._variable, self._target, axes, self._layout)
 
-    def check_here(self, at: int | None) -> None:
-        """Fails at once on a mistake, if the driver can see the file. Workers check in any case."""
+    def check_here(self, at: int | None) -> tuple[str, ...]:
+        """Fails at once on a mistake, if the driver can see the file. Workers check in any case.
+
+        Returns the names of the field's axes, if the file gave any.
+        """
         if at is not None and at < 0:
             raise BadInput(f"records are counted from 0, so there is none at {at}")
         if self._found is None and os.path.exists(self._path):
-            with self._open() as (array, attributes):
+            with self._open() as (array, attributes, labels):
+                self._layout = self._lay_out(len(array.shape), labels, self._axes)
                 self._found = (array.shape, array.dtype, attributes)
-        if self._found is not None:
-            self._check(*self._found, at)
+        if self._found is None or self._layout is None:
+            return ()
+        self._check(*self._found, self._layout, at)
+        return self._layout.alignment.dims
 
     def compare_here(self, at: int | None, tiles: Mapping[int, Any], checksum: float) -> None:
         """Fails if the workers' `checksum` of these `tiles`, by partition, is not the driver's.
 
         Each machine may have a file of its own under the path. Large arrays are not read again.
         """
-        if prod(self._shape) > _COMPARED_ITEMS_MAX or not os.path.exists(self._path):
+        if prod(self._shape) > _COMPARED_ITEMS_MAX or self._layout is None:
             return
-        with self._open() as (array, _):
-            whole = np.asarray(array[... if at is None else at])
+        with self._open() as (array, *_):
+            whole = self._layout.take(array, (), at)
         if checksum != fsum(_native.checksum(whole[i].tobytes(), p) for p, i in tiles.items()):
             raise BadInput(
                 f"the workers read other values from {self._path} than the driver does; put the "
@@ -83,9 +122,10 @@ class Source:
     def __call__(self, tile: Array, task: Task, record: int) -> float:
         """Returns a checksum. The job records it, so a replay that reads other values fails."""
         at = None if record < 0 else record
-        with self._open() as (array, attributes):
-            self._check(array.shape, array.dtype, attributes, at)
-            stored = np.asarray(array[task.index if at is None else (at, *task.index)])
+        with self._open() as (array, attributes, labels):
+            layout = self._layout or self._lay_out(len(array.shape), labels, deepcopy(self._axes))
+            self._check(array.shape, array.dtype, attributes, layout, at)
+            stored = layout.take(array, task.index, at)
         tile[...] = meant = stored.astype(_meant(stored.dtype, attributes), copy=False)
         if tile.dtype.kind == "f":
             _unpack(tile, stored, attributes)
@@ -93,11 +133,26 @@ class Source:
                 check_digits(self._field, tile.dtype, meant[~np.isnan(tile)])
         return _native.checksum(stored.tobytes(), task.partition)
 
+    def _lay_out(self, stored_axes: int, read_labels: _ReadLabels, axes: Axes | None) -> _Layout:
+        count = len(self._shape)
+        labels = read_labels() if axes and stored_axes - count in (0, 1) else None
+        if axes is None or labels is None:
+            return _Layout(Alignment((), tuple(range(count)), (None,) * count), 0)
+        dims, record_axis = list(labels.dims), 0
+        if stored_axes > count:
+            record_axis = axes.record_axis(labels)
+            del dims[record_axis]
+        what = f"`{self._variable}` in {self._path}"
+        return _Layout(
+            axes.align(Labels(tuple(dims), labels.coords), self._target.dims, what), record_axis
+        )
+
     def _check(
         self,
         shape: tuple[int, ...],
         dtype: np.dtype[Any],
         attributes: dict[str, Any],
+        layout: _Layout,
         at: int | None,
     ) -> None:
         source, held = f"`{self._variable}` in {self._path}", np.dtype(self._dtype)
@@ -105,26 +160,40 @@ class Source:
         packing = (attributes.get("scale_factor", 1), attributes.get("add_offset", 0))
         if held.kind != "f" and packing != (1, 0):
             raise BadInput(f"`{self._field}` holds {held}, but {source} is packed; declare floats")
-        if (shape if at is None else shape[1:]) != self._shape:
-            advice = "; choose a record with at=" if shape[1:] == self._shape else ""
+        record = shape[: layout.record_axis] + shape[layout.record_axis + 1 :]
+
+        def fits(stored: tuple[int, ...]) -> bool:
+            order = layout.alignment.order
+            return (
+                len(stored) == len(order) and tuple(stored[axis] for axis in order) == self._shape
+            )
+
+        if not fits(shape if at is None else record):
+            advice = "; choose a record with at=" if fits(record) else ""
             raise BadInput(
                 f"`{self._field}` has shape {self._shape}, but {source} has {shape}{advice}"
             )
-        if at is not None and at >= shape[0]:
-            raise BadInput(f"{source} has {shape[0]} records, so there is none at {at}")
+        if at is not None and at >= (records := shape[layout.record_axis]):
+            raise BadInput(f"{source} has {records} records, so there is none at {at}")
 
     @contextmanager
-    def _open(self) -> Iterator[tuple[Any, dict[str, Any]]]:
+    def _open(self) -> Iterator[tuple[Any, dict[str, Any], _ReadLabels]]:
         path = self._path
         try:
             if path.endswith(".npy"):
-                yield np.load(path, mmap_mode="r"), {}
+                yield np.load(path, mmap_mode="r"), {}, lambda: None
             elif os.path.isdir(path):
                 import zarr
 
                 found = zarr.open(path, mode="r")
                 array = found if isinstance(found, zarr.Array) else self._pick(found)
-                yield array, _zarr_attributes(array)
+                dims = getattr(array.metadata, "dimension_names", None)
+                dims = dims or array.attrs.get("_ARRAY_DIMENSIONS")
+                yield (
+                    array,
+                    _zarr_attributes(array),
+                    partial(_labels, dims, {} if array is found else found),
+                )
             else:
                 os.stat(path)
                 import netCDF4
@@ -135,7 +204,8 @@ class Source:
                     # Unless a variable says otherwise, this stands for its missing floats.
                     is_float = np.dtype(variable.dtype).kind == "f"
                     default = {"_FillValue": netCDF4.default_fillvals["f8"]} if is_float else {}
-                    yield variable, default | vars(variable)
+                    labels = partial(_labels, variable.dimensions, dataset.variables)
+                    yield variable, default | vars(variable), labels
         except OSError as error:
             raise BadInput(f"cannot read {path} on {os.uname().nodename}: {error}") from None
 
@@ -144,6 +214,14 @@ class Source:
             names = ", ".join(sorted(variables))
             raise BadInput(f"{self._path} has no variable `{self._variable}`, only {names}")
         return variables[self._variable]
+
+
+def _labels(dims: Any, variables: Any) -> Labels | None:
+    """As in xarray, an axis's coordinates are the variable with its name."""
+    if not dims or None in dims:
+        return None
+    found = {dim: variables[dim] for dim in dims if dim in variables}
+    return Labels(tuple(dims), {dim: np.asarray(v[:]) for dim, v in found.items() if v.ndim == 1})
 
 
 def _zarr_attributes(array: Any) -> dict[str, Any]:

@@ -59,6 +59,7 @@ def write_output(
     stamp[:] = record + 1, task.iteration, time
     for copy, field in zip(staged, fields, strict=True):
         copy[...] = field
+        copy[~task.sea] = no_data(copy.dtype)
     with suppress(queue.Full):
         _background().put_nowait((plan, task.partition, stamp.copy(), [t.copy() for t in staged]))
 

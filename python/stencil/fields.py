@@ -11,8 +11,9 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _input, _native, _venue
+from stencil._axes import Labels
 from stencil.errors import BadInput
-from stencil.task import TASK, Array, converted, unmasked
+from stencil.task import TASK, Array, List, converted, unmasked
 
 if TYPE_CHECKING:
     from stencil.job import Job
@@ -70,7 +71,7 @@ class Field:
         if use.through is None:
             launch.field(self._handle, use.writes, None)
         else:
-            launch.halos(self._handle, use.through._handle, self.dtype.name)
+            launch.halos(self._handle, use.through._neighbours, self.dtype.name)
 
     def _converted(self, values: ArrayLike, shape: tuple[int, ...] | None) -> Array:
         # A plain number has no dtype of its own.
@@ -90,14 +91,24 @@ class Field:
 class TiledField(Field):
     """One global array, split into a grid's tiles. `Grid.field` makes one."""
 
-    def __init__(self, grid: Grid, name: str, dtype: DTypeLike, extra: tuple[int, ...]) -> None:
+    def __init__(
+        self,
+        grid: Grid,
+        name: str,
+        dtype: DTypeLike,
+        extra: tuple[int, ...],
+        dims: tuple[str, ...] = (),
+        scratch: bool = False,
+    ) -> None:
         super().__init__(grid._job, name, dtype)
         self.grid = self._topology = grid
         """The grid that splits its leading axes."""
         self.shape = grid.shape + extra
         """Its global shape."""
-        self._handle = self._job._native.tiled(name, self.dtype.name, grid._handle, self.shape)
-        self._sources: dict[tuple[str, str], _input.Source] = {}
+        self._dims = dims
+        named = (name, dims or (() if extra else grid._axes.dims), scratch)
+        self._handle = self._job._native.tiled(named, self.dtype.name, grid._handle, self.shape)
+        self._sources: dict[tuple[str, str, bool], _input.Source] = {}
 
     def _bind(self, launch: _native.Launch, use: Use) -> None:
         launch.field(self._handle, use.writes, use.through._handle if use.through else None)
@@ -106,8 +117,12 @@ class TiledField(Field):
         """Overwrites it with a global array, or with one number.
 
         This goes through the controllers' log. Use `read` or a kernel for more than a few
-        hundred megabytes.
+        hundred megabytes. An xarray object is matched to the grid by its axes' names and their
+        coordinates.
         """
+        if labels := Labels.of(values):
+            alignment = self.grid._axes.align(labels, self._dims, f"the array for `{self.name}`")
+            values, self._dims = alignment.take(np.asarray(values)), alignment.dims
         array, grid = self._converted(values, self.shape), self.grid
         pieces = [(each, array[grid.index(each)].tobytes()) for each in grid.partitions]
         self._job._native.upload(self._handle, pieces)
@@ -115,18 +130,24 @@ class TiledField(Field):
     def fetch(self, land: float | None = None) -> Array:
         """Waits for it, and returns the global array.
 
-        Tiles that are not in the job hold `land`: by default NaN, or 0 for integers.
+        Land, and tiles that are not in the job, hold `land`: by default NaN, or 0 for integers.
         """
-        whole = np.full(
-            self.shape, _input.no_data(self.dtype) if land is None else land, self.dtype
-        )
+        land = _input.no_data(self.dtype) if land is None else land
+        whole = np.full(self.shape, land, self.dtype)
         for partition, data in self._job._native.fetch(self._handle, self.grid.partitions):
             tile = whole[self.grid.index(partition)]
             tile[...] = np.frombuffer(data, self.dtype).reshape(tile.shape)
+        if self.grid._land is not None:
+            whole[self.grid._land] = land
         return whole
 
     def read(
-        self, path: str | os.PathLike[str], variable: str | None = None, *, at: int | None = None
+        self,
+        path: str | os.PathLike[str],
+        variable: str | None = None,
+        *,
+        at: int | None = None,
+        align: bool = True,
     ) -> None:
         """Has each worker read its own tiles from a `.npy` file, a Zarr store or a NetCDF file.
 
@@ -136,11 +157,17 @@ class TiledField(Field):
 
         This waits until the tiles are read, so the script may then replace the file. But a rollback
         reads it again, and fails the job if it finds other values.
+
+        Named axes are matched to the grid's, and put in the order of its coordinates. With
+        `align=False` they are taken as they are stored.
         """
-        where = (_venue.resolve(path), variable or self.name)
+        where = (_venue.resolve(path), variable or self.name, align)
         if where not in self._sources:
-            self._sources[where] = _input.Source(*where, self.name, self.shape, self.dtype.name)
-        self._sources[where].check_here(at)
+            target = _input.Target(self.name, self.shape, self.dtype.name, self._dims)
+            self._sources[where] = _input.Source(
+                *where[:2], target, self.grid._axes if align else None
+            )
+        self._dims = self._sources[where].check_here(at) or self._dims
         record = -1 if at is None else at
         source, job = self._sources[where], self._job
         checksum = job.launch(source, Use(self, True, None), TASK, record, reduce="sum")
@@ -161,7 +188,7 @@ class TiledField(Field):
         self._job.launch(kernel, grid.halo, axes, Use(self, True, grid), *arguments)
 
     def sum(self) -> Value:
-        """The exact sum of its items as float64s, rounded once, as a `Value`."""
+        """The exact sum of its items at sea, as a `Value`. A sum of floats is rounded once."""
         return self._job.launch(items, self, reduce="sum")
 
     def min(self) -> Value:
@@ -176,11 +203,18 @@ class TiledField(Field):
 class LocalField(Field):
     """An array or a list in each partition. `Job.array` and `Job.list` make one."""
 
-    def __init__(self, job: Job, name: str, dtype: DTypeLike, shape: tuple[int, ...] | None):
+    def __init__(
+        self,
+        job: Job,
+        name: str,
+        dtype: DTypeLike,
+        shape: tuple[int, ...] | None,
+        scratch: bool = False,
+    ):
         super().__init__(job, name, dtype)
         self.shape = shape
         """Its shape in each partition; None for a list."""
-        self._handle = job._native.local(name, self.dtype.name, shape)
+        self._handle = job._native.local((name, (), scratch), self.dtype.name, shape)
 
     def upload(self, pieces: Mapping[int, ArrayLike] | Sequence[ArrayLike] | Array) -> None:
         """Overwrites it: from a dict by partition, or from a piece for each one in order."""
@@ -213,7 +247,7 @@ class Messages(Field):
 
     def _bind(self, launch: _native.Launch, use: Use) -> None:
         if use.writes:
-            launch.outbox(self._handle, self._topology._handle, self.dtype.name)
+            launch.outbox(self._handle, self._topology._neighbours, self.dtype.name)
         elif use.through is None:
             raise BadInput(f"send `{self.name}` with write(), or receive it with halo()")
         else:
@@ -223,6 +257,14 @@ class Messages(Field):
 def items(tile: Array) -> Array:
     """The kernel that contributes every item of a tile."""
     return tile
+
+
+def swap(first: Any, second: Any) -> None:
+    """The kernel that exchanges the contents of two arrays, or of two lists."""
+    if isinstance(first, List):
+        first.items, second.items = second.items.copy(), first.items.copy()
+    else:
+        first[...], second[...] = second.copy(), first.copy()
 
 
 def _map_overlap(

@@ -15,10 +15,11 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native, _venue
+from stencil._axes import Axes
 from stencil._tiling import Tiling
 from stencil.errors import BadInput, Error
-from stencil.fields import LocalField, TiledField
-from stencil.launches import Argument, Kernel, Launcher
+from stencil.fields import LocalField, TiledField, swap
+from stencil.launches import Argument, Kernel, Launcher, write
 from stencil.output import Output
 from stencil.topologies import Edges, Graph, Grid, Subset
 from stencil.values import Loop, Value, Variable
@@ -74,6 +75,7 @@ class Job:
         self._launcher = Launcher(self._native)
         self._outputs: builtins.list[Output] = []
         self._subsets: dict[frozenset[int], Subset] = {}
+        self._axes: dict[tuple[int, ...], Axes] = {}  # Grids of one shape share them.
         self._tiles = 0  # In the grid that has most.
         self._is_open = True
 
@@ -94,21 +96,34 @@ class Job:
         halo: int = 1,
         periodic: bool | Sequence[bool] = False,
         corners: bool = False,
+        star: bool = False,
         mask: ArrayLike | None = None,
+        dims: Sequence[str] | None = None,
+        coords: Mapping[str, ArrayLike] | None = None,
     ) -> Grid:
         """Declares a grid of `shape` cells, split as evenly as can be into `tiles` on each axis.
 
         Args:
             halo: How many cells deep a tile sees into its neighbours.
             periodic: Whether the axes wrap around: all of them, or each.
-            corners: Whether diagonal neighbours count.
+            corners: Whether diagonal tiles count as neighbours for messages and for halos of whole
+                arrays. The halos of the grid's own fields have their corners in any case.
+            star: Promises that kernels never read a halo's corners, as with a five-point stencil.
+                Corners are then not exchanged, and hold NaN, or all ones in integers.
             mask: True for sea, by cell or by tile. Tiles with no sea are left out of the job,
-                so all its grids must agree on them.
+                so all its grids must agree on them. All land reads as zero through `halo`, and is
+                left out of reductions, fetches and output.
+            dims: The names of the axes, by which xarray objects and files are matched to the grid.
+                By default they are those of the first such array.
+            coords: The coordinates along some of them, by name, with the same default.
         """
         if np.ndim(shape) != 1 or np.ndim(tiles) != 1:
             raise BadInput("`shape` and `tiles` take a number for each axis, as in tiles=(4, 4)")
         tiling = Tiling(tuple(map(int, shape)), tuple(map(int, tiles)))
-        return Grid(self, tiling, halo, periodic, corners, mask)
+        axes = self._axes.setdefault(tiling.shape, Axes(len(tiling.shape)))
+        if dims or coords:
+            axes = Axes.declared(tiling.shape, dims or tuple(coords or ()), coords or {})
+        return Grid(self, tiling, halo, periodic, corners, star, mask, axes)
 
     def graph(self, partitions: int | Iterable[int] = (), edges: Edges = ()) -> Graph:
         """Declares a directed graph on some partitions, or on so many, adding those that are new.
@@ -168,9 +183,9 @@ class Job:
         values arrive as numbers. The views are valid until the kernel returns.
 
         With `reduce`, the kernel returns a number or an array of terms, and the launch returns
-        their exact sum, minimum or maximum as a `Value`. With a tuple, both return tuples. Terms
-        are float64, so integers beyond 2**53 are rounded first. Masked items are left out, and
-        a NaN fails the job.
+        their exact sum, minimum or maximum as a `Value`. With a tuple, both return tuples. If all
+        terms are integers, so is the result. Masked items are left out, and so is land if the
+        array has the tile's shape. A NaN fails the job.
         """
         if reduce is None or isinstance(reduce, str):
             values = self._launcher.launch(kernel, arguments, reduce, over)
@@ -186,14 +201,21 @@ class Job:
                 loop.until(change < 1e-9)
 
         The block runs once here, to record it, so it cannot wait for a value. Use a `variable` to
-        carry one from round to round. Loops nest. The job fails if `max_rounds` are not enough.
-        If the block raises, what it launched before that runs once.
+        carry one from round to round, and `swap` to exchange fields. A block that changes Python
+        variables or objects which it also reads is refused. Loops nest. The job fails if
+        `max_rounds` are not enough. If the block raises, what it launched before that runs once.
         """
         return Loop(self._native, max_rounds)
 
     def variable(self, initial: Value | float) -> Variable:
         """A value that a `repeat` loop can carry from one round to the next."""
         return Variable(self._native, initial)
+
+    def swap(self, first: TiledField | LocalField, second: TiledField | LocalField) -> None:
+        """Exchanges the contents of two like fields, as `a, b = b, a` cannot inside `repeat`."""
+        if (type(first), first.shape, first.dtype) != (type(second), second.shape, second.dtype):
+            raise BadInput(f"`{first.name}` and `{second.name}` differ in shape or dtype")
+        self.launch(swap, write(first), write(second))
 
     def steps(self, count: int | None = None) -> Iterator[int]:
         """Counts from 0, up to `count` if given, and ends an iteration after each step."""
@@ -219,7 +241,7 @@ class Job:
         """Starts a Zarr v3 store for `fields` of one grid, in a folder that every machine sees.
 
         Args:
-            dims: The names of the grid's axes.
+            dims: The names of the grid's axes; by default those given to `grid`.
             coords: The coordinates along some of them, by name.
             attrs: Attributes, such as units, for fields, coordinates and `time`, by name.
             overwrite: Whether to replace another job's output. Other files are never replaced.

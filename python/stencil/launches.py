@@ -13,6 +13,7 @@ import numpy as np
 
 from stencil import _native, _shipping
 from stencil._watching import watch
+from stencil.draws import Draws, Form
 from stencil.errors import BadInput
 from stencil.fields import Adapted, Field, TiledField, Use
 from stencil.library import NativeKernel
@@ -29,7 +30,7 @@ _PREPARED_MAX = 4096
 _VERSIONS_BEFORE_WARNING = 50
 
 
-Argument: TypeAlias = Field | Use | Value | float | np.number[Any] | TaskMark
+Argument: TypeAlias = Field | Use | Value | float | np.number[Any] | TaskMark | Draws
 
 
 def write(field: Field | Use) -> Use:
@@ -43,8 +44,9 @@ def write(field: Field | Use) -> Use:
 def halo(field: Field | Use, through: Topology | None = None) -> Use:
     """Gives the kernel what its neighbours hold of `field`, as it was before the launch.
 
-    A tiled field arrives padded with them, and with zeros where there is no neighbour. Any other
-    arrives as a dict from neighbour to array; say `through` which grid or graph.
+    A tiled field arrives padded with them, and with zeros for land and beyond closed edges. Any
+    other arrives as a dict from neighbour to array; say `through` which grid or graph. Of
+    messages, it holds those that were sent to this partition and that it has not yet received.
     """
     use = _use(field, "halo")
     if isinstance(through, Integral):
@@ -86,6 +88,10 @@ class Launcher:
         params: list[Any] = []
         for argument in arguments:
             kind = _kind(type(argument))  # type: ignore[arg-type]
+            if kind is Draws:
+                key.append(argument.form)
+                params += argument.seed, self._job.next_random_stream()
+                continue
             key.append(kind or argument)
             if kind is Value:
                 params.append(argument._operand())
@@ -106,6 +112,8 @@ class Launcher:
             if isinstance(kind, Field | Use):
                 use = _use(kind, "launch")
                 use.field._bind(launch, use)
+            elif isinstance(kind, Form):
+                launch.random(kind.like._handle if kind.like else None, kind.is_normal)
             elif kind is TASK:
                 launch.task()
             else:
@@ -138,6 +146,8 @@ def _kind(kind: type) -> Any:
     """What sort of parameter an argument of this type is, or None if it is no parameter."""
     if issubclass(kind, Field | Use | TaskMark):
         return None
+    if kind is Draws:
+        return Draws
     for parent, sort in ((Value, Value), (Integral, int), (np.bool_, int), (Real, float)):
         if issubclass(kind, parent):
             return sort

@@ -20,6 +20,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from stencil import _records, _store
+from stencil._axes import Labels
 from stencil.errors import BadInput, Error
 from stencil.fields import TiledField
 from stencil.launches import write
@@ -59,6 +60,10 @@ class Output:
         self.path: str = path
         """The store's folder."""
         self._job, self._fields, self._grid = job, fields, fields[0].grid
+        if dims is None and (given := self._grid._axes.given):
+            dims, coords = given.dims, {**given.coords, **coords}
+        labels = Labels(tuple(dims or ()), {name: np.asarray(at) for name, at in coords.items()})
+        self._grid._axes.check_output(labels)
         cluster = job._cluster
         identity = f"{cluster.id()}-{job._native.id()}" if cluster else secrets.token_hex(8)
         arrays = _store.describe(self._grid._tiling, fields, dims, coords, attrs)

@@ -17,19 +17,34 @@ Neighbour: TypeAlias = int | tuple[int, ...]
 class Task:
     """Where and when a kernel runs. Launch with `stencil.TASK` to get one."""
 
-    __slots__ = ("_spans", "iteration", "partition")
+    __slots__ = ("_sea", "_spans", "iteration", "partition")
 
-    def __init__(self, partition: int, iteration: int, spans: Sequence[tuple[int, int]]) -> None:
+    def __init__(
+        self, partition: int, iteration: int, spans: Sequence[tuple[int, int]], sea: Array | None
+    ) -> None:
         self.partition = partition
         """The partition's id."""
         self.iteration = iteration
         """How many iterations have ended."""
-        self._spans = spans
+        self._spans, self._sea = spans, sea
 
     @property
     def index(self) -> tuple[slice, ...]:
         """This tile's place in a global array: `whole[task.index]` has the tile's shape."""
         return tuple(slice(start, stop) for start, stop in self._spans)
+
+    @property
+    def sea(self) -> Array:
+        """Whether each cell of the tile is sea, according to the grid's mask."""
+        if self._sea is None:
+            return np.broadcast_to(True, [stop - start for start, stop in self._spans])
+        return self._sea
+
+
+def generator(key: Sequence[int], counter: Sequence[int]) -> np.random.Generator:
+    """The generator that a kernel gets for `stencil.random()`."""
+    words = np.array([*key, *counter], np.uint64)
+    return np.random.Generator(np.random.Philox(key=words[:2], counter=words[2:]))
 
 
 class TaskMark:
@@ -57,7 +72,7 @@ class List:
 
 
 class Outbox:
-    """Takes messages for the partitions that read from this one. It starts empty."""
+    """Takes messages for the partitions that read from this one. Each is delivered once."""
 
     __slots__ = ("_dtype", "_sent", "readers")
 

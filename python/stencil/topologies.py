@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Sequence
+from functools import cached_property
 from math import prod
 from typing import TYPE_CHECKING, TypeAlias
 
@@ -10,10 +11,11 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
+from stencil._axes import Axes, Labels
 from stencil._tiling import Tiling
 from stencil.errors import BadInput
 from stencil.fields import Messages, TiledField
-from stencil.task import unmasked
+from stencil.task import Array, unmasked
 
 if TYPE_CHECKING:
     from stencil.job import Job
@@ -35,6 +37,11 @@ class Topology:
     _job: Job
     _handle: _native.Topology
 
+    @cached_property
+    def _neighbours(self) -> _native.Topology:
+        """The topology through which messages and whole arrays go."""
+        return self._handle
+
     def messages(self, name: str, dtype: DTypeLike = np.float64) -> Messages:
         """Declares outboxes, for messages of any length between neighbours."""
         return Messages(self, name, dtype)
@@ -50,9 +57,11 @@ class Grid(Topology):
         halo: int,
         periodic: bool | Sequence[bool],
         corners: bool,
+        star: bool,
         mask: ArrayLike | None,
+        axes: Axes,
     ) -> None:
-        self._job, self._tiling = job, tiling
+        self._job, self._tiling, self._axes = job, tiling, axes
         self.shape = tiling.shape
         """The number of cells on each axis."""
         self.tiles = tiling.tiles
@@ -62,10 +71,22 @@ class Grid(Topology):
         if halo < 0:
             raise BadInput(f"a halo cannot be {halo} cells deep")
         wraps = list(periodic) if isinstance(periodic, Iterable) else [periodic] * len(self.tiles)
-        sea = self._sea_tiles(mask)
+        if corners and star:
+            raise BadInput("a star stencil has no corners; give corners=True or star=True")
+        sea, self._land = self._split_mask(mask)
         self._check_against_job(sea)
-        self._handle = job._native.grid(self.tiles, wraps, halo, corners, sea)
+        # The corners of margins come from diagonal tiles, whether or not those are neighbours.
+        self._has_spare_diagonals = not (corners or star) and halo > 0 and len(self.tiles) > 1
+        diagonals = corners or self._has_spare_diagonals
+        land = None if self._land is None else (self.shape, self._land.tobytes())
+        self._handle = job._native.grid(self.tiles, wraps, halo, diagonals, (sea, land))
         job._tiles = max(job._tiles, len(sea))
+
+    @cached_property
+    def _neighbours(self) -> _native.Topology:
+        if self._has_spare_diagonals:
+            return self._job._native.without_corners(self._handle)
+        return self._handle
 
     def _check_against_job(self, sea: list[bool]) -> None:
         """A mask cannot drop a partition, and must not flood the land of an earlier grid."""
@@ -78,15 +99,26 @@ class Grid(Topology):
                     "job's partitions, so give them one mask, and launch `over` a subset"
                 )
 
-    def _sea_tiles(self, mask: ArrayLike | None) -> list[bool]:
+    def _split_mask(self, mask: ArrayLike | None) -> tuple[list[bool], Array | None]:
+        """Whether each tile has any sea, and the land cells in those that do, if there are any."""
         if mask is None:
-            return [True] * prod(self.tiles)
-        sea = unmasked(mask, "a grid's mask").astype(bool)
-        if sea.shape == self.shape:
-            return [bool(sea[self.index(tile)].any()) for tile in range(prod(self.tiles))]
-        if sea.shape != self.tiles:
-            raise BadInput(f"the mask has shape {sea.shape}, not {self.shape} or {self.tiles}")
-        return [bool(tile) for tile in sea.flat]
+            return [True] * prod(self.tiles), None
+        if (labels := Labels.of(mask)) and np.size(mask) == prod(self.shape):
+            mask = self._axes.align(labels, (), "the mask").take(np.asarray(mask))
+        given = unmasked(mask, "a grid's mask")
+        if given.dtype.kind == "f" and np.isnan(given).any():
+            raise BadInput("the mask holds NaN, which counts as true; give ~np.isnan(...) instead")
+        if given.shape not in (self.shape, self.tiles):
+            raise BadInput(f"the mask has shape {given.shape}, not {self.shape} or {self.tiles}")
+        if given.shape != self.shape:
+            return [bool(tile) for tile in given.flat], None
+        land = ~given.astype(bool)
+        tiles = [land[self.index(tile)] for tile in range(prod(self.tiles))]
+        sea = [not tile.all() for tile in tiles]
+        for tile, has_sea in zip(tiles, sea, strict=True):
+            # A tile that is left out now, and that an edit adds later, is flooded.
+            tile &= has_sea
+        return sea, land if land.any() else None
 
     @property
     def partitions(self) -> list[int]:
@@ -109,13 +141,18 @@ class Grid(Topology):
         """Declares a global array, which is zero unless `initial` is given.
 
         `extra` adds trailing axes that are not split, such as depth. It and `dtype` are taken from
-        `initial` if that is an array; the dtype is otherwise float64.
+        `initial` if that is an array; the dtype is otherwise float64. An xarray object is matched
+        to the grid by its axes' names and their coordinates.
         """
+        dims: tuple[str, ...] = ()
+        if labels := Labels.of(initial):
+            alignment = self._axes.align(labels, (), f"the array for `{name}`")
+            initial, dims = alignment.take(np.asarray(initial)), alignment.dims
         if initial is not None and np.ndim(initial) > 0:
             initial = unmasked(initial, f"`{name}`")
             dtype = dtype or (np.uint8 if initial.dtype == bool else initial.dtype)
             extra = extra or initial.shape[len(self.shape) :]
-        field = TiledField(self, name, dtype or np.float64, tuple(extra))
+        field = TiledField(self, name, dtype or np.float64, tuple(extra), dims)
         if initial is not None:
             field.upload(initial)
         return field

@@ -69,3 +69,26 @@ int c_send_three_bytes(stencil_task *task) {
   if (stencil_neighbours(task, 0)) stencil_send(task, 0, 0, "abc", 3);
   return STENCIL_OK;
 }
+
+int c_draw(stencil_task *task) {
+  stencil_array own = stencil_write(task, 0, STENCIL_F64, 1), shared = stencil_write(task, 1, STENCIL_F64, 1);
+  stencil_array noise = stencil_read(task, 3, STENCIL_F64, 1);
+  stencil_random(task, 2, own.data, 1);
+  stencil_random(task, 2, (double *)own.data + 1, own.shape[0] - 1);
+  for (int64_t i = 0; i < shared.shape[0]; i++) STENCIL_AT1(double, shared, i) = STENCIL_AT1(double, noise, i);
+  return STENCIL_OK;
+}
+
+int c_draw_normal(stencil_task *task) {
+  stencil_array u = stencil_write(task, 0, STENCIL_F64, 1);
+  stencil_random_normal(task, 1, u.data, u.shape[0]);
+  return STENCIL_OK;
+}
+
+int c_add_integers(stencil_task *task) {
+  stencil_array u = stencil_read(task, 0, STENCIL_I64, 1);
+  int64_t offset = stencil_integer(task, 1);
+  stencil_contribute_i64(task, 0, u.data, u.shape[0]);
+  stencil_contribute_i64(task, 1, &offset, 1);
+  return STENCIL_OK;
+}

@@ -55,4 +55,32 @@ contains
     print *, "hello from Fortran"
     f_print = STENCIL_OK
   end function
+
+  integer(c_int) function f_draw(task) bind(C)
+    type(stencil_task) :: task
+    real(c_double), pointer :: own(:), shared(:), noise(:)
+    call stencil_write(task, 1, own); call stencil_write(task, 2, shared)
+    call stencil_read(task, 4, noise)
+    call stencil_random(task, 3, own(1))
+    call stencil_random(task, 3, own(2:))
+    shared = noise
+    f_draw = STENCIL_OK
+  end function
+
+  integer(c_int) function f_draw_normal(task) bind(C)
+    type(stencil_task) :: task
+    real(c_double), pointer :: u(:)
+    call stencil_write(task, 1, u)
+    call stencil_random_normal(task, 2, u)
+    f_draw_normal = STENCIL_OK
+  end function
+
+  integer(c_int) function f_add_integers(task) bind(C)
+    type(stencil_task) :: task
+    integer(c_int64_t), pointer :: u(:)
+    call stencil_read(task, 1, u)
+    call stencil_contribute(task, 1, u)
+    call stencil_contribute(task, 2, stencil_integer(task, 2))
+    f_add_integers = STENCIL_OK
+  end function
 end module

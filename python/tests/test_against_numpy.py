@@ -13,9 +13,9 @@ def blur(padded, depth, corners):
     return sum((7 * i + j + 1) * padded[i : i + rows, j : j + columns] for i, j in offsets) % 1009
 
 
-def blur_tile(padded, depth, corners):
+def blur_tile(padded, depth, corners, scale):
     padded[depth:-depth, depth:-depth] = new = blur(padded, depth, corners)
-    return new
+    return new * scale
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -24,8 +24,11 @@ def test_halos_through_subsets_edits_and_loops(job, seed):
     depth, tiles = int(random.integers(1, 4)), random.integers(1, 5, 2)
     corners, *periodic = (random.random(3) < 0.5).tolist()
     whole = random.integers(1000, size=tiles * depth + random.integers(6, size=2))
-    grid = job.grid(whole.shape, tiles, halo=depth, periodic=periodic, corners=corners)
+    # Odd seeds have land, and sums that no float can hold.
+    sea, scale = random.random(whole.shape) >= seed % 2 * 0.3, 2 ** (seed % 2 * 38) + 1
+    grid = job.grid(whole.shape, tiles, halo=depth, periodic=periodic, star=not corners, mask=sea)
     u, everywhere = grid.field("u", whole), set(job.partitions)
+    whole *= sea
     total, expected = job.variable(0), 0
 
     def some(partitions, share):
@@ -36,10 +39,10 @@ def test_halos_through_subsets_edits_and_loops(job, seed):
         for axis, wraps in enumerate(periodic):
             widths = [(depth, depth) if each == axis else (0, 0) for each in range(2)]
             padded = np.pad(padded, widths, "wrap" if wraps else "constant")
-        new = blur(padded, depth, corners)
+        new = blur(padded, depth, corners) * sea
         for each in partitions:
             whole[grid.index(each)] = new[grid.index(each)]
-        return sum(new[grid.index(each)].sum() for each in partitions)
+        return scale * sum(int(new[grid.index(each)].sum()) for each in partitions)
 
     subsets, live = [everywhere, some(everywhere, 0.6), some(everywhere, 0.6)], set(everywhere)
     handles = [job.subset(each) for each in subsets]
@@ -52,9 +55,11 @@ def test_halos_through_subsets_edits_and_loops(job, seed):
                 whole[grid.index(each)] = 0
         rounds, count, over = int(random.integers(1, 4)), job.variable(0), handles[step % 3]
         with job.repeat() as loop:
-            total += job.launch(blur_tile, write(halo(u)), depth, corners, reduce="sum", over=over)
+            total += job.launch(
+                blur_tile, write(halo(u)), depth, corners, scale, reduce="sum", over=over
+            )
             count += 1
             loop.until(count >= rounds)
         expected += sum(step_whole(live & subsets[step % 3]) for _ in range(rounds))
     np.testing.assert_array_equal(u.fetch(), whole)
-    assert float(total) == expected
+    assert int(total) == expected

@@ -39,7 +39,7 @@ def test_map_overlap_trims_a_padded_result(job):
 
 
 def test_land_comes_and_goes(job):
-    grid = job.grid((6,), (3,), mask=[0, 1, 0, 0, 1, 1])
+    grid = job.grid((6,), (3,), mask=[1, 1, 0, 0, 1, 1])
     u = grid.field("u", 1.0)
     u.map_overlap(lambda u: u[:-2] + u[2:])
     np.testing.assert_array_equal(u.fetch(), [1, 1, np.nan, np.nan, 1, 1])
@@ -262,14 +262,15 @@ def test_an_attribute_that_only_the_constructor_names_ships_nothing(job):
         assert float(job.launch(build, reduce="sum")) == outer
 
 
-def test_corners_are_zero_whatever_a_kernel_left_there(job):
+def test_margins_are_filled_afresh_whatever_a_kernel_left_there(job):
     def warm(u):
         corners = u[::3, ::3].copy()
         u += 1
         return corners
 
-    u = job.grid((4, 4), (2, 2), periodic=True).field("u")
-    assert [float(job.launch(warm, write(halo(u)), reduce="max")) for _ in range(2)] == [0, 0]
+    u = job.grid((4, 4), (2, 2)).field("u")
+    sums = [float(job.launch(warm, write(halo(u)), reduce="sum")) for _ in range(3)]
+    assert sums == [0, 4, 8]
 
 
 def test_sizes_and_flags_may_come_from_numpy(job):

@@ -43,6 +43,8 @@ pub struct Launch {
     pub reads: Vec<FieldRef>,
     /// Fields that it reads and changes in place.
     pub writes: Vec<FieldRef>,
+    /// Those of `writes` whose old contents it does not need.
+    pub outputs: Vec<FieldRef>,
     /// Fields that it reads from neighbours, and who those are.
     pub halos: Vec<(FieldRef, TopologyRef)>,
     /// Scalars that every task is given.
@@ -62,6 +64,7 @@ impl Launch {
             over: None,
             reads: Vec::new(),
             writes: Vec::new(),
+            outputs: Vec::new(),
             halos: Vec::new(),
             params: Vec::new(),
             reductions: Vec::new(),
@@ -86,6 +89,13 @@ impl Launch {
         self
     }
 
+    /// Like [`Launch::writes`], but tasks find `field` zero, or empty, whatever it held before. So
+    /// a checkpoint that is taken before this launch may leave the field out.
+    pub fn overwrites(mut self, field: FieldRef) -> Self {
+        self.outputs.push(field);
+        self.writes(field)
+    }
+
     /// Gives tasks the halos of `field` from their neighbours in `topology`, as they were before
     /// this launch. A tiled field gets them in its margins, so it must be read or written too.
     pub fn halos(mut self, field: FieldRef, topology: TopologyRef) -> Self {
@@ -97,6 +107,12 @@ impl Launch {
     pub fn param(mut self, param: impl Into<Param>) -> Self {
         self.params.push(param.into());
         self
+    }
+
+    /// Gives tasks two parameters that name a stream of [`Task::random`](stencil_model::Task::random).
+    /// Take `stream` from [`Job::next_random_stream`](crate::Job::next_random_stream).
+    pub fn random(self, seed: u64, stream: Param) -> Self {
+        self.param(seed).param(stream)
     }
 
     /// Lets tasks contribute to a reduction, whose [`Value`] the launch returns.

@@ -1,7 +1,9 @@
 //! How a launch's lists of fields and parameters become a function's positional arguments.
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Dtype, KernelError, KernelSpec, Link, Task, TopologyId};
+use stencil_model::{
+    Distribution, Dtype, FieldId, KernelError, KernelSpec, Link, Task, TopologyId,
+};
 
 /// One argument. Each `index` is into the launch's list of that kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,16 +13,20 @@ pub enum Argument {
     Read { index: usize, padded: bool },
     /// A field to change.
     Write { index: usize, padded: bool },
-    /// A written field of messages for readers in `topology`. It is empty when the task starts.
+    /// A written field of messages for readers in `topology`.
     Outbox { index: usize, topology: TopologyId, dtype: Dtype },
     /// What each neighbour shows of a field that is not tiled.
     Halos { index: usize, dtype: Dtype },
-    /// A parameter that is a float.
+    /// A parameter that is a float, or a value, which may turn out to be an integer.
     Real { index: usize },
     /// A parameter that is an integer.
     Integer { index: usize },
     /// Where and when the task runs.
     Task,
+    /// A generator of the partition's own, which two parameters name.
+    Random { index: usize },
+    /// An array with a draw for each item of a tiled field, which two parameters name.
+    Noise { index: usize, like: FieldId, distribution: Distribution },
 }
 
 /// A kernel's arguments, in order. Encoded, it is the [`KernelSpec::config`] of a shipped kernel.
@@ -35,14 +41,6 @@ impl Signature {
 
     pub(crate) fn of(spec: &KernelSpec) -> Result<Self, KernelError> {
         postcard::from_bytes(&spec.config).map_err(|_| "its config is not a signature".into())
-    }
-
-    pub(crate) fn clear_outboxes(&self, task: &mut Task<'_>) {
-        for argument in &self.0 {
-            if let Argument::Outbox { index, .. } = argument {
-                task.writes[*index].clear();
-            }
-        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! A stored field seen as an N-dimensional array.
 
-use stencil_model::{Dtype, FieldId, KernelError, Layout, Task};
+use stencil_model::{Buffer, Distribution, Dtype, FieldId, KernelError, Layout, Task};
 
 /// The most axes that a kernel's argument can have.
 pub const AXES_MAX: usize = 8;
@@ -75,6 +75,26 @@ impl View {
         let is_array = matches!(task.schema.field(field).layout, Layout::Array { .. });
         let whole = is_array.then(|| Self::of(task, field, bytes).ok()).flatten();
         whole.unwrap_or_else(|| Self::flat(dtype, bytes))
+    }
+
+    /// Makes the array of an [`Argument::Noise`](crate::Argument::Noise).
+    pub fn of_noise(
+        task: &Task<'_>,
+        index: usize,
+        like: FieldId,
+        distribution: Distribution,
+    ) -> Result<(Self, Buffer), KernelError> {
+        let view =
+            Self { dtype: Dtype::F64, margin: PerAxis::default(), ..Self::of(task, like, 0)? };
+        let (Layout::Tiled { shape, .. }, Some(tile)) =
+            (&task.schema.field(like).layout, task.tile(like))
+        else {
+            return Err("noise takes its shape from a tiled field".into());
+        };
+        let mut draws =
+            Buffer::zeroed(view.shape[..view.axes].iter().product::<usize>() * size_of::<f64>());
+        task.random(index).fill_tile(distribution, &tile, shape, draws.as_mut_slice());
+        Ok((view, draws))
     }
 
     /// The length of `axis` with its margins.

@@ -87,6 +87,20 @@ impl Structure {
                 })?;
             }
         }
+        let receives = launch.receives.iter().copied().eq(schema.mailboxes(&launch.halos));
+        require(receives, || ModelError::Malformed("a launch misnames what it receives"))?;
+        for &output in &launch.outputs {
+            require(launch.writes.contains(&output), || {
+                ModelError::Malformed("an output is not among the written fields")
+            })?;
+            let Field { name, layout, .. } = schema.field(output);
+            let has_halos = launch.halos.iter().any(|channel| channel.field == output);
+            require(!has_halos && *layout != Layout::Messages, || ModelError::BadOutput {
+                kernel: kernel(),
+                field: name.clone(),
+            })?;
+        }
+        self.check_tilings(launch)?;
         let is_divisible = schema.auto_tiles().is_some() && !launch.whole_tiles;
         if is_divisible { self.check_divisible(launch) } else { Ok(()) }
     }
@@ -131,12 +145,35 @@ impl Structure {
         })
     }
 
+    /// Checks that a launch's tiled fields give each partition the same part of the domain.
+    fn check_tilings(&self, launch: &Launch) -> Checked {
+        let schema = self.schema();
+        let tiling = |&id: &FieldId| {
+            let Field { name, layout: Layout::Tiled { grid, shape, .. }, .. } = schema.field(id)
+            else {
+                return None;
+            };
+            let Topology::Grid(grid) = schema.topology(*grid) else { return None };
+            Some((name, (&grid.tiles[..], &shape[..grid.tiles.len()])))
+        };
+        let mut tilings = launch.writes.iter().chain(&launch.reads).filter_map(tiling);
+        let Some((first, ours)) = tilings.next() else { return Ok(()) };
+        match tilings.find(|&(_, theirs)| ours != theirs && !line_up(ours, theirs)) {
+            None => Ok(()),
+            Some((second, _)) => Err(ModelError::UnlikeTilings {
+                kernel: schema.kernel(launch.kernel).name.clone(),
+                first: first.clone(),
+                second: second.clone(),
+            }),
+        }
+    }
+
     /// Checks that each piece fits `field`.
     pub fn check_upload(&self, field: FieldId, pieces: &Pieces) -> Checked {
         self.check_field(field)?;
         let sorted = pieces.is_sorted_by(|a, b| a.0 < b.0);
         require(sorted, || ModelError::Malformed("pieces are not in ascending order"))?;
-        let Field { name, layout } = self.schema().field(field);
+        let Field { name, layout, .. } = self.schema().field(field);
         for (partition, piece) in pieces {
             self.check_partition(*partition)?;
             let (partition, given) = (*partition, piece.len());
@@ -162,7 +199,7 @@ impl Structure {
         check_scalars(&block.body, block.args.len())
     }
 
-    fn check_new_field(&self, Field { name, layout }: &Field) -> Checked {
+    fn check_new_field(&self, Field { name, layout, .. }: &Field) -> Checked {
         let schema = self.schema();
         let unique = schema.fields.iter().all(|field| field.name != *name);
         require(unique, || ModelError::DuplicateField(name.clone()))?;
@@ -179,6 +216,8 @@ impl Structure {
                 return Err(bad("only a grid can tile an array"));
             };
             require(stored.len() >= grid.tiles.len(), || bad("it has fewer axes than its grid"))?;
+            let fits_mask = grid.land.as_ref().is_none_or(|land| stored.starts_with(land.shape()));
+            require(fits_mask, || bad("it differs from that of its grid's mask"))?;
             for (cells, &tiles) in stored.iter_mut().zip(&grid.tiles) {
                 let thick = *cells / u64::from(tiles) >= grid.width.max(1).into();
                 require(thick, || bad("a tile would be thinner than its halo; use fewer tiles"))?;
@@ -214,12 +253,35 @@ impl Structure {
     }
 }
 
+/// Whether two tilings, each given as its tiles and cells on every axis, have their edges in the
+/// same places: at the same index, as on staggered grids, or at the same fraction of the axis, as on
+/// a coarser grid. A grid may lack axes that the other does not split.
+fn line_up(ours: (&[u32], &[u64]), theirs: (&[u32], &[u64])) -> bool {
+    let split_axes = |(tiles, cells): (&[u32], &[u64])| -> Vec<(u32, u64)> {
+        tiles.iter().copied().zip(cells.iter().copied()).filter(|&(tiles, _)| tiles > 1).collect()
+    };
+    let axes_line_up = |(&(tiles, a), &(other_tiles, b)): (&(u32, u64), &(u32, u64))| {
+        let edges = || (1..tiles).map(|nth| [a, b].map(|cells| Tile::start(cells, tiles, nth)));
+        let same_fraction =
+            |[x, y]: [u64; 2]| u128::from(x) * u128::from(b) == u128::from(y) * u128::from(a);
+        tiles == other_tiles && (edges().all(|[x, y]| x == y) || edges().all(same_fraction))
+    };
+    let (our_axes, their_axes) = (split_axes(ours), split_axes(theirs));
+    (ours.0.len() != theirs.0.len() || ours.0 == theirs.0)
+        && our_axes.len() == their_axes.len()
+        && our_axes.iter().zip(&their_axes).all(axes_line_up)
+}
+
 fn check_grid(grid: &Grid) -> Checked {
     let axes = grid.tiles.len();
     let rules = [
         ((1..=Grid::AXES_MAX).contains(&axes), "it needs one to six axes"),
         (grid.periodic.len() == axes, "say for each axis whether it is periodic"),
         ((1..=u32::MAX.into()).contains(&grid.count()), "it needs 1 to 2^32 - 1 tiles"),
+        (
+            grid.land.as_ref().is_none_or(|land| land.shape().len() == axes && land.is_sound()),
+            "its mask does not fit it",
+        ),
     ];
     rules.into_iter().try_for_each(|(holds, why)| require(holds, || ModelError::BadGrid(why)))
 }

@@ -34,6 +34,14 @@ pub enum ModelError {
         "{0}, so the answer would depend on the tiles, which this job leaves to Stencil; give its grids a fixed number of tiles instead"
     )]
     NeedsFixedTiles(String),
+    #[error(
+        "`{kernel}` is given `{first}` and `{second}`, whose tiles cover different parts of the domain; declare both on one grid, or on grids with the same `tiles` whose edges line up"
+    )]
+    UnlikeTilings { kernel: String, first: String, second: String },
+    #[error(
+        "`{kernel}` takes `{field}` as an output, whose old contents are discarded, but also needs them for halos or messages; list it as written instead"
+    )]
+    BadOutput { kernel: String, field: String },
     #[error("bad grid: {0}")]
     BadGrid(&'static str),
     #[error("bad shape for `{field}`: {why}")]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PartitionId, id_type};
+use crate::{Land, PartitionId, id_type};
 
 id_type! {
     /// The direction of a neighbour on a grid: its offset on each axis, plus one, as digits in
@@ -19,12 +19,15 @@ pub struct Grid {
     pub periodic: Vec<bool>,
     /// How many cells deep a tiled field's halo is.
     pub width: u32,
-    /// Whether diagonal neighbours count.
+    /// Whether diagonal neighbours count. If not, kernels must not read the corners of a tiled
+    /// field's margins, which have every bit set: in floats that is a NaN, so a mistake shows.
     pub corners: bool,
     /// Whether Stencil chose the tiles. Every kernel must then work on any rectangle: it computes
     /// each cell from its global index and the cells within `width` of it, as they were before the
     /// launch, and contributes terms to sums one by one. It may be run on a [`Part`](crate::Part).
     pub auto: bool,
+    /// The cells that are land, if there is a mask by cell.
+    pub land: Option<Land>,
 }
 
 impl Grid {
@@ -34,7 +37,7 @@ impl Grid {
     /// A grid with closed edges, halos one cell deep and no corners.
     pub fn new(tiles: &[u32]) -> Self {
         let periodic = vec![false; tiles.len()];
-        Self { tiles: tiles.to_vec(), periodic, width: 1, corners: false, auto: false }
+        Self { tiles: tiles.to_vec(), periodic, width: 1, corners: false, auto: false, land: None }
     }
 
     /// The number of tiles, land included.

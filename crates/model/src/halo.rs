@@ -78,7 +78,7 @@ pub fn cut(
 }
 
 /// Fills the margins of a tiled field from `halos`, which are in key order, with zeros on sides
-/// and corners that have no neighbour. Does nothing to a field of another layout.
+/// that have no neighbour. See [`Grid::corners`](crate::Grid::corners) for those. Does nothing to a field of another layout.
 pub fn fill_margins(
     schema: &Schema,
     channel: Channel,

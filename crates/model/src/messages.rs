@@ -1,28 +1,115 @@
-//! The contents of a [`Layout::Messages`](crate::Layout::Messages) field: a partition's outbox.
+//! The contents of a [`Layout::Messages`] field: a partition's mailbox.
+//!
+//! Each message is delivered once. It stays in its sender's mailbox until a launch receives on that
+//! field. If the launch does not run in the reader, the message waits in the reader's mailbox for
+//! one that does. An edit that cuts the link between them discards it, so it can never reach
+//! another partition that is later given the same id.
 //!
 //! Each message is a header of two little-endian words, its address and its length, and then its
 //! bytes, padded to a whole word.
 
-use crate::{Buffer, PartitionId, Side};
+use crate::{Buffer, Halo, Layout, Link, PartitionId, Schema, Side, TopologyId};
 
 const HEADER: usize = 16;
 
-/// Adds a message for the neighbour `to`, on `side` (zero on a graph). Several messages to one
-/// neighbour arrive joined, and one to a partition that is not a neighbour goes nowhere.
-pub fn push(outbox: &mut Buffer, to: PartitionId, side: Side, message: &[u8]) {
-    outbox.append(&(u64::from(side.0) << 32 | u64::from(to.0)).to_le_bytes());
-    outbox.append(&(message.len() as u64).to_le_bytes());
-    outbox.append(message);
-    outbox.resize(outbox.len().next_multiple_of(8));
+/// The other end of a message.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Address {
+    /// As [`Link::key`].
+    link: (Side, PartitionId),
+    /// For a message that has reached its reader, the topology through which it came.
+    arrived_through: Option<TopologyId>,
 }
 
-/// The messages in `outbox`, up to the first that is cut short.
-pub fn iter(mut outbox: &[u8]) -> impl Iterator<Item = (PartitionId, Side, &[u8])> {
+/// Adds a message for the neighbour `to`, on `side` (zero on a graph). Several messages to one
+/// neighbour arrive joined, and one to a partition that is not a neighbour goes nowhere.
+pub fn push(mailbox: &mut Buffer, to: PartitionId, side: Side, message: &[u8]) {
+    append(mailbox, Address { link: (side, to), arrived_through: None }, message);
+}
+
+/// The messages in `mailbox` that are still to be sent, up to the first that is cut short.
+pub fn iter(mailbox: &[u8]) -> impl Iterator<Item = (PartitionId, Side, &[u8])> {
+    let outgoing = records(mailbox).filter(|(address, _)| address.arrived_through.is_none());
+    outgoing.map(|(Address { link: (side, to), .. }, message)| (to, side, message))
+}
+
+/// Does a partition's part in a launch that receives through `topology` and runs there. Messages
+/// that were waiting go in front of those in `halos`, and those that were sent are forgotten.
+pub fn deliver(mailbox: &mut Buffer, topology: TopologyId, halos: &mut [Halo]) {
+    let waiting: Vec<_> =
+        records(mailbox).filter(|(address, _)| address.arrived_through == Some(topology)).collect();
+    for (address, message) in waiting.into_iter().rev() {
+        if let Ok(index) = halos.binary_search_by_key(&address.link, Halo::key) {
+            let later = std::mem::replace(&mut halos[index].data, message.into());
+            halos[index].data.append(&later);
+        }
+    }
+    retain(mailbox, |address| address.arrived_through.is_some_and(|other| other != topology));
+}
+
+/// Does a partition's part in a launch that receives through `topology`, but does not run there.
+/// The messages in `halos` are kept for later, and those that were sent are forgotten.
+pub fn keep(mailbox: &mut Buffer, topology: TopologyId, halos: &[Halo]) {
+    retain(mailbox, |address| address.arrived_through.is_some());
+    for halo in halos.iter().filter(|halo| !halo.data.is_empty()) {
+        append(mailbox, Address { link: halo.key(), arrived_through: Some(topology) }, &halo.data);
+    }
+}
+
+/// Discards the messages over links that an edit has cut or made. `fields` are a partition's, by
+/// [`FieldId`](crate::FieldId), and `before` and `after` are its links, by [`TopologyId`].
+pub fn follow_edit<'a>(
+    schema: &Schema,
+    fields: impl Iterator<Item = Option<&'a mut std::sync::Arc<Buffer>>>,
+    before: &[Vec<Link>],
+    after: &[Vec<Link>],
+) {
+    let carries = |all: &[Vec<Link>], address: Address| {
+        let find = |links: &Vec<Link>| {
+            links.binary_search_by_key(&address.link, Link::key).ok().map(|index| links[index])
+        };
+        match address.arrived_through {
+            None => all.iter().filter_map(find).any(|link| link.sends),
+            Some(id) => all.get(id.index()).and_then(find).is_some_and(|link| link.receives),
+        }
+    };
+    for (field, mailbox) in schema.fields.iter().zip(fields) {
+        if let Some(mailbox) = mailbox.filter(|_| field.layout == Layout::Messages) {
+            let is_untouched = |address| carries(before, address) == carries(after, address);
+            retain(std::sync::Arc::make_mut(mailbox), is_untouched);
+        }
+    }
+}
+
+fn append(mailbox: &mut Buffer, address: Address, message: &[u8]) {
+    let Address { link: (side, partition), arrived_through } = address;
+    let through = arrived_through.map_or(0, |topology| u64::from(topology.0) + 1);
+    mailbox
+        .append(&(through << 48 | u64::from(side.0) << 32 | u64::from(partition.0)).to_le_bytes());
+    mailbox.append(&(message.len() as u64).to_le_bytes());
+    mailbox.append(message);
+    mailbox.resize(mailbox.len().next_multiple_of(8));
+}
+
+fn records(mut mailbox: &[u8]) -> impl Iterator<Item = (Address, &[u8])> {
     std::iter::from_fn(move || {
-        let (header, rest) = outbox.split_at_checked(HEADER)?;
+        let (header, rest) = mailbox.split_at_checked(HEADER)?;
         let [address, len] = bytemuck::pod_read_unaligned::<[u64; 2]>(header).map(u64::from_le);
         let message = rest.get(..usize::try_from(len).ok()?)?;
-        outbox = rest.get(message.len().next_multiple_of(8)..).unwrap_or_default();
-        Some((PartitionId(address as u32), Side((address >> 32) as u16), message))
+        mailbox = rest.get(message.len().next_multiple_of(8)..).unwrap_or_default();
+        let link = (Side((address >> 32) as u16), PartitionId(address as u32));
+        let arrived_through = ((address >> 48) as u32).checked_sub(1).map(TopologyId);
+        Some((Address { link, arrived_through }, message))
     })
+}
+
+fn retain(mailbox: &mut Buffer, keeps: impl Fn(Address) -> bool) {
+    if records(mailbox).all(|(address, _)| keeps(address)) {
+        return;
+    }
+    let mut kept = Buffer::default();
+    for (address, message) in records(mailbox).filter(|&(address, _)| keeps(address)) {
+        append(&mut kept, address, message);
+    }
+    mailbox.assign(&kept);
 }

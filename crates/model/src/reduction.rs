@@ -1,5 +1,7 @@
 //! Reductions whose result no placement or arrival order can change.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{ExactSum, KernelError, Scalar};
@@ -7,7 +9,7 @@ use crate::{ExactSum, KernelError, Scalar};
 /// How the terms that tasks contribute are combined.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reduce {
-    /// Their exact sum, rounded once. Zero if there are none.
+    /// Their exact sum: an integer if they all are, and otherwise rounded once. Zero if there are none.
     Sum,
     /// The least, with -0 below +0. Infinity if there are none.
     Min,
@@ -19,10 +21,13 @@ pub enum Reduce {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Accumulator {
     reduce: Reduce,
-    sum: ExactSum,
-    /// How many floats have been added to the sum.
-    terms: u64,
-    extreme: f64,
+    /// The sum of the float terms.
+    floats: ExactSum,
+    /// How many there were.
+    float_terms: u64,
+    /// The sum of the integer terms. It would take 2^63 of them to overflow this.
+    integers: i128,
+    extreme: Scalar,
     /// The first term that could not be taken. It fails the task that gave it.
     rejected: Option<f64>,
 }
@@ -30,19 +35,30 @@ pub struct Accumulator {
 impl Accumulator {
     /// A reduction with no terms yet.
     pub fn new(reduce: Reduce) -> Self {
-        let extreme = if reduce == Reduce::Min { f64::INFINITY } else { f64::NEG_INFINITY };
-        Self { reduce, sum: ExactSum::default(), terms: 0, extreme, rejected: None }
+        let extreme = if reduce == Reduce::Min { f64::INFINITY } else { f64::NEG_INFINITY }.into();
+        let floats = ExactSum::default();
+        Self { reduce, floats, float_terms: 0, integers: 0, extreme, rejected: None }
     }
 
-    /// Contributes one term.
+    /// Contributes a float.
     pub fn add(&mut self, term: f64) {
         match self.reduce {
             Reduce::Sum if term.is_finite() => {
-                self.sum.add(term);
-                self.terms += 1;
+                self.floats.add(term);
+                self.float_terms += 1;
             }
-            Reduce::Min | Reduce::Max if !term.is_nan() => self.take_if_extreme(term),
+            Reduce::Min if term > self.extreme.f64() => {}
+            Reduce::Max if term < self.extreme.f64() => {}
+            Reduce::Min | Reduce::Max if !term.is_nan() => self.take_if_extreme(term.into()),
             _ => self.rejected = self.rejected.or(Some(term)),
+        }
+    }
+
+    /// Contributes a signed or unsigned integer of up to 64 bits.
+    pub fn add_integer(&mut self, term: impl Into<i128>) {
+        match self.reduce {
+            Reduce::Sum => self.integers = self.integers.wrapping_add(term.into()),
+            Reduce::Min | Reduce::Max => self.take_if_extreme(term.into().into()),
         }
     }
 
@@ -50,8 +66,9 @@ impl Accumulator {
     pub fn merge(&mut self, other: &Self) {
         match self.reduce {
             Reduce::Sum => {
-                self.sum.merge(&other.sum);
-                self.terms = self.terms.wrapping_add(other.terms);
+                self.floats.merge(&other.floats);
+                self.float_terms = self.float_terms.wrapping_add(other.float_terms);
+                self.add_integer(other.integers);
             }
             Reduce::Min | Reduce::Max => self.take_if_extreme(other.extreme),
         }
@@ -67,9 +84,18 @@ impl Accumulator {
     /// The result, unless the sum is too large for a float.
     pub fn finish(&self) -> Result<Scalar, KernelError> {
         if self.reduce != Reduce::Sum {
-            return Ok(self.extreme.into());
+            return Ok(self.extreme);
         }
-        let sum = self.sum.round();
+        if self.float_terms == 0 {
+            return Ok(self.integers.into());
+        }
+        let (mut sum, mut rest) = (self.floats.clone(), self.integers);
+        while rest != 0 {
+            let nearest = rest as f64;
+            sum.add(nearest);
+            rest -= nearest as i128;
+        }
+        let sum = sum.round();
         if sum.is_finite() {
             Ok(sum.into())
         } else {
@@ -80,11 +106,16 @@ impl Accumulator {
     /// How many terms of the sum a kernel may have rounded. If that number depends on how cells
     /// are divided among tasks, the terms are subtotals.
     pub(crate) fn rounded_terms(&self) -> u64 {
-        self.terms
+        self.float_terms
     }
 
-    fn take_if_extreme(&mut self, term: f64) {
-        let pick = if self.reduce == Reduce::Min { std::cmp::min_by } else { std::cmp::max_by };
-        self.extreme = pick(self.extreme, term, f64::total_cmp);
+    fn take_if_extreme(&mut self, term: Scalar) {
+        let wanted = if self.reduce == Reduce::Min { Ordering::Less } else { Ordering::Greater };
+        let order = term.compare(self.extreme).unwrap_or(wanted.reverse());
+        // Of equal terms the same one must win in any order: zeros go by sign, and a float wins.
+        let order = order.then(term.f64().total_cmp(&self.extreme.f64()));
+        if order == wanted || (order.is_eq() && term.integer().is_none()) {
+            self.extreme = term;
+        }
     }
 }

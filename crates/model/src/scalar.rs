@@ -1,53 +1,123 @@
 //! Parameters, reduced values, and the arithmetic that workers do on them.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
 
-/// Sixty-four bits. A literal is whatever driver and kernel agree on; reductions and arithmetic
-/// make an `f64`.
+/// A 64-bit float, or an integer from -2^63 to 2^64 - 1. As in Python, the type goes with the value:
+/// reductions and arithmetic give an exact integer when all their inputs are integers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Scalar([u8; 8]);
+pub struct Scalar {
+    bits: [u8; 8],
+    kind: ScalarKind,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum ScalarKind {
+    #[default]
+    Float,
+    Signed,
+    /// Only for integers that `Signed` cannot hold, so that equal integers are equal scalars.
+    Unsigned,
+    /// The bits are the nearest float.
+    Overflowed,
+}
 
 impl Scalar {
-    /// The bits as a float.
+    /// The nearest float.
     pub fn f64(self) -> f64 {
-        f64::from_le_bytes(self.0)
+        match self.kind {
+            ScalarKind::Float | ScalarKind::Overflowed => f64::from_le_bytes(self.bits),
+            ScalarKind::Signed => self.i64() as f64,
+            ScalarKind::Unsigned => self.u64() as f64,
+        }
     }
 
     /// The bits as an unsigned integer.
     pub fn u64(self) -> u64 {
-        u64::from_le_bytes(self.0)
+        u64::from_le_bytes(self.bits)
     }
 
     /// The bits as a signed integer.
     pub fn i64(self) -> i64 {
-        i64::from_le_bytes(self.0)
+        i64::from_le_bytes(self.bits)
     }
 
-    /// Whether this ends a loop: any float but zero does.
+    /// The exact value, if it is an integer that has not overflowed.
+    pub fn integer(self) -> Option<i128> {
+        match self.kind {
+            ScalarKind::Signed => Some(self.i64().into()),
+            ScalarKind::Unsigned => Some(self.u64().into()),
+            ScalarKind::Float | ScalarKind::Overflowed => None,
+        }
+    }
+
+    /// Whether it is an integer that outgrew 64 bits, or was computed from one. Only its nearest
+    /// float is known, so it cannot be used where the exact value is expected.
+    pub fn has_overflowed(self) -> bool {
+        self.kind == ScalarKind::Overflowed
+    }
+
+    /// An integer of which only the nearest float is known.
+    pub fn overflowed(nearest: f64) -> Self {
+        Self { kind: ScalarKind::Overflowed, ..Self::canonical(nearest) }
+    }
+
+    /// Whether this ends a loop: any number but zero does.
     pub fn is_true(self) -> bool {
         self.f64() != 0.0
+    }
+
+    /// Compares exactly, even a float with an integer that no float can hold.
+    pub fn compare(self, other: Self) -> Option<Ordering> {
+        let rough = self.f64().partial_cmp(&other.f64())?;
+        if rough.is_ne() || self.integer().or(other.integer()).is_none() {
+            return Some(rough);
+        }
+        // A float that equals a rounded integer is a whole number, and in range.
+        let exact = |scalar: Self| scalar.integer().unwrap_or(scalar.f64() as i128);
+        Some(exact(self).cmp(&exact(other)))
+    }
+
+    fn is_float(self) -> bool {
+        self.kind == ScalarKind::Float
+    }
+
+    /// Makes every NaN the same NaN, since processors differ on which one they make.
+    fn canonical(value: f64) -> Self {
+        if value.is_nan() { f64::from_bits(0x7ff8_0000_0000_0000) } else { value }.into()
     }
 }
 
 impl From<f64> for Scalar {
     fn from(value: f64) -> Self {
-        Self(value.to_le_bytes())
+        Self { bits: value.to_le_bytes(), kind: ScalarKind::Float }
     }
 }
 
 impl From<u64> for Scalar {
     fn from(value: u64) -> Self {
-        Self(value.to_le_bytes())
+        i128::from(value).into()
     }
 }
 
 impl From<i64> for Scalar {
     fn from(value: i64) -> Self {
-        Self(value.to_le_bytes())
+        Self { bits: value.to_le_bytes(), kind: ScalarKind::Signed }
     }
 }
 
-/// An operation on two floats, `a` and `b`. Only those that IEEE 754 defines to the last bit.
+impl From<i128> for Scalar {
+    fn from(value: i128) -> Self {
+        match (i64::try_from(value), u64::try_from(value)) {
+            (Ok(signed), _) => signed.into(),
+            (_, Ok(unsigned)) => Self { bits: unsigned.to_le_bytes(), kind: ScalarKind::Unsigned },
+            _ => Self::overflowed(value as f64),
+        }
+    }
+}
+
+/// An operation on two scalars, `a` and `b`. Only those that IEEE 754 defines to the last bit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Arithmetic {
     /// The bits of `a`, unchanged.
@@ -58,7 +128,7 @@ pub enum Arithmetic {
     Subtract,
     /// `a * b`
     Multiply,
-    /// `a / b`
+    /// `a / b`, which is always a float.
     Divide,
     /// `b` if `b < a`, else `a`.
     Min,
@@ -74,27 +144,52 @@ pub enum Arithmetic {
     LessOrEqual,
     /// 1 if `a == b`, else 0.
     Equal,
+    /// Bitwise for integers. Otherwise 1 if neither is zero, else 0.
+    And,
+    /// Bitwise for integers. Otherwise 1 if either is not zero, else 0.
+    Or,
 }
 
 impl Arithmetic {
-    /// The result. Every NaN is the same NaN, since processors differ on which one they make.
-    pub fn apply(self, first: Scalar, second: Scalar) -> Scalar {
-        let (a, b) = (first.f64(), second.f64());
-        let result = match self {
-            Self::Copy => return first,
-            Self::Add => a + b,
-            Self::Subtract => a - b,
-            Self::Multiply => a * b,
-            Self::Divide => a / b,
-            Self::Min if b < a => b,
-            Self::Max if b > a => b,
-            Self::Min | Self::Max => a,
-            Self::Abs => a.abs(),
-            Self::Sqrt => a.sqrt(),
-            Self::Less => f64::from(a < b),
-            Self::LessOrEqual => f64::from(a <= b),
-            Self::Equal => f64::from(a == b),
+    /// The result.
+    pub fn apply(self, a: Scalar, b: Scalar) -> Scalar {
+        let (x, y) = (a.f64(), b.f64());
+        let integers = a.integer().zip(b.integer());
+        let truth = |holds: bool| Scalar::from(i64::from(holds));
+        let combine = |exact: fn(i128, i128) -> Option<i128>, nearest: f64| {
+            if a.is_float() || b.is_float() {
+                return Scalar::canonical(nearest);
+            }
+            let exact = integers.and_then(|(a, b)| exact(a, b));
+            exact.map_or_else(|| Scalar::overflowed(nearest), Scalar::from)
         };
-        if result.is_nan() { 0x7ff8_0000_0000_0000_u64.into() } else { result.into() }
+        let test = |holds: fn(Ordering) -> bool| {
+            let outcome = truth(a.compare(b).is_some_and(holds));
+            let is_too_close = x == y && (a.has_overflowed() || b.has_overflowed());
+            if is_too_close { Scalar::overflowed(outcome.f64()) } else { outcome }
+        };
+        match self {
+            Self::Copy => a,
+            Self::Add => combine(i128::checked_add, x + y),
+            Self::Subtract => combine(i128::checked_sub, x - y),
+            Self::Multiply => combine(i128::checked_mul, x * y),
+            Self::Divide => Scalar::canonical(x / y),
+            Self::Min if b.compare(a) == Some(Ordering::Less) => b,
+            Self::Max if b.compare(a) == Some(Ordering::Greater) => b,
+            Self::Min | Self::Max => a,
+            Self::Abs => match a.integer() {
+                Some(integer) => integer.abs().into(),
+                None => Scalar { kind: a.kind, ..Scalar::canonical(x.abs()) },
+            },
+            Self::Sqrt => Scalar::canonical(x.sqrt()),
+            Self::Less => test(Ordering::is_lt),
+            Self::LessOrEqual => test(Ordering::is_le),
+            Self::Equal => test(Ordering::is_eq),
+            Self::And | Self::Or if a.has_overflowed() || b.has_overflowed() => {
+                Scalar::overflowed(f64::NAN)
+            }
+            Self::And => integers.map_or(truth(x != 0.0 && y != 0.0), |(a, b)| (a & b).into()),
+            Self::Or => integers.map_or(truth(x != 0.0 || y != 0.0), |(a, b)| (a | b).into()),
+        }
     }
 }

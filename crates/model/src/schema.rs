@@ -1,11 +1,14 @@
 //! What a job has declared. None of it grows with the number of partitions.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Buffer, FieldId, Grid, KernelId, PartitionId, Side, Tile, TopologyId};
+use crate::{
+    Buffer, Channel, FieldId, Grid, KernelId, Land, PartitionId, Side, Tile, TopologyId, land,
+};
 
 /// The type of an array's items, all little-endian.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +55,7 @@ pub enum Layout {
         /// The global length on each axis.
         shape: Vec<u64>,
     },
-    /// An outbox (see [`crate::messages`]), empty at first. A halo is what is addressed to the reader.
+    /// A mailbox (see [`crate::messages`]), empty at first. A halo is what is addressed to the reader.
     Messages,
 }
 
@@ -63,6 +66,18 @@ pub struct Field {
     pub name: String,
     /// What it holds.
     pub layout: Layout,
+    /// The names of its axes, or none if they were not known when it was declared.
+    pub dims: Vec<String>,
+    /// Whether its contents end with each iteration, so that checkpoints need not keep them. Every
+    /// iteration must overwrite it before anything reads it.
+    pub is_scratch: bool,
+}
+
+impl Field {
+    /// A field that keeps its contents, and whose axes have no names.
+    pub fn new(name: impl Into<String>, layout: Layout) -> Self {
+        Self { name: name.into(), layout, dims: Vec::new(), is_scratch: false }
+    }
 }
 
 /// Who reads from whom.
@@ -181,6 +196,14 @@ impl Schema {
         &self.kernels[id.index()]
     }
 
+    /// The fields of `channels` that hold messages, for [`Launch::receives`](crate::Launch::receives).
+    pub fn mailboxes(&self, channels: &[Channel]) -> impl Iterator<Item = FieldId> {
+        let holds_messages = |id: &FieldId| {
+            self.fields.get(id.index()).is_some_and(|field| field.layout == Layout::Messages)
+        };
+        channels.iter().map(|channel| channel.field).filter(holds_messages)
+    }
+
     /// The geometry of `field` in `partition`, if the field is tiled and the partition on its grid.
     pub fn tile(&self, field: FieldId, partition: PartitionId) -> Option<Tile> {
         let Layout::Tiled { dtype, grid, shape } = &self.field(field).layout else { return None };
@@ -199,6 +222,18 @@ impl Schema {
     pub fn auto_tiles(&self) -> Option<&[u32]> {
         let Topology::Grid(grid) = self.topologies.first()? else { return None };
         grid.auto.then_some(&grid.tiles)
+    }
+
+    /// The land cells in `tile` of `field` and within `reach` of it, as indices into that box.
+    pub(crate) fn land(&self, field: FieldId, tile: &Tile, reach: usize) -> Vec<Range<usize>> {
+        self.masked_grid(field).map_or_else(Vec::new, |(grid, land)| land.around(grid, tile, reach))
+    }
+
+    /// The grid of `field` and its land, if the field is tiled and the grid has a mask by cell.
+    pub(crate) fn masked_grid(&self, field: FieldId) -> Option<(&Grid, &Land)> {
+        let Layout::Tiled { grid, .. } = self.field(field).layout else { return None };
+        let Topology::Grid(grid) = self.topology(grid) else { return None };
+        Some((grid, grid.land.as_ref()?))
     }
 
     /// The size of `field` as stored in `partition`, unless kernels may change it.
@@ -233,11 +268,12 @@ impl Schema {
         stored
     }
 
-    /// A stored field as the driver fetches it: without margins.
+    /// A stored field as the driver fetches it: without margins, and with zeros for land.
     pub fn piece(&self, field: FieldId, partition: PartitionId, stored: &[u8]) -> Bytes {
         let Some(tile) = self.tile(field, partition) else { return Bytes::copy_from_slice(stored) };
         let mut interior = Buffer::default();
         tile.read_interior(stored, &mut interior);
+        land::set_zero(&mut interior, &self.land(field, &tile, 0), tile.cell_bytes);
         Bytes::copy_from_slice(&interior)
     }
 }

@@ -92,6 +92,11 @@ pub struct Launch {
     /// Fields that it reads from neighbours. A tiled one must also be in `reads` or `writes`,
     /// and has its margins filled. Otherwise margins hold nothing that can be relied on.
     pub halos: Vec<Channel>,
+    /// Those of `writes` whose old contents are not needed. Each task finds them as declared: zero
+    /// or empty.
+    pub outputs: Vec<FieldId>,
+    /// The fields of `halos` that hold messages. Receiving takes messages out of them.
+    pub receives: Vec<FieldId>,
     /// Scalars that every task is given.
     pub params: Vec<Operand>,
     /// What its tasks contribute to, and where each result goes.
@@ -99,6 +104,13 @@ pub struct Launch {
     /// Whether its tasks must be given whole tiles even where those are automatic, because they
     /// store or audit tiles. What such a launch computes may depend on the tiles.
     pub whole_tiles: bool,
+}
+
+impl Launch {
+    /// The fields that may be different after it, even in partitions where it does not run.
+    pub fn changes(&self) -> impl Iterator<Item = FieldId> {
+        self.writes.iter().chain(&self.receives).copied()
+    }
 }
 
 /// A field as seen through a topology.

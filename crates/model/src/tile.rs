@@ -39,14 +39,17 @@ impl Tile {
         let (axes, coordinates) = (grid.tiles.len(), grid.coordinates(partition));
         let (mut origin, mut extent) = (PerAxis::default(), PerAxis::default());
         for axis in 0..axes {
-            let start = |tile: u32| {
-                (u128::from(shape[axis]) * u128::from(tile) / u128::from(grid.tiles[axis])) as usize
-            };
+            let start = |tile| Self::start(shape[axis], grid.tiles[axis], tile) as usize;
             origin[axis] = start(coordinates[axis]);
             extent[axis] = start(coordinates[axis] + 1) - origin[axis];
         }
         let cell_bytes = shape[axes..].iter().product::<u64>() as usize * item_bytes;
         Self { axes, origin, extent, width: grid.width as usize, cell_bytes }
+    }
+
+    /// The first cell of the nth of `tiles` along an axis of `cells`.
+    pub(crate) fn start(cells: u64, tiles: u32, nth: u32) -> u64 {
+        (u128::from(cells) * u128::from(nth) / u128::from(tiles)) as u64
     }
 
     /// The number of cells stored along `axis`, margins included.
@@ -81,9 +84,12 @@ impl Tile {
 
     /// Overwrites the margin on `side` with a neighbour's strip, or with zeros if there is none.
     pub fn write_margin(&self, grid: &Grid, side: Side, stored: &mut [u8], strip: Option<&[u8]>) {
-        let margin = self.outside(grid.offsets(side));
+        let offsets = grid.offsets(side);
+        let margin = self.outside(offsets);
+        let is_unused = !grid.corners && offsets.iter().filter(|&&offset| offset != 0).count() > 1;
         match strip {
             Some(strip) => self.write(&margin, stored, strip),
+            None if is_unused => self.rows(&margin, &mut |row| stored[row].fill(u8::MAX)),
             None => self.rows(&margin, &mut |row| stored[row].fill(0)),
         }
     }
@@ -135,6 +141,16 @@ impl Tile {
             start - margin..start + cells.extent[axis] + margin
         });
         self.rows(&region, &mut visit);
+    }
+
+    /// Where a run of interior cells, which lies within one row, is among the stored cells.
+    pub(crate) fn with_margins(&self, cells: &Range<usize>) -> Range<usize> {
+        let (mut rest, mut start, mut stride) = (cells.start, 0, 1);
+        for axis in (0..self.axes).rev() {
+            start += (rest % self.extent[axis] + self.width) * stride;
+            (rest, stride) = (rest / self.extent[axis], stride * self.padded(axis));
+        }
+        start..start + cells.len()
     }
 
     fn inside(&self, offsets: PerAxis<i8>) -> PerAxis<Range<usize>> {

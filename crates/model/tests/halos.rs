@@ -9,7 +9,7 @@ const CHANNEL: Channel = Channel { field: FieldId(0), topology: TopologyId(0) };
 const STALE: u32 = u32::MAX;
 
 fn structure(topology: Topology, layout: Layout, edit: Edit) -> Structure {
-    let field = Field { name: "field".into(), layout };
+    let field = Field::new("field", layout);
     let declarations = [Declaration::Topology(topology), Declaration::Field(field)];
     let mut structure = Structure::default();
     for change in declarations.map(Change::Declare).into_iter().chain([Change::Edit(edit)]) {
@@ -99,7 +99,7 @@ impl World {
         let expected = |point: Vec<i64>| {
             let axes_outside = own.iter().zip(&point).filter(|(own, at)| !own.contains(at)).count();
             let is_filled = axes_outside < 2 || self.grid.corners;
-            if is_filled { self.cell(&point) } else { vec![0; self.depth as usize] }
+            if is_filled { self.cell(&point) } else { vec![u32::MAX; self.depth as usize] }
         };
         points(&self.extent(partition, self.grid.width.into()))
             .into_iter()
@@ -119,7 +119,12 @@ fn worlds() -> impl Strategy<Value = World> {
                 .collect();
             let (tiles, periodic) =
                 axes.iter().map(|&(tiles, periodic, _)| (tiles, periodic)).unzip();
-            World { grid: Grid { tiles, periodic, width, corners, auto: false }, cells, depth, sea }
+            World {
+                grid: Grid { tiles, periodic, width, corners, auto: false, land: None },
+                cells,
+                depth,
+                sea,
+            }
         },
     )
 }

@@ -9,7 +9,7 @@ const GRID: TopologyId = TopologyId(0);
 const GRAPH: TopologyId = TopologyId(1);
 
 fn field(name: &str, layout: Layout) -> Change {
-    Change::Declare(Declaration::Field(Field { name: name.into(), layout }))
+    Change::Declare(Declaration::Field(Field::new(name, layout)))
 }
 
 fn tiled(grid: TopologyId, shape: &[u64]) -> Layout {

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::plan::{Action, Planner, Source, VALUES_KEPT};
 use crate::stamp::{self, Random, Stamp, hash, is_member, subset_of};
-use crate::world::World;
+use crate::world::{World, can_share_launch};
 use crate::{Answer, Program};
 
 const FIELDS_MAX: usize = 8;
@@ -181,7 +181,12 @@ impl Driver<'_> {
             self.world.topologies.push(self.job.graph()?);
         }
         let field = self.world.add_field(self.job, &mut self.random)?;
-        self.launch(Launch::new(self.world.kernel).reads(self.world.fields[0]).writes(field), &[])
+        let (mut launch, first) =
+            (Launch::new(self.world.kernel).writes(field), self.world.fields[0]);
+        if can_share_launch(self.job.structure().schema(), first, field) {
+            launch = launch.reads(first);
+        }
+        self.launch(launch, &[])
     }
 
     fn read(&mut self, age: usize) -> Result<u64> {

@@ -10,7 +10,7 @@ use rand::RngExt;
 use stencil_client::model::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::stamp::{self, Stamp, hash, is_member, subset_of};
+use crate::stamp::{self, Stamp, hash, is_member, keeps_messages, subset_of};
 use crate::{Audit, Program, WRONG_INPUT, Witness};
 
 pub const NAME: &str = "random";
@@ -84,7 +84,11 @@ impl Inputs<'_> {
                 return Err("its halos do not match its links".into());
             }
             for halo in halos {
-                self.take(channel.field, versions, halo.from, &halo.data)?;
+                if launch.receives.contains(&channel.field) && keeps_messages(channel.field) {
+                    self.hash = xxh3_64_with_seed(&halo.data, self.hash);
+                } else {
+                    self.take(channel.field, versions, halo.from, &halo.data)?;
+                }
             }
         }
         Ok(())

@@ -5,8 +5,8 @@ use rand::seq::IndexedRandom;
 use stencil_client::model::{Arithmetic, Layout, Reduce, Schema};
 use stencil_client::{FieldRef, Launch};
 
-use crate::stamp::{Random, SUBSETS, subset_of};
-use crate::world::World;
+use crate::stamp::{Random, SUBSETS, keeps_messages, subset_of};
+use crate::world::{World, can_share_launch};
 
 /// How many of the latest values a program can still use.
 pub const VALUES_KEPT: usize = 12;
@@ -104,7 +104,10 @@ impl Planner<'_> {
         for &field in &self.world.fields {
             let may_write = subset.is_none_or(|subset| subset == subset_of(field.id()));
             let role = self.random.random_range(0..5);
+            let mut listed = launch.reads.iter().chain(&launch.writes);
+            let fits = listed.all(|&other| can_share_launch(self.schema, field, other));
             match role {
+                _ if !fits => {}
                 0 | 1 if may_write => launch.writes.push(field),
                 0..4 => launch.reads.push(field),
                 _ => {}
@@ -114,7 +117,9 @@ impl Planner<'_> {
                     Layout::Tiled { grid, .. } => grid == topology.id() && role < 4,
                     _ => true,
                 };
-                if may_see && self.random.random() {
+                let is_mailbox = self.schema.field(field.id()).layout == Layout::Messages;
+                let may_receive = !is_mailbox || subset.is_none() || keeps_messages(field.id());
+                if may_see && self.random.random() && fits && may_receive {
                     launch.halos.push((field, topology));
                 }
             }

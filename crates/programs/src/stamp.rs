@@ -29,6 +29,12 @@ pub fn subset_of(field: FieldId) -> usize {
     field.index() % SUBSETS
 }
 
+/// Whether a mailbox may be received over a subset, so that messages of several versions wait in it.
+/// What arrives through such a field is checked only by comparing the answers with the reference run.
+pub fn keeps_messages(field: FieldId) -> bool {
+    field.index() % 4 >= 2
+}
+
 /// Whether `partition` is in `subset`. The first holds half of them, the second an eighth.
 pub fn is_member(seed: u64, subset: usize, partition: PartitionId) -> bool {
     hash(&[seed, subset as u64, partition.0.into()]).is_multiple_of(2 << (2 * subset))

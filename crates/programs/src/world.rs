@@ -56,7 +56,7 @@ impl World {
         let topology = self.topologies.choose(random).expect("there is one").id();
         let layout = match (random.random_range(0..6), job.structure().schema().topology(topology))
         {
-            (0..3, Topology::Grid(grid)) => tiled(topology, grid, random),
+            (0..3, Topology::Grid(grid)) => tiled(topology, grid, job.structure().schema(), random),
             (0 | 3, _) => Layout::Messages,
             (1 | 4, _) => Layout::List(if random.random() { Dtype::U8 } else { Dtype::F64 }),
             _ => Layout::Array { dtype: Dtype::I32, shape: vec![random.random_range(0..9), 3] },
@@ -103,14 +103,29 @@ fn grid(tiles_max: u32, random: &mut Random) -> Grid {
     }
     let periodic = tiles.iter().map(|_| random.random()).collect();
     let width = *[0, 1, 1, 1, 2].choose(random).expect("it is not empty");
-    Grid { tiles, periodic, width, corners: random.random(), auto: false }
+    Grid { tiles, periodic, width, corners: random.random(), auto: false, land: None }
 }
 
-/// A field whose tiles are uneven, and whose cells are whole words.
-fn tiled(id: TopologyId, grid: &Grid, random: &mut Random) -> Layout {
+/// Whether one launch may be given both fields: they are not tiled on different grids.
+pub fn can_share_launch(schema: &Schema, first: FieldRef, second: FieldRef) -> bool {
+    match [first, second].map(|field| &schema.field(field.id()).layout) {
+        [Layout::Tiled { grid: a, .. }, Layout::Tiled { grid: b, .. }] => a == b,
+        _ => true,
+    }
+}
+
+/// A field whose tiles are uneven, and whose cells are whole words. A grid's fields have equally many.
+fn tiled(id: TopologyId, grid: &Grid, schema: &Schema, random: &mut Random) -> Layout {
     let cells =
         |&tiles: &u32| u64::from(tiles * grid.width.max(1) + random.random_range(0..=tiles));
     let mut shape: Vec<_> = grid.tiles.iter().map(cells).collect();
+    for field in &schema.fields {
+        if let Layout::Tiled { grid: other, shape: earlier, .. } = &field.layout
+            && *other == id
+        {
+            shape = earlier[..shape.len()].to_vec();
+        }
+    }
     let dtype = if random.random() { Dtype::U64 } else { Dtype::F32 };
     if dtype == Dtype::F32 {
         shape.push(2 * random.random_range(1..3));

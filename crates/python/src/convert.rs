@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
+use pyo3::types::PyInt;
 use stencil_client::{self as client, Exit, Interrupt};
 use stencil_kernels::DTYPES;
-use stencil_model::{Arithmetic, Dtype, PartitionId, Reduce};
+use stencil_model::{Arithmetic, Dtype, PartitionId, Reduce, Scalar};
 
 pyo3::import_exception!(stencil.errors, JobFailed);
 pyo3::import_exception!(stencil.errors, BadInput);
@@ -29,12 +30,16 @@ handles!(
     Variable(client::Variable)
 );
 
-/// A value, or a float.
+/// A value, an integer or a float.
 pub fn operand(given: &Bound<'_, PyAny>) -> PyResult<client::Param> {
-    match given.cast::<Value>() {
-        Ok(value) => Ok(value.get().0.into()),
-        Err(_) => Ok(given.extract::<f64>()?.into()),
+    if let Ok(value) = given.cast::<Value>() {
+        return Ok(value.get().0.into());
     }
+    if !given.is_instance_of::<PyInt>() {
+        return Ok(given.extract::<f64>()?.into());
+    }
+    let exact = given.extract::<i128>().map(Scalar::from);
+    Ok(exact.or_else(|_| given.extract().map(Scalar::overflowed))?.into())
 }
 
 pub fn partitions(ids: Vec<u32>) -> Vec<PartitionId> {
@@ -68,6 +73,8 @@ pub fn arithmetic(name: &str) -> PyResult<Arithmetic> {
         "less" => Arithmetic::Less,
         "less_or_equal" => Arithmetic::LessOrEqual,
         "equal" => Arithmetic::Equal,
+        "and" => Arithmetic::And,
+        "or" => Arithmetic::Or,
         _ => return Err(BadInput::new_err(format!("values cannot {name}"))),
     })
 }

@@ -9,7 +9,7 @@ use pyo3::types::{PyBytes, PyDict, PyFloat, PyTuple};
 use pyo3::{IntoPyObjectExt, intern};
 use stencil_kernels::DTYPES;
 use stencil_kernels::python::{Array, Given, Mailbox, Neighbour, Output, Reply, Request};
-use stencil_model::{Accumulator, Reduce};
+use stencil_model::{Accumulator, Coast, Reduce};
 
 type Object<'py> = Bound<'py, PyAny>;
 
@@ -19,6 +19,10 @@ pub struct Host {
     mailbox: Mailbox,
     views: Views,
     reductions: Vec<Reduce>,
+    /// The land in the current task's tile.
+    coast: Option<Coast>,
+    /// Whether the kernel could have left that land out of a subtotal.
+    can_see_land: bool,
 }
 
 /// What makes a kernel's arguments.
@@ -51,7 +55,13 @@ impl Host {
             memory,
             classes: py.import("stencil.task")?.unbind(),
         };
-        Ok(Self { mailbox: Mailbox::open(mailbox)?, views, reductions: Vec::new() })
+        Ok(Self {
+            mailbox: Mailbox::open(mailbox)?,
+            views,
+            reductions: Vec::new(),
+            coast: None,
+            can_see_land: false,
+        })
     }
 
     /// Waits for a task: its kernel's hash and code, its place, its arguments, how many results it
@@ -62,6 +72,9 @@ impl Host {
         self.reductions = std::mem::take(&mut request.reductions);
         let arguments = request.arguments.iter().map(|given| self.views.of(py, given, &request));
         let arguments = PyTuple::new(py, arguments.collect::<PyResult<Vec<_>>>()?)?;
+        self.coast = request.coast.take();
+        self.can_see_land = self.coast.as_ref().is_none_or(|coast| coast.is_visible)
+            || request.arguments.iter().any(|given| matches!(given, Given::Task(_)));
         let is_sized =
             |&i: &usize| matches!(request.arguments[i], Given::List(_) | Given::Outbox(..));
         let sized: Vec<usize> = (0..request.arguments.len()).filter(is_sized).collect();
@@ -70,7 +83,8 @@ impl Host {
         (hash, code, place, arguments, self.reductions.len(), sized).into_bound_py_any(py)
     }
 
-    /// Replies with a float or a flat array of them for each reduction, and with the outputs.
+    /// Replies with a float or a flat array of 64-bit numbers for each reduction, and with
+    /// the outputs.
     fn done(
         &mut self,
         results: Vec<Object<'_>>,
@@ -88,6 +102,13 @@ impl Host {
             bytes: bytes.as_bytes(),
         });
         self.mailbox.post(&Reply::Done(reductions, outputs.collect())).map_err(broken)
+    }
+
+    /// `None` unless the task's tile has land. Otherwise whether each cell is sea, and what is wrong
+    /// with a subtotal, if anything.
+    fn coast<'py>(&self, py: Python<'py>) -> PyResult<Option<(Object<'py>, Option<&'static str>)>> {
+        let advice = (!self.can_see_land).then_some(Coast::SUBTOTAL_ADVICE);
+        self.coast.as_ref().map(|coast| Ok((self.views.sea(py, coast)?, advice))).transpose()
     }
 
     fn failed(&mut self, why: &str) -> PyResult<()> {
@@ -122,9 +143,22 @@ impl Views {
                 }
                 Ok(by_neighbour.into_any())
             }
-            Given::Task(spans) => classes
-                .call_method1(intern!(py, "Task"), (task.partition.0, task.iteration.0, spans)),
+            Given::Task(spans) => {
+                let sea = task.coast.as_ref().map(|coast| self.sea(py, coast)).transpose()?;
+                let place = (task.partition.0, task.iteration.0, spans, sea);
+                classes.call_method1(intern!(py, "Task"), place)
+            }
+            Given::Random(stream) => {
+                classes.call_method1(intern!(py, "generator"), stream.key_and_counter())
+            }
         }
+    }
+
+    /// An array of whether each cell is sea.
+    fn sea<'py>(&self, py: Python<'py>, coast: &Coast) -> PyResult<Object<'py>> {
+        let mut sea = vec![1_u8; coast.cells()];
+        coast.land.iter().for_each(|run| sea[run.clone()].fill(0));
+        self.ndarray.bind(py).call1((&coast.extent, "?", PyBytes::new(py, &sea)))
     }
 
     fn array<'py>(&self, py: Python<'py>, array: &Array) -> PyResult<Object<'py>> {
@@ -145,11 +179,16 @@ fn key<'py>(py: Python<'py>, neighbour: &Neighbour) -> PyResult<Object<'py>> {
 
 fn accumulate(reduce: Reduce, terms: &Object<'_>) -> PyResult<Accumulator> {
     let mut total = Accumulator::new(reduce);
+    let py = terms.py();
     if let Ok(term) = terms.cast::<PyFloat>() {
         total.add(term.value());
-        return Ok(total);
+    } else if let Ok(floats) = PyBuffer::<f64>::get(terms) {
+        floats.to_vec(py)?.into_iter().for_each(|term| total.add(term));
+    } else if let Ok(signed) = PyBuffer::<i64>::get(terms) {
+        signed.to_vec(py)?.into_iter().for_each(|term| total.add_integer(term));
+    } else {
+        PyBuffer::<u64>::get(terms)?.to_vec(py)?.into_iter().for_each(|t| total.add_integer(t));
     }
-    PyBuffer::<f64>::get(terms)?.to_vec(terms.py())?.into_iter().for_each(|term| total.add(term));
     Ok(total)
 }
 

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use stencil_client::{self as client, KernelRef, Monitor, bar};
 use stencil_kernels::{Loader, NativeConfig};
 use stencil_model::{
-    CHECKSUM_KERNEL, CodeHash, Edit, Grid, Iteration, KernelSource, KernelSpec, Layout,
+    CHECKSUM_KERNEL, CodeHash, Edit, Grid, Iteration, KernelSource, KernelSpec, Land, Layout,
     PartitionId, Reduce, Registry,
 };
 
@@ -18,6 +19,10 @@ use crate::launch::Launch;
 
 type Object<'py> = Bound<'py, PyAny>;
 type Edges = Vec<(Topology, u32, u32)>;
+/// Whether each tile has sea; and the shape of a mask by cell, with whether each is land.
+type Mask<'py> = (Vec<bool>, Option<(Vec<u64>, Bound<'py, PyBytes>)>);
+/// A field's name, the names of its axes, and whether it is scratch.
+type Named = (String, Vec<String>, bool);
 type Pieces<'py> = Vec<(u32, Bound<'py, PyBytes>)>;
 
 #[pyclass(frozen)]
@@ -59,8 +64,10 @@ impl Job {
         blocking(py, || call(job))
     }
 
-    fn field(&self, py: Python<'_>, name: &str, layout: Layout) -> PyResult<Field> {
-        self.call(py, |job| job.field(name, layout)).map(Field)
+    fn field(&self, py: Python<'_>, named: Named, layout: Layout) -> PyResult<Field> {
+        let (name, dims, is_scratch) = named;
+        let field = stencil_model::Field { name, layout, dims, is_scratch };
+        self.call(py, |job| job.declare_field(field)).map(Field)
     }
 }
 
@@ -111,10 +118,26 @@ impl Job {
         periodic: Vec<bool>,
         width: u32,
         corners: bool,
-        sea: Vec<bool>,
+        mask: Mask<'_>,
     ) -> PyResult<Topology> {
-        let grid = Grid { tiles, periodic, width, corners, auto: false };
+        let land = |(shape, cells): (Vec<u64>, Bound<'_, PyBytes>)| {
+            Land::new(&shape, cells.as_bytes().iter().map(|&is_land| is_land != 0))
+        };
+        let (sea, grid) =
+            (mask.0, Grid { tiles, periodic, width, corners, auto: false, land: mask.1.map(land) });
         self.call(py, |job| job.masked_grid(grid, &sea)).map(Topology)
+    }
+
+    /// Declares `grid` again, with no diagonal neighbours and no more partitions.
+    fn without_corners(&self, py: Python<'_>, grid: Topology) -> PyResult<Topology> {
+        let declare = |job: &mut client::Job| {
+            let mut topology = job.structure().schema().topology(grid.0.id()).clone();
+            if let stencil_model::Topology::Grid(grid) = &mut topology {
+                (grid.corners, grid.land) = (false, None);
+            }
+            job.topology(topology)
+        };
+        self.call(py, declare).map(Topology)
     }
 
     fn graph(&self, py: Python<'_>) -> PyResult<Topology> {
@@ -144,31 +167,31 @@ impl Job {
     fn tiled(
         &self,
         py: Python<'_>,
-        name: &str,
+        named: Named,
         items: &str,
         grid: Topology,
         shape: Vec<u64>,
     ) -> PyResult<Field> {
-        self.field(py, name, Layout::Tiled { dtype: dtype(items)?, grid: grid.0.id(), shape })
+        self.field(py, named, Layout::Tiled { dtype: dtype(items)?, grid: grid.0.id(), shape })
     }
 
     fn local(
         &self,
         py: Python<'_>,
-        name: &str,
+        named: Named,
         items: &str,
         shape: Option<Vec<u64>>,
     ) -> PyResult<Field> {
         let dtype = dtype(items)?;
         self.field(
             py,
-            name,
+            named,
             shape.map_or(Layout::List(dtype), |shape| Layout::Array { dtype, shape }),
         )
     }
 
     fn messages(&self, py: Python<'_>, name: &str) -> PyResult<Field> {
-        self.field(py, name, Layout::Messages)
+        self.call(py, |job| job.field(name, Layout::Messages)).map(Field)
     }
 
     /// Gives `launch` its kernel, which is shipped and declared unless it has been.
@@ -228,8 +251,17 @@ impl Job {
         self.call(py, |job| job.compute(arithmetic, a, b)).map(Value)
     }
 
-    fn read(&self, py: Python<'_>, value: Value) -> PyResult<f64> {
-        Ok(self.call(py, |job| job.read(value.0))?.f64())
+    /// The nearest float, the exact value if it is an integer, and whether it has overflowed.
+    fn read(&self, py: Python<'_>, value: Value) -> PyResult<(f64, Option<i128>, bool)> {
+        let scalar = self.call(py, |job| job.read(value.0))?;
+        Ok((scalar.f64(), scalar.integer(), scalar.has_overflowed()))
+    }
+
+    fn next_random_stream(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        match self.call(py, client::Job::next_random_stream)? {
+            client::Param::Literal(number) => number.u64().into_py_any(py),
+            client::Param::Value(value) => Value(value).into_py_any(py),
+        }
     }
 
     fn variable(&self, py: Python<'_>, initial: Object<'_>) -> PyResult<Variable> {

@@ -3,7 +3,7 @@
 use pyo3::prelude::*;
 use stencil_client::{self as client, FieldRef, KernelRef, Param, SubsetRef, TopologyRef};
 use stencil_kernels::{Argument, Signature};
-use stencil_model::Reduce;
+use stencil_model::{Distribution, Reduce};
 
 use crate::convert::{self, BadInput, Field, Subset, Topology};
 
@@ -16,6 +16,9 @@ pub struct Launch {
     over: Option<SubsetRef>,
     reads: Vec<FieldRef>,
     writes: Vec<FieldRef>,
+    outputs: Vec<FieldRef>,
+    /// The fields that give noise its shape. Their tiles must line up with the others.
+    shapes: Vec<FieldRef>,
     halos: Vec<(FieldRef, TopologyRef)>,
     /// For each parameter, whether it is an integer.
     integers: Vec<bool>,
@@ -41,6 +44,23 @@ impl Launch {
             Argument::Write { index: self.writes.len() - 1, padded }
         } else {
             Argument::Read { index: place(&mut self.reads, field.0), padded }
+        });
+    }
+
+    fn output(&mut self, field: Field) {
+        self.outputs.push(field.0);
+        self.field(field, true, None);
+    }
+
+    /// Takes two parameters: a seed and a stream's number.
+    fn random(&mut self, like: Option<Field>, is_normal: bool) {
+        let index = self.integers.len();
+        self.integers.extend([false; 2]);
+        self.shapes.extend(like.map(|like| like.0));
+        let distribution = if is_normal { Distribution::Normal } else { Distribution::Uniform };
+        self.signature.0.push(match like {
+            Some(like) => Argument::Noise { index, like: like.0.id(), distribution },
+            None => Argument::Random { index },
         });
     }
 
@@ -74,11 +94,16 @@ impl Launch {
         let params = params.iter().zip(&self.integers).map(|(param, &is_integer)| {
             if is_integer { integer(param) } else { convert::operand(param) }
         });
+        let mut reads = self.reads.clone();
+        for &field in self.shapes.iter().filter(|field| !self.writes.contains(field)) {
+            place(&mut reads, field);
+        }
         Ok(client::Launch {
             whole_tiles: false,
             kernel: self.kernel.expect("a launch is declared before it is issued"),
             over: self.over,
-            reads: self.reads.clone(),
+            reads,
+            outputs: self.outputs.clone(),
             writes: self.writes.clone(),
             halos: self.halos.clone(),
             params: params.collect::<PyResult<_>>()?,
@@ -88,9 +113,12 @@ impl Launch {
 }
 
 fn integer(param: &Bound<'_, PyAny>) -> PyResult<Param> {
-    let too_large =
-        |_| BadInput::new_err(format!("{param} does not fit in a signed 64-bit integer"));
-    param.extract::<i64>().map(Param::from).map_err(too_large)
+    match convert::operand(param)? {
+        Param::Literal(scalar) if scalar.has_overflowed() => {
+            Err(BadInput::new_err(format!("{param} does not fit in a 64-bit integer")))
+        }
+        integer => Ok(integer),
+    }
 }
 
 /// Where `item` is in `list`, to which it is added if need be.

@@ -38,12 +38,21 @@ impl Reference {
         let chosen: Vec<_> = self.partitions.keys().copied().filter(is_chosen).collect();
         let halos_of = |&id| launch.halos.iter().map(|&channel| self.halos(id, channel)).collect();
         let halos: Vec<Vec<_>> = chosen.par_iter().with_min_len(grain).map(halos_of).collect();
+        let skipped = self.partitions.keys().filter(|id| !is_chosen(id));
+        let received = launch.halos.iter().filter(|c| launch.receives.contains(&c.field));
+        let undelivered: Vec<_> = (received.flat_map(|&c| skipped.clone().map(move |&id| (id, c))))
+            .map(|(id, channel)| (id, channel, self.halos(id, channel)))
+            .collect();
+        for (id, Channel { field, topology }, halos) in undelivered {
+            let partition = self.partitions.get_mut(&id).expect("it was just listed");
+            messages::keep(Arc::make_mut(&mut partition.fields[field.index()]), topology, &halos);
+        }
 
         let kernel = &*self.kernels[launch.kernel.index()];
         let shared = Shared { kernel, launch, params, iteration, schema };
         let partitions = self.partitions.iter_mut().filter(|(id, _)| is_chosen(id));
         let tasks: Vec<_> = partitions.zip(halos).collect();
-        let run = |((&id, partition), halos): (_, Vec<_>)| run_task(&shared, id, partition, &halos);
+        let run = |((&id, partition), halos): (_, Vec<_>)| run_task(&shared, id, partition, halos);
         let outcomes: Vec<_> = tasks.into_par_iter().with_min_len(grain).map(run).collect();
 
         let mut totals = accumulators(launch);
@@ -76,11 +85,14 @@ fn run_task(
     &Shared { kernel, launch, params, iteration, schema }: &Shared<'_>,
     partition: PartitionId,
     Partition { fields, links, checks }: &mut Partition,
-    halos: &[Vec<Halo>],
+    mut halos: Vec<Vec<Halo>>,
 ) -> Result<Vec<Accumulator>, KernelError> {
-    for (&channel, halos) in launch.halos.iter().zip(halos) {
+    for (&channel, halos) in launch.halos.iter().zip(&mut halos) {
         let stored = Arc::make_mut(&mut fields[channel.field.index()]);
         halo::fill_margins(schema, channel, partition, stored, halos);
+        if launch.receives.contains(&channel.field) {
+            messages::deliver(stored, channel.topology, halos);
+        }
     }
     let take = |field: &FieldId| Arc::unwrap_or_clone(std::mem::take(&mut fields[field.index()]));
     let mut writes: Vec<Buffer> = launch.writes.iter().map(take).collect();
@@ -93,7 +105,7 @@ fn run_task(
         params,
         reads: &reads,
         writes: &mut writes,
-        halos,
+        halos: &halos,
         reductions: &mut reductions,
         links,
         launch,

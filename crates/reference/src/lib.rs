@@ -96,7 +96,9 @@ impl Reference {
             let Partition { fields, links, .. } = self.partitions.entry(id).or_default();
             let missing = (fields.len() as u32..schema.fields.len() as u32).map(FieldId);
             fields.extend(missing.map(|field| Arc::new(schema.initial(field, id))));
-            *links = structure.topologies().map(|topology| structure.links(id, topology)).collect();
+            let new: Vec<_> = structure.topologies().map(|t| structure.links(id, t)).collect();
+            messages::follow_edit(schema, fields.iter_mut().map(Some), links, &new);
+            *links = new;
         }
         Ok(())
     }

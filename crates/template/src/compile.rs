@@ -72,7 +72,7 @@ struct Compiler {
 impl Compiler {
     fn launch(&mut self, launch: &Launch) {
         launch.halos.iter().for_each(|&channel| self.make_current(channel));
-        self.current.retain(|channel| !launch.writes.contains(&channel.field));
+        self.current.retain(|channel| launch.changes().all(|field| field != channel.field));
         self.steps.push(Step::Launch(Arc::new(launch.clone())));
     }
 
@@ -97,7 +97,7 @@ impl Compiler {
             return;
         }
         let writes_it =
-            |s: &Step| matches!(s, Step::Launch(l) if l.writes.contains(&channel.field));
+            |s: &Step| matches!(s, Step::Launch(l) if l.changes().any(|f| f == channel.field));
         let after_write = self.steps[self.fence..].iter().rposition(writes_it).map_or(0, |i| i + 1);
         self.steps.insert(self.fence + after_write, Step::Send(channel));
         self.steps.push(Step::Receive(channel));
@@ -110,7 +110,7 @@ fn footprint(ops: &[Op]) -> (BTreeSet<Channel>, BTreeSet<FieldId>) {
     for op in ops {
         if let Op::Launch(launch) = op {
             reads.extend(&launch.halos);
-            writes.extend(&launch.writes);
+            writes.extend(launch.changes());
         }
     }
     (reads, writes)

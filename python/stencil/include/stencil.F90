@@ -21,7 +21,7 @@ module stencil
   public :: c_int, c_int8_t, c_int32_t, c_int64_t, c_float, c_double
   public :: stencil_read, stencil_write, stencil_halo, stencil_origin, stencil_real, stencil_integer
   public :: stencil_contribute, stencil_resize, stencil_neighbours, stencil_reader, stencil_send
-  public :: stencil_fail, stencil_interface_version
+  public :: stencil_random, stencil_random_normal, stencil_fail, stencil_interface_version
 
   !> What a kernel returns when it has finished. Anything else, 0 included, fails the job.
   integer(c_int), parameter, public :: STENCIL_OK = int(z'600D')
@@ -31,7 +31,7 @@ module stencil
 
   type, bind(C) :: calls
     type(c_funptr) :: array, real, integer, contribute, resize
-    type(c_funptr) :: neighbours, halo, reader, send, fail
+    type(c_funptr) :: neighbours, halo, reader, send, fail, contribute_integers, random
   end type
 
   !> One launch in one partition.
@@ -47,12 +47,14 @@ module stencil
     integer(c_int64_t) :: has_halos, neighbour, side
   end type
 
-  !> Points `a` at a field that the kernel does not change. `a` has 1 to 4 axes.
+  !> Points `a` at a field that the kernel does not change, or at a stencil.noise().
+  !> `a` has 1 to 4 axes.
   interface stencil_read
     module procedure read_f64, read_f32, read_i64, read_i32, read_u8
   end interface
 
-  !> Points `a` at a field that was launched with write(). It holds what it held before.
+  !> Points `a` at a field that was launched with write(), which holds what it held before, or with
+  !> out(), which holds zeros.
   interface stencil_write
     module procedure write_f64, write_f32, write_i64, write_i32, write_u8
   end interface
@@ -67,9 +69,11 @@ module stencil
     module procedure send_f64, send_f32, send_i64, send_i32, send_u8
   end interface
 
-  !> Adds a term, or an array of them, to one of the launch's reductions. A sum of them is exact.
+  !> Adds a term, or an array of them, to one of the launch's reductions. A sum of them is exact,
+  !> and is an integer if they all are. On a grid with a mask by cell, give an array with the tile's
+  !> shape, and land is left out.
   interface stencil_contribute
-    module procedure contribute
+    module procedure contribute, contribute_i64
   end interface
 
   abstract interface
@@ -93,6 +97,20 @@ module stencil
       type(stencil_task) :: task
       integer(c_int), value :: reduction
       type(c_ptr), value :: terms
+      integer(c_int64_t), value :: count
+    end subroutine
+    subroutine contribute_integers_call(task, reduction, terms, count, are_unsigned) bind(C)
+      import
+      type(stencil_task) :: task
+      integer(c_int), value :: reduction, are_unsigned
+      type(c_ptr), value :: terms
+      integer(c_int64_t), value :: count
+    end subroutine
+    subroutine random_call(task, arg, is_normal, draws, count) bind(C)
+      import
+      type(stencil_task) :: task
+      integer(c_int), value :: arg, is_normal
+      type(c_ptr), value :: draws
       integer(c_int64_t), value :: count
     end subroutine
     subroutine resize_call(task, arg, items) bind(C)
@@ -130,7 +148,7 @@ contains
 
   !> Tells the worker which interface the library was built for.
   integer(c_int) function stencil_interface_version() bind(C)
-    stencil_interface_version = 1
+    stencil_interface_version = 2
   end function
 
   !> The global index, from 0, of the tile's first cell along one of its axes.
@@ -152,7 +170,7 @@ contains
     stencil_real = f(task, arg)
   end function
 
-  !> A parameter: a Python int.
+  !> A parameter: a Python int, or a value that is an integer.
   integer(c_int64_t) function stencil_integer(task, arg)
     type(stencil_task) :: task
     integer, intent(in) :: arg
@@ -170,6 +188,43 @@ contains
     task%first = 1
     call c_f_procpointer(task%calls%contribute, f)
     call f(task, reduction, c_loc(terms), size(terms, kind=c_int64_t))
+  end subroutine
+
+  subroutine contribute_i64(task, reduction, terms)
+    type(stencil_task) :: task
+    integer, intent(in) :: reduction
+    integer(c_int64_t), intent(in), contiguous, target :: terms(..)
+    procedure(contribute_integers_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%contribute_integers, f)
+    call f(task, reduction, c_loc(terms), size(terms, kind=c_int64_t), 0)
+  end subroutine
+
+  !> Fills a number or an array with the next draws of a stencil.random(), uniform in [0, 1).
+  subroutine stencil_random(task, arg, draws)
+    type(stencil_task) :: task
+    integer, intent(in) :: arg
+    real(c_double), intent(out), contiguous, target :: draws(..)
+    call draw(task, arg, 0, c_loc(draws), size(draws, kind=c_int64_t))
+  end subroutine
+
+  !> The same, from the normal distribution with mean 0 and variance 1.
+  subroutine stencil_random_normal(task, arg, draws)
+    type(stencil_task) :: task
+    integer, intent(in) :: arg
+    real(c_double), intent(out), contiguous, target :: draws(..)
+    call draw(task, arg, 1, c_loc(draws), size(draws, kind=c_int64_t))
+  end subroutine
+
+  subroutine draw(task, arg, is_normal, draws, count)
+    type(stencil_task) :: task
+    integer, intent(in) :: arg, is_normal
+    type(c_ptr), intent(in) :: draws
+    integer(c_int64_t), intent(in) :: count
+    procedure(random_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%random, f)
+    call f(task, arg, is_normal, draws, count)
   end subroutine
 
   !> Changes the length of a written list; new items are zero. Call stencil_write again afterwards.

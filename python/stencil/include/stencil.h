@@ -24,7 +24,7 @@
 extern "C" {
 #endif
 
-#define STENCIL_INTERFACE_VERSION 1
+#define STENCIL_INTERFACE_VERSION 2
 
 /* What a kernel returns when it has finished. Anything else, 0 included, fails the job. */
 #define STENCIL_OK 0x600D
@@ -73,6 +73,8 @@ struct stencil_calls {
   int64_t (*reader)(stencil_task *, int, int, int64_t *);
   void (*send)(stencil_task *, int, int, const void *, int64_t);
   void (*fail)(stencil_task *, const char *);
+  void (*contribute_integers)(stencil_task *, int, const void *, int64_t, int);
+  void (*random)(stencil_task *, int, int, double *, int64_t);
 };
 
 /* One launch in one partition. */
@@ -83,12 +85,13 @@ struct stencil_task {
   struct stencil_calls calls; /* Private. */
 };
 
-/* A field that the kernel does not change. */
+/* A field that the kernel does not change, or the float64 array of a stencil.noise(). */
 static inline stencil_array stencil_read(stencil_task *t, int arg, stencil_dtype dtype, int axes) {
   return t->calls.array(t, arg, dtype, axes, 0);
 }
 
-/* A field that was launched with write(). It holds what it held before. */
+/* A field that was launched with write(), which holds what it held before, or with out(), which
+ * holds zeros. */
 static inline stencil_array stencil_write(stencil_task *t, int arg, stencil_dtype dtype, int axes) {
   return t->calls.array(t, arg, dtype, axes, 1);
 }
@@ -96,12 +99,13 @@ static inline stencil_array stencil_write(stencil_task *t, int arg, stencil_dtyp
 /* A parameter: a Python float or int, or a value. */
 static inline double stencil_real(stencil_task *t, int arg) { return t->calls.real(t, arg); }
 
-/* A parameter: a Python int. */
+/* A parameter: a Python int, or a value that is an integer. */
 static inline int64_t stencil_integer(stencil_task *t, int arg) {
   return t->calls.integer(t, arg);
 }
 
-/* Adds terms to one of the launch's reductions. A sum of them is exact. */
+/* Adds terms to one of the launch's reductions. A sum of them is exact. On a grid with a mask by
+ * cell, give a whole tile's terms in one call, in row-major order, and land is left out. */
 static inline void stencil_contribute_all(stencil_task *t, int reduction, const double *terms,
                                           int64_t count) {
   t->calls.contribute(t, reduction, terms, count);
@@ -109,6 +113,27 @@ static inline void stencil_contribute_all(stencil_task *t, int reduction, const 
 
 static inline void stencil_contribute(stencil_task *t, int reduction, double term) {
   stencil_contribute_all(t, reduction, &term, 1);
+}
+
+/* The same for integers. If all of a reduction's terms are integers, so is its result. */
+static inline void stencil_contribute_i64(stencil_task *t, int reduction, const int64_t *terms,
+                                          int64_t count) {
+  t->calls.contribute_integers(t, reduction, terms, count, 0);
+}
+
+static inline void stencil_contribute_u64(stencil_task *t, int reduction, const uint64_t *terms,
+                                          int64_t count) {
+  t->calls.contribute_integers(t, reduction, terms, count, 1);
+}
+
+/* Fills `draws` with the next numbers of a stencil.random(), uniform in [0, 1). */
+static inline void stencil_random(stencil_task *t, int arg, double *draws, int64_t count) {
+  t->calls.random(t, arg, 0, draws, count);
+}
+
+/* The same, from the normal distribution with mean 0 and variance 1. */
+static inline void stencil_random_normal(stencil_task *t, int arg, double *draws, int64_t count) {
+  t->calls.random(t, arg, 1, draws, count);
 }
 
 /* Changes the length of a written list; new items are zero. Call stencil_write again afterwards. */

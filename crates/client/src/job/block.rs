@@ -10,7 +10,9 @@ use stencil_model::*;
 /// A block is cut once it has this many ops, so that a driver that never ends an iteration runs.
 const OPS_MAX: usize = 1024;
 
-#[derive(Default)]
+/// The variable that counts the random streams used in this iteration.
+const STREAMS: usize = 0;
+
 pub(super) struct OpenBlock {
     body: Body,
     args: Vec<Arg>,
@@ -24,6 +26,20 @@ pub(super) struct OpenBlock {
     variables: Vec<Arg>,
     /// The register of each variable that the open loops use.
     carried: BTreeMap<usize, Register>,
+}
+
+impl Default for OpenBlock {
+    fn default() -> Self {
+        Self {
+            body: Body::default(),
+            args: Vec::new(),
+            first_value: ValueId(0),
+            depth: 0,
+            outermost: 0,
+            variables: vec![Arg::Literal(0_u64.into())],
+            carried: BTreeMap::new(),
+        }
+    }
 }
 
 impl OpenBlock {
@@ -48,6 +64,9 @@ impl OpenBlock {
     /// Ends the block, and opens the next.
     pub fn close(&mut self, ends_iteration: bool) -> Block {
         self.first_value.0 += u64::from(self.body.registers);
+        if ends_iteration {
+            self.variables[STREAMS] = Arg::Literal(0_u64.into());
+        }
         let (body, args) = (std::mem::take(&mut self.body), std::mem::take(&mut self.args));
         Block { body, args, ends_iteration }
     }
@@ -65,6 +84,22 @@ impl OpenBlock {
         let (operands, out) = (inputs.map(|input| self.operand(input)), self.register());
         self.body.ops.push(Op::Compute(Compute { arithmetic, operands, out }));
         self.value(out)
+    }
+
+    /// Counts one more random stream, and returns its number, from 1.
+    pub fn next_random_stream(&mut self) -> Arg {
+        let one = Scalar::from(1_u64);
+        let next = match self.variables[STREAMS] {
+            Arg::Literal(count) if !self.is_in_loop() => {
+                Arg::Literal(Arithmetic::Add.apply(count, one))
+            }
+            _ => {
+                let count = Arg::Value(self.get(STREAMS));
+                Arg::Value(self.compute(Arithmetic::Add, [count, Arg::Literal(one)]))
+            }
+        };
+        self.assign(STREAMS, next);
+        next
     }
 
     pub fn begin_loop(&mut self) {

@@ -15,15 +15,17 @@ impl Job {
         let channel = |(field, topology): &(FieldRef, TopologyRef)| {
             Ok(Channel { field: field.id_in(owner)?, topology: topology.id_in(owner)? })
         };
-        let checked = model::Launch {
+        let mut checked = model::Launch {
             kernel: launch.kernel.id_in(owner)?,
             over: launch.over.map(|subset| subset.id_in(owner)).transpose()?,
             reads: fields(&launch.reads)?,
             writes: fields(&launch.writes)?,
+            outputs: fields(&launch.outputs)?,
             halos: launch.halos.iter().map(channel).collect::<Result<_, Misuse>>()?,
             whole_tiles: launch.whole_tiles,
             ..Default::default()
         };
+        checked.receives = self.structure.schema().mailboxes(&checked.halos).collect();
         self.structure.check_launch(&checked)?;
         let params = launch.params.iter().map(|&param| self.arg(param));
         let params = params.collect::<Result<Vec<_>, _>>()?;
@@ -32,7 +34,17 @@ impl Job {
         Ok(values.into_iter().map(|value| Value(owner, value)).collect())
     }
 
-    /// Arithmetic on floats that the driver need not have read. An operation on one input ignores `b`.
+    /// The number of a random stream that nothing else in this iteration uses, for
+    /// [`Launch::random`]. In a loop it differs in each round, just as if the driver made the rounds.
+    pub fn next_random_stream(&mut self) -> Result<Param> {
+        self.before_op()?;
+        Ok(match self.block.next_random_stream() {
+            Arg::Literal(number) => Param::Literal(number),
+            Arg::Value(value) => Param::Value(Value(self.owner, value)),
+        })
+    }
+
+    /// Arithmetic on scalars that the driver need not have read. An operation on one input ignores `b`.
     pub fn compute(
         &mut self,
         arithmetic: Arithmetic,

@@ -26,6 +26,7 @@ impl Job {
 
     /// Declares a directed graph with no edges yet. [`Job::edit`] adds them.
     pub fn graph(&mut self) -> Result<TopologyRef> {
+        self.outside_loops("declare something")?;
         self.topology(Topology::Graph)
     }
 
@@ -61,8 +62,13 @@ impl Job {
 
     /// Declares a field of any layout.
     pub fn field(&mut self, name: &str, layout: Layout) -> Result<FieldRef> {
+        self.declare_field(Field::new(name, layout))
+    }
+
+    /// Like [`Job::field`], for a field that is scratch or has named axes.
+    pub fn declare_field(&mut self, field: Field) -> Result<FieldRef> {
         let id = FieldId(self.structure.schema().fields.len() as u32);
-        self.declare(Declaration::Field(Field { name: name.to_owned(), layout }))?;
+        self.declare(Declaration::Field(field))?;
         Ok(FieldRef(self.owner, id))
     }
 
@@ -126,6 +132,7 @@ impl Job {
         check_size(tiles.saturating_mul(PARTITION_ID_BYTES), || {
             format!("a grid of {tiles} tiles")
         })?;
+        self.outside_loops("declare something")?;
         let topology = self.topology(Topology::Grid(grid))?;
         let is_new =
             |tile: &PartitionId| is_sea(*tile) && !self.structure.partitions().contains(tile);
@@ -144,10 +151,15 @@ impl Job {
         self.structure.check_change(&change)?;
         let statement = Statement::Change(change.clone());
         check_size(encoded_len(&statement) as u64, || format!("this call to {action}"))?;
-        // A loop may be a kernel's first use. Its declaration then goes ahead of the whole block.
-        let is_code =
-            matches!(change, Change::Declare(Declaration::Code(_) | Declaration::Kernel(_)));
-        if !(is_code && self.block.is_in_loop()) {
+        // A loop may be the first use of a kernel or a topology. They hold no data, so their
+        // declarations can go ahead of the whole block.
+        let can_go_ahead = matches!(
+            change,
+            Change::Declare(
+                Declaration::Code(_) | Declaration::Kernel(_) | Declaration::Topology(_)
+            )
+        );
+        if !(can_go_ahead && self.block.is_in_loop()) {
             self.cut(action)?;
         }
         self.backend()?.make_room()?;

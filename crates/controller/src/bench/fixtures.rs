@@ -82,7 +82,7 @@ pub(crate) fn spec(name: &str) -> JobSpec {
 /// Declares a grid of this many tiles, with a field and a kernel.
 pub(crate) fn preamble(rows: u32, columns: u32) -> Vec<Statement> {
     let grid = Grid { periodic: vec![true; 2], ..Grid::new(&[rows, columns]) };
-    let field = Field { name: "u".into(), layout: Layout::List(Dtype::F64) };
+    let field = Field::new("u", Layout::List(Dtype::F64));
     let kernel =
         KernelSpec { name: "step".into(), source: KernelSource::Builtin, config: Bytes::new() };
     let add = (0..rows * columns).map(PartitionId).collect();

@@ -133,7 +133,7 @@ mod seeded {
 
     fn statements() -> Vec<Vec<Statement>> {
         let declare = |declaration| Statement::Change(Change::Declare(declaration));
-        let field = |layout| declare(Declaration::Field(Field { name: "v".into(), layout }));
+        let field = |layout| declare(Declaration::Field(Field::new("v", layout)));
         let edit = |edit| Statement::Change(Change::Edit(edit));
         let edge = Edge { topology: TopologyId(1), from: PartitionId(1), to: PartitionId(9) };
         let grow = Edit { add: vec![PartitionId(9)], add_edges: vec![edge], ..Edit::default() };

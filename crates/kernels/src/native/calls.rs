@@ -4,16 +4,20 @@
 //! no error handling, and never see a null pointer.
 #![allow(unsafe_code)]
 
+use std::collections::BTreeMap;
 use std::ffi::{CStr, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use stencil_model::{Dtype, KernelError, Layout, Link, Task, TopologyId, messages};
+use stencil_model::{
+    Accumulator, Buffer, Coast, Distribution, Dtype, KernelError, Layout, Link, PartitionId,
+    RandomStream, Task, TopologyId, messages,
+};
 
 use crate::signature::{Argument, Signature, readers};
 use crate::view::{AXES_MAX, DTYPES, View, dtype_name};
 
-/// `STENCIL_INTERFACE_VERSION`.
-pub const INTERFACE_VERSION: c_int = 1;
+/// `STENCIL_INTERFACE_VERSION`. Each version only adds calls, so older libraries still work.
+pub const INTERFACE_VERSION: c_int = 2;
 /// `STENCIL_OK`. It is not zero, which is what a function that gave up half way tends to return.
 const OK: c_int = 0x600D;
 /// In place of whether an array is written: Fortran asks if an outbox has the type that it sends.
@@ -31,6 +35,12 @@ pub struct Call<'a, 'b> {
     table: Table,
     signature: &'a Signature,
     task: &'a mut Task<'b>,
+    /// The generators that the kernel has used, by argument.
+    generators: BTreeMap<c_int, RandomStream>,
+    /// The noise that it has been shown, by argument.
+    noise: BTreeMap<c_int, (View, Buffer)>,
+    /// The land in its tile, if it has any and the launch reduces.
+    coast: Option<Coast>,
 }
 
 /// `stencil_array`.
@@ -60,15 +70,41 @@ struct Table {
     reader: extern "C-unwind" fn(&mut Call, c_int, c_int, &mut i64) -> i64,
     send: unsafe extern "C-unwind" fn(&mut Call, c_int, c_int, *const u8, i64),
     fail: unsafe extern "C-unwind" fn(&mut Call, *const c_char),
+    contribute_integers: unsafe extern "C-unwind" fn(&mut Call, c_int, *const i64, i64, c_int),
+    random: unsafe extern "C-unwind" fn(&mut Call, c_int, c_int, *mut f64, i64),
 }
 
-const TABLE: Table =
-    Table { array, real, integer, contribute, resize, neighbours, halo, reader, send, fail };
+const TABLE: Table = Table {
+    array,
+    real,
+    integer,
+    contribute,
+    resize,
+    neighbours,
+    halo,
+    reader,
+    send,
+    fail,
+    contribute_integers,
+    random,
+};
 
 /// Runs one task.
 pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<(), KernelError> {
     let (partition, iteration) = (task.partition.0.into(), task.iteration.0 as i64);
-    let mut call = Call { partition, iteration, first: 0, table: TABLE, signature, task };
+    let coast = if task.reductions.is_empty() { None } else { task.coast() };
+    let (generators, noise) = Default::default();
+    let mut call = Call {
+        partition,
+        iteration,
+        first: 0,
+        table: TABLE,
+        signature,
+        task,
+        generators,
+        noise,
+        coast,
+    };
     // SAFETY: the library was built for this version of the interface. The rest is up to its author.
     match catch_unwind(AssertUnwindSafe(|| unsafe { entry(&mut call) })) {
         Ok(OK) => Ok(()),
@@ -108,6 +144,8 @@ impl Call<'_, '_> {
             Argument::Real { .. } => "a float".to_owned(),
             Argument::Integer { .. } => "an integer".to_owned(),
             Argument::Task => "TASK".to_owned(),
+            Argument::Random { .. } => "a random generator".to_owned(),
+            Argument::Noise { .. } => "noise, read-only".to_owned(),
         };
         abandon(format!("it takes argument {number} as {wanted}, but was launched with {given}"))
     }
@@ -129,6 +167,37 @@ impl Call<'_, '_> {
             [view.shape, view.strides(), view.origin, view.margin].map(|a| a.map(|n| n as i64));
         let data = stored.wrapping_add(view.interior_offset());
         Array { data, stored, shape, stride, origin, margin, has_halos: 0, neighbour: -1, side: 0 }
+    }
+
+    /// Adds `terms` to a reduction. If there is one for each cell or item of a tile, land is left out.
+    fn contribute<T: Copy>(
+        &mut self,
+        number: c_int,
+        terms: &[T],
+        add: impl Fn(&mut Accumulator, T),
+    ) {
+        let index = self.pick("reduction", number, self.task.reductions.len());
+        let Task { launch, schema, .. } = *self.task;
+        let mut add_all = |terms: &[T]| {
+            terms.iter().for_each(|&term| add(&mut self.task.reductions[index], term))
+        };
+        let Some(coast) = self.coast.as_ref().filter(|_| !terms.is_empty()) else {
+            return add_all(terms);
+        };
+        let has_as_many = |&field| {
+            let Layout::Tiled { dtype, .. } = schema.field(field).layout else { return false };
+            let tile = schema.tile(field, PartitionId(0));
+            tile.is_some_and(|tile| tile.cell_bytes / dtype.bytes() * coast.cells() == terms.len())
+        };
+        let mut fields = launch.writes.iter().chain(&launch.reads);
+        if terms.len() == coast.cells() || (terms.len() > coast.cells() && fields.any(has_as_many))
+        {
+            coast.at_sea(terms).for_each(add_all);
+        } else if coast.is_visible {
+            add_all(terms);
+        } else {
+            abandon(Coast::SUBTOTAL_ADVICE);
+        }
     }
 
     fn outbox(&self, number: c_int) -> (usize, TopologyId, Dtype) {
@@ -156,6 +225,15 @@ extern "C-unwind" fn array(
         return call.describe(number, [dtype, axes], &nothing, std::ptr::null_mut());
     }
     let (field, stored, bytes, padded) = match call.argument(number) {
+        Argument::Noise { index, like, distribution } if writes == 0 => {
+            let make = || {
+                View::of_noise(call.task, index, like, distribution)
+                    .unwrap_or_else(|why| abandon(why))
+            };
+            let (view, draws) = call.noise.entry(number).or_insert_with(make);
+            let (view, stored) = (view.clone(), draws.as_mut_ptr());
+            return call.describe(number, [dtype, axes], &view, stored);
+        }
         Argument::Read { index, padded } if writes == 0 => {
             let buffer = &call.task.reads[index];
             (call.task.launch.reads[index], buffer.as_ptr().cast_mut(), buffer.len(), padded)
@@ -172,24 +250,65 @@ extern "C-unwind" fn array(
 
 extern "C-unwind" fn real(call: &mut Call, number: c_int) -> f64 {
     match call.argument(number) {
-        Argument::Real { index } => call.task.params[index].f64(),
-        Argument::Integer { index } => call.task.params[index].i64() as f64,
+        Argument::Real { index } | Argument::Integer { index } => call.task.params[index].f64(),
         _ => call.mistaken(number, "a float"),
     }
 }
 
 extern "C-unwind" fn integer(call: &mut Call, number: c_int) -> i64 {
     match call.argument(number) {
-        Argument::Integer { index } => call.task.params[index].i64(),
+        Argument::Real { index } | Argument::Integer { index }
+            if let Some(integer) = call.task.params[index].integer() =>
+        {
+            let too_large =
+                |_| abandon(format!("{integer} does not fit in a signed 64-bit integer"));
+            i64::try_from(integer).unwrap_or_else(too_large)
+        }
         _ => call.mistaken(number, "an integer"),
     }
 }
 
 unsafe extern "C-unwind" fn contribute(call: &mut Call, number: c_int, terms: *const f64, n: i64) {
-    let index = call.pick("reduction", number, call.task.reductions.len());
-    for term in 0..n {
-        // SAFETY: the kernel says that there are `n` terms.
-        call.task.reductions[index].add(unsafe { *terms.add(term as usize) });
+    // SAFETY: the kernel says that there are `n` terms.
+    call.contribute(number, unsafe { items(terms, n) }, Accumulator::add);
+}
+
+unsafe extern "C-unwind" fn contribute_integers(
+    call: &mut Call,
+    number: c_int,
+    terms: *const i64,
+    n: i64,
+    are_unsigned: c_int,
+) {
+    // SAFETY: the kernel says that there are `n` terms.
+    call.contribute(number, unsafe { items(terms, n) }, |total, term| match are_unsigned {
+        0 => total.add_integer(term),
+        _ => total.add_integer(term as u64),
+    });
+}
+
+/// The `n` items at `first`, which may be null if there are none.
+unsafe fn items<'a, T>(first: *const T, n: i64) -> &'a [T] {
+    // SAFETY: the caller vouches for them.
+    if n > 0 { unsafe { std::slice::from_raw_parts(first, n as usize) } } else { &[] }
+}
+
+unsafe extern "C-unwind" fn random(
+    call: &mut Call,
+    number: c_int,
+    is_normal: c_int,
+    draws: *mut f64,
+    n: i64,
+) {
+    let Argument::Random { index } = call.argument(number) else {
+        call.mistaken(number, "a random generator")
+    };
+    let fresh = call.task.random(index).for_partition(call.task.partition);
+    let distribution = if is_normal == 0 { Distribution::Uniform } else { Distribution::Normal };
+    if n > 0 {
+        // SAFETY: the kernel says that there is room for `n` draws.
+        let draws = unsafe { std::slice::from_raw_parts_mut(draws, n as usize) };
+        call.generators.entry(number).or_insert(fresh).fill(distribution, draws);
     }
 }
 

@@ -97,7 +97,6 @@ impl NativeKernel {
 
 impl Kernel for NativeKernel {
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
-        self.callable.signature.clear_outboxes(task);
         if self.role == Role::Reference {
             let _running = last_words::Running::begin(&self.name, task);
             return self.run_checked(task);

@@ -57,14 +57,17 @@ impl PythonKernel {
 
 impl Kernel for PythonKernel {
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
-        self.signature.clear_outboxes(task);
+        // The host reads these arrays, so they must outlive the task.
+        let mut noise = Vec::new();
+        let wants_coast = !task.reductions.is_empty() || self.signature.0.contains(&Argument::Task);
         let mut request = Request {
             kernel: self.hash,
             name: &self.name,
             code: &[],
             partition: task.partition,
             iteration: task.iteration,
-            arguments: request::arguments(&self.signature, task)?,
+            arguments: request::arguments(&self.signature, task, &mut noise)?,
+            coast: wants_coast.then(|| task.coast()).flatten(),
             reductions: task.launch.reductions.iter().map(|&(reduce, _)| reduce).collect(),
         };
         while !host::ask(&request, self.role, |reply| self.accept(task, reply))? {

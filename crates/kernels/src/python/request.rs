@@ -8,16 +8,24 @@ use super::{Array, Given, Neighbour, arena};
 use crate::signature::{Argument, Signature, readers};
 use crate::view::View;
 
-pub fn arguments(signature: &Signature, task: &mut Task<'_>) -> Result<Vec<Given>, KernelError> {
+pub fn arguments(
+    signature: &Signature,
+    task: &mut Task<'_>,
+    noise: &mut Vec<Buffer>,
+) -> Result<Vec<Given>, KernelError> {
     for written in &mut *task.writes {
         arena::share(written)?;
         // Counts as a change, which frees the private copy that it may have had.
         _ = written.as_mut_ptr();
     }
-    signature.0.iter().map(|&argument| given(argument, task)).collect()
+    signature.0.iter().map(|&argument| given(argument, task, noise)).collect()
 }
 
-fn given(argument: Argument, task: &Task<'_>) -> Result<Given, KernelError> {
+fn given(
+    argument: Argument,
+    task: &Task<'_>,
+    noise: &mut Vec<Buffer>,
+) -> Result<Given, KernelError> {
     let launch = task.launch;
     let field = |field: FieldId, buffer: &Buffer, padded| {
         array(&View::of(task, field, buffer.len())?, buffer, padded)
@@ -44,8 +52,17 @@ fn given(argument: Argument, task: &Task<'_>) -> Result<Given, KernelError> {
             });
             Given::Halos(halos.collect::<Result<_, KernelError>>()?)
         }
-        Argument::Real { index } => Given::Real(task.params[index].f64()),
-        Argument::Integer { index } => Given::Integer(task.params[index].i64()),
+        Argument::Real { index } | Argument::Integer { index } => {
+            let param = task.params[index];
+            param.integer().map_or(Given::Real(param.f64()), Given::Integer)
+        }
+        Argument::Random { index } => {
+            Given::Random(task.random(index).for_partition(task.partition))
+        }
+        Argument::Noise { index, like, distribution } => {
+            let (view, draws) = View::of_noise(task, index, like, distribution)?;
+            Given::Array(array(&view, noise.push_mut(draws), false)?)
+        }
         Argument::Task => {
             let mut fields = launch.writes.iter().chain(&launch.reads);
             let tile = fields.find_map(|&field| task.tile(field));

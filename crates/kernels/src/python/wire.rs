@@ -1,10 +1,12 @@
 //! What a worker and its host say to each other.
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Accumulator, CodeHash, Dtype, Iteration, PartitionId, Reduce};
+use stencil_model::{
+    Accumulator, Coast, CodeHash, Dtype, Iteration, PartitionId, RandomStream, Reduce,
+};
 
 /// Changes with anything in this file or in the mailbox. The host refuses to start on another.
-pub const WIRE_VERSION: u32 = 1;
+pub const WIRE_VERSION: u32 = 2;
 
 /// One task.
 #[derive(Debug, Serialize, Deserialize)]
@@ -22,6 +24,8 @@ pub struct Request<'a> {
     pub iteration: Iteration,
     /// What to call it with.
     pub arguments: Vec<Given>,
+    /// The land in its tile, if it has any and the task needs to know.
+    pub coast: Option<Coast>,
     /// What its results contribute to.
     pub reductions: Vec<Reduce>,
 }
@@ -40,7 +44,9 @@ pub enum Given {
     /// A parameter.
     Real(f64),
     /// A parameter.
-    Integer(i64),
+    Integer(i128),
+    /// A generator.
+    Random(RandomStream),
     /// The task itself, with the start and end on each axis of its first tiled field's tile.
     Task(Vec<(usize, usize)>),
 }

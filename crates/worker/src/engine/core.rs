@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use stencil_model::{
     Accumulator, Buffer, Failure, Halo, Iteration, KernelError, Launch, Part, PartitionId, Place,
-    Scalar, Schema, Task, halo,
+    Scalar, Schema, Task, halo, messages,
 };
 use stencil_protocol::local_recovery::NOBODY;
 use stencil_protocol::peer::{Content, Header};
@@ -214,10 +214,13 @@ impl Core {
         self.held.clear();
         for &channel in &launch.halos {
             let index = partition.current_halos(channel, context.seat.attempt)?;
-            let halos = take(&mut partition.luggage.held[index].halos);
+            let mut halos = take(&mut partition.luggage.held[index].halos);
             if schema.tile(channel.field, self.id).is_some() {
                 let stored = Arc::make_mut(partition.field(channel.field, schema));
                 halo::fill_margins(schema, channel, self.id, stored, &halos);
+            } else if launch.receives.contains(&channel.field) {
+                let mailbox = Arc::make_mut(partition.field(channel.field, schema));
+                messages::deliver(mailbox, channel.topology, &mut halos);
             }
             self.held.push(index);
             self.halos.push(halos);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
     Buffer, Channel, FieldId, Halo, Launch, Link, PartitionId, RectangleChecks, Schema, TopologyId,
+    messages,
 };
 use stencil_placement::{Reroute, Routes};
 use stencil_protocol::worker::PartitionLoad;
@@ -129,6 +130,26 @@ impl Partition {
         }
         self.new_routes = new;
         self.route(routes, here);
+    }
+
+    /// Call this before [`Self::relink`] on a partition that was here before the change of graph.
+    pub fn discard_messages_over_changed_links(&mut self, new: &Routes, schema: &Schema) {
+        let fields = self.fields.iter_mut().map(Option::as_mut);
+        messages::follow_edit(schema, fields, &self.routes.links, &new.links);
+    }
+
+    /// Keeps the messages that `launch` would deliver if it ran here. `None` if a stamp is wrong.
+    pub fn keep_messages(&mut self, launch: &Launch, attempt: Attempt) -> Option<()> {
+        for &channel in launch.halos.iter().filter(|c| launch.receives.contains(&c.field)) {
+            let index = self.current_halos(channel, attempt)?;
+            let mailbox = grown(&mut self.fields, channel.field).get_or_insert_default();
+            messages::keep(
+                Arc::make_mut(mailbox),
+                channel.topology,
+                &self.luggage.held[index].halos,
+            );
+        }
+        Some(())
     }
 
     /// Points links at neighbours' new owners. `reroutes` are in ascending order.

@@ -51,7 +51,7 @@ impl Crew {
         };
         let mut structure = Structure::default();
         structure.apply(&Change::Declare(Declaration::Topology(topology)));
-        structure.apply(&Change::Declare(Declaration::Field(Field { name: "u".into(), layout })));
+        structure.apply(&Change::Declare(Declaration::Field(Field::new("u", layout))));
         structure.apply(&Change::Declare(Declaration::Kernel(kernel)));
         structure.apply(&Change::Edit(edit));
         let workers = (0..workers).map(Worker::new).collect();

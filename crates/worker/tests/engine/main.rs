@@ -128,7 +128,7 @@ fn a_piece_that_no_frame_can_carry_fails_the_job() {
     let mut crew = ring(1, 1);
     let layout =
         Layout::Array { dtype: Dtype::U8, shape: vec![client::PIECE_BYTES_MAX as u64 + 1] };
-    let field = Declaration::Field(Field { name: "vast".into(), layout });
+    let field = Declaration::Field(Field::new("vast", layout));
     crew.grant(vec![Order::Declare(field), Order::Fetch(FieldId(1), None)]);
     crew.settle();
     let seat = crew.seat(0);
@@ -141,7 +141,7 @@ fn a_piece_that_no_frame_can_carry_fails_the_job() {
 fn a_halo_that_no_frame_can_carry_fails_the_job() {
     let (mut crew, source, _) = source_and_reader();
     let layout = Layout::Array { dtype: Dtype::U8, shape: vec![1 << 30] };
-    let field = Declaration::Field(Field { name: "vast".into(), layout });
+    let field = Declaration::Field(Field::new("vast", layout));
     let halos = vec![Channel { field: FieldId(1), topology: TopologyId(0) }];
     let body = Body { ops: vec![Op::Launch(Launch { halos, ..Launch::default() })], registers: 0 };
     let instance = Instance { fixups: vec![Fixup(0)], ..once(&body) };

@@ -73,7 +73,7 @@ impl Run {
         let step = self.tape.get(partition.cursor).expect("a step is taken before it is passed");
         match &step.work {
             Work::Launch(launch, _) => {
-                launch.writes.iter().for_each(|&f| partition.spoil(f, step.stamp.tick))
+                launch.changes().for_each(|field| partition.spoil(field, step.stamp.tick))
             }
             Work::Upload(field, _) => partition.spoil(*field, step.stamp.tick),
             _ => {}
@@ -113,6 +113,12 @@ impl Run {
                     let known = params.iter().all(|cell| cell.get().is_some());
                     return Err(Stop::Wait(if known { State::Ready } else { State::Parked }));
                 }
+                if !launch.receives.is_empty() {
+                    self.burden.remove(partition.load());
+                    let kept = partition.keep_messages(launch, self.context.seat.attempt);
+                    self.burden.add(partition.load());
+                    kept.ok_or(Stop::Inconsistent("was about to keep stale messages"))?;
+                }
             }
             Work::Upload(field, pieces) => {
                 if let Ok(index) = pieces.binary_search_by_key(&id, |&(partition, _)| partition) {
@@ -139,6 +145,9 @@ impl Run {
                     Some(Amendment::Remove) => return Err(Stop::Removed),
                     Some(Amendment::Reroute(reroutes)) => partition.reroute(reroutes, here),
                     Some(Amendment::Relink(routes)) => {
+                        self.burden.remove(partition.load());
+                        partition.discard_messages_over_changed_links(routes, schema);
+                        self.burden.add(partition.load());
                         partition.relink(std::mem::take(routes), here)
                     }
                 }

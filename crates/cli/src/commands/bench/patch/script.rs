@@ -27,7 +27,7 @@ pub fn declarations(partitions: u32) -> Vec<Statement> {
     let changes = [
         Change::Declare(Declaration::Topology(Topology::Grid(grid))),
         Change::Edit(Edit { add: (0..partitions).map(PartitionId).collect(), ..Edit::default() }),
-        Change::Declare(Declaration::Field(Field { name: "state".into(), layout })),
+        Change::Declare(Declaration::Field(Field::new("state", layout))),
         Change::Declare(Declaration::Kernel(kernel)),
     ];
     changes.map(Statement::Change).into()

@@ -1,0 +1,184 @@
+"""Named axes and their coordinates, by which xarray objects and files are matched to a grid."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from stencil.errors import BadInput
+from stencil.task import Array
+
+_TOLERANCE = 1e-2
+"""Coordinates match to within this part of their spacing, so that float32 matches float64."""
+
+
+class Labels(NamedTuple):
+    """The names of an array's axes, and the coordinates along some of them."""
+
+    dims: tuple[str, ...]
+    coords: Mapping[str, Array]
+
+    @staticmethod
+    def of(values: Any) -> Labels | None:
+        """Those of an xarray object, or None for anything else."""
+        dims = getattr(values, "dims", None)
+        if not isinstance(dims, tuple) or not dims:
+            return None
+        coords = getattr(values, "coords", {})
+        found = {str(dim): np.asarray(coords[dim]) for dim in dims if dim in coords}
+        return Labels(tuple(map(str, dims)), found)
+
+
+@dataclass(frozen=True, eq=False)
+class Alignment:
+    """How to rearrange an array to suit a field."""
+
+    dims: tuple[str, ...]
+    """The names of the field's axes."""
+    order: tuple[int, ...]
+    """For each of them, the array's axis."""
+    picks: tuple[Array | None, ...]
+    """For each of them, the array's index of each item, unless they are in order."""
+
+    def take(
+        self, array: Any, box: tuple[slice, ...] = (), record: tuple[int, int] | None = None
+    ) -> Array:
+        """Reads the part of `array` that goes to `box` of the field.
+
+        `record` gives one more axis that the array has, and the index to take on it.
+        """
+        box += (slice(None),) * (len(self.order) - len(box))
+        wanted = [
+            None if pick is None else pick[s] for pick, s in zip(self.picks, box, strict=True)
+        ]
+        index: list[slice | int] = list(box)
+        for axis, span, items in zip(self.order, box, wanted, strict=True):
+            index[axis] = span if items is None else slice(int(items.min()), int(items.max()) + 1)
+        if record is not None:
+            index.insert(*record)
+        part = np.asarray(array[tuple(index)]).transpose(self.order)
+        for axis, items in enumerate(wanted):
+            if items is not None:
+                part = part.take(items - items.min(), axis)
+        return part
+
+
+@dataclass(eq=False)
+class Axes:
+    """What is known of a grid's axes. The first labelled array supplies what was not declared."""
+
+    count: int
+    dims: tuple[str, ...] = ()
+    extra_dims: list[str] = field(default_factory=list)
+    """The names of its fields' further axes, in order of appearance."""
+    coords: dict[str, Array] = field(default_factory=dict)
+    given: Labels | None = None
+    """What the grid was declared with."""
+
+    @staticmethod
+    def declared(shape: tuple[int, ...], dims: Sequence[str], coords: Mapping[str, Any]) -> Axes:
+        """The axes of a grid that is declared with names."""
+        if len(set(dims)) != len(dims) or len(dims) != len(shape):
+            raise BadInput(f"dims needs a different name for each axis of {shape}, not {dims}")
+        arrays = {name: np.array(values) for name, values in coords.items()}
+        for name, values in arrays.items():
+            if name not in dims or values.shape != (shape[list(dims).index(name)],):
+                raise BadInput(f"the coordinate `{name}` needs an item for each cell of an axis")
+        return Axes(len(shape), tuple(dims), [], dict(arrays), Labels(tuple(dims), arrays))
+
+    def align(self, labels: Labels, own_dims: tuple[str, ...], what: str) -> Alignment:
+        """Matches an array to a field whose axes are called `own_dims`, if they have names yet."""
+        if len(labels.dims) < self.count or (own_dims and len(own_dims) != len(labels.dims)):
+            raise BadInput(f"{what} has the axes {labels.dims}, which do not suit its shape")
+        dims = own_dims or self._first_dims(labels)
+        order = self._order(dims, labels, what)
+        pairs = [(dim, labels.dims[axis]) for dim, axis in zip(dims, order, strict=True)]
+        picks = tuple(self._pick(ours, theirs, labels, what) for ours, theirs in pairs)
+        self.dims = dims[: self.count]
+        self.extra_dims += [dim for dim in dims[self.count :] if dim not in self.extra_dims]
+        for ours, theirs in pairs:
+            if ours == theirs and ours in labels.coords:
+                self.coords.setdefault(ours, labels.coords[ours])
+        return Alignment(dims, order, picks)
+
+    def record_axis(self, labels: Labels) -> int:
+        """Of an array with one axis more than a field, the first that the grid does not know."""
+        known = {self._find(dim, labels) for dim in (*self.dims, *self.extra_dims)}
+        return next((axis for axis in range(len(labels.dims)) if axis not in known), 0)
+
+    def check_output(self, labels: Labels) -> None:
+        """Fails if an output's labels would transpose or flip the data."""
+        for ours, theirs in zip(self.dims, labels.dims, strict=False):
+            if theirs != ours and theirs in self.dims:
+                raise BadInput(f"the grid's axes are {self.dims}, so dims cannot be {labels.dims}")
+            if _permutation(self.coords.get(ours), labels.coords.get(theirs)) not in (None, []):
+                raise BadInput(f"`{theirs}` is in another order on the grid; give it in that order")
+
+    def _first_dims(self, labels: Labels) -> tuple[str, ...]:
+        """Names the axes of a field that is given its first labelled array."""
+        if not self.dims:
+            return labels.dims
+        taken = [self._find(dim, labels) for dim in self.dims]
+        rest = [dim for axis, dim in enumerate(labels.dims) if axis not in taken]
+        strangers = [dim for dim in rest if dim not in self.extra_dims]
+        extra = [dim for dim in self.extra_dims if dim in rest] + strangers[taken.count(None) :]
+        return (*self.dims, *extra)[: len(labels.dims)]
+
+    def _find(self, dim: str, labels: Labels) -> int | None:
+        """The array's axis with this name, or else its only unknown one with these coordinates."""
+        if dim in labels.dims:
+            return labels.dims.index(dim)
+        alike = [
+            axis
+            for axis, name in enumerate(labels.dims)
+            if name not in (*self.dims, *self.extra_dims)
+            and _permutation(self.coords.get(dim), labels.coords.get(name)) is not None
+        ]
+        return alike[0] if len(alike) == 1 else None
+
+    def _order(self, dims: tuple[str, ...], labels: Labels, what: str) -> tuple[int, ...]:
+        """Axes that match nothing, such as staggered ones, fill the gaps in their own order."""
+        found = [self._find(dim, labels) for dim in dims]
+        found = [axis if found.count(axis) == 1 else None for axis in found]
+        spare = [axis for axis in range(len(dims)) if axis not in found]
+        if None in found[: self.count] and any(labels.dims[at] in self.extra_dims for at in spare):
+            raise BadInput(
+                f"{what} has the axes {labels.dims}, but the grid's are {self.dims}; rename "
+                "them, or name the grid's with job.grid(..., dims=...)"
+            )
+        return tuple(spare.pop(0) if axis is None else axis for axis in found)
+
+    def _pick(self, ours: str, theirs: str, labels: Labels, what: str) -> Array | None:
+        known, given = self.coords.get(ours), labels.coords.get(theirs)
+        if known is None or given is None or known.shape != given.shape:
+            return None
+        permutation = _permutation(known, given)
+        if permutation is not None:
+            return np.array(permutation) if permutation else None
+        if ours != theirs and (known[0] < known[-1]) == (given[0] < given[-1]):
+            return None
+        raise BadInput(
+            f"`{theirs}` of {what} runs from {given[0]} to {given[-1]}, and does not match the "
+            f"grid's `{ours}`, from {known[0]} to {known[-1]}; interpolate it, or go by position "
+            "with the array's .values or with read(..., align=False)"
+        )
+
+
+def _permutation(known: Array | None, given: Array | None) -> list[int] | None:
+    """Where in `given` each of `known` is: empty if they are in order, None if they differ."""
+    if known is None or given is None or known.shape != given.shape:
+        return None
+    if _match(known, given):
+        return []
+    picks = np.argsort(given, kind="stable")[np.argsort(np.argsort(known, kind="stable"))]
+    return picks.tolist() if _match(known, given[picks]) else None
+
+
+def _match(known: Array, given: Array) -> bool:
+    if known.dtype.kind not in "iuf" or given.dtype.kind not in "iuf" or known.size < 2:
+        return bool(np.array_equal(known, given))
+    spacing = np.diff(np.sort(known.astype(np.float64))).min()
+    return bool(np.allclose(known, given, rtol=0, atol=_TOLERANCE * spacing, equal_nan=True))

@@ -1,0 +1,71 @@
+"""Which variables and attributes a piece of Python code reads and assigns."""
+
+from __future__ import annotations
+
+import dis
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import lru_cache
+from types import CodeType
+
+_VARIABLE_KINDS = ("FAST", "NAME", "GLOBAL", "DEREF")
+
+
+@dataclass
+class Names:
+    """Names that code uses. Those of attributes begin with a dot."""
+
+    assigned: set[str] = field(default_factory=set)
+    read_first: set[str] = field(default_factory=set)
+    """Those that it reads before it has assigned them."""
+
+    def note(self, name: str, is_assigned: bool) -> None:
+        if is_assigned:
+            self.assigned.add(name)
+        elif name not in self.assigned:
+            self.read_first.add(name)
+
+
+@lru_cache(maxsize=4096)
+def of_function(code: CodeType) -> Names:
+    """What a function uses from outside itself."""
+    names, own = _scan(dis.get_instructions(code)), {*code.co_varnames, *code.co_cellvars}
+    return Names(names.assigned - own, names.read_first - own)
+
+
+@lru_cache(maxsize=4096)
+def of_with_block(code: CodeType, entered_at: int) -> Names:
+    """What the `with` block uses that the instruction at the offset `entered_at` enters."""
+    bytecode = dis.Bytecode(code)
+    later = [each for each in bytecode if each.offset > entered_at]
+    entries = bytecode.exception_entries  # type: ignore[attr-defined]
+
+    def handlers(offset: int) -> list[int]:
+        found: list[int] = []
+        while entry := next((e for e in entries if e.start <= offset < e.end), None):
+            if entry.target in found:
+                break
+            found.append(offset := entry.target)
+        return found
+
+    # The block is the code whose exceptions reach the handler that calls `__exit__`.
+    own = handlers(later[0].offset)[:1]
+    return _scan(each for each in later if not own or own[0] in handlers(each.offset))
+
+
+def _scan(instructions: Iterable[dis.Instruction]) -> Names:
+    names = Names()
+    for instruction in instructions:
+        words, argument = instruction.opname.split("_"), instruction.argval
+        verbs = [word for word in words if word in ("LOAD", "STORE")]
+        if isinstance(argument, CodeType):
+            for name in of_function(argument).read_first:
+                names.note(name, False)
+        elif verbs and words[-1] in ("ATTR", "METHOD"):
+            names.note(f".{argument}", verbs == ["STORE"])
+        elif verbs and "CLEAR" not in words and any(kind in words for kind in _VARIABLE_KINDS):
+            # From Python 3.13, one instruction may load or store two variables.
+            variables = argument if isinstance(argument, tuple) else (argument,)
+            for verb, name in zip(verbs, variables, strict=True):
+                names.note(name, verb == "STORE")
+    return names

@@ -1,0 +1,272 @@
+"""Finds Python state that the body of a `repeat` loop would carry from one round to the next.
+
+The body runs once in Python, and the workers repeat what it issued. That equals a Python loop only
+if a second run would issue the same, which holds if the first leaves unchanged all that it reads.
+So this notes everything that the body can reach when it begins, and compares when it ends.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import operator
+import random
+import sys
+import sysconfig
+from collections import deque
+from collections.abc import Callable, Iterator
+from functools import lru_cache, partial
+from numbers import Number
+from types import FrameType, FunctionType, GeneratorType, MethodType, ModuleType, SimpleNamespace
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from stencil import _bytecode
+from stencil.fields import Field
+
+_ARRAY_BYTES_MAX = 1 << 20
+"""Larger arrays are not compared, since that would slow every loop that names one."""
+_LIBRARY_FOLDERS = tuple(sysconfig.get_path(each) for each in ("stdlib", "purelib", "platlib"))
+_IMMUTABLE = frozenset((type(None), bool, int, float, complex, str, bytes, np.float64))
+_IMPLICIT = (".__call__", ".__getitem__", ".__setitem__", ".__iter__", ".__next__", ".__iadd__")
+"""Methods that code calls without naming them."""
+_ABSENT = object()
+
+
+class _Place(NamedTuple):
+    """A variable, an attribute or the contents of an object, and what it held at first."""
+
+    label: str
+    name: str | None
+    """As in `_bytecode.Names`, or None for contents."""
+    read: Callable[[], Any]
+    before: Any
+
+
+class Bindings:
+    """The state that the `with` block which `frame` is entering can reach."""
+
+    def __init__(self, frame: FrameType, value_class: type) -> None:
+        self._value_class = value_class
+        self._package = frame.f_globals.get("__name__", "").partition(".")[0]
+        self._names = _bytecode.Names()
+        self._places: list[_Place] = []
+        self._uses: dict[int, int] = {}
+        self._seen: dict[int, Any] = {}
+        self._pending: list[tuple[str, Any]] = []
+        self._unnamed: dict[str, list[tuple[str, Any]]] = {}
+        """Attributes that no code has named so far, with their owners."""
+        for each in _driver_frames(frame):
+            self._add_block(each)
+        while self._pending:
+            self._visit(*self._pending.pop())
+
+    def rebound(self) -> str | None:
+        """Describes a change that the next round would have seen, and how to do without it."""
+        changes = [change for place in self._places for change in _changes(place)]
+        moved = {id(now) for _, _, now in changes}
+        for place, before, now in changes:
+            if not self._is_carried(place, before, now, moved):
+                continue
+            if isinstance(before, Field):
+                fix = "exchange the fields' contents with job.swap(a, b), and leave the names alone"
+            else:
+                fix = (
+                    "make it a job.variable(...) before the loop and change that with += or "
+                    ".set(), or change it outside the loop"
+                )
+            return (
+                f"`{place.label}` changes inside a repeat loop, but the loop's body runs only once "
+                f"in Python, so later rounds would not see the change; {fix}"
+            )
+        return None
+
+    def _is_carried(self, place: _Place, before: Any, now: Any, moved: set[int]) -> bool:
+        if place.name in self._names.assigned and place.name not in self._names.read_first:
+            return False
+        if isinstance(before, self._value_class):
+            # Storing each round's result over an older one is harmless if that was never used.
+            uses = self._uses.get(id(before))
+            return uses != before._uses or id(before) in moved  # type: ignore[attr-defined]
+        if before is _ABSENT:
+            # A new entry is a cache or a result, unless it is a count.
+            return place.name is None and type(now) is int
+        if before is None:
+            return isinstance(now, Number | Field | self._value_class)
+        return True
+
+    def _add_block(self, frame: FrameType) -> None:
+        names = _bytecode.of_with_block(frame.f_code, frame.f_lasti)
+        self._add_names(names)
+        for name in names.assigned | names.read_first:
+            if name[0] != ".":
+                self._add_place(name, name, partial(_variable, frame, name))
+
+    def _add_function(self, function: FunctionType) -> None:
+        code = function.__code__
+        names = _bytecode.of_function(code)
+        self._add_names(names)
+        cells = dict(zip(code.co_freevars, function.__closure__ or (), strict=True))
+        for name in names.read_first:
+            if name in cells:
+                self._add_place(name, name, partial(_contents, cells[name]))
+            elif name in function.__globals__:
+                self._add_place(name, name, partial(function.__globals__.get, name, _ABSENT))
+        self._pending.append((f"a default of {function.__name__}", function.__defaults__))
+
+    def _add_names(self, names: _bytecode.Names) -> None:
+        self._names.assigned |= names.assigned
+        self._names.read_first |= names.read_first
+        for name in names.read_first & self._unnamed.keys():
+            self._pending += self._unnamed.pop(name)
+
+    def _add_place(self, label: str, name: str | None, read: Callable[[], Any]) -> None:
+        before = read()
+        self._places.append(_Place(label, name, read, before))
+        if name is None:
+            return
+        if name[0] != "." or name in self._names.read_first or name in _IMPLICIT:
+            self._pending.append((label, before))
+        else:
+            self._unnamed.setdefault(name, []).append((label, before))
+
+    def _add_attributes(self, label: str, owner: Any) -> None:
+        namespace = getattr(owner, "__dict__", {})
+        for name in list(namespace):
+            self._add_place(f"{label}.{name}", f".{name}", partial(namespace.get, name, _ABSENT))
+        for name in getattr(type(owner), "__slots__", ()):
+            self._add_place(f"{label}.{name}", f".{name}", partial(getattr, owner, name, _ABSENT))
+
+    def _visit(self, label: str, thing: Any) -> None:
+        if type(thing) in _IMMUTABLE or id(thing) in self._seen:
+            return
+        self._seen[id(thing)] = thing
+        if isinstance(thing, self._value_class):
+            self._uses[id(thing)] = thing._uses  # type: ignore[attr-defined]
+        elif isinstance(thing, FunctionType):
+            if _is_own(thing.__globals__.get("__name__"), self._package):
+                self._add_function(thing)
+        elif isinstance(thing, ModuleType):
+            self._visit_module(label, thing)
+        elif isinstance(thing, type):
+            if _is_own(thing.__module__, self._package):
+                self._add_attributes(label, thing)
+                self._pending += [(base.__name__, base) for base in thing.__bases__]
+        else:
+            self._visit_object(label, thing)
+
+    def _visit_module(self, label: str, module: ModuleType) -> None:
+        if _is_own(module.__name__, self._package):
+            self._add_attributes(label, module)
+        elif module is random:
+            self._add_place(label, None, random.getstate)
+        elif module is np:
+            self._add_place(f"{label}.random", ".random", lambda: np.random)
+        elif module is np.random:
+            self._add_place(label, None, lambda: _flattened(np.random.get_state(legacy=False)))
+
+    def _visit_object(self, label: str, thing: Any) -> None:
+        if isinstance(thing, SimpleNamespace) or _is_own(type(thing).__module__, self._package):
+            self._add_attributes(label, thing)
+            self._pending.append((type(thing).__name__, type(thing)))
+        if _state(thing) is not None:
+            self._add_place(label, None, partial(_state, thing))
+        self._pending += [(label, part) for part in _parts(thing) if type(part) not in _IMMUTABLE]
+
+
+def _driver_frames(frame: FrameType | None) -> Iterator[FrameType]:
+    """The frame that enters the loop, and those that enter it through `contextlib`."""
+    is_entering = True
+    while frame and (is_entering or frame.f_globals is vars(contextlib)):
+        if is_entering and frame.f_globals is not vars(contextlib):
+            yield frame
+        is_entering, frame = frame.f_globals is vars(contextlib), frame.f_back
+
+
+@lru_cache(maxsize=1024)
+def _is_own(module: str | None, package: str) -> bool:
+    """Whether a module is the driver's own. Libraries keep caches, which may change at will."""
+    top = (module or "").partition(".")[0]
+    if top in (package, "__main__"):
+        return True
+    path = getattr(sys.modules.get(module or ""), "__file__", None)
+    return top != "stencil" and path is not None and not path.startswith(_LIBRARY_FOLDERS)
+
+
+def _variable(frame: FrameType, name: str) -> Any:
+    found = frame.f_locals.get(name, _ABSENT)
+    return frame.f_globals.get(name, _ABSENT) if found is _ABSENT else found
+
+
+def _contents(cell: Any) -> Any:
+    try:
+        return cell.cell_contents
+    except ValueError:
+        return _ABSENT
+
+
+def _state(thing: Any) -> Any:
+    """A copy of what a container, an iterator or a generator holds, or None for anything else."""
+    if isinstance(thing, dict):
+        return dict(thing)
+    if isinstance(thing, list | deque):
+        return list(thing)
+    if isinstance(thing, np.ndarray):
+        return thing.tobytes() if thing.nbytes <= _ARRAY_BYTES_MAX else None
+    if isinstance(thing, np.random.Generator):
+        return _state(thing.bit_generator)
+    if isinstance(thing, np.random.BitGenerator):
+        return _flattened(thing.state)
+    if isinstance(thing, np.random.RandomState):
+        return _flattened(thing.get_state(legacy=False))
+    if isinstance(thing, random.Random):
+        return thing.getstate()
+    if isinstance(thing, GeneratorType):
+        frame = thing.gi_frame
+        return (frame.f_lasti, *frame.f_locals.values()) if frame else ()
+    if isinstance(thing, itertools.count):
+        return repr(thing)
+    return operator.length_hint(thing, -1) if type(thing).__name__.endswith("iterator") else None
+
+
+def _flattened(state: Any) -> Any:
+    if isinstance(state, dict):
+        return tuple(map(_flattened, state.values()))
+    return state.tobytes() if isinstance(state, np.ndarray) else state
+
+
+def _parts(thing: Any) -> Any:
+    """The objects that code can reach through `thing`, other than by attribute."""
+    if isinstance(thing, dict):
+        return thing.values()
+    if isinstance(thing, list | tuple | deque):
+        return thing
+    if isinstance(thing, partial):
+        return thing.func, thing.args, thing.keywords
+    if isinstance(thing, MethodType):
+        return thing.__func__, thing.__self__
+    if isinstance(thing, staticmethod | classmethod):
+        return (thing.__func__,)
+    return (thing.fget, thing.fset) if isinstance(thing, property) else ()
+
+
+def _changes(place: _Place) -> Iterator[tuple[_Place, Any, Any]]:
+    """What has been replaced in `place`, and by what."""
+    before, now = place.before, place.read()
+    if before is now:
+        return
+    pairs: Any = [(before, now)]
+    if place.name is None and isinstance(before, dict):
+        pairs = ((before.get(key, _ABSENT), now.get(key, _ABSENT)) for key in before | now)
+    elif isinstance(before, list | tuple) and type(now) is type(before) and len(before) == len(now):
+        pairs = zip(before, now, strict=True)
+    yield from ((place, old, new) for old, new in pairs if not _same(old, new))
+
+
+def _same(before: Any, now: Any) -> bool:
+    if before is now or type(before) is not type(now):
+        return before is now
+    if isinstance(before, tuple):
+        return len(before) == len(now) and all(map(_same, before, now))
+    return isinstance(before, Number | str | bytes) and bool(before == now)

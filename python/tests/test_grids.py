@@ -1,0 +1,151 @@
+"""Corners, masks, tilings and named axes: no answer may depend on the tiling."""
+
+import math
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import stencil
+from stencil import TASK, halo, write
+
+SEA = np.ones((8, 8), bool)
+SEA[:2, :2] = SEA[5, 3:6] = SEA[7, 7] = False
+START = np.arange(1.0, 65).reshape(8, 8)
+
+
+def box_sum(u):
+    inner = [cells - 2 for cells in u.shape]
+    boxes = (tuple(map(slice, at, np.add(at, inner))) for at in np.ndindex((3,) * u.ndim))
+    return sum(u[box] for box in boxes)
+
+
+@pytest.mark.parametrize("shape", [(6, 7), (4, 5, 6)])
+def test_corners_are_filled_by_default(job, shape):
+    whole = np.random.default_rng(0).integers(100, size=shape)
+    u = job.grid(shape, (2,) * len(shape), periodic=True).field("u", whole)
+    u.map_overlap(box_sum)
+    np.testing.assert_array_equal(u.fetch(), box_sum(np.pad(whole, 1, "wrap")))
+
+
+def test_a_star_stencil_that_reads_corners_shows_it(job):
+    u = job.grid((8, 8), (2, 2), star=True).field("u", 1.0)
+    assert float(job.launch(lambda u: u[2:, 1:-1] + u[1:-1, 2:], halo(u), reduce="sum")) == 112
+    u.map_overlap(box_sum)
+    assert np.isnan(u.fetch()[3:5, 3:5]).all()
+
+
+@pytest.mark.parametrize("tiles", [(1, 1), (4, 4), (3, 2)])
+def test_land_is_the_same_in_any_tiling(job, library, tiles, tmp_path):
+    grid = job.grid((8, 8), tiles, periodic=True, mask=SEA)
+    u, out = grid.field("u", START), grid.field("out")
+    assert [float(u.sum()), float(u.min()), float(u.max())] == [START[SEA].sum(), 3, 63]
+    total = job.launch(library.f_shift, write(out), halo(u), 0.5, 0, reduce="sum")
+    moved = np.roll(START * SEA, 1, axis=0) + 0.5 * np.roll(START * SEA, -1, axis=1)
+    assert float(total) == math.fsum(moved[SEA])
+    subtotals = [
+        job.launch(lambda u, task: u[task.sea].sum(), u, TASK, reduce="sum"),
+        job.launch(lambda u, sea: (u * sea).sum(), u, grid.field("sea", SEA), reduce="sum"),
+    ]
+    assert list(map(float, subtotals)) == [START[SEA].sum()] * 2
+    output = job.output(tmp_path / "out.zarr", out)
+    output.write()
+    output.flush()
+    for got in (out.fetch(), xr.open_zarr(output.path, consolidated=False).out[0]):
+        np.testing.assert_array_equal(got, np.where(SEA, moved, np.nan))
+
+
+@pytest.mark.parametrize("is_native", [False, True])
+def test_a_subtotal_that_must_include_land_is_refused(library, is_native):
+    with (
+        pytest.raises(stencil.JobFailed, match="includes land"),
+        stencil.Job(reference=True) as job,
+    ):
+        u = job.grid((4,), (2,), mask=[1, 1, 0, 1]).field("u", np.ones(4, int))
+        kernel = library.c_add_integers if is_native else lambda u, _: (u, u.sum())
+        job.launch(kernel, u, 1, reduce=("sum", "sum"))
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "lines_up"),
+    [
+        (((16, 16), (4, 4)), ((16, 16), (2, 8)), False),
+        (((16, 16), (4, 1)), ((16, 16), (1, 4)), False),
+        (((16,), (4,)), ((16,), (2,)), False),
+        (((10,), (3,)), ((20,), (3,)), False),
+        (((10,), (3,)), ((11,), (3,)), False),
+        (((16,), (4,)), ((17,), (4,)), True),
+        (((8, 8), (2, 2)), ((16, 24), (2, 2)), True),
+        (((16, 9), (4, 1)), ((16,), (4,)), True),
+    ],
+)
+def test_one_launch_takes_only_tiles_that_line_up(first, second, lines_up):
+    with stencil.Job(reference=True) as job:
+        a, b = job.grid(*first).field("a"), job.grid(*second).field("b")
+        if lines_up:
+            job.launch(lambda a, b: None, write(a), b)
+        else:
+            with pytest.raises(stencil.BadInput, match="different parts of the domain"):
+                job.launch(lambda a, b: None, write(a), b)
+
+
+WIND = xr.DataArray(
+    np.arange(96.0).reshape(4, 4, 2, 3),
+    dims=("lat", "lon", "depth", "member"),
+    coords={"lat": [-0.3, -0.1, 0.1, 0.3], "lon": [0, 90, 180, 270], "depth": [5, 50]},
+    name="wind",
+)
+REARRANGED = {
+    "transposed": WIND.transpose("member", "lon", "depth", "lat"),
+    "flipped": WIND.isel(lat=slice(None, None, -1), depth=[1, 0]),
+    "rolled": WIND.roll(lon=1, roll_coords=True),
+    "renamed": WIND.rename(lat="y", lon="x").isel(y=[3, 2, 1, 0]).transpose("x", "y", ...),
+    "single": WIND.assign_coords(lat=WIND.lat.astype("f4")).isel(lat=[3, 2, 1, 0]),
+}
+
+
+@pytest.mark.parametrize("how", REARRANGED)
+def test_xarray_objects_and_files_are_matched_by_name_and_coordinate(job, how, tmp_path):
+    grid, other = job.grid((4, 4), (2, 3)), REARRANGED[how]
+    fields = [grid.field("wind", WIND), grid.field("initial", other)]
+    fields += [grid.field(name, extra=(2, 3)) for name in ("uploaded", "netcdf", "zarr")]
+    fields[2].upload(other)
+    other.to_netcdf(tmp_path / "wind.nc")
+    fields[3].read(tmp_path / "wind.nc", "wind")
+    records = xr.concat([other * 0, other], "time").transpose(..., "time")
+    records.to_zarr(tmp_path / "wind.zarr", consolidated=False)
+    fields[4].read(tmp_path / "wind.zarr", "wind", at=1)
+    for field in fields:
+        np.testing.assert_array_equal(field.fetch(), WIND, field.name)
+
+
+def test_declared_axes_govern_masks_and_output(job, tmp_path):
+    surface = WIND[:, :, 0, 0].drop_vars("depth")
+    coords = {name: surface[name] for name in surface.dims}
+    grid = job.grid((4, 4), (2, 2), coords=coords, mask=(surface > 6).T[:, ::-1])
+    output = job.output(tmp_path / "out.zarr", grid.field("u", surface.T))
+    output.write()
+    output.flush()
+    written = xr.open_zarr(output.path, consolidated=False).u[0]
+    xr.testing.assert_equal(written.drop_vars(["time", "iteration"]), surface.where(surface > 6))
+
+
+def test_labels_that_cannot_be_matched_are_refused(tmp_path):
+    shifted = WIND.assign_coords(lon=WIND.lon - 180)
+    shifted.to_netcdf(tmp_path / "shifted.nc")
+    with stencil.Job(reference=True) as job:
+        u = job.grid((4, 4), (2, 2)).field("wind", WIND)
+        backwards = {"lat": WIND.lat[::-1]}
+        mistakes = [
+            lambda: u.upload(shifted),
+            lambda: u.read(tmp_path / "shifted.nc"),
+            lambda: u.upload(WIND.rename(lat="y").assign_coords(y=[9, 8, 7, 6])),
+            lambda: job.output(tmp_path / "a", u, dims=("lon", "lat")),
+            lambda: job.output(tmp_path / "b", u, dims=("lat", "lon"), coords=backwards),
+            lambda: job.grid((2,), (2,), mask=[1, np.nan]),
+        ]
+        for mistake in mistakes:
+            with pytest.raises(stencil.BadInput):
+                mistake()
+        u.read(tmp_path / "shifted.nc", align=False)
+        np.testing.assert_array_equal(u.fetch(), WIND)

@@ -1,0 +1,141 @@
+"""A `repeat` loop gives what a Python loop would, or is refused."""
+
+import itertools
+from contextlib import ExitStack, contextmanager
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+import stencil
+from stencil import write
+
+STEPS = 0
+
+
+def advance(new, old):
+    new[...] = old + 1
+
+
+def add(u, amount):
+    u += amount
+
+
+def count_step():
+    global STEPS
+    STEPS += 1
+
+
+class Model:
+    def __init__(self, job, old, new):
+        self.job, self.old, self.new, self.time, self.previous = job, old, new, 0.0, None
+        self.error = self.total = old.sum()
+
+    def flip(self):
+        self.old, self.new = self.new, self.old
+
+    def tick(self):
+        self.time += 0.5
+
+    def accumulate(self):
+        self.total = self.total + self.old.sum()
+
+    def remember(self):
+        self.previous = self.old.sum() if self.previous is None else self.previous + 1
+
+    def measure(self):
+        self.error = self.old.max()
+
+
+BODIES = {
+    "a, b = b, a": "job.swap",
+    "k += 1": "`k`",
+    "total = total + a.sum()": "job.variable",
+    "before, total = total, a.sum()": "`total`",
+    "rounds = rounds + 1": "`rounds`",
+    "if first: first = False": "`first`",
+    "count_step()": "`STEPS`",
+    "model.flip()": "job.swap",
+    "model.tick()": "`model.time`",
+    "model.accumulate()": "`model.total`",
+    "model.remember()": "`model.previous`",
+    "setattr(options, 'rate', options.rate / 2)": "`options.rate`",
+    "pair.reverse()": "job.swap",
+    "nested['fields'][:] = nested['fields'][::-1]": "job.swap",
+    "nested['k'] += 1": "`nested`",
+    "nested['new'] = nested.get('new', 0) + 1": "`nested`",
+    "history.append(a.sum())": "`history`",
+    "weights *= 2": "`weights`",
+    "job.launch(add, write(a), chance.random())": "`chance`",
+    "job.launch(add, write(a), np.random.random())": "`np.random`",
+    "job.launch(add, write(a), next(counter))": "`counter`",
+    "job.launch(add, write(a), next(rates))": "`rates`",
+    "total = a.sum(); job.launch(add, write(a), total)": None,
+    "k = 3; k += 1": None,
+    "for k in range(2): job.launch(add, write(a), k)": None,
+    "job.launch(add, write(a), sum([k for k in range(3)]))": None,
+    "model.measure(); job.launch(add, write(a), model.error)": None,
+    "nested['error'] = a.sum(); options.rate = 0.25": None,
+    "job.launch(add, write(pair[0]), weights[0] * model.time)": None,
+}
+SETUP = """
+grid = job.grid((2,), (2,))
+a, b, rounds = grid.field("a"), grid.field("b"), job.variable(0)
+k, first, total, model, options = 0, True, a.sum(), Model(job, a, b), SimpleNamespace(rate=1.0)
+pair, history, weights = [a, b], [], np.ones(2)
+nested = {"fields": [a, b], "k": 0, "error": a.sum()}
+chance, counter, rates = np.random.default_rng(0), itertools.count(), iter([1, 2])
+with job.repeat(2) as loop:
+    BODY
+    loop.until(a.sum() >= 0)
+"""
+
+
+@pytest.mark.parametrize("in_function", [False, True])
+@pytest.mark.parametrize("body", BODIES)
+def test_state_that_the_workers_cannot_carry_is_refused(body, in_function):
+    source = SETUP.replace("BODY", body)
+    if in_function:
+        source = "def main():" + source.replace("\n", "\n    ") + "\nmain()"
+    with stencil.Job(reference=True) as job, ExitStack() as stack:
+        if BODIES[body]:
+            stack.enter_context(pytest.raises(stencil.BadInput, match=BODIES[body]))
+        exec(
+            source,
+            {
+                **globals(),
+                "job": job,
+                "itertools": itertools,
+                "SimpleNamespace": SimpleNamespace,
+                "np": np,
+            },
+        )
+
+
+def test_through_a_wrapper_too():
+    @contextmanager
+    def times(job, count):
+        rounds = job.variable(0)
+        with job.repeat() as loop:
+            yield
+            rounds += 1
+            loop.until(rounds >= count)
+
+    with stencil.Job(reference=True) as job:
+        u, amount = job.grid((2,), (2,)).field("u"), 1
+        with times(job, 3):
+            job.launch(add, write(u), amount)
+        assert u.fetch().tolist() == [3, 3]
+        with pytest.raises(stencil.BadInput, match="`amount`"), times(job, 3):
+            amount *= 2
+
+
+def test_swap_is_the_fix_for_double_buffering(job):
+    grid = job.grid((4,), (2,))
+    old, new, rounds = grid.field("old"), grid.field("new"), job.variable(0)
+    with job.repeat() as loop:
+        job.launch(advance, write(new), old)
+        job.swap(new, old)
+        rounds += 1
+        loop.until(rounds >= 5)
+    assert (old.fetch().tolist(), new.fetch().tolist()) == ([5] * 4, [4] * 4)

@@ -1,0 +1,78 @@
+"""Reductions and arithmetic on values, against Python's own."""
+
+import itertools
+import math
+import operator
+
+import numpy as np
+import pytest
+
+import stencil
+from stencil import write
+
+STAMP = 1_700_000_000_000_000_001
+
+
+@pytest.mark.parametrize("dtype", ["uint8", "int32", "uint32", "int64", "uint64"])
+def test_integer_reductions_are_exact(job, dtype):
+    limits = np.iinfo(dtype)
+    items = [limits.max - 8, 0, limits.min + 1, 3, 1, 2]
+    u = job.grid((6,), (3,)).field("u", np.array(items, dtype))
+    assert [int(u.min()), int(u.max()), int(u.sum())] == [min(items), max(items), sum(items)]
+
+
+@pytest.mark.parametrize("language", ["c", "f"])
+def test_native_kernels_reduce_and_take_integers(job, library, language):
+    u = job.grid((4,), (2,)).field("u", np.full(4, STAMP))
+    kernel = getattr(library, f"{language}_add_integers")
+    results = job.launch(kernel, u, u.max() + 1, reduce=("sum", "min"))
+    assert list(map(int, results)) == [4 * STAMP, STAMP + 1]
+
+
+def test_an_integer_value_reaches_a_kernel_whole(job):
+    def subtract(u, least):
+        u -= least
+
+    u = job.grid((4,), (2,)).field("u", STAMP + np.arange(4))
+    job.launch(subtract, write(u), u.min())
+    assert u.fetch().tolist() == [0, 1, 2, 3]
+
+
+def test_integer_and_float_terms_mix_exactly(job):
+    def term(task):
+        return [STAMP, -float(STAMP), 0.5][task.partition]
+
+    job.graph(3)
+    assert float(job.launch(term, stencil.TASK, reduce="sum")) == 1.5
+    assert int(job.launch(term, stencil.TASK, reduce="max")) == STAMP
+    assert int(job.launch(term, stencil.TASK, reduce="sum", over=job.subset([])) + STAMP) == STAMP
+
+
+def test_an_overflowed_sum_is_only_a_float(venue):
+    with pytest.raises(stencil.JobFailed, match="overflowed"), stencil.Job(**venue) as job:
+        total = job.grid((16,), (2,)).field("u", np.full(16, STAMP)).sum()
+        assert float(total) == float(16 * STAMP) and float(total / 16) == float(STAMP)
+        for value in (total, total - 15 * STAMP, total == total + 1, total & 1):
+            with pytest.raises(stencil.BadInput, match="overflowed"):
+                int(value)
+        job.launch(lambda total: None, total)
+
+
+def test_arithmetic_is_pythons(job):
+    job.graph(1)
+    numbers = [0, -3, 6, 2**31, 2**53 + 1, -0.0, 0.1, 2.0**53, math.inf]
+    operations = [operator.add, operator.sub, operator.lt, operator.le, operator.eq, operator.ne]
+    results = []
+    for a, b in itertools.product(numbers, repeat=2):
+        value, extra = job.variable(a), [operator.mul] * (abs(a * b) < 2**63)
+        extra += [operator.and_, operator.or_] * (type(a) is type(b) is int)
+        results += [(each(value, b), each(a, b)) for each in operations + extra]
+        results += [(value.min(b), min(a, b)), (value.max(b), max(a, b))]
+        results += [(-value, -a), (abs(value), abs(a))]
+    assert [str(got) for got, _ in results] == [str(wanted * 1) for _, wanted in results]
+
+
+def test_formatting(job):
+    job.graph(1)
+    count = job.variable(STAMP)
+    assert f"{count} {count:d} {count:.3} {count / 1:.1e}" == f"{STAMP} {STAMP} 1.7e+18 1.7e+18"
