@@ -7,14 +7,16 @@ import os
 import signal
 import sys
 import traceback
+from collections.abc import Iterator
+from contextlib import contextmanager, redirect_stderr, redirect_stdout
 from typing import Any
 
 import numpy as np
 
-from stencil import _native, _shipping
+from stencil import _native
+from stencil._loading import Kernels, Loaded
 from stencil.errors import BadInput
 
-KERNELS_KEPT = 256
 PRINT_BYTES_MAX = 4096
 """Shorter writes to a pipe are not mixed with those of other processes."""
 
@@ -40,22 +42,12 @@ class Labelled(io.TextIOBase):
 
 
 def serve(host: _native.Host, printer: Labelled) -> None:
-    kernels: dict[bytes, _shipping.Shipped] = {}
+    kernels = Kernels(host)
     while True:
-        key, code, printer.place, arguments, reductions, sized = host.next()
-        kernel = kernels.get(key)
-        if kernel is None and not code:
-            host.needs_code()
-            continue
+        key, printer.place, arguments, reductions, sized = host.next()
         try:
-            if kernel is None:
-                if len(kernels) >= KERNELS_KEPT:
-                    del kernels[next(iter(kernels))]
-                kernel = kernels[key] = load(code)
             try:
-                # An import, or an earlier task, may have changed them.
-                _native.reset_float_modes()
-                result = kernel.function(*arguments)
+                result = kernels.call(key, arguments, muted)
             finally:
                 _native.reset_float_modes()
                 if printer.unfinished:
@@ -65,14 +57,14 @@ def serve(host: _native.Host, printer: Labelled) -> None:
         except BadInput as mistake:
             host.failed(str(mistake))
         except BaseException as error:
-            host.failed(describe(error, kernel))
+            host.failed(describe(error, kernels.active))
 
 
-def load(code: bytes) -> _shipping.Shipped:
-    try:
-        return _shipping.loads(code)
-    except ModuleNotFoundError as error:
-        raise BadInput(missing(error)) from None
+@contextmanager
+def muted() -> Iterator[None]:
+    """Discards what Python prints."""
+    with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
+        yield
 
 
 def missing(error: ModuleNotFoundError) -> str:
@@ -120,7 +112,7 @@ def flat(result: Any) -> Any:
     return array.astype(widest, casting="safe", copy=False).ravel()
 
 
-def describe(error: BaseException, kernel: _shipping.Shipped | None) -> str:
+def describe(error: BaseException, kernel: Loaded | None) -> str:
     if kernel is not None:
         kernel.show_source()
     frames = error.__traceback__
@@ -128,7 +120,7 @@ def describe(error: BaseException, kernel: _shipping.Shipped | None) -> str:
         frames = frames.tb_next
     text = "".join(traceback.format_exception(type(error), error, frames)).rstrip()
     if isinstance(error, ModuleNotFoundError):
-        return f"{missing(error)}\n{text}"
+        return f"{missing(error)}\n{text}" if kernel else missing(error)
     if "read-only" in str(error) or "readonly array" in str(error):
         text += "\nInputs are read-only; launch with write(field) to change one."
     return f"\n{text}" if frames else text

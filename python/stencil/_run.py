@@ -7,6 +7,7 @@ import sys
 import threading
 import traceback
 
+from stencil import _unfinished
 from stencil.errors import Error
 
 INTERRUPTED = 130
@@ -16,11 +17,12 @@ DEAF_AFTER_S = 1.0
 def main() -> int:
     sys.argv = sys.argv[1:]
     script = os.path.abspath(sys.argv[0])
+    os.environ["STENCIL_SCRIPT_HOME"] = os.getcwd()
     sys.path.insert(0, os.path.dirname(script))
     if os.environ.get("STENCIL_REFERENCE"):
         exit_if_deaf_to_interrupt()
     try:
-        runpy.run_path(script, run_name="__main__")
+        run(script)
     except KeyboardInterrupt:
         return INTERRUPTED
     except Error as error:
@@ -34,6 +36,15 @@ def main() -> int:
         print("".join(traceback.format_exception_only(error)), end="", file=sys.stderr)
         return 1
     return 0
+
+
+def run(script: str) -> None:
+    try:
+        runpy.run_path(script, run_name="__main__")
+    except BaseException as error:
+        _unfinished.end_all(error)
+        raise
+    _unfinished.end_all(None)
 
 
 def exit_if_deaf_to_interrupt() -> None:

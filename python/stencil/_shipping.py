@@ -1,179 +1,450 @@
-"""Turns functions into bytes that depend only on what the functions do.
+"""Pickles all that a kernel can reach, and sets a guard on every object that it pickles.
 
-A driver that is run again must issue the same statements, code included, although it is another
-process and may be in another folder. Plain cloudpickle leaks paths, random ids, the order of sets
-and which equal strings happen to be one object.
+The user's functions, classes and modules travel by value, wherever they lie on the path, and
+installed ones by name. Of the user's own modules, classes and objects, only the attributes that
+some reachable code names are sent, unless that code uses reflection. The others are `Withheld`.
+
+A driver that is run again must issue the same statements, although it is another process and may
+be in another folder. So the bytes hold no paths or random ids, and do not depend on the order of
+sets or on which equal strings happen to be one object.
 """
 
+import abc
+import enum
+import functools
+import hashlib
 import importlib
+import importlib.util
 import io
 import linecache
 import os
-import pickle
 import re
 import sys
-import sysconfig
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
-from types import CodeType, ModuleType
+import types
+import typing
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
+import numpy as np
 
-from stencil.errors import BadInput
+from stencil import _names, _native, _restoring
+from stencil._guards import Guards, class_scope, is_flat, is_plain, root, slots
+from stencil._names import Kind
+from stencil._origin import is_importable, is_users, is_users_class
 
-_PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}".encode()
-_WHERE_IT_WAS = ("__file__", "__path__", "__package__", "__cached__", "__spec__", "__loader__")
+INLINE_BYTES_MAX = 4096
+"""A larger array travels as pieces of its own."""
+_WHOLE_BASE_BYTES = 64 << 10
+"""A view travels with its base if the base is this small, or at most four times its size."""
+
+_REFLECTION = {
+    *("getattr", "vars", "dir", "__dict__", "__getattribute__", "attrgetter", "methodcaller"),
+    *("asdict", "astuple", "getmembers", "dumps", "eval", "exec", "globals"),
+}
+_ANY_GLOBAL = {"globals", "eval", "exec"}
+_ANY_MODULE = {"import_module", "__import__", "modules"}
+_PROTOCOLS = {"shape", "dtype", "ndim", "size", "keys", "matvec", "rmatvec", "matmat", "rmatmat"}
+"""Attributes that libraries commonly read from the objects that they are given."""
 _RANDOM_ID = re.compile("[0-9a-f]{32}")
-_CONTAINERS = {"tuple": tuple, "set": set, "frozenset": frozenset}
-_INSTALLED = (sysconfig.get_path("stdlib") + os.sep, os.path.dirname(__file__) + os.sep)
+_CLASS_CACHES = ("__slotnames__", "__static_attributes__")
+_ATOMS = {type(None), bool, int, float, complex}
+IMMUTABLE = (
+    *(np.dtype, np.number, np.bool_, np.ufunc, range, slice, re.Pattern, enum.Enum),
+    *(types.BuiltinFunctionType, types.EllipsisType, types.NotImplementedType, types.GenericAlias),
+    *(types.MethodDescriptorType, types.WrapperDescriptorType, types.MemberDescriptorType),
+    type(np.sum),
+)
+_CACHED = type(functools.cache(print))
+
+Ship = Callable[[_native.Memory], bytes]
+"""Keeps an array's bytes with the job, and returns the hashes of their pieces."""
 
 
 @dataclass
-class Shipped:
-    """A function that has arrived, and its source by file and line."""
+class Reach:
+    """What the kernel's code can name. It grows as more code is found, until it is complete."""
 
-    function: Callable[..., Any]
-    source: dict[str, dict[int, str]]
-
-    def show_source(self) -> None:
-        """Lets tracebacks quote the source, whose files are not on this machine."""
-        for name, lines in self.source.items():
-            text = [lines.get(number + 1, "\n") for number in range(max(lines, default=0))]
-            linecache.cache[name] = (0, None, text, name)
+    words: set[str] = field(default_factory=lambda: set(_PROTOCOLS))
+    shared_bases: set[int] = field(default_factory=set)
+    """The ids of arrays that are reached through several views, which must stay aliases."""
 
 
-def dumps(function: Callable[..., Any], home: Any) -> bytes:
-    """Serialises `function`, with the modules that lie beside the script or beside `home`."""
-    out = io.BytesIO()
-    out.write(_PYTHON + b"\n")
-    pickler = _StablePickler(out)
-    with _by_value(_local_modules(home)):
-        pickler.dump(function)
-    _StablePickler(out).dump(pickler.source)
-    return out.getvalue()
+@dataclass(eq=False)
+class _Call:
+    """Pickles as these parts of a `__reduce__` result."""
+
+    parts: tuple[Any, ...]
 
 
-def loads(code: bytes) -> Shipped:
-    """Undoes `dumps`."""
-    source = io.BytesIO(code)
-    python = source.readline().strip()
-    if python != _PYTHON:
-        raise BadInput(
-            f"the driver runs Python {python.decode()}, but {sys.executable} on "
-            f"{os.uname().nodename} is {_PYTHON.decode()}; use one version everywhere"
-        )
-    # A module may have been installed since the last job looked for it.
-    importlib.invalidate_caches()
-    return Shipped(_Unpickler(source).load(), _Unpickler(source).load())
+class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """One pass over a kernel. It is final if `reach` did not grow in a way that matters."""
 
-
-class _StablePickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: io.BytesIO) -> None:
-        super().__init__(file, protocol=5)
+    def __init__(self, reach: Reach, ship: Ship, guards: Guards | None = None) -> None:
+        self.out = io.BytesIO()
+        super().__init__(self.out, protocol=5)
+        self.guards = guards or Guards()
         self.source: dict[str, dict[int, str]] = {}
+        self.codes: set[CodeType] = set()
+        self.packages: set[str] = set()
+        """The installed packages that the kernel refers to."""
+        self.bound: set[tuple[Kind, str]] = set()
+        """The variables and attributes that the kernel has."""
+        self.mutable: dict[int, Any] = {}
+        """The containers and arrays that were sent, by the id of each or of the array's base."""
+        self.partials: list[functools.partial[Any]] = []
+        self.compiled: list[tuple[Any, bytes]] = []
+        """Each function that Numba or JAX compiles, with a digest of all that it reaches."""
+        self.modules: dict[str, ModuleType] = {}
+        self.globals: list[dict[str, Any]] = []
+        self.has_classes = self.has_hidden_state = False
+        self.array_bytes = 0
+        self._reach, self._ship, self._is_nested = reach, ship, guards is not None
+        self._left_out: set[str] = set()
+        self._is_sliced = False
+        self._copied: set[int] = set()
+        self._views: dict[int, int] = {}
         self._strings: dict[str | bytes, str | bytes] = {}
+        self._scopes: dict[int, _Call] = {}
+        self._seen: dict[int, Any] = {}
+        self._arrays = 0
+
+    def is_final(self) -> bool:
+        """Whether nothing was left out that code which was found later can reach."""
+        words = self._reach.words
+        missed = words & self._left_out or (self._is_sliced and words & _REFLECTION)
+        return not missed and not self._copied & self._reach.shared_bases
 
     def persistent_id(self, obj: Any) -> Any:
-        """Replaces the immutable things whose identity or order is an accident."""
+        """Sees every object. It replaces those whose identity or order is an accident."""
         kind = type(obj)
+        if kind in _ATOMS:
+            return None
         if kind is str or kind is bytes:
             return self._strings.setdefault(obj, obj)
         if kind is tuple:
-            return ["tuple", *obj]
-        if kind is set or kind is frozenset:
-            return [kind.__name__, *sorted(obj, key=repr)]
+            return (_restoring.TUPLE, *obj)
+        if kind is frozenset:
+            return (_restoring.FROZENSET, *sorted(obj, key=repr))
+        if kind is _native.Memory:
+            self._arrays += 1
+            return (_restoring.MEMORY, self._arrays, self._ship(obj))
+        if kind is dict or kind is list or kind is set or kind is bytearray:
+            if id(obj) not in self._seen:
+                self.mutable[id(obj)] = obj
+                self._seen[id(obj)] = self._guard_container(obj)
+            return self._seen[id(obj)]
         return None
 
-    def reducer_override(self, obj: Any) -> Any:
-        if isinstance(obj, CodeType):
-            return _named, (_Unnamed(obj), self._keep_source(obj))
-        if isinstance(obj, _Unnamed):
-            return self.dispatch_table[CodeType](obj.code.replace(co_filename=""))
-        if is_jitted(obj):
-            fixed = [] if obj._can_compile else obj.nopython_signatures
-            return _jit, (obj.py_func, obj.targetoptions, obj.locals, fixed)
-        if isinstance(obj, ModuleType):
-            reduced = self.dispatch_table[ModuleType](obj)
-        else:
-            reduced = super().reducer_override(obj)
-        if reduced is NotImplemented:
-            return reduced
-        make, arguments, *rest = reduced
-        for namespace in (each for each in arguments if type(each) is dict):
-            for name in _WHERE_IT_WAS:
-                namespace.pop(name, None)
-        if isinstance(obj, type):
-            arguments = [None if type(a) is str and _RANDOM_ID.match(a) else a for a in arguments]
-        return make, tuple(arguments), *rest
+    def _guard_container(self, obj: Any) -> Any:
+        if type(obj) is bytearray:
+            self.guards.returns(obj, obj.copy, bytes(obj))
+            return None
+        self.guards.items(obj)
+        return (_restoring.SET, *sorted(obj, key=repr)) if type(obj) is set else None
 
-    def _keep_source(self, code: CodeType) -> str:
+    def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        if kind is _Call:
+            return obj.parts
+        if kind is FunctionType:
+            return self._by_name(obj) if is_importable(obj) else self._function(obj)
+        if isinstance(obj, type):
+            return self._class(obj)
+        if isinstance(obj, ModuleType):
+            return self._module(obj)
+        if kind is CodeType:
+            bare = _Call(self.dispatch_table[CodeType](obj.replace(co_filename="")))
+            return _restoring.code, (bare, self._read(obj))
+        if kind is CellType:
+            self.guards.cell(obj)
+            with suppress(ValueError):
+                return _restoring.cell, (), (obj.cell_contents,), None, None, _restoring.fill_cell
+            return _restoring.cell, ()
+        if kind in (np.ndarray, np.memmap) and not obj.dtype.hasobject and obj.nbytes:
+            return self._array(obj)
+        if kind is functools.partial:
+            self.partials.append(obj)
+            return obj.__reduce__()
+        if isinstance(obj, IMMUTABLE):
+            return self._immutable(obj)
+        if is_importable(obj):
+            return self._by_name(obj)
+        return self._object(obj)
+
+    def _immutable(self, obj: Any) -> Any:
+        if isinstance(obj, types.BuiltinFunctionType) and not _is_method(obj):
+            self._by_name(obj)
+        return NotImplemented
+
+    def _by_name(self, obj: Any) -> Any:
+        self.packages.add((obj.__module__ or "").partition(".")[0])
+        if isinstance(obj, FunctionType | types.BuiltinFunctionType):
+            return NotImplemented
+        return _restoring.installed, (obj.__module__, obj.__qualname__)
+
+    def _object(self, obj: Any) -> Any:
+        kind = type(obj)
+        if obj is os.environ:
+            self._reach.words.add(_restoring.ANY_VARIABLE)
+            return _restoring.installed, ("os", "environ")
+        if kind is _CACHED:
+            self.has_hidden_state = True
+            return _restoring.cached, (obj.__wrapped__, *obj.cache_parameters().values())
+        if kind is functools.cached_property:
+            return _restoring.cached_property, (obj.func, obj.attrname)
+        if _is_numba(obj):
+            fixed = () if obj._can_compile else tuple(obj.nopython_signatures)
+            options = (tuple(obj.targetoptions.items()), tuple(obj.locals.items()))
+            return self._compiled(obj, (_restoring.numba_jit, (obj.py_func, *options, fixed)))
+        if is_compiled(obj):
+            return self._compiled(obj, (_restoring.jax_jit, (kind, obj.__getstate__())))
+        if kind in self._dispatch_table:
+            return NotImplemented
+        if is_plain(kind):
+            return self._instance(obj)
+        self.mutable[id(obj)] = obj
+        return self.guards.reduced(obj)
+
+    def _compiled(self, obj: Any, parts: tuple[Any, ...]) -> Any:
+        """A kernel's process keeps compiled functions by digest, so it compiles each only once."""
+        if self._is_nested:
+            return parts
+        reach = Reach()
+        while True:
+            alone = Pickler(reach, self._ship, Guards())
+            alone.dump(obj)
+            if alone.is_final():
+                break
+        digest = hashlib.blake2b(alone.out.getvalue(), digest_size=16).digest()
+        self.compiled.append((obj, digest))
+        # It would keep an older copy of a class, whose instances are of another type.
+        return _restoring.once, (None if alone.has_classes else digest, _Call(parts))
+
+    def _array(self, array: Any) -> Any:
+        self.guards.layout(array)
+        base = root(array)
+        self.mutable[id(base)] = array
+        if self._views.setdefault(id(base), id(array)) != id(array):
+            self._reach.shared_bases.add(id(base))
+        if base is not array and is_flat(base) and type(base) in (np.ndarray, np.memmap):
+            is_cheap = base.nbytes <= max(4 * array.nbytes, _WHOLE_BASE_BYTES)
+            if is_cheap or id(base) in self._reach.shared_bases:
+                offset = _address(array) - _address(base)
+                return _restoring.view, (base, offset, array.dtype, array.shape, array.strides)
+            self._copied.add(id(base))
+        self.array_bytes += array.nbytes
+        if is_flat(array):
+            memory, strides = self.guards.memory(array), array.strides
+        else:
+            copy = np.array(array, order="K")
+            memory, strides = _native.Memory(copy.ravel("K").view(np.uint8), False), copy.strides
+            self.guards.returns(array, array.tobytes, copy.tobytes())
+        data = memory if array.nbytes > INLINE_BYTES_MAX else memory.copy
+        return _restoring.array, (data, array.dtype, array.shape, strides)
+
+    def _function(self, function: FunctionType) -> Any:
+        code, scope = function.__code__, function.__globals__
+        self.guards.function(function)
+        names = _names.names(code)
+        self._reach.words |= names.words
+        if names.reads_any_variable:
+            self._reach.words.add(_restoring.ANY_VARIABLE)
+        self.bound.update(("cell", name) for name in code.co_freevars)
+        home = sys.modules.get(scope.get("__name__", ""))
+        variables: tuple[tuple[str, Any], ...] = ()
+        if home is None or vars(home) is not scope or is_users(home):
+            for name in names.globals:
+                self.guards.entry(scope, name)
+            variables = tuple((n, scope[n]) for n in names.globals if n in scope)
+            self.bound.update(("global", name) for name in names.globals)
+            if names.words & _ANY_GLOBAL:
+                variables += self._attributes(scope)
+            home = self._scope(scope)  # type: ignore[assignment]
+        imported = self._imports(names, scope)
+        attributes = [*vars(function).items()]
+        for name in ("__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__"):
+            attributes.append((name, getattr(function, name)))
+        state = (variables, tuple(attributes), imported)
+        made = (code, home, function.__closure__)
+        return _restoring.function, made, state, None, None, _restoring.fill_function
+
+    def _imports(self, names: _names.Names, scope: dict[str, Any]) -> tuple[ModuleType, ...]:
+        """The user's modules that a function imports as it runs."""
+        wanted = []
+        for name, level, members in names.imports:
+            with suppress(ImportError, ValueError):
+                name = importlib.util.resolve_name("." * level + name, scope.get("__package__"))
+                wanted += [name, *(f"{name}.{member}" for member in members)]
+        if names.words & _ANY_MODULE:
+            wanted += sorted(
+                n for n, m in [*sys.modules.items()] if n != "__main__" and is_users(m)
+            )
+        found = []
+        for name in wanted:
+            package = name.partition(".")[0]
+            if not _is_users_package(package):
+                self.packages.add(package)
+                continue
+            with suppress(ImportError):
+                importlib.import_module(name)
+            while name:
+                self.guards.entry(sys.modules, name)
+                if is_users(module := sys.modules.get(name)):
+                    found.append(typing.cast(ModuleType, module))
+                name = name.rpartition(".")[0]
+        return tuple(found)
+
+    def _scope(self, scope: dict[str, Any]) -> _Call:
+        """An empty module, which the functions that have these global variables share."""
+        if id(scope) not in self._scopes:
+            self.globals.append(scope)
+            name = scope.get("__name__", "")
+            package = scope.get("__package__") or ""
+            self._scopes[id(scope)] = _Call(
+                (_restoring.module, (name, package, "__path__" in scope))
+            )
+        return self._scopes[id(scope)]
+
+    def _module(self, module: ModuleType) -> Any:
+        name, scope = module.__name__, vars(module)
+        if name in sys.modules and not is_users(module):
+            self.packages.add(name.partition(".")[0])
+            return _restoring.installed_module, (name, *self._submodules(module))
+        self.modules[name] = module
+        state = self._attributes(scope)
+        return _restoring.itself, (self._scope(scope),), state, None, None, _restoring.fill_module
+
+    def _submodules(self, module: ModuleType) -> list[str]:
+        """The driver has imported these, so the kernel may use them without an import."""
+        found = []
+        for word, member in [*vars(module).items()]:
+            if isinstance(member, ModuleType) and member.__name__ == f"{module.__name__}.{word}":
+                if word in self._reach.words:
+                    found += [member.__name__, *self._submodules(member)]
+                else:
+                    self._left_out.add(word)
+        return sorted(found)
+
+    def _class(self, kind: type) -> Any:
+        if not is_users_class(kind):
+            self.packages.add(kind.__module__.partition(".")[0])
+            reduced = super().reducer_override(kind)
+            if reduced is NotImplemented or len(reduced) == 2:
+                return reduced
+        self.has_classes = True
+        make, arguments, (members, extra), *rest = cloudpickle.cloudpickle._dynamic_class_reduce(
+            kind
+        )
+        arguments = tuple(None if type(a) is str and _RANDOM_ID.match(a) else a for a in arguments)
+        scope = class_scope(kind)
+        self.guards.keys(scope)
+        members = {name: members[name] for name in members if name not in _CLASS_CACHES}
+        if not members.get("__annotations__"):
+            members.pop("__annotations__", None)
+        if isinstance(kind, enum.EnumType):
+            for member in kind:  # type: ignore[var-annotated]
+                self.guards.items(vars(member))
+        named = dict(self._select(members, is_whole=not _is_all_users(kind)))
+        for name in (name for name in named if type(named[name]) is not _Call):
+            self.guards.entry(scope, name)
+        return make, arguments, (named, extra), *rest
+
+    def _instance(self, thing: Any) -> Any:
+        kind = type(thing)
+        members = dict(vars(thing)) if kind.__dictoffset__ else {}
+        for name in slots(kind):
+            with suppress(AttributeError):
+                members[name] = object.__getattribute__(thing, name)
+        state = self._select(members, is_whole=not _is_all_users(kind))
+        self.guards.instance(thing, [name for name, value in state if type(value) is not _Call])
+        return _restoring.instance, (kind,), state, None, None, _restoring.fill_instance
+
+    def _attributes(self, scope: dict[str, Any]) -> tuple[tuple[str, Any], ...]:
+        """The variables of a module that the kernel can name."""
+        self.guards.keys(scope)
+        members = {name: scope[name] for name in sorted(scope) if not _is_special(name)}
+        members |= {name: scope[name] for name in ("__all__", "__version__") if name in scope}
+        if "__file__" in scope and "__file__" in self._reach.words:
+            members["__file__"] = scope["__file__"]
+        elif "__file__" in scope:
+            self._left_out.add("__file__")
+        chosen = [each for each in self._select(members, False) if type(each[1]) is not _Call]
+        for name, _ in chosen:
+            self.bound.add(("global", name))
+            self.guards.entry(scope, name)
+        if "__getattr__" in scope:
+            chosen.append(("__getattr__", scope["__getattr__"]))
+        return tuple(chosen)
+
+    def _select(self, members: dict[str, Any], is_whole: bool) -> tuple[tuple[str, Any], ...]:
+        words, chosen = self._reach.words, []
+        is_reflected = not words.isdisjoint(_REFLECTION)
+        for name, value in members.items():
+            is_named = is_whole or name in words or _is_special(name)
+            if is_named or (is_reflected and self._can_pickle(value)):
+                chosen.append((name, value))
+                self.bound.add(("attribute", name))
+            else:
+                if not is_reflected:
+                    self._left_out.add(name)
+                    self._is_sliced = True
+                chosen.append((name, _Call((_restoring.Withheld, (name,)))))
+        return tuple(chosen)
+
+    def _can_pickle(self, value: Any) -> bool:
+        if type(value) in _ATOMS or isinstance(value, str | ModuleType | np.ndarray):
+            return True
+        try:
+            Pickler(Reach(), lambda _: b"", Guards()).dump(value)
+        except Exception:
+            return False
+        return True
+
+    def _read(self, code: CodeType) -> str:
         """Keeps the lines of `code`, and returns the name of its file without the folder."""
+        self.codes.add(code)
         name = os.path.basename(code.co_filename)
         lines = self.source.setdefault(name, {})
-        for _, _, number in code.co_lines():
-            if number:
-                lines[number] = linecache.getline(code.co_filename, number)
+        for number in {number for _, _, number in code.co_lines() if number}:
+            lines[number] = linecache.getline(code.co_filename, number)
         return name
 
 
-@dataclass
-class _Unnamed:
-    """Code for cloudpickle to save. Some of its releases drop the name of the file."""
-
-    code: CodeType
+def _is_special(name: object) -> bool:
+    return not isinstance(name, str) or name == "_abc_impl" or name[:2] == name[-2:] == "__"
 
 
-def _named(code: CodeType, name: str) -> CodeType:
-    return code.replace(co_filename=name)
+def _is_method(function: types.BuiltinFunctionType) -> bool:
+    return function.__self__ is not None and not isinstance(function.__self__, ModuleType)
 
 
-class _Unpickler(pickle.Unpickler):
-    def persistent_load(self, pid: Any) -> Any:
-        return _CONTAINERS[pid[0]](pid[1:]) if type(pid) is list else pid
+def _is_all_users(kind: type) -> bool:
+    """Whether no library's methods can read the attributes of its instances."""
+    inert = (object, abc.ABC, typing.Generic, typing.Protocol)
+    return all(base in inert or is_users_class(base) for base in kind.__mro__)
 
 
-def is_jitted(obj: Any) -> bool:
-    """Whether it is a function that Numba compiles."""
-    numba = sys.modules.get("numba.core.registry")
-    return numba is not None and isinstance(obj, numba.CPUDispatcher)
+def _is_users_package(name: str) -> bool:
+    if name in sys.modules:
+        return is_users(sys.modules[name])
+    spec = importlib.util.find_spec(name)
+    if spec is None or not (spec.origin or ".py").endswith(".py"):
+        return False
+    return is_users(importlib.util.module_from_spec(spec))
 
 
-def _jit(function: Any, options: dict[str, Any], types: Any, signatures: list[Any]) -> Any:
-    import numba
-
-    return numba.jit(signatures or None, locals=types, **{**options, "nogil": True})(function)
-
-
-def _local_modules(home: Any) -> list[ModuleType]:
-    """The imported modules that are the user's own, and so are on no worker."""
-    anchors = [sys.modules.get(name) for name in ("__main__", getattr(home, "__module__", ""))]
-    folders = {folder_of(anchor) for anchor in anchors} - {None}
-    top_level = (module for name, module in list(sys.modules.items()) if "." not in name)
-    return [module for module in top_level if folder_of(module) in folders]
+def is_compiled(obj: object) -> bool:
+    """Whether `obj` is a function that Numba or JAX compiles."""
+    return _is_numba(obj) or type(obj).__name__ == "PjitFunction"
 
 
-def folder_of(module: Any) -> str | None:
-    """The folder from which `module` was imported, unless it is installed."""
-    if type(module) is not ModuleType:
-        return None
-    path = vars(module).get("__file__") or ""
-    if not path.endswith(".py") or path.startswith(_INSTALLED) or "-packages" + os.sep in path:
-        return None
-    for _ in range(module.__name__.count(".") + 1 + path.endswith("__init__.py")):
-        path = os.path.dirname(os.path.abspath(path))
-    return path
+def _is_numba(obj: object) -> bool:
+    return isinstance(obj, getattr(sys.modules.get("numba.core.registry"), "CPUDispatcher", ()))
 
 
-@contextmanager
-def _by_value(modules: list[ModuleType]) -> Iterator[None]:
-    already = cloudpickle.list_registry_pickle_by_value()
-    added = {module.__name__: module for module in modules if module.__name__ not in already}
-    for module in added.values():
-        cloudpickle.register_pickle_by_value(module)
-    try:
-        yield
-    finally:
-        for module in added.values():
-            cloudpickle.unregister_pickle_by_value(module)
+def _address(array: np.ndarray[Any, Any]) -> int:
+    return int(array.__array_interface__["data"][0])

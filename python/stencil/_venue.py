@@ -48,3 +48,13 @@ def cluster(folder: str | os.PathLike[str] | None, reference: bool) -> _native.C
 def resolve(path: str | os.PathLike[str]) -> str:
     """`path` for every machine. A submitted script's paths start where it was submitted."""
     return os.path.abspath(os.path.join(os.environ.get("STENCIL_SUBMITTED_FROM", ""), path))
+
+
+def working_directory() -> str:
+    """The working directory for every machine. A submitted script's is where it was submitted."""
+    here = os.getcwd()
+    if submitted_from := os.environ.get("STENCIL_SUBMITTED_FROM"):
+        home = os.environ.get("STENCIL_SCRIPT_HOME", here)
+        if Path(here).is_relative_to(home):
+            return os.path.normpath(os.path.join(submitted_from, os.path.relpath(here, home)))
+    return here

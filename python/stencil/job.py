@@ -14,7 +14,7 @@ from typing import Any, Literal, TypeAlias, overload
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from stencil import _native, _venue
+from stencil import _native, _unfinished, _venue
 from stencil._axes import Axes
 from stencil._tiling import Tiling
 from stencil.errors import BadInput, Error
@@ -32,7 +32,7 @@ class Job:
 
     It runs where `stencil run` or `stencil submit` says. Under plain `python` it runs on the
     cluster in `STENCIL_CLUSTER`, or else on one that it starts on this machine. An exception in
-    the block fails the job, and Ctrl-C cancels it.
+    the block fails the job, and Ctrl-C cancels it. Without a `with` block, it ends with the script.
 
     If the driver dies, run the same script again under the same name. It is given the answers that
     it had before until it has caught up, so it must not depend on the time or on unseeded chance.
@@ -78,6 +78,7 @@ class Job:
         self._axes: dict[tuple[int, ...], Axes] = {}  # Grids of one shape share them.
         self._tiles = 0  # In the grid that has most.
         self._is_open = True
+        _unfinished.add(self)
 
     def __enter__(self) -> Job:
         return self
@@ -301,6 +302,8 @@ class Job:
         if not self._is_open:
             return
         self._is_open = False
+        _unfinished.discard(self)
+        self._launcher.close()
         interrupted = isinstance(error, KeyboardInterrupt)
         try:
             blamed = error is not None and not interrupted

@@ -2,17 +2,16 @@
 
 from __future__ import annotations
 
-import warnings
-from collections import Counter
 from collections.abc import Callable
 from functools import lru_cache, partial
 from numbers import Integral, Real
-from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
+from types import FunctionType, MethodType
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 import numpy as np
 
-from stencil import _native, _shipping
-from stencil._watching import watch
+from stencil import _native
+from stencil._snapshots import Shipper, Snapshot
 from stencil.draws import Draws, Form
 from stencil.errors import BadInput
 from stencil.fields import Adapted, Field, TiledField, Use
@@ -27,7 +26,8 @@ Kernel: TypeAlias = Callable[..., Any] | NativeKernel
 """A Python function, a Numba function, or a function in a `Library`."""
 
 _PREPARED_MAX = 4096
-_VERSIONS_BEFORE_WARNING = 50
+_KERNELS_MAX, _KERNELS_MIN, _BYTES_MAX = 1024, 32, 256 << 20
+"""How many snapshots to keep: the smaller number once their arrays come to this many bytes."""
 
 
 Argument: TypeAlias = Field | Use | Value | float | np.number[Any] | TaskMark | Draws
@@ -66,25 +66,31 @@ def _use(field: Field | Use, caller: str) -> Use:
     raise BadInput(f"{caller}() takes a field, not {type(field).__name__}")
 
 
-class _Prepared(NamedTuple):
-    launch: _native.Launch
-    is_current: Callable[[], bool]
+class _Known:
+    """A kernel, its latest snapshot, and the launches that have been prepared with that."""
+
+    __slots__ = ("is_current", "kernel", "launches", "name", "snapshot")
+
+    def __init__(self, kernel: Kernel, name: str, snapshot: Snapshot | None) -> None:
+        self.kernel, self.name, self.snapshot = kernel, name, snapshot
+        self.is_current = snapshot.is_current if snapshot else lambda: True
+        self.launches: dict[tuple[Any, ...], _native.Launch] = {}
 
 
 class Launcher:
-    """Prepares each distinct launch once, so that repeating it costs a look-up."""
+    """Prepares each distinct launch once, so that repeating it costs a look-up and its guards."""
 
     def __init__(self, job: _native.Job) -> None:
         self._job = job
-        self._prepared: dict[tuple[Any, ...], _Prepared] = {}
-        self._versions: Counter[str] = Counter()
-        self._shipped: set[int] = set()
+        self._shipper = Shipper(job)
+        self._known: dict[Any, _Known] = {}
+        self._array_bytes = 0
 
     def launch(
         self, kernel: Kernel, arguments: tuple[Any, ...], reduce: Any, over: Subset | None
     ) -> list[_native.Value]:
         """Issues one launch, and returns its reduced values."""
-        key: list[Any] = [kernel, reduce, over]
+        key: list[Any] = [reduce, over]
         params: list[Any] = []
         for argument in arguments:
             kind = _kind(type(argument))  # type: ignore[arg-type]
@@ -97,14 +103,48 @@ class Launcher:
                 params.append(argument._operand())
             elif kind:
                 params.append(kind(argument))
-        prepared = self._prepared.get(tuple(key))
-        if prepared is None or not prepared.is_current():
-            if len(self._prepared) >= _PREPARED_MAX:
-                self._prepared.clear()
-            prepared = self._prepared[tuple(key)] = self._prepare(*key)
-        return self._job.launch(prepared.launch, params)
+        identity = kernel if type(kernel) is FunctionType else _identity(kernel)
+        known = self._known.get(identity)
+        if known is None or not known.is_current():
+            known = self._learn(identity, kernel)
+        launch = known.launches.get(tuple(key))
+        if launch is None:
+            if len(known.launches) >= _PREPARED_MAX:
+                known.launches.clear()
+            launch = known.launches[tuple(key)] = self._prepare(known, *key)
+        if known.snapshot:
+            params += known.snapshot.words
+        return self._job.launch(launch, params)
 
-    def _prepare(self, kernel: Kernel, reduce: Any, over: Subset | None, *kinds: Any) -> _Prepared:
+    def close(self) -> None:
+        """Lets go of the kernels, and of the copies of what they captured."""
+        self._known.clear()
+
+    def _learn(self, identity: Any, kernel: Kernel) -> _Known:
+        if isinstance(kernel, NativeKernel):
+            known = _Known(kernel, kernel.name, None)
+        else:
+            function = kernel.function if isinstance(kernel, Adapted) else kernel
+            if not callable(function):
+                raise BadInput(f"a kernel must be a function, not {type(function).__name__}")
+            named = function.func if isinstance(function, partial) else function
+            name = str(getattr(named, "__name__", type(named).__name__))
+            snapshot = self._shipper.take(name, kernel, getattr(named, "__code__", None))
+            known = _Known(kernel, name, snapshot)
+            self._array_bytes += snapshot.array_bytes
+        self._forget(identity)
+        self._known[identity] = known
+        while len(self._known) > (_KERNELS_MAX if self._array_bytes < _BYTES_MAX else _KERNELS_MIN):
+            self._forget(next(iter(self._known)))
+        return known
+
+    def _forget(self, identity: Any) -> None:
+        if (known := self._known.pop(identity, None)) and known.snapshot:
+            self._array_bytes -= known.snapshot.array_bytes
+
+    def _prepare(
+        self, known: _Known, reduce: Any, over: Subset | None, *kinds: Any
+    ) -> _native.Launch:
         launch = _native.Launch([reduce] if isinstance(reduce, str) else list(reduce or ()))
         if over is not None:
             launch.over(over._handle)
@@ -118,27 +158,21 @@ class Launcher:
                 launch.task()
             else:
                 launch.param(integer=kind is int)
-        if isinstance(kernel, NativeKernel):
-            return _Prepared(launch, kernel._declare(self._job, launch))
-        function = kernel.function if isinstance(kernel, Adapted) else kernel
-        name = _name(function)
-        self._job.declare(launch, name, self._serialise(name, kernel, function))
-        return _Prepared(launch, watch(function))
+        if isinstance(known.kernel, NativeKernel):
+            known.is_current = known.kernel._declare(self._job, launch)
+        elif known.snapshot:
+            for _ in known.snapshot.words:
+                launch.param(integer=True)
+            self._job.declare(launch, known.name, known.snapshot.manifest)
+        return launch
 
-    def _serialise(self, name: str, kernel: Callable[..., Any], function: Any) -> bytes:
-        if not callable(function):
-            raise BadInput(f"a kernel must be a function, not {type(function).__name__}")
-        try:
-            code = _shipping.dumps(kernel, function.func if type(function) is partial else function)
-        except Exception as error:
-            raise BadInput(f"cannot ship the kernel `{name}`: {error}") from error
-        if hash(code) not in self._shipped:
-            self._shipped.add(hash(code))
-            self._versions[name] += 1
-            if self._versions[name] == _VERSIONS_BEFORE_WARNING:
-                advice = "is shipped again and again, which is slow; pass what changes as arguments"
-                warnings.warn(f"the kernel `{name}` {advice}", stacklevel=5)
-        return code
+
+def _identity(kernel: Any) -> Any:
+    """A key that two kernels share only if they are made of the same objects."""
+    if isinstance(kernel, Adapted):
+        return kernel.adapter, _identity(kernel.function)
+    # A user's own `__eq__` may call different kernels equal. The launcher keeps each one alive.
+    return kernel if isinstance(kernel, FunctionType | MethodType | NativeKernel) else id(kernel)
 
 
 @lru_cache
@@ -155,8 +189,3 @@ def _kind(kind: type) -> Any:
         f"a launch takes fields, numbers, values and TASK, not {kind.__name__}; "
         "put data in a field, or bind it with functools.partial"
     )
-
-
-def _name(function: Any) -> str:
-    named = function.func if isinstance(function, partial) else function
-    return str(getattr(named, "__name__", type(named).__name__))

@@ -54,6 +54,28 @@ def test_exit_codes(script, where, line, code, phrase):
     assert phrase in errors and "_run.py" not in errors
 
 
+ENDINGS = {
+    "in the block": ("with stencil.Job() as job:\n job.graph(1); 1 / 0", 1),
+    "after the block": ("with stencil.Job() as job:\n job.graph(1)\ntime.sleep(0.3); 1 / 0", 1),
+    "no block": ("job = stencil.Job(); job.graph(1); 1 / 0", 1),
+    "no block, in a kernel": ("job = stencil.Job(); job.graph(1); job.launch(lambda: 1 / 0)", 1),
+    "no block, no failure": ("job = stencil.Job(); job.graph(1); job.launch(lambda: None)", 0),
+}
+
+
+@pytest.mark.parametrize(("text", "code"), ENDINGS.values(), ids=ENDINGS)
+def test_a_scripts_failure_is_the_commands(cluster, tmp_path, text, code):
+    driver = tmp_path / "ending.py"
+    driver.write_text(f"import time, stencil\n{text}\n")
+    there = {**os.environ, "STENCIL_CLUSTER": str(cluster.folder)}
+    plain = subprocess.run([sys.executable, driver], env=there, capture_output=True, text=True)
+    assert plain.returncode == code, plain.stderr
+    errors = [plain.stderr]
+    for words in (["run", driver], ["submit", driver, "--wait"], ["wait", "ending"]):
+        errors.append(cluster.run(*words, code=code)[1])
+    assert all(("ZeroDivisionError" in each) == bool(code) for each in errors)
+
+
 def test_the_installed_command(script):
     installed = Path(sys.executable).with_name("stencil")
     subprocess.run([installed, "run", script("job.launch(print)"), "--reference"], check=True)

@@ -8,7 +8,7 @@ import pytest
 from support import HERE
 
 import stencil
-from stencil import _shipping
+from stencil import _snapshots
 
 HELPER = """
 import dataclasses, enum
@@ -25,7 +25,7 @@ def is_sea(name):
 SCRIPT = """
 import hashlib, numba, numpy as np, helper, stencil
 from helper import Physics
-from stencil import _shipping
+from stencil import _snapshots, _shipping
 TABLE, physics = np.arange(3.0), Physics()
 @numba.njit
 def fast(x):
@@ -36,7 +36,8 @@ with stencil.Job(reference=True) as job:
     job.graph(1)
     assert job.launch(kernel, reduce="sum") == 3.5
 library = stencil.build("kernels.c", "kernels.f90")
-print(hashlib.sha256(_shipping.dumps(kernel, kernel) + library.any.code).hexdigest())
+image, _ = _snapshots.image_of(kernel, _shipping.Reach(), lambda memory: memory.copy)
+print(hashlib.sha256(image + library.any.code).hexdigest())
 """
 
 
@@ -55,7 +56,9 @@ def test_code_is_the_same_in_any_process_and_folder(tmp_path):
     assert len(digests) == 1
 
 
-def test_code_from_another_python_is_refused():
-    code = _shipping.dumps(print, print)
-    with pytest.raises(stencil.BadInput, match=r"the driver runs Python 2\.7"):
-        _shipping.loads(b"2.7" + code[code.index(b"\n") :])
+def test_code_from_another_python_is_refused(monkeypatch):
+    monkeypatch.setattr(_snapshots, "PYTHON", "2.7")
+    refusal = pytest.raises(stencil.JobFailed, match=r"the driver runs Python 2\.7")
+    with refusal, stencil.Job(reference=True) as job:
+        job.graph(1)
+        job.launch(print)

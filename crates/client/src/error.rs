@@ -51,6 +51,11 @@ pub enum Error {
         /// The last thing that went wrong.
         why: String,
     },
+    /// The job finished, but nobody saw its submitted driver exit.
+    #[error(
+        "the job finished, but its driver was killed or cut off before it exited; `stencil logs` shows how far it got"
+    )]
+    ScriptMissing,
     /// The [`Interrupt`](crate::Interrupt) hook asked to stop waiting.
     #[error("interrupted")]
     Interrupted,
@@ -85,7 +90,7 @@ impl Error {
             Self::Invalid(_) | Self::Misuse(_) => Exit::BadInput,
             Self::Access(_) | Self::Folder { .. } | Self::Misconfigured(_) => Exit::BadInput,
             Self::Refused(_) | Self::Unreachable(_) => Exit::Refused,
-            Self::Unknown { .. } => Exit::Unknown,
+            Self::Unknown { .. } | Self::ScriptMissing => Exit::Unknown,
             Self::Interrupted => Exit::Interrupted,
         }
     }

@@ -38,6 +38,7 @@ pub struct Loader {
     builtins: Registry,
     libraries: native::Libraries,
     role: Role,
+    hosts: Arc<python::Hosts>,
 }
 
 impl Loader {
@@ -54,7 +55,7 @@ impl Loader {
 
     fn new(mut builtins: Registry, role: Role) -> Self {
         builtins.add(CHECKSUM_KERNEL, checksum::run);
-        Self { builtins, libraries: Default::default(), role }
+        Self { builtins, libraries: Default::default(), role, hosts: Arc::default() }
     }
 }
 
@@ -68,9 +69,17 @@ impl KernelLoader for Loader {
             }
             KernelSource::Python(hash) => {
                 code(hash)?;
-                Arc::new(python::PythonKernel::new(spec, *hash, self.role)?)
+                Arc::new(python::PythonKernel::new(spec, *hash, self.role, self.hosts.clone())?)
             }
         })
+    }
+
+    fn for_job(&self) -> Option<Arc<dyn KernelLoader>> {
+        Some(Arc::new(Self::new(self.builtins.clone(), self.role)))
+    }
+
+    fn close(&self) {
+        self.hosts.close();
     }
 
     fn builtins(&self) -> Vec<String> {

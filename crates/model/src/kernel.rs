@@ -211,6 +211,15 @@ pub trait KernelLoader: Send + Sync {
     /// Loads `spec`, whose code is in `schema`. It may be slow, and is called again after a rollback.
     fn load(&self, spec: &KernelSpec, schema: &Schema) -> Result<Arc<dyn Kernel>, KernelError>;
 
+    /// A loader for one job, if this one's kernels would otherwise share state, such as processes,
+    /// with another job's.
+    fn for_job(&self) -> Option<Arc<dyn KernelLoader>> {
+        None
+    }
+
+    /// Releases that state, because the job has ended. Its kernels may fail from then on.
+    fn close(&self) {}
+
     /// The names that [`KernelSource::Builtin`] can have.
     fn builtins(&self) -> Vec<String>;
 }

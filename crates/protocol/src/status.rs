@@ -92,6 +92,24 @@ pub struct JobStatus {
     pub checkpoint_policy: String,
     /// Its traffic under this leader.
     pub traffic: Traffic,
+    /// What has become of its driver, if the cluster runs that. It may go on after the job finishes.
+    pub script: Option<ScriptState>,
+}
+
+/// The state of a driver that the cluster runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScriptState {
+    /// It has not exited.
+    Running,
+    /// It exited with code 0 after finishing its job.
+    Succeeded,
+    /// It failed after finishing its job.
+    Failed {
+        /// How it ended, with its last output.
+        reason: String,
+    },
+    /// No exit is logged, and no connected node runs it. A late report may still settle this.
+    Missing,
 }
 
 impl JobStatus {

@@ -9,11 +9,11 @@ use pyo3::types::{PyBytes, PyDict, PyFloat, PyTuple};
 use pyo3::{IntoPyObjectExt, intern};
 use stencil_kernels::DTYPES;
 use stencil_kernels::python::{Array, Given, Mailbox, Neighbour, Output, Reply, Request};
-use stencil_model::{Accumulator, Coast, Reduce};
+use stencil_model::{Accumulator, Coast, CodeHash, Reduce};
 
 type Object<'py> = Bound<'py, PyAny>;
 
-/// Takes tasks from a worker. Each `next` is followed by one of `done`, `failed` and `needs_code`.
+/// Takes tasks from a worker. Each `next` is followed by `done` or `failed`.
 #[pyclass]
 pub struct Host {
     mailbox: Mailbox,
@@ -64,7 +64,7 @@ impl Host {
         })
     }
 
-    /// Waits for a task: its kernel's hash and code, its place, its arguments, how many results it
+    /// Waits for a task: its kernel's hash, its place, its arguments, how many results it
     /// must return, and the positions of its lists and outboxes.
     fn next<'py>(&mut self, py: Python<'py>) -> PyResult<Object<'py>> {
         py.detach(|| while !self.mailbox.wait() {});
@@ -79,8 +79,8 @@ impl Host {
             |&i: &usize| matches!(request.arguments[i], Given::List(_) | Given::Outbox(..));
         let sized: Vec<usize> = (0..request.arguments.len()).filter(is_sized).collect();
         let place = (request.name, request.partition.0, request.iteration.0);
-        let (hash, code) = (PyBytes::new(py, &request.kernel.0), PyBytes::new(py, request.code));
-        (hash, code, place, arguments, self.reductions.len(), sized).into_bound_py_any(py)
+        let hash = PyBytes::new(py, &request.kernel.0);
+        (hash, place, arguments, self.reductions.len(), sized).into_bound_py_any(py)
     }
 
     /// Replies with a float or a flat array of 64-bit numbers for each reduction, and with
@@ -115,8 +115,18 @@ impl Host {
         self.mailbox.post(&Reply::Failed(why)).map_err(broken)
     }
 
-    fn needs_code(&mut self) -> PyResult<()> {
-        self.mailbox.post(&Reply::NeedsCode).map_err(broken)
+    /// The current task's arguments, made anew.
+    fn arguments<'py>(&mut self, py: Python<'py>) -> PyResult<Vec<Object<'py>>> {
+        let request: Request<'_> = self.mailbox.read().map_err(broken)?;
+        request.arguments.iter().map(|given| self.views.of(py, given, &request)).collect()
+    }
+
+    /// Gets a piece of the job's code from the worker, in the middle of a task.
+    fn piece<'py>(&mut self, py: Python<'py>, hash: [u8; 32]) -> PyResult<Bound<'py, PyBytes>> {
+        self.mailbox.post(&Reply::NeedsCode(CodeHash(hash))).map_err(broken)?;
+        py.detach(|| while !self.mailbox.wait() {});
+        let request: Request<'_> = self.mailbox.read().map_err(broken)?;
+        Ok(PyBytes::new(py, request.code))
     }
 }
 

@@ -194,6 +194,12 @@ impl Job {
         self.call(py, |job| job.field(name, Layout::Messages)).map(Field)
     }
 
+    /// Keeps `piece` with the job, unless it is there already, and returns its hash.
+    fn ship<'py>(&self, py: Python<'py>, piece: &[u8]) -> PyResult<Bound<'py, PyBytes>> {
+        let hash = self.call(py, |job| job.ship(Bytes::copy_from_slice(piece)))?;
+        Ok(PyBytes::new(py, &hash.0))
+    }
+
     /// Gives `launch` its kernel, which is shipped and declared unless it has been.
     fn declare(
         &self,

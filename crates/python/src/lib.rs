@@ -4,16 +4,21 @@
 mod cluster;
 mod command;
 mod convert;
+mod guards;
 mod host;
 mod job;
 mod launch;
+mod memory;
 mod platform;
+mod written_pages;
 
 use pyo3::prelude::*;
 
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("WIRE_VERSION", stencil_kernels::python::WIRE_VERSION)?;
+    module.add_class::<guards::Guards>()?;
+    module.add_class::<memory::Memory>()?;
     module.add_class::<host::Host>()?;
     module.add_class::<job::Job>()?;
     module.add_class::<launch::Launch>()?;

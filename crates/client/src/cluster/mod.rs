@@ -6,6 +6,7 @@ mod key;
 mod leader;
 mod link;
 mod remote;
+mod script;
 mod spec;
 mod status;
 mod watch;
@@ -165,7 +166,8 @@ impl Cluster {
         Events::new(self.clone(), name, follow)
     }
 
-    /// Shows `on_event` each event of the job `name` until it ends. Fails unless it finished.
+    /// Shows `on_event` each event of the job `name` until it ends. Fails unless it finished, and
+    /// its driver, if that was submitted, then exited successfully.
     pub fn wait(&self, name: &str, mut on_event: impl FnMut(&Event)) -> Result<()> {
         let mut events = self.events(name, true);
         let mut failure = None;
@@ -176,7 +178,7 @@ impl Cluster {
                 failure = Some(reason);
             }
         }
-        let Some(reason) = failure else { return Ok(()) };
+        let Some(reason) = failure else { return self.wait_for_script(events.job()) };
         // The event has the cause only as text, which must do if the cluster has forgotten the job.
         let jobs = self.status().map(|status| status.jobs).unwrap_or_default();
         Err(match jobs.into_iter().find(|job| Some(job.id) == events.job()).map(|job| job.state) {

@@ -6,9 +6,10 @@ use stencil_model::Failure;
 use stencil_protocol::MachineName;
 use stencil_protocol::client::Outcome;
 use stencil_protocol::node::{DriverEnd, ToNode};
+use stencil_protocol::status::ScriptState;
 
 use super::{Conductor, Proposal, Scene};
-use crate::state::JobOp;
+use crate::state::{JobOp, Op};
 
 /// A driver that crashes this often without adding a statement will go on crashing. Kills from
 /// outside never count, since a fault must not fail a job.
@@ -27,6 +28,19 @@ pub(super) struct Hosting {
     /// When each machine last had no room for the driver. They are tried last, and in turn.
     crowded: BTreeMap<MachineName, u64>,
     must_move: bool,
+}
+
+/// The verdict on a driver that ended after its job's last statement. A kill from outside is none.
+fn script_end(end: DriverEnd) -> Option<ScriptState> {
+    let reason = match end {
+        DriverEnd::Exited(0, _) => return Some(ScriptState::Succeeded),
+        DriverEnd::Exited(code, output) => {
+            format!("it exited with code {code} after finishing the job\n{}", output.trim_end())
+        }
+        DriverEnd::Crashed(how) => format!("it crashed after finishing the job ({how})"),
+        DriverEnd::Killed | DriverEnd::NoRoom => return None,
+    };
+    Some(ScriptState::Failed { reason })
 }
 
 impl Conductor {
@@ -75,7 +89,13 @@ impl Conductor {
     pub fn on_driver_ended(&mut self, scene: &mut Scene, machine: &MachineName, end: DriverEnd) {
         let (job, hosting) = (scene.job, &mut self.hosting);
         let host = job.submitted.as_ref().and_then(|submitted| submitted.host.as_ref());
-        if host != Some(machine) || job.history.finished || job.outcome.is_some() {
+        if host != Some(machine) {
+            return;
+        }
+        if job.history.finished || job.outcome.is_some() {
+            if let Some(end) = script_end(end) {
+                scene.out.propose(Op::ScriptEnded { job: job.id, end });
+            }
             return;
         }
         let logged = job.history.head.statement.0;

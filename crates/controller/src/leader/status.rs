@@ -1,6 +1,6 @@
 //! Describes the cluster.
 
-use stencil_protocol::status::{ClusterStatus, JobStatus, Process, Role};
+use stencil_protocol::status::{ClusterStatus, JobStatus, Process, Role, ScriptState};
 
 use super::Leader;
 use crate::State;
@@ -69,6 +69,12 @@ impl Leader {
     }
 
     pub(super) fn complete(&self, state: &State, status: &mut JobStatus) {
+        let mut nodes = self.roster.nodes.values().filter(|node| node.conn.is_some());
+        if status.script == Some(ScriptState::Running)
+            && !nodes.any(|node| node.drivers.contains(&status.id))
+        {
+            status.script = Some(ScriptState::Missing);
+        }
         let (Some(job), Some(conductor)) = (state.job(status.id), self.jobs.get(&status.id)) else {
             return;
         };

@@ -40,6 +40,13 @@ pub enum Op {
     Job(JobId, JobOp),
     /// A change to a live job that is still in this attempt.
     Attempt(JobId, Attempt, AttemptOp),
+    /// A submitted driver has exited after issuing its job's last statement.
+    ScriptEnded {
+        /// The job, which may have ended.
+        job: JobId,
+        /// Whether it succeeded or failed.
+        end: status::ScriptState,
+    },
     /// Of an encoded op of this size, too large for one entry: the bytes from this offset.
     Part(usize, usize, Bytes),
 }

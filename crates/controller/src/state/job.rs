@@ -8,7 +8,7 @@ use stencil_model::Failure;
 use stencil_placement::Placement;
 use stencil_protocol::client::{JobSpec, Outcome};
 use stencil_protocol::node::Driver;
-use stencil_protocol::status::{EventKind, JobState, JobStatus, Traffic};
+use stencil_protocol::status::{EventKind, JobState, JobStatus, ScriptState, Traffic};
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
 
@@ -71,6 +71,8 @@ pub(crate) struct Job {
 pub(crate) struct Submitted {
     pub driver: Driver,
     pub host: Option<MachineName>,
+    /// `None` unless the job's latest driver is this one.
+    pub script: Option<ScriptState>,
 }
 
 impl Job {
@@ -115,8 +117,9 @@ impl Job {
     }
 
     pub fn status(&self) -> JobStatus {
+        let script = self.submitted.as_ref().and_then(|submitted| submitted.script.clone());
         if let Some(status) = &self.last_status {
-            return (**status).clone();
+            return JobStatus { script, ..(**status).clone() };
         }
         let state = match &self.outcome {
             Some(outcome) => JobState::Ended(outcome.clone()),
@@ -144,6 +147,7 @@ impl Job {
             unsaved_since_ms: self.saved.as_ref().map_or(self.started_ms, |cut| cut.began_ms),
             checkpoint_policy: self.not_saved.as_ref().unwrap_or(&self.policy).clone(),
             traffic: self.traffic,
+            script,
         }
     }
 
@@ -229,6 +233,7 @@ impl Job {
         let host = self.submitted.as_ref().map(|submitted| Submitted {
             driver: Driver { files: Vec::new(), command: Vec::new() },
             host: submitted.host.clone(),
+            script: submitted.script.clone(),
         });
         Self {
             last_status: Some(Box::new(self.status())),

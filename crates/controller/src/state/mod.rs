@@ -81,6 +81,7 @@ impl State {
                 self.excluded.remove(&machine);
             }
             Op::Pardon(_) => {}
+            Op::ScriptEnded { job, end } => self.end_script(job, end),
             Op::Part(total, offset, bytes) => {
                 if let Some(op) = self.assemble(total, offset, bytes) {
                     return self.apply(Command { time_ms, op });
@@ -137,6 +138,14 @@ impl State {
 
     pub(crate) fn is_drained(&self, machine: &MachineName) -> bool {
         self.excluded.get(machine) == Some(&Exclusion::Drained)
+    }
+
+    fn end_script(&mut self, id: JobId, end: stencil_protocol::status::ScriptState) {
+        let ended = self.ended.iter_mut().find(|job| job.id == id).map(Arc::make_mut);
+        let submitted = self.live.get_mut(&id).or(ended).and_then(|job| job.submitted.as_mut());
+        if let Some(script) = submitted.and_then(|submitted| submitted.script.as_mut()) {
+            *script = end;
+        }
     }
 
     /// A leader that is deposed may leave an op unfinished, which the next one's first part drops.

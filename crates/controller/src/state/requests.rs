@@ -2,8 +2,10 @@
 
 use stencil_protocol::JobId;
 use stencil_protocol::client::{JobSpec, Outcome, Refusal, RetryKey};
+use stencil_protocol::status::ScriptState;
 
 use super::job::Submitted;
+
 use super::{Answer, Applying, Ask, Effect, Exclusion, Job, State};
 
 const LIVE_JOBS_MAX: usize = 4096;
@@ -50,7 +52,13 @@ impl State {
                     Ok(job) => job.id,
                     Err(_) => self.create(spec.clone(), cx)?,
                 };
-                self.change_job(id, cx, |job, _| job.open(key, spec));
+                self.change_job(id, cx, |job, _| {
+                    let script = spec.submission.as_ref().map(|_| ScriptState::Running);
+                    job.submitted
+                        .iter_mut()
+                        .for_each(|submitted| submitted.script = script.clone());
+                    job.open(key, spec);
+                });
                 return Ok(Some(Answer::Opened(id)));
             }
             Ask::Submit(spec, driver) => {
@@ -60,7 +68,7 @@ impl State {
                     Ok(_) => return Err(Refusal::NameTaken(spec.name)),
                     Err(_) => self.create(spec.clone(), cx)?,
                 };
-                let submitted = Some(Submitted { driver, host: None });
+                let submitted = Some(Submitted { driver, host: None, script: None });
                 self.change_job(id, cx, |job, _| (job.spec, job.submitted) = (spec, submitted));
             }
             Ask::Cancel(name) => match self.live_job(&name).map(|job| job.id) {

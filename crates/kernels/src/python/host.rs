@@ -1,10 +1,12 @@
 //! Starts host processes, and decides what their deaths mean.
 
-use std::cell::RefCell;
 use std::ffi::OsString;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::ThreadId;
 
+use parking_lot::Mutex;
 use stencil_forensics::{oom, tripwire};
 use stencil_model::KernelError;
 
@@ -17,8 +19,11 @@ const THREAD_COUNTS: [&str; 4] =
     ["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"];
 const STARTS_MAX: usize = 3;
 
-thread_local! {
-    static HOST: RefCell<Option<Host>> = const { RefCell::new(None) };
+/// One job's idle hosts, by the thread that each serves. They end with the job.
+#[derive(Default)]
+pub(crate) struct Hosts {
+    idle: Mutex<Vec<(ThreadId, Host)>>,
+    is_closed: AtomicBool,
 }
 
 struct Host {
@@ -34,36 +39,61 @@ pub fn interpreter() -> OsString {
     std::env::var_os("STENCIL_PYTHON").unwrap_or_else(|| "python3".into())
 }
 
-/// Has this thread's host answer `request`.
-pub fn ask<T>(
+impl Hosts {
+    /// Has this thread's host answer `request`.
+    pub fn ask<T>(
+        &self,
+        request: &Request<'_>,
+        role: Role,
+        accept: impl FnOnce(Reply<'_>) -> Result<T, KernelError>,
+    ) -> Result<T, KernelError> {
+        let thread = std::thread::current().id();
+        let own = self.idle.lock().extract_if(.., |(owner, _)| *owner == thread).next();
+        let mut slot = own.map(|(_, host)| host);
+        let answer = ask(&mut slot, request, role, accept);
+        self.idle.lock().extend(slot.map(|host| (thread, host)));
+        if self.is_closed.load(SeqCst) {
+            self.close();
+        }
+        answer
+    }
+
+    /// Ends the idle hosts now, and each busy one when its task returns.
+    pub fn close(&self) {
+        self.is_closed.store(true, SeqCst);
+        let idle = std::mem::take(&mut *self.idle.lock());
+        // Waiting for processes to exit must not hold up the worker.
+        _ = std::thread::Builder::new().spawn(move || drop(idle));
+    }
+}
+
+fn ask<T>(
+    slot: &mut Option<Host>,
     request: &Request<'_>,
     role: Role,
     accept: impl FnOnce(Reply<'_>) -> Result<T, KernelError>,
 ) -> Result<T, KernelError> {
-    HOST.with_borrow_mut(|slot| {
-        for _ in 0..STARTS_MAX {
-            let is_new = slot.is_none();
-            let host = match slot {
-                Some(host) => host,
-                None => slot.insert(Host::start()?),
-            };
-            let broken = |error| format!("cannot talk to its Python process: {error}");
-            host.mailbox.post(request).map_err(broken)?;
-            let Err(status) = host.wait() else {
-                return accept(host.mailbox.read().map_err(broken)?);
-            };
-            let (had_begun, memory_ran_out) =
-                (host.mailbox.was_read(), oom::kills() > host.oom_kills);
-            *slot = None;
-            if had_begun {
-                return Err(died_in_task(status, memory_ran_out, role));
-            }
-            if is_new && let Some(status) = status.filter(|status| status.code().is_some()) {
-                return Err(cannot_start(status));
-            }
+    for _ in 0..STARTS_MAX {
+        let is_new = slot.is_none();
+        let host = match slot {
+            Some(host) => host,
+            None => slot.insert(Host::start()?),
+        };
+        let broken = |error| format!("cannot talk to its Python process: {error}");
+        host.mailbox.post(request).map_err(broken)?;
+        let Err(status) = host.wait() else {
+            return accept(host.mailbox.read().map_err(broken)?);
+        };
+        let (had_begun, memory_ran_out) = (host.mailbox.was_read(), oom::kills() > host.oom_kills);
+        *slot = None;
+        if had_begun {
+            return Err(died_in_task(status, memory_ran_out, role));
         }
-        Err(cannot_start("it keeps being killed"))
-    })
+        if is_new && let Some(status) = status.filter(|status| status.code().is_some()) {
+            return Err(cannot_start(status));
+        }
+    }
+    Err(cannot_start("it keeps being killed"))
 }
 
 fn died_in_task(status: Option<ExitStatus>, memory_ran_out: bool, role: Role) -> KernelError {

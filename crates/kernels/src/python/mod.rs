@@ -1,7 +1,7 @@
 //! Kernels that are Python functions.
 //!
 //! One interpreter runs one thread at a time, so each of the worker's threads has a *host* process
-//! of its own. Fields move, once, into an arena that every host maps. A task is then a small
+//! of its own, which serves one job. Fields move, once, into an arena that every host maps. A task is then a small
 //! [`Request`] in the host's [`Mailbox`], and its [`Reply`].
 
 mod arena;
@@ -11,8 +11,11 @@ mod mapping;
 mod request;
 mod wire;
 
+use std::sync::Arc;
+
 use stencil_model::{CodeHash, Kernel, KernelError, KernelSpec, Task, messages};
 
+pub(crate) use host::Hosts;
 pub use host::interpreter;
 pub use mailbox::Mailbox;
 pub use wire::*;
@@ -25,17 +28,27 @@ pub(crate) struct PythonKernel {
     hash: CodeHash,
     signature: Signature,
     role: Role,
+    hosts: Arc<Hosts>,
 }
 
 impl PythonKernel {
-    pub(crate) fn new(spec: &KernelSpec, hash: CodeHash, role: Role) -> Result<Self, KernelError> {
-        Ok(Self { name: spec.name.clone(), hash, signature: Signature::of(spec)?, role })
+    pub(crate) fn new(
+        spec: &KernelSpec,
+        hash: CodeHash,
+        role: Role,
+        hosts: Arc<Hosts>,
+    ) -> Result<Self, KernelError> {
+        Ok(Self { name: spec.name.clone(), hash, signature: Signature::of(spec)?, role, hosts })
     }
 
-    /// Applies `reply` to the task. Returns false if the host needs the code first.
-    fn accept(&self, task: &mut Task<'_>, reply: Reply<'_>) -> Result<bool, KernelError> {
+    /// Applies `reply` to the task. Returns the piece of code that the host needs first, if any.
+    fn accept(
+        &self,
+        task: &mut Task<'_>,
+        reply: Reply<'_>,
+    ) -> Result<Option<CodeHash>, KernelError> {
         let (reductions, outputs) = match reply {
-            Reply::NeedsCode => return Ok(false),
+            Reply::NeedsCode(hash) => return Ok(Some(hash)),
             Reply::Failed(why) => return Err(why.into()),
             Reply::Done(reductions, outputs) => (reductions, outputs),
         };
@@ -51,7 +64,7 @@ impl PythonKernel {
                 _ => return Err("it wrote to an input".into()),
             }
         }
-        Ok(true)
+        Ok(None)
     }
 }
 
@@ -70,8 +83,10 @@ impl Kernel for PythonKernel {
             coast: wants_coast.then(|| task.coast()).flatten(),
             reductions: task.launch.reductions.iter().map(|&(reduce, _)| reduce).collect(),
         };
-        while !host::ask(&request, self.role, |reply| self.accept(task, reply))? {
-            request.code = &task.schema.code[&self.hash];
+        while let Some(hash) =
+            self.hosts.ask(&request, self.role, |reply| self.accept(task, reply))?
+        {
+            request.code = task.schema.code.get(&hash).ok_or("its code was not shipped")?;
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use stencil_model::{
 };
 
 /// Changes with anything in this file or in the mailbox. The host refuses to start on another.
-pub const WIRE_VERSION: u32 = 2;
+pub const WIRE_VERSION: u32 = 3;
 
 /// One task.
 #[derive(Debug, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub struct Request<'a> {
     pub kernel: CodeHash,
     /// What the user calls it.
     pub name: &'a str,
-    /// The function, after [`Reply::NeedsCode`]; else empty.
+    /// The piece that [`Reply::NeedsCode`] asked for; else empty.
     #[serde(serialize_with = "in_bulk")]
     pub code: &'a [u8],
     /// Where the task runs.
@@ -76,8 +76,8 @@ pub enum Neighbour {
 /// How a task ended.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply<'a> {
-    /// The host does not have this function, and has done nothing.
-    NeedsCode,
+    /// The host needs this piece of the job's code, and then goes on with the same task.
+    NeedsCode(CodeHash),
     /// With this traceback.
     Failed(&'a str),
     /// With these contributions, and these results that could not be written in place.

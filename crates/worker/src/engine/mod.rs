@@ -66,6 +66,8 @@ pub enum Action {
 pub struct Engine {
     info: WorkerInfo,
     loader: Arc<dyn KernelLoader>,
+    /// The current job's own loader, which is kept across its rollbacks.
+    job_loader: Option<(stencil_protocol::JobId, Arc<dyn KernelLoader>)>,
     /// The highest term of any leader so far.
     term: Term,
     /// Whether the current session has been welcomed. Until then nothing is told or obeyed.
@@ -88,6 +90,7 @@ impl Engine {
         Self {
             info,
             loader,
+            job_loader: None,
             term: Term::default(),
             welcomed: false,
             run: None,
@@ -129,7 +132,10 @@ impl Engine {
                 }
                 self.in_seat(grant.seat, |run| run.on_grant(grant));
             }
-            ToWorker::Leave(seat) if self.seat() == Some(seat) => self.vacate(),
+            ToWorker::Leave(seat) if self.seat() == Some(seat) => {
+                self.vacate();
+                self.job_loader.take().inspect(|(_, loader)| loader.close());
+            }
             ToWorker::Leave(_) | ToWorker::Trace(..) => {}
             ToWorker::Measure(seat, most) => {
                 self.in_seat(seat, |run| run.tell_loads(most as usize))
@@ -258,8 +264,10 @@ impl Engine {
             self.dedicated_to = Some(seat.job);
         }
         self.wiring += 1;
-        let mut run =
-            Box::new(Run::new(join, host, self.wiring, self.info.cores, self.loader.clone()));
+        self.job_loader.take_if(|(job, _)| *job != seat.job).inspect(|(_, loader)| loader.close());
+        let fresh = || (seat.job, self.loader.for_job().unwrap_or_else(|| self.loader.clone()));
+        let loader = self.job_loader.get_or_insert_with(fresh).1.clone();
+        let mut run = Box::new(Run::new(join, host, self.wiring, self.info.cores, loader));
         for frame in self.waiting_room.admit(seat) {
             if let Some((header, payload)) = frame::decode(&frame) {
                 run.on_peer(header, payload);

@@ -1,0 +1,165 @@
+//! Tests that Python objects have not changed, at a few nanoseconds for each reference.
+//!
+//! A guard keeps every object that it compares with alive, so equal addresses mean the same object.
+#![allow(unsafe_code)]
+
+use std::ptr::null_mut;
+
+use pyo3::ffi;
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyList, PyString};
+
+use crate::memory::Memory;
+
+type Object<'py> = Bound<'py, PyAny>;
+type Held = Py<PyAny>;
+
+/// A list of guards, each with a subject that says what it guards.
+#[pyclass]
+#[derive(Default)]
+pub struct Guards {
+    guards: Vec<(Held, Guard)>,
+}
+
+enum Guard {
+    Entry { scope: Py<PyDict>, key: Held, value: Option<Held> },
+    Dict { dict: Py<PyDict>, keys: Vec<Held>, values: Option<Vec<Held>> },
+    Items { container: Held, items: Vec<Held> },
+    Attribute { owner: Held, name: Py<PyString>, value: Option<Held>, by_value: bool },
+    Returns { function: Held, value: Held },
+    Memory { memory: Py<Memory> },
+    Struct { object: Held, bytes: Vec<u8> },
+}
+
+#[pymethods]
+impl Guards {
+    #[new]
+    fn new() -> Self {
+        Self::default()
+    }
+
+    /// Whether every guard holds.
+    fn hold(&self, py: Python<'_>) -> bool {
+        self.guards.iter().all(|(_, guard)| guard.holds(py))
+    }
+
+    /// Removes the guards that do not hold, and returns their subjects.
+    fn take_broken(&mut self, py: Python<'_>) -> Vec<Held> {
+        let broken = self.guards.extract_if(.., |(_, guard)| !guard.holds(py));
+        broken.map(|(subject, _)| subject).collect()
+    }
+
+    fn entry(&mut self, scope: Bound<'_, PyDict>, key: Held) -> PyResult<()> {
+        let value = scope.get_item(&key)?.map(Bound::unbind);
+        let subject = scope.clone().into_any().unbind();
+        self.guards.push((subject, Guard::Entry { scope: scope.unbind(), key, value }));
+        Ok(())
+    }
+
+    fn keys(&mut self, dict: Bound<'_, PyDict>) {
+        self.add_dict(dict, None);
+    }
+
+    fn items(&mut self, container: Object<'_>) -> PyResult<()> {
+        if let Ok(dict) = container.cast::<PyDict>() {
+            self.add_dict(dict.clone(), Some(dict.iter().map(|(_, v)| v.unbind()).collect()));
+            return Ok(());
+        }
+        let items =
+            container.try_iter()?.map(|item| Ok(item?.unbind())).collect::<PyResult<_>>()?;
+        let subject = container.clone().unbind();
+        self.guards.push((subject, Guard::Items { container: container.unbind(), items }));
+        Ok(())
+    }
+
+    fn attribute(&mut self, owner: Object<'_>, name: &str, by_value: bool) {
+        let name = PyString::intern(owner.py(), name);
+        let value = owner.getattr(&name).ok().map(Bound::unbind);
+        let (subject, owner, name) = (owner.clone().unbind(), owner.unbind(), name.unbind());
+        self.guards.push((subject, Guard::Attribute { owner, name, value, by_value }));
+    }
+
+    fn returns(&mut self, subject: Held, function: Held, value: Held) {
+        self.guards.push((subject, Guard::Returns { function, value }));
+    }
+
+    fn memory(&mut self, subject: Held, memory: Py<Memory>) {
+        self.guards.push((subject, Guard::Memory { memory }));
+    }
+
+    /// Guards an object whose whole state lies in its own C struct, as a random generator's does.
+    fn inline_state(&mut self, object: Object<'_>) -> PyResult<()> {
+        let size: usize = object.get_type().getattr("__basicsize__")?.extract()?;
+        let bytes = struct_bytes(&object, size.saturating_sub(size_of::<ffi::PyObject>())).to_vec();
+        self.guards
+            .push((object.clone().unbind(), Guard::Struct { object: object.unbind(), bytes }));
+        Ok(())
+    }
+}
+
+impl Guards {
+    fn add_dict(&mut self, dict: Bound<'_, PyDict>, values: Option<Vec<Held>>) {
+        let keys = dict.iter().map(|(key, _)| key.unbind()).collect();
+        let subject = dict.clone().into_any().unbind();
+        self.guards.push((subject, Guard::Dict { dict: dict.unbind(), keys, values }));
+    }
+}
+
+impl Guard {
+    fn holds(&self, py: Python<'_>) -> bool {
+        match self {
+            Self::Entry { scope, key, value } => {
+                scope.bind(py).get_item(key).is_ok_and(|now| is_same(now.as_ref(), value.as_ref()))
+            }
+            Self::Dict { dict, keys, values } => {
+                has_entries(dict.bind(py), keys, values.as_deref())
+            }
+            Self::Items { container, items } => has_items(container.bind(py), items),
+            Self::Attribute { owner, name, value, by_value } => {
+                match (owner.bind(py).getattr(name).ok(), value) {
+                    (Some(now), Some(value)) if *by_value => now.eq(value).unwrap_or(false),
+                    (now, value) => is_same(now.as_ref(), value.as_ref()),
+                }
+            }
+            Self::Returns { function, value } => {
+                function.bind(py).call0().and_then(|now| now.eq(value)).unwrap_or(false)
+            }
+            Self::Memory { memory } => memory.get().is_unchanged(py),
+            Self::Struct { object, bytes } => struct_bytes(object.bind(py), bytes.len()) == bytes,
+        }
+    }
+}
+
+fn is_same(now: Option<&Object<'_>>, before: Option<&Held>) -> bool {
+    now.map(Bound::as_ptr) == before.map(Py::as_ptr)
+}
+
+fn has_entries(dict: &Bound<'_, PyDict>, keys: &[Held], values: Option<&[Held]>) -> bool {
+    let (mut position, mut key, mut value) = (0, null_mut(), null_mut());
+    dict.len() == keys.len()
+        && keys.iter().enumerate().all(|(index, before)| {
+            // SAFETY: the interpreter's lock is held, and the borrowed results are only compared.
+            unsafe { ffi::PyDict_Next(dict.as_ptr(), &mut position, &mut key, &mut value) };
+            key == before.as_ptr() && values.is_none_or(|values| value == values[index].as_ptr())
+        })
+}
+
+fn has_items(container: &Object<'_>, items: &[Held]) -> bool {
+    if container.len().ok() != Some(items.len()) {
+        return false;
+    }
+    if let Ok(list) = container.cast::<PyList>() {
+        // SAFETY: each index is in range, and the borrowed result is only compared.
+        let at = |index| unsafe { ffi::PyList_GetItem(list.as_ptr(), index) };
+        return (0..).zip(items).all(|(index, item)| at(index) == item.as_ptr());
+    }
+    container
+        .try_iter()
+        .is_ok_and(|now| now.zip(items).all(|(now, item)| now.is_ok_and(|now| now.is(item))))
+}
+
+/// The first `len` bytes after the object's header. They must lie within its type's basic size.
+fn struct_bytes<'a>(object: &'a Object<'_>, len: usize) -> &'a [u8] {
+    // SAFETY: the object is alive and at least that large, and the interpreter's lock is held.
+    unsafe { std::slice::from_raw_parts(object.as_ptr().add(1).cast(), len) }
+}

@@ -1,0 +1,64 @@
+//! Tells whether an array still holds the bytes that it held.
+#![allow(unsafe_code)]
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use pyo3::buffer::PyBuffer;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+
+use crate::written_pages::TrackedPages;
+
+/// Comparing fewer bytes than this is quicker than asking the system which pages were written.
+const TRACKED_BYTES_MIN: usize = 128 << 10;
+
+/// A run of bytes in an array, and a copy of them.
+#[pyclass(frozen, weakref)]
+pub struct Memory {
+    /// Declared first, so that tracking ends before the array can be freed.
+    pages: Option<TrackedPages>,
+    live: PyBuffer<u8>,
+    /// The bytes as they were.
+    #[pyo3(get)]
+    copy: Py<PyBytes>,
+    has_changed: AtomicBool,
+}
+
+#[pymethods]
+impl Memory {
+    /// `is_private` promises that no other process or device writes to the bytes.
+    #[new]
+    fn new(py: Python<'_>, live: PyBuffer<u8>, is_private: bool) -> PyResult<Self> {
+        if !live.is_c_contiguous() {
+            return Err(PyValueError::new_err("the bytes are not contiguous"));
+        }
+        let bytes = bytes_of(&live);
+        let is_tracked = is_private && bytes.len() >= TRACKED_BYTES_MIN;
+        let pages = is_tracked.then(|| TrackedPages::within(bytes)).flatten();
+        let copy = PyBytes::new(py, bytes).unbind();
+        Ok(Self { pages, live, copy, has_changed: AtomicBool::new(false) })
+    }
+
+    /// Whether the bytes equal the copy. Once they have differed, this stays false.
+    pub fn is_unchanged(&self, py: Python<'_>) -> bool {
+        if self.has_changed.load(Relaxed) {
+            return false;
+        }
+        let (live, copy) = (bytes_of(&self.live), self.copy.as_bytes(py));
+        let is_equal = match self.pages.as_ref().and_then(TrackedPages::take_suspects) {
+            Some(suspects) => suspects.into_iter().all(|span| live[span.clone()] == copy[span]),
+            None => live == copy,
+        };
+        if !is_equal {
+            self.has_changed.store(true, Relaxed);
+            self.pages.iter().for_each(TrackedPages::stop);
+        }
+        is_equal
+    }
+}
+
+fn bytes_of(buffer: &PyBuffer<u8>) -> &[u8] {
+    // SAFETY: the buffer is contiguous, and keeps its memory alive.
+    unsafe { std::slice::from_raw_parts(buffer.buf_ptr().cast(), buffer.len_bytes()) }
+}

@@ -1,0 +1,91 @@
+"""What the user's code outside a kernel can read, and so would miss the kernel's changes to."""
+
+from collections.abc import Iterator
+from itertools import islice
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from stencil import _names
+from stencil._guards import root
+from stencil._origin import is_users, is_users_class, users_frames
+from stencil._shipping import Pickler
+
+_DEPTH = 3
+_ITEMS = 32
+"""How deep, and through how many items of a container, to search the driver's variables."""
+
+
+class Driver:
+    """The user's code that is running, or lies in a module that is running or is captured."""
+
+    def __init__(self, captured_scopes: list[dict[str, Any]]) -> None:
+        self._frames = list(users_frames())
+        scopes = {
+            id(each): each for each in (*(f.f_globals for f in self._frames), *captured_scopes)
+        }
+        for scope in [*scopes.values()]:
+            modules = (each for each in scope.values() if type(each) is ModuleType)
+            scopes |= {id(vars(each)): vars(each) for each in modules if is_users(each)}
+        self.code = {frame.f_code for frame in self._frames}
+        for scope in scopes.values():
+            self.code.update(_functions(scope))
+
+    def reads(self, kernel: Pickler) -> tuple[tuple[str, ...], tuple[tuple[str, Any], ...]]:
+        """What other code may yet read of `kernel`'s: variables by name, and objects with the name
+        of the driver's variable that leads to each."""
+        loads = self._loads(kernel.codes)
+        as_attributes = {("attribute", name) for kind, name in kernel.bound if kind == "global"}
+        names = {name for _, name in loads & (kernel.bound | as_attributes)}
+        given = [a for each in kernel.partials for a in (*each.args, *each.keywords.values())]
+        objects: dict[int, tuple[str, Any]] = {}
+        for frame in self._frames if kernel.mutable else ():
+            ahead, anywhere = (
+                _names.loads(frame.f_code, frame.f_lasti),
+                _names.loads(frame.f_code),
+            )
+            variables = frame.f_locals
+            for kind, name in sorted(each for each in ahead if each[0] != "attribute"):
+                value = (frame.f_globals if kind == "global" else variables).get(name)
+                # Its one use may be to make the partial that is launched.
+                if anywhere[kind, name] > 1 or not any(value is each for each in given):
+                    for part in _parts(value, loads, _DEPTH):
+                        if id(part) in kernel.mutable:
+                            objects.setdefault(id(part), (name, kernel.mutable[id(part)]))
+        return tuple(sorted(names)), tuple(objects.values())
+
+    def _loads(self, kernel: set[CodeType]) -> set[tuple[str, str]]:
+        running = {frame.f_code: frame.f_lasti for frame in self._frames}
+        found: set[tuple[str, str]] = set()
+        for top in self.code:
+            # A closure's variables are seen only in the function that makes it.
+            is_around_kernel = not kernel.isdisjoint(_names.nested(top))
+            for code in (code for code in _names.nested(top) if code not in kernel):
+                ahead = _names.loads(code, running.get(code, -1))
+                found.update(each for each in ahead if is_around_kernel or each[0] != "cell")
+                # A function that is running may be called again.
+                if code in running and code.co_name != "<module>":
+                    found.update(each for each in _names.loads(code) if each[0] != "cell")
+        return found
+
+
+def _functions(scope: dict[str, Any]) -> Iterator[CodeType]:
+    members = [*scope.values()]
+    for kind in members[:]:
+        if issubclass(type(kind), type) and kind.__module__ == scope.get("__name__"):
+            members += vars(kind).values()
+    return (f.__code__ for f in members if type(f) is FunctionType and f.__globals__ is scope)
+
+
+def _parts(value: Any, loads: set[tuple[str, str]], depth: int) -> Iterator[Any]:
+    """`value`, what it contains, and those of its attributes that the driver reads."""
+    kind = type(value)
+    yield root(value) if issubclass(kind, np.ndarray) else value
+    inner: Any = ()
+    if issubclass(kind, dict | list | tuple):
+        inner = islice(value.values() if issubclass(kind, dict) else value, _ITEMS)
+    elif kind.__dictoffset__ and (is_users_class(kind) or kind.__name__.endswith("Namespace")):
+        inner = [each for name, each in vars(value).items() if ("attribute", name) in loads]
+    for each in inner if depth else ():
+        yield from _parts(each, loads, depth - 1)

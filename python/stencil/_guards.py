@@ -1,0 +1,171 @@
+"""Guards: quick tests that together prove that some objects would still pickle to the same bytes.
+
+Each guard covers one object's own state, and holds the identity of its children, which have guards
+of their own. An object of a type that is not known here is asked for its pickled form again.
+"""
+
+import copyreg
+import gc
+import pickle
+import weakref
+from collections.abc import Iterable
+from types import CellType, FunctionType, MemberDescriptorType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+
+from stencil import _native
+
+_ATOMS = (str, bytes, int, bool)
+_PICKLING = {"__reduce__", "__reduce_ex__", "__getstate__", "__getnewargs__", "__getnewargs_ex__"}
+_memories: weakref.WeakValueDictionary[tuple[int, int], _native.Memory]
+_memories = weakref.WeakValueDictionary()
+
+
+class Guards:
+    """A set of guards, each on one object, its subject."""
+
+    def __init__(self) -> None:
+        self._native = native = _native.Guards()
+        self.hold = native.hold
+        """Whether nothing has changed."""
+        self.take_broken = native.take_broken
+        """Removes the guards that do not hold, and returns their subjects."""
+        self.entry = native.entry
+        """Guards one entry of a dictionary, or its absence."""
+        self.keys = native.keys
+        """Guards which keys a dictionary has."""
+        self.items = native.items
+        """Guards which objects a dictionary, list or set holds, and their order."""
+        self.returns = native.returns
+        """Guards a subject by a function, which must go on returning an equal value."""
+        self.inline_state = native.inline_state
+        """Guards an object, such as a random generator, whose state lies in its C struct."""
+
+    def attributes(self, owner: object, *names: str) -> None:
+        """Guards which objects some attributes are, or their absence."""
+        for name in names:
+            self._native.attribute(owner, name, by_value=False)
+
+    def function(self, function: FunctionType) -> None:
+        """Guards a function, apart from its global variables."""
+        self.attributes(function, "__code__", "__defaults__", "__kwdefaults__")
+        self.items(vars(function))
+        if function.__kwdefaults__:
+            self.items(function.__kwdefaults__)
+
+    def cell(self, cell: CellType) -> None:
+        """Guards a variable of a closure."""
+        self.attributes(cell, "cell_contents")
+
+    def layout(self, array: np.ndarray[Any, Any]) -> None:
+        """Guards an array's shape and type, which can be assigned."""
+        self.attributes(array, "dtype")
+        for name in ("shape", "strides"):
+            self._native.attribute(array, name, by_value=True)
+
+    def memory(self, array: np.ndarray[Any, Any]) -> _native.Memory:
+        """Guards the bytes of a contiguous array. Kernels that share an array share one copy."""
+        flat = array.ravel("K").view(np.uint8)
+        place = (flat.__array_interface__["data"][0], flat.size)
+        memory = _memories.get(place)
+        if memory is None or not memory.is_unchanged():
+            is_private = root(array).flags.owndata
+            memory = _memories[place] = _native.Memory(flat, is_private)
+        self._native.memory(array, memory)
+        return memory
+
+    def instance(self, thing: object, names: Iterable[str] | None = None) -> None:
+        """Guards the attributes of a plain object: all of them, or only the values of `names`."""
+        self.attributes(thing, "__class__", *slots(type(thing)))
+        if type(thing).__dictoffset__:
+            self.attributes(thing, "__dict__")
+            if names is None:
+                return self.items(vars(thing))
+            self.keys(vars(thing))
+            for name in names:
+                self.entry(vars(thing), name)
+
+    def reduced(self, thing: object, *, may_gain_attributes: bool = False) -> Any:
+        """Guards what `thing` pickles as, and returns that."""
+        before = _reduce(thing)
+        self.returns(thing, lambda: _same(before, _reduce(thing), may_gain_attributes), True)
+        if isinstance(before, str):
+            return before
+        return (
+            *before[:3],
+            *(None if items is None else iter(items) for items in before[3:5]),
+            *before[5:],
+        )
+
+
+def root(array: np.ndarray[Any, Any]) -> np.ndarray[Any, Any]:
+    """The array that `array` is a view of, or else itself."""
+    while isinstance(array.base, np.ndarray):
+        array = array.base
+    return array
+
+
+def is_flat(array: np.ndarray[Any, Any]) -> bool:
+    """Whether an array is one run of bytes that holds no references."""
+    is_contiguous = array.flags.c_contiguous or array.flags.f_contiguous
+    return is_contiguous and array.nbytes > 0 and not array.dtype.hasobject
+
+
+def class_scope(kind: type) -> dict[str, Any]:
+    """The dictionary behind `vars(kind)`."""
+    return gc.get_referents(vars(kind))[0]  # type: ignore[no-any-return]
+
+
+def slots(kind: type) -> list[str]:
+    """The names of the slots of a class that is written in Python."""
+    scopes = (vars(base) for base in kind.__mro__ if "__slots__" in vars(base))
+    members = (each for scope in scopes for each in scope.items())
+    return [name for name, member in members if type(member) is MemberDescriptorType]
+
+
+def is_plain(kind: type) -> bool:
+    """Whether an instance's state is just its attributes, and pickle would copy just those."""
+    if kind is SimpleNamespace:
+        return True
+    bases = kind.__mro__[:-1]
+    if kind in copyreg.dispatch_table or any(_PICKLING & vars(base).keys() for base in bases):
+        return False
+    pointers = len(slots(kind)) + (kind.__weakrefoffset__ > 0) + (kind.__dictoffset__ > 0)
+    return bool(bases) and kind.__basicsize__ == object.__basicsize__ + 8 * pointers
+
+
+def _reduce(thing: Any) -> Any:
+    reducer = copyreg.dispatch_table.get(type(thing))
+    parts = reducer(thing) if reducer else thing.__reduce_ex__(5)
+    if isinstance(parts, str):
+        return parts
+    return *parts[:3], *(None if items is None else list(items) for items in parts[3:5]), *parts[5:]
+
+
+def _same(old: Any, new: Any, lenient: bool) -> bool:
+    """Whether two pickled forms are equal, given that what they share has not changed."""
+    if old is new:
+        return True
+    kind = type(old)
+    if kind is not type(new):
+        return False
+    if kind in _ATOMS or kind in (set, frozenset):
+        return bool(old == new)
+    if kind is float or kind is complex:
+        return repr(old) == repr(new)
+    if kind is tuple or kind is list:
+        return len(old) == len(new) and all(map(_same, old, new, [lenient] * len(old)))
+    if kind is dict:
+        kept = {key: new.get(key) for key in old} if lenient else new
+        return _same([*old.items()], [*kept.items()], lenient)
+    if kind is np.ndarray and not old.dtype.hasobject:
+        if old.__array_interface__ == new.__array_interface__:
+            return True
+        return (old.dtype, old.shape, old.tobytes()) == (new.dtype, new.shape, new.tobytes())
+    if kind is pickle.PickleBuffer:
+        return bool(old.raw() == new.raw())
+    try:
+        return _same(_reduce(old), _reduce(new), lenient)
+    except (TypeError, RecursionError):
+        return False

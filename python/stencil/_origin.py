@@ -1,0 +1,62 @@
+"""Whether a module is the user's own, and so is shipped, or is installed on every machine."""
+
+import os
+import sys
+import sysconfig
+from collections.abc import Iterator
+from functools import cache
+from types import FrameType, ModuleType
+
+SHIPPED = "__stencil_shipped__"
+"""A variable that marks the copy of a module that a kernel's process was sent."""
+
+_LIBRARIES = (sysconfig.get_path("stdlib") + os.sep, os.path.dirname(__file__) + os.sep)
+
+
+@cache
+def is_users_file(path: str) -> bool:
+    """Whether `path` lies outside the standard library and the installed packages."""
+    return not (path.startswith((*_LIBRARIES, "<frozen")) or "-packages" + os.sep in path)
+
+
+def is_users(module: object) -> bool:
+    """Whether `module` is the script, or Python source that is not installed."""
+    if not isinstance(module, ModuleType):
+        return False
+    scope = vars(module)
+    if SHIPPED in scope or module is sys.modules.get("__main__"):
+        return True
+    if path := scope.get("__file__"):
+        return path.endswith(".py") and is_users_file(path)
+    folders = scope.get("__path__")
+    is_namespace = folders is not None and not isinstance(folders, list)
+    return is_namespace and all(map(is_users_file, folders or ()))
+
+
+def is_importable(thing: object) -> bool:
+    """Whether a function or class can be found by its name in an installed module."""
+    found = module = sys.modules.get(getattr(thing, "__module__", None) or "")
+    for part in getattr(thing, "__qualname__", "").split("."):
+        found = getattr(found, part, None)
+    return found is thing and not is_users(module)
+
+
+def is_users_class(kind: type) -> bool:
+    """Whether the user's code defines `kind`."""
+    module = sys.modules.get(kind.__module__)
+    is_in_python = kind.__flags__ & (1 << 9) and not kind.__flags__ & (1 << 8)
+    return bool(is_in_python) and (module is None or is_users(module)) and _has_no_binary(kind)
+
+
+def _has_no_binary(kind: type) -> bool:
+    """Extension types often name a module that does not exist."""
+    return type(vars(kind).get("__new__")).__name__ != "builtin_function_or_method"
+
+
+def users_frames() -> Iterator[FrameType]:
+    """The frames of the user's code on this thread's stack."""
+    frame: FrameType | None = sys._getframe()
+    while frame:
+        if is_users_file(frame.f_code.co_filename):
+            yield frame
+        frame = frame.f_back

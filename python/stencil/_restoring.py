@@ -1,0 +1,186 @@
+"""Rebuilds, in a kernel's process, the objects that `_shipping` took apart."""
+
+import builtins
+import functools
+import importlib
+import io
+import pickle
+import sys
+from collections.abc import Callable, MutableMapping
+from contextlib import suppress
+from types import CellType, CodeType, FunctionType, ModuleType
+from typing import Any, NoReturn
+
+import numpy as np
+
+from stencil._origin import SHIPPED
+from stencil.errors import BadInput
+from stencil.task import Array
+
+PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
+TUPLE, SET, FROZENSET, MEMORY = range(4)
+"""The first item of a persistent id."""
+ANY_VARIABLE = "<any environment variable>"
+"""Counts among the words of a kernel that computes the names of environment variables."""
+
+_COMPILED_MAX = 1024
+_compiled: dict[bytes, Any] = {}
+_Members = tuple[tuple[str, Any], ...]
+
+
+class Unpickler(pickle.Unpickler):
+    """Loads a snapshot. `arrays` holds the large arrays that it shares with other snapshots."""
+
+    def __init__(
+        self, image: bytes, fetch: Callable[[bytes], bytes], arrays: MutableMapping[Any, Array]
+    ) -> None:
+        super().__init__(io.BytesIO(image))
+        self._fetch, self._arrays = fetch, arrays
+        self._sets: dict[int, set[Any]] = {}
+
+    def persistent_load(self, pid: Any) -> Any:
+        if type(pid) is not tuple:
+            return pid
+        if pid[0] == MEMORY:
+            memory = self._arrays.get(pid)
+            if memory is None:
+                memory = self._arrays[pid] = np.frombuffer(self._fetch(pid[2]), np.uint8).copy()
+            return memory
+        if pid[0] == SET:
+            return self._sets.setdefault(id(pid), set(pid[1:]))
+        return pid[1:] if pid[0] == TUPLE else frozenset(pid[1:])
+
+    def objects(self) -> list[Any]:
+        """Every object that has been loaded."""
+        return [*self.memo.copy().values(), *self._sets.values()]
+
+
+class Withheld:
+    """Stands for an attribute that was not sent. Any use of it fails the job."""
+
+    def __init__(self, name: str) -> None:
+        self.__dict__["_name"] = name
+
+    def _refuse(self, *_: object, **__: object) -> NoReturn:
+        raise BadInput(_withheld(self._name))
+
+    def __getattr__(self, name: str) -> NoReturn:
+        if name in ("__isabstractmethod__", "__set_name__"):
+            raise AttributeError(name)
+        self._refuse()
+
+
+_OPERATIONS = """call bool len iter getitem setitem contains float int index complex str repr format
+hash eq ne lt le gt ge neg abs add radd sub rsub mul rmul truediv rtruediv pow rpow matmul"""
+for _method in _OPERATIONS.split():
+    setattr(Withheld, f"__{_method}__", Withheld._refuse)
+
+
+def _withheld(name: str) -> str:
+    return (
+        f"the attribute `{name}` was not sent with the kernel, because it cannot be pickled, or "
+        "none of the kernel's own code names it; if only a library reads it, add the line "
+        f"`_ = {name!r}` to the kernel"
+    )
+
+
+def itself(thing: Any) -> Any:
+    return thing
+
+
+def installed(module: str, name: str) -> Any:
+    return functools.reduce(getattr, name.split("."), importlib.import_module(module))
+
+
+def installed_module(name: str, *submodules: str) -> ModuleType:
+    for each in submodules:
+        with suppress(ImportError):
+            importlib.import_module(each)
+    return importlib.import_module(name)
+
+
+def module(name: str, package: str, is_package: bool) -> ModuleType:
+    made = ModuleType(name)
+    vars(made).update({SHIPPED: True, "__builtins__": builtins, "__package__": package})
+    if is_package:
+        made.__path__ = []
+    return made
+
+
+def fill_module(made: ModuleType, members: _Members) -> None:
+    vars(made).update(members)
+
+
+def code(bare: CodeType, file: str) -> CodeType:
+    return bare.replace(co_filename=file)
+
+
+def cell() -> CellType:
+    return CellType()
+
+
+def fill_cell(made: CellType, contents: tuple[Any]) -> None:
+    (made.cell_contents,) = contents
+
+
+def function(body: CodeType, home: ModuleType, cells: tuple[CellType, ...] | None) -> FunctionType:
+    return FunctionType(body, vars(home), closure=cells)
+
+
+def fill_function(made: FunctionType, state: tuple[_Members, _Members, Any]) -> None:
+    variables, attributes, _ = state
+    made.__globals__.update(variables)
+    for name, value in attributes:
+        setattr(made, name, value)
+
+
+def instance(kind: Any) -> Any:
+    return (object if kind.__module__ != "types" else kind).__new__(kind)
+
+
+def fill_instance(made: Any, members: _Members) -> None:
+    for name, value in members:
+        slot = getattr(type(made), name, None)
+        if type(slot).__name__ == "member_descriptor":
+            slot.__set__(made, value)  # type: ignore[union-attr]
+        else:
+            vars(made)[name] = value
+
+
+def array(data: bytes | Array, dtype: Any, shape: Any, strides: Any) -> Array:
+    memory = np.frombuffer(data, np.uint8).copy() if isinstance(data, bytes) else data
+    return np.ndarray(shape, dtype, memory, strides=strides)
+
+
+def view(base: Array, offset: int, dtype: Any, shape: Any, strides: Any) -> Array:
+    return np.ndarray(shape, dtype, base.ravel("K").view(np.uint8), offset, strides)
+
+
+def cached(wrapped: Callable[..., Any], size: int | None, typed: bool) -> Any:
+    return functools.lru_cache(size, typed)(wrapped)
+
+
+def cached_property(getter: Callable[..., Any], name: str) -> Any:
+    made = functools.cached_property(getter)
+    made.attrname = name
+    return made
+
+
+def numba_jit(body: Any, options: _Members, types: _Members, signatures: tuple[Any, ...]) -> Any:
+    import numba
+
+    chosen: dict[str, Any] = dict(options) | {"nogil": True}
+    return numba.jit(list(signatures) or None, locals=dict(types), **chosen)(body)
+
+
+def jax_jit(kind: Any, state: Any) -> Any:
+    made = kind.__new__(kind)
+    made.__setstate__(state)
+    return made
+
+
+def once(digest: bytes | None, compiled: Any) -> Any:
+    """The first function that arrived with this digest, which may be compiled by now."""
+    if len(_compiled) >= _COMPILED_MAX:
+        del _compiled[next(iter(_compiled))]
+    return compiled if digest is None else _compiled.setdefault(digest, compiled)

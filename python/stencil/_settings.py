@@ -1,0 +1,366 @@
+"""The state outside a kernel's own objects on which its answer can depend.
+
+That is the environment, the working directory, the settings of libraries, and the variables of
+installed packages that the driver may have set. The driver reads them with each snapshot, and a
+kernel's process adopts them before it loads or calls that kernel.
+"""
+
+import contextvars
+import functools
+import importlib
+import os
+import re
+import sys
+import warnings
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from stencil import _names, _venue
+from stencil._guards import Guards, class_scope, is_plain
+from stencil._origin import is_users, is_users_file
+from stencil._restoring import ANY_VARIABLE
+
+_OF_THE_HOST = re.compile(
+    r"STENCIL_.*|PYTHON.*|PYTEST_.*|LD_.*|\w+_NUM_THREADS|NPY_\w+_CPU_FEATURES|OPENBLAS_CORETYPE"
+    r"|GLIBC_TUNABLES"
+)
+"""Variables that configure a process, and are not adopted unless the kernel names them."""
+_OF_THE_SESSION = re.compile(
+    r"_|SHLVL|PWD|OLDPWD|PATH|HOSTNAME|TMPDIR|TERM.*|TMUX.*|STY|WINDOW.*|DISPLAY|LINES|COLUMNS"
+    r"|(SSH|XDG|DBUS|SLURM|SLURMD|PBS|LSB|VSCODE)_.*|.*(TOKEN|SECRET|PASSWORD|_KEY).*"
+)
+"""Variables that differ when a driver is run again, or are secret. They are sent only by name."""
+_FILE_WORDS = re.compile(r"open.*|load.*|save.*|read_.*|.*file.*|.*[pP]ath.*|.*dir|i?glob|.*cwd")
+_FILE_READERS = {"Dataset", "File", "genfromtxt", "memmap", "stat", "CDLL", "subprocess", "system"}
+_NO_FILES = "/proc"
+"""Where a kernel that seems to use no files runs, so that a relative path fails if it does."""
+_KNOWN = {
+    *("numpy", "scipy", "pandas", "xarray", "jax", "jaxlib", "numba", "torch", "sklearn"),
+    *("stencil", "cloudpickle", "zarr", "netCDF4", "matplotlib", "pytest", "_pytest"),
+    *sys.stdlib_module_names,
+}
+"""Packages whose settings are in `_LIBRARIES`, if they have any that change results."""
+_JAX_OF_THE_HOST = re.compile("dir|path|platform|dump|log|cache|port|backend|device|profile")
+_SIMPLE = (type(None), bool, int, float, complex, str, bytes, np.number, np.bool_, np.dtype)
+
+Assignment = tuple[str, tuple[str, ...], Any]
+"""An installed module, a path of attributes in it, and the value there."""
+
+
+class Settings(NamedTuple):
+    """What a kernel's process adopts before it imports anything for the kernel."""
+
+    environment: tuple[tuple[str, str | None], ...]
+    is_whole_environment: bool
+    folder: str
+    libraries: tuple[tuple[str, Any], ...]
+
+
+class _Library(NamedTuple):
+    read: Callable[[Any], Any]
+    write: Callable[[Any, Any], object]
+
+
+def _flattened(options: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
+    for name, value in options.items():
+        if isinstance(value, dict):
+            yield from _flattened(value, f"{prefix}{name}.")
+        elif isinstance(value, _SIMPLE):
+            yield prefix + name, value
+
+
+def _update(read: Callable[[Any], Any], write: Callable[[Any, str, Any], object]) -> _Library:
+    """A library with named options, of which only those that differ are written."""
+
+    def write_all(module: Any, wanted: Any) -> None:
+        present = dict(read(module))
+        for name, value in wanted:
+            if present.get(name, value) != value:
+                write(module, name, value)
+
+    return _Library(read, write_all)
+
+
+@functools.cache
+def _is_jax_option(name: str) -> bool:
+    return not _JAX_OF_THE_HOST.search(name)
+
+
+def _jax_options(jax: Any) -> Any:
+    options = jax.config.values.items()
+    return tuple(
+        each for each in options if _is_jax_option(each[0]) and isinstance(each[1], _SIMPLE)
+    )
+
+
+def _decimal_context(decimal: Any) -> Any:
+    now = decimal.getcontext()
+    traps = sorted((signal for signal, on in now.traps.items() if on), key=repr)
+    return now.prec, now.rounding, now.Emin, now.Emax, now.capitals, now.clamp, None, traps
+
+
+_LIBRARIES = {
+    "decimal": _Library(_decimal_context, lambda m, v: m.setcontext(m.Context(*v))),
+    "jax": _update(_jax_options, lambda m, name, value: m.config.update(name, value)),
+    "mpmath": _Library(lambda m: m.mp.prec, lambda m, v: setattr(m.mp, "prec", v)),
+    "pandas": _update(
+        lambda m: tuple(_flattened({k: v for k, v in m.options.d.items() if k != "display"})),
+        lambda m, name, value: m.set_option(name, value),
+    ),
+    "scipy.special": _Library(lambda m: m.geterr(), lambda m, v: m.seterr(**v)),
+    "sklearn": _Library(lambda m: m.get_config(), lambda m, v: m.set_config(**v)),
+    "torch": _Library(lambda m: m.get_default_dtype(), lambda m, v: m.set_default_dtype(v)),
+    "xarray": _update(
+        lambda m: tuple(_flattened(dict(m.get_options()))),
+        lambda m, name, value: m.set_options(**{name: value}),
+    ),
+}
+
+
+def _numpy(_: object) -> Any:
+    printing = [each for each in np.get_printoptions().items() if isinstance(each[1], _SIMPLE)]
+    return tuple(np.geterr().items()), np.geterrcall(), np.getbufsize(), tuple(printing)
+
+
+def _set_numpy(_: object, settings: Any) -> None:
+    errors, handler, buffer, printing = settings
+    np.seterr(**dict(errors))
+    np.seterrcall(handler)
+    np.setbufsize(buffer)
+    np.set_printoptions(**dict(printing))
+
+
+def _warning_filters(_: object) -> Any:
+    """Filters change what a kernel does only if one of them turns a warning into an error."""
+    filters = [
+        each for each in warnings.filters if each[2].__module__.startswith(("builtins", "numpy"))
+    ]
+    errors = [at for at, each in enumerate(filters) if each[0] == "error"]
+    return tuple(filters[: errors[-1] + 1]) if errors else ()
+
+
+def _set_warning_filters(_: object, filters: Any) -> None:
+    warnings.resetwarnings()
+    warnings.filters[:] = (*filters, *_DEFAULT_FILTERS)  # type: ignore[index]
+
+
+_DEFAULT_FILTERS = tuple(warnings.filters)
+_ALWAYS = {
+    "numpy": _Library(_numpy, _set_numpy),
+    "warnings": _Library(_warning_filters, _set_warning_filters),
+    "sys": _Library(lambda m: m.getrecursionlimit(), lambda m, v: m.setrecursionlimit(v)),
+}
+
+
+def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
+    """The settings for a kernel whose code has these words and uses these installed packages."""
+    libraries = [(name, library.read(sys.modules[name])) for name, library in _ALWAYS.items()]
+    guards.attributes(warnings, "filters")
+    guards.items(warnings.filters)
+    guards.returns(sys, sys.getrecursionlimit, sys.getrecursionlimit())
+    # NumPy keeps its settings in context variables, and replaces their values to change them.
+    guards.returns(np, contextvars.copy_context, contextvars.copy_context())
+    may_use_any = bool(packages - _KNOWN)
+    for name, library in _LIBRARIES.items():
+        if may_use_any or name.partition(".")[0] in packages:
+            guards.entry(sys.modules, name)
+            if name in sys.modules:
+                now = functools.partial(library.read, sys.modules[name])
+                libraries.append((name, now()))
+                guards.returns(name, now, libraries[-1][1])
+    folder = _NO_FILES
+    if may_use_any or "pathlib" in packages or _uses_files(words):
+        folder = _venue.working_directory()
+        guards.returns(os, os.getcwd, os.getcwd())
+    guards.items(os.environ._data)  # type: ignore[attr-defined]
+    return Settings(_environment(words, packages), ANY_VARIABLE in words, folder, tuple(libraries))
+
+
+def _uses_files(words: set[str]) -> bool:
+    return any(word in _FILE_READERS or _FILE_WORDS.fullmatch(word) for word in words)
+
+
+@functools.cache
+def _inherited() -> dict[str, str]:
+    with open("/proc/self/environ", "rb") as file:
+        pairs = (os.fsdecode(each).partition("=") for each in file.read().split(b"\0"))
+        return {name: value for name, _, value in pairs if name}
+
+
+def _is_sent_unasked(name: str) -> bool:
+    return not (_OF_THE_HOST.fullmatch(name) or _OF_THE_SESSION.fullmatch(name))
+
+
+def _environment(words: set[str], packages: set[str]) -> tuple[tuple[str, str | None], ...]:
+    """The variables that the kernel names, that the script has changed, or that a package owns."""
+    prefixes = tuple(
+        f"{name.upper()}_" for name in packages | ({"xla"} if "jax" in packages else set())
+    )
+    names = {
+        word for word in words if word in os.environ or (word.isupper() and "environ" in words)
+    }
+    names |= {word for word in words if word.isupper() and "getenv" in words}
+    inherited = _inherited()
+    for name in os.environ.keys() | inherited.keys():
+        is_changed = os.environ.get(name) != inherited.get(name)
+        is_wanted = is_changed or ANY_VARIABLE in words or name.startswith(prefixes) or name == "TZ"
+        if is_wanted and _is_sent_unasked(name):
+            names.add(name)
+    return tuple((name, os.environ.get(name)) for name in sorted(names))
+
+
+def assignments(
+    packages: set[str], words: set[str], driver: Iterable[CodeType], guards: Guards
+) -> tuple[Assignment, ...]:
+    """The variables of installed packages that the driver's code may have set.
+
+    Those are the ones that it names, and the ones that the functions which it names assign. Adds
+    the words of the packages' functions that the kernel calls to `words`.
+    """
+    packages = packages - {"stencil", "builtins", "cloudpickle", "sys", "os", ""}
+    found = [_names.names(code) for code in driver]
+    assigned = set().union(*(names.assigned for names in found))
+    named = assigned.union(*(names.words for names in found))
+    modules = _loaded(packages) if packages - _KNOWN or assigned else []
+    unknown = [module for module in modules if module.__name__.partition(".")[0] not in _KNOWN]
+    for _ in range(_CALL_DEPTH):
+        for names in [_names.names(f.__code__) for f in _functions(unknown, named)]:
+            named |= names.words | names.assigned
+            if names.words & {"environ", "getenv"}:
+                words |= {ANY_VARIABLE} if names.reads_any_variable else names.words
+    chosen: list[Assignment] = []
+    for module in modules:
+        if module in unknown:
+            members = _members(vars(module), named, (), guards)
+        else:
+            public = {name for name in assigned & words if not name.startswith("_")}
+            members = _members(vars(module), public, (), guards) if public else iter(())
+        chosen += [(module.__name__, path, value) for path, value in members]
+    return tuple(chosen)
+
+
+_CALL_DEPTH = 4
+_ATTRIBUTE_DEPTH = 3
+
+
+def _loaded(packages: set[str]) -> list[ModuleType]:
+    found = [(n, m) for n, m in [*sys.modules.items()] if n.partition(".")[0] in packages]
+    return [
+        m for n, m in sorted(found) if type(m) is ModuleType and m.__name__ == n and not is_users(m)
+    ]
+
+
+def _functions(modules: list[ModuleType], named: set[str]) -> Iterator[FunctionType]:
+    for module in modules:
+        members = [*vars(module).items()]
+        for _, kind in members[:]:
+            if isinstance(kind, type) and kind.__module__ == module.__name__:
+                members += vars(kind).items()
+        for name, member in members:
+            if name in named or name in ("__call__", "__setattr__", "__setitem__", "__init__"):
+                member = getattr(member, "__func__", None) if type(member) in _WRAPPERS else member
+                if type(member) is FunctionType:
+                    yield member
+
+
+_WRAPPERS = (classmethod, staticmethod)
+
+
+def _members(
+    scope: dict[str, Any], named: set[str], path: tuple[str, ...], guards: Guards
+) -> Iterator[tuple[tuple[str, ...], Any]]:
+    """The named data in `scope`, and in the settings objects and classes that it holds."""
+    for name in sorted(name for name in named & scope.keys() if not name.startswith("__")):
+        value, kind = scope[name], type(scope[name])
+        guards.entry(scope, name)
+        if _is_data(value, _ATTRIBUTE_DEPTH):
+            yield (*path, name), value
+        elif len(path) < _ATTRIBUTE_DEPTH - 1:
+            owner = value if isinstance(value, type) else kind
+            if owner.__module__.partition(".")[0] in _KNOWN - {"types", "argparse"}:
+                continue
+            if isinstance(value, type):
+                yield from _members(class_scope(value), named, (*path, name), guards)
+            elif is_plain(kind) and kind.__dictoffset__:
+                guards.keys(vars(value))
+                yield from _members(vars(value), named, (*path, name), guards)
+
+
+def _is_data(value: Any, depth: int) -> bool:
+    """Whether `value` is plain data, or a function of the user's that replaces a package's own."""
+    if isinstance(value, _SIMPLE) or (type(value) is np.ndarray and not value.dtype.hasobject):
+        return True
+    if isinstance(value, type) and issubclass(value, _SIMPLE):
+        return True
+    if type(value) is FunctionType:
+        return is_users_file(value.__code__.co_filename) and value.__code__.co_filename[0] != "<"
+    if depth and type(value) in (tuple, list, set, frozenset, dict):
+        items = (*value, *value.values()) if type(value) is dict else value
+        return all(_is_data(item, depth - 1) for item in items)
+    return False
+
+
+class Process:
+    """The settings of a kernel's process."""
+
+    def __init__(self) -> None:
+        self._adopted: bytes | None = None
+        self._environment = dict(os.environ)
+        self._undo: list[tuple[Any, str, Any]] = []
+
+    def adopt(self, settings: Settings, digest: bytes) -> None:
+        """Takes on `settings`, unless it has those with this digest already."""
+        if digest == self._adopted:
+            return
+        wanted = dict(self._environment)
+        if settings.is_whole_environment:
+            wanted = {name: wanted[name] for name in wanted if not _is_sent_unasked(name)}
+        wanted |= dict(settings.environment)  # type: ignore[arg-type]
+        for name in os.environ.keys() | wanted.keys():
+            if wanted.get(name) is None:
+                os.environ.pop(name, None)
+            elif os.environ.get(name) != wanted[name]:
+                os.environ[name] = wanted[name]
+        try:
+            os.chdir(settings.folder)
+        except OSError:
+            os.chdir(_NO_FILES)
+        for name, value in settings.libraries:
+            (_ALWAYS | _LIBRARIES)[name].write(importlib.import_module(name), value)
+        self._adopted = digest
+
+    def assign(self, assignments: tuple[Assignment, ...]) -> None:
+        """Sets variables of installed packages, and restores those that the last kernel set."""
+        while self._undo:
+            _set(*self._undo.pop())
+        for module, (*path, name), value in assignments:
+            owner: Any = importlib.import_module(module)
+            for step in path:
+                owner = getattr(owner, step, None)
+            if not hasattr(owner, "__dict__"):
+                # The package makes this object on demand, and has not done so here.
+                continue
+            present: Any = vars(owner).get(name, value)
+            if type(present) is type(value) and type(value) in (dict, list, set):
+                # Other modules may have imported this very container.
+                self._undo.append((present, "", present.copy()))
+                _set(present, "", value)
+            else:
+                self._undo.append((owner, name, present))
+                _set(owner, name, value)
+
+
+def _set(owner: Any, name: str, value: Any) -> None:
+    if not name:
+        contents = value.copy()
+        owner.clear()
+        (owner.extend if type(owner) is list else owner.update)(contents)
+    elif isinstance(owner, type):
+        with suppress(TypeError, AttributeError):
+            setattr(owner, name, value)
+    else:
+        vars(owner)[name] = value
