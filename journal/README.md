@@ -34,6 +34,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [checkpoint-io.md](checkpoint-io.md): direct I/O against the page cache; the lowest priority starves checkpoints.
 - [checkpoint-cost.md](checkpoint-cost.md): between machines the cost is the network's, whatever we tried; saving sooner lengthens the interval.
 - [roll-call.md](roll-call.md): a destroyed machine stays connected for 3 s, so holders must answer before a checkpoint is called saved.
+- [inherited-copies.md](inherited-copies.md): copies of unchanged fields are read again before a checkpoint is called saved.
 - [lost-work-cap.md](lost-work-cap.md): the cap is kept by holding back commits, which the late checkpoint then makes.
 
 ## Faults

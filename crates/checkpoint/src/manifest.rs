@@ -187,6 +187,13 @@ impl Manifest {
         self.sources.iter().flat_map(|(&field, &checkpoint)| self.packs(field, checkpoint))
     }
 
+    /// The packs of the saved checkpoint that the pending one uses too. None if none is pending.
+    pub(crate) fn inherited_packs(&self) -> impl Iterator<Item = PackId> {
+        let sources = self.pending_sources().into_iter().flatten();
+        let inherited = sources.filter(|&(_, checkpoint)| Some(checkpoint) != self.pending());
+        inherited.flat_map(|(field, checkpoint)| self.packs(field, checkpoint))
+    }
+
     /// Whether the saved or the pending checkpoint uses this field's packs from that checkpoint.
     pub(crate) fn uses(&self, field: FieldId, checkpoint: CheckpointId) -> bool {
         self.sources.get(&field) == Some(&checkpoint)

@@ -33,6 +33,13 @@ pub enum FromNode {
     ErrandDone(ErrandId, Result<(), String>),
     /// It was still there when this roll call came.
     Present(RollCallId),
+    /// It has read a copy from its disk since it was asked to, and found it sound.
+    Verified {
+        /// The checkpoint that the request named.
+        checkpoint: CheckpointId,
+        /// The pack.
+        pack: PackId,
+    },
 }
 
 /// A process whose output the node captures.
@@ -130,6 +137,13 @@ pub enum ToNode {
     Errand(ErrandId, Errand),
     /// Answer at once. A checkpoint waits to hear that its holders are all still there.
     RollCall(RollCallId),
+    /// Read these copies from disk, and report each as `Verified` or `Lost`.
+    Verify {
+        /// The pending checkpoint, which inherits them.
+        checkpoint: CheckpointId,
+        /// The packs.
+        packs: Vec<PackId>,
+    },
 }
 
 /// Names an errand by what it achieves, so that an answer is true whichever leader asked.

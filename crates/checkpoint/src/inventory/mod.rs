@@ -4,6 +4,7 @@ mod copies;
 mod restore;
 mod roll_call;
 mod tend;
+mod verify;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -15,6 +16,7 @@ use self::copies::{Copies, GroupId};
 pub use self::roll_call::{Attendance, RollCall};
 pub use self::tend::Owner;
 use self::tend::Repair;
+use self::verify::Verification;
 use crate::{COPIES, Copysets, Manifest};
 
 /// How long a missing copy may take to turn up before another is made. It covers a node's restart,
@@ -55,6 +57,8 @@ struct Machine {
     packs: BTreeSet<PackId>,
     /// The latest roll call that it has answered in this session.
     answered: RollCallId,
+    /// For the inherited packs that it has been asked to read again in this session.
+    verifications: BTreeMap<PackId, Verification>,
 }
 
 /// The evidence that a checkpoint may be acknowledged, if a [`RollCall`] bears it out.
@@ -94,7 +98,8 @@ impl Inventory {
         let packs = hello.packs.iter().map(|&(pack, _)| pack).collect();
         self.sessions += 1;
         let (session, store, answered) = (self.sessions, hello.store, RollCallId(0));
-        self.machines.insert(name.clone(), Machine { session, store, packs, answered });
+        let machine = Machine { session, store, packs, answered, verifications: BTreeMap::new() };
+        self.machines.insert(name.clone(), machine);
     }
 
     /// Ends a node's session. Its copies stop counting at once, and are rebuilt after a grace.
@@ -118,7 +123,12 @@ impl Inventory {
             }
             FromNode::Lost(pack) => {
                 machine.packs.remove(&pack);
+                machine.verifications.remove(&pack);
                 self.copies.remove(pack, name, 0);
+            }
+            FromNode::Verified { checkpoint, pack } => {
+                let asked = machine.verifications.get_mut(&pack);
+                asked.into_iter().for_each(|v| v.is_passed |= v.checkpoint == checkpoint);
             }
             FromNode::NotStored(pack, _) => {
                 self.failed_at_ms.insert(name.clone(), now_ms);

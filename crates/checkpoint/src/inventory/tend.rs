@@ -91,6 +91,7 @@ impl Inventory {
             for holder in entry.holders {
                 if let Some(machine) = self.machines.get_mut(&holder) {
                     machine.packs.remove(&pack);
+                    machine.verifications.remove(&pack);
                 }
                 doomed.entry(holder).or_default().push(pack);
             }

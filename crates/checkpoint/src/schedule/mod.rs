@@ -117,6 +117,11 @@ impl Schedule {
             && i128::from(now_ms) - self.saved_began_ms >= i128::from(self.interval_ms())
     }
 
+    /// Whether the rest after a failed checkpoint is over.
+    pub fn may_retry(&self, now_ms: u64) -> bool {
+        now_ms >= self.retry_at_ms
+    }
+
     /// Notes that a checkpoint begins, and returns its pace in milliseconds.
     pub fn begin(&mut self, now_ms: u64) -> u32 {
         (self.pending_began_ms, self.rest_until_ms) = (Some(now_ms), 0);

@@ -1,8 +1,9 @@
 //! Finding lost copies before a restore needs them.
 
-use stencil_protocol::PackId;
+use stencil_protocol::node::FromNode;
+use stencil_protocol::{CheckpointId, PackId};
 
-use super::{PackReader, Store};
+use super::{PackReader, Store, StoreError};
 use crate::Disk;
 use crate::pack::{Damage, file_name};
 
@@ -18,6 +19,20 @@ impl<D: Disk> Store<D> {
     /// Starts a pass that reads every pack, and reports those that are corrupt as `Lost`.
     pub fn scrub(&self) -> Scrubber<'_, D> {
         Scrubber { store: self, packs: self.packs().into_iter(), reader: None }
+    }
+
+    /// Reads these copies from the medium, and reports each as `Verified` or `Lost`.
+    pub fn verify(&self, checkpoint: CheckpointId, packs: &[PackId]) {
+        let read = |pack| {
+            let mut reader = self.read(pack, None)?;
+            reader.evict();
+            while reader.next_chunk()?.is_some() {}
+            Ok::<_, StoreError>(())
+        };
+        // A read that fails reports the loss itself.
+        for &pack in packs.iter().filter(|&&pack| read(pack).is_ok()) {
+            self.state.lock().report(FromNode::Verified { checkpoint, pack });
+        }
     }
 
     /// Reports packs whose files are gone or have changed length as `Lost`. It reads no data.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use stencil_net::{Access, Listener, Service};
-use stencil_protocol::PackId;
+use stencil_protocol::{CheckpointId, PackId};
 use stencil_protocol::node::{Errand, ErrandId, FromNode};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -31,6 +31,7 @@ pub struct StoreServer {
 enum Chore {
     Copy(PackId, Vec<SocketAddr>),
     Delete(Vec<PackId>),
+    Verify(CheckpointId, Vec<PackId>),
     Errand(ErrandId, Errand),
 }
 
@@ -80,6 +81,11 @@ impl StoreServer {
         self.assign(Chore::Copy(pack, sources));
     }
 
+    /// Starts to read packs again for a checkpoint that inherits them. Each ends in `Verified` or `Lost`.
+    pub fn verify(&self, checkpoint: CheckpointId, packs: Vec<PackId>) {
+        self.assign(Chore::Verify(checkpoint, packs));
+    }
+
     /// Starts to delete packs.
     pub fn delete(&self, packs: Vec<PackId>) {
         self.assign(Chore::Delete(packs));
@@ -126,6 +132,9 @@ async fn run(
                 Some(Chore::Copy(pack, from)) => {
                     let access = access.clone();
                     sessions.spawn(async move |store| session::copy(store, &access, pack, &from).await);
+                }
+                Some(Chore::Verify(checkpoint, packs)) => {
+                    sessions.spawn(async move |store| store.verify(checkpoint, &packs));
                 }
                 Some(Chore::Delete(packs)) => sessions.spawn(async move |store| store.delete(&packs)),
                 Some(Chore::Errand(id, errand)) => {

@@ -226,3 +226,29 @@ fn a_machine_is_stranded_only_if_all_that_is_lacking_is_on_it_alone() {
     world.store(0, own[0].1);
     assert_eq!(world.inventory.stranded(&world.manifest, None), None);
 }
+
+#[test]
+fn inherited_copies_are_verified_afresh_for_each_checkpoint() {
+    let mut world = World::new(4);
+    world.save(&[0, 1]);
+    let mut earlier = Vec::new();
+    for _ in 0..2 {
+        world.begin(&[1]);
+        let mut answers = Vec::new();
+        for (holder, request) in world.inventory.request_verification(&world.manifest) {
+            let ToNode::Verify { checkpoint, packs } = request else { panic!("{request:?}") };
+            let holder = crate::world::number(&holder);
+            answers.extend(packs.into_iter().map(|pack| (holder, FromNode::Verified { checkpoint, pack })));
+        }
+        assert_eq!(answers.len(), 4 * 3, "each copy of the one inherited field");
+        assert!(world.inventory.request_verification(&world.manifest).is_empty());
+        for (holder, answer) in earlier.iter().chain(&answers) {
+            assert!(!world.inventory.is_verified(&world.manifest));
+            world.tell(*holder, answer);
+        }
+        assert!(world.inventory.is_verified(&world.manifest));
+        earlier = answers;
+    }
+    world.connect(0);
+    assert!(!world.inventory.is_verified(&world.manifest), "its disk may have changed");
+}

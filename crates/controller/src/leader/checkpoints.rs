@@ -65,7 +65,7 @@ impl Checkpoints {
         is_ours && self.unheard == 0
     }
 
-    /// Calls the roll once every copy has been reported, and is `None` until enough have answered.
+    /// Calls the roll once every copy has been reported or verified, and is `None` until enough have answered.
     fn proven_safety(&mut self, scene: &mut Scene, id: CheckpointId) -> Option<Safety> {
         let call = self.roll_call.as_ref().filter(|(of, _)| *of == id);
         let present = match call.map(|(_, call)| scene.inventory.attendance(call)) {
@@ -78,6 +78,15 @@ impl Checkpoints {
             self.roll_call = None;
             return None;
         };
+        if !scene.inventory.is_verified(&scene.job.manifest) {
+            for (machine, request) in scene.inventory.request_verification(&scene.job.manifest) {
+                if let Some(conn) = scene.roster.node_conn(&machine) {
+                    scene.out.tell_node(conn, request);
+                }
+            }
+            self.roll_call = None;
+            return None;
+        }
         if let Some(present) = present {
             return Some(Safety { machines_min: safety.machines_min.min(present), ..safety });
         }
@@ -97,12 +106,18 @@ impl Conductor {
         if !scene.out.is_applied(self.checkpoints.proposal) {
             return;
         }
+        self.look_for_losses(scene);
         match &scene.job.run.pending {
-            Some(cut) => self.finish_checkpoint(scene, cut),
-            None => {
-                self.look_for_losses(scene);
-                self.begin_checkpoint(scene);
+            Some(cut)
+                if self.checkpoints.is_lost
+                    && scene.inventory.lacks_inherited(&scene.job.manifest) =>
+            {
+                let reason = "no machine has a sound copy of a field that it inherits, so the next \
+                              one writes every field afresh";
+                self.give_up_checkpoint(scene, cut.id, None, reason.into());
             }
+            Some(cut) => self.finish_checkpoint(scene, cut),
+            None => self.begin_checkpoint(scene),
         }
     }
 
@@ -175,6 +190,7 @@ impl Conductor {
         let Some(schedule) = &mut checkpoints.schedule else { return };
         let bulky = job.history.bytes() > HISTORY_BYTES_EARLY;
         let due = schedule.is_due(now)
+            || (checkpoints.is_lost && schedule.may_retry(now))
             || self.view.exposure.is_held
             || job.export_needs_checkpoint()
             || (bulky && now >= checkpoints.began_ms + EARLY_GAP_MS);
@@ -240,6 +256,7 @@ impl Conductor {
         checkpoints.proposal =
             scene.out.propose_for_attempt(scene.job, AttemptOp::Acknowledge(saved));
         checkpoints.stranded.clear();
+        checkpoints.is_lost = false;
         checkpoints.failures = 0;
     }
 

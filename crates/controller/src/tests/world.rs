@@ -242,6 +242,8 @@ impl World {
                 let found = self.machines.iter().position(|m| m.conn == Some(conn) && m.is_up);
                 let Some(index) = found else { return };
                 match message {
+                    ToNode::Verify { checkpoint, packs } => {
+ for pack in packs { self.node_says(index, FromNode::Verified { checkpoint, pack }); } }
                     ToNode::Copy(pack, _) => self.store_pack(index, pack),
                     message => self.machines[index].obey(message),
                 }

@@ -14,7 +14,7 @@ use stencil_model::{Place, id_type};
 use stencil_protocol::node::{
     Driver, DriverEnd, Errand, ErrandId, FromNode, Hello, Printer, ToNode, WorkerEnd,
 };
-use stencil_protocol::{Incarnation, JobId, MachineName, PackId, Timeouts};
+use stencil_protocol::{CheckpointId, Incarnation, JobId, MachineName, PackId, Timeouts};
 
 use drivers::Drivers;
 use search::Search;
@@ -80,6 +80,8 @@ pub enum Action {
     KillWorker(u32),
     /// Have the store copy a pack from one of these others.
     Copy(PackId, Vec<SocketAddr>),
+    /// Have the store read packs again, for the checkpoint that inherits them.
+    Verify(CheckpointId, Vec<PackId>),
     /// Have the store delete packs.
     Delete(Vec<PackId>),
     /// Have the store write or read part of an export.
@@ -190,6 +192,9 @@ impl Node {
             ToNode::RollCall(id) => actions.push_back(Action::Send(call, FromNode::Present(id))),
             ToNode::Copy(pack, sources) => actions.push_back(Action::Copy(pack, sources)),
             ToNode::Errand(id, errand) => actions.push_back(Action::Errand(id, errand)),
+            ToNode::Verify { checkpoint, packs } => {
+ actions.push_back(Action::Verify(checkpoint, packs))
+}
             ToNode::Delete(packs) => actions.push_back(Action::Delete(packs)),
             ToNode::StartDriver(job, name, driver) => {
                 if self.drivers.start(job) {

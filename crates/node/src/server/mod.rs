@@ -197,6 +197,7 @@ impl Server {
             Action::InspectWorker(index) => self.workers[&index].inspect(),
             Action::KillWorker(index) => self.workers[&index].kill(),
             Action::Copy(pack, sources) => self.store.copy(pack, sources),
+            Action::Verify(checkpoint, packs) => self.store.verify(checkpoint, packs),
             Action::Delete(packs) => self.store.delete(packs),
             Action::Errand(id, errand) => self.store.run_errand(id, errand),
             Action::StartDriver(job, name, driver) => {

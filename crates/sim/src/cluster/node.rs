@@ -150,6 +150,7 @@ impl World {
             // No simulated user exports a job.
             Action::Errand(..) => {}
             Action::Copy(pack, sources) => self.copy_pack(pid, pack, &sources),
+            Action::Verify(checkpoint, packs) => self.verify_packs(pid, checkpoint, packs),
             Action::Delete(packs) => self.delete_packs(pid, packs),
             Action::StartDriver(job, name, _) => {
                 let driver = self.start_driver(&name, Some((pid, job)));

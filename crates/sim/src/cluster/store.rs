@@ -7,7 +7,7 @@ use std::rc::Rc;
 use stencil_checkpoint::{MemoryDisk, Store, StoreError, pack};
 use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_protocol::worker::{PackRead, ShardWrite};
-use stencil_protocol::{PackId, Seat};
+use stencil_protocol::{CheckpointId, PackId, Seat};
 use stencil_worker::ShardData;
 
 use crate::{Host, MS, Micros, Pid, SECOND, World};
@@ -103,6 +103,13 @@ impl World {
         self.audit_deletion(&packs);
         let delay = self.disk_delay();
         self.later(node, delay, move |world| world.use_store(node, |store| store.delete(&packs)));
+    }
+
+    pub(super) fn verify_packs(&mut self, node: Pid, checkpoint: CheckpointId, packs: Vec<PackId>) {
+        let delay = self.disk_delay();
+        self.later(node, delay, move |world| {
+            world.use_store(node, |store| store.verify(checkpoint, &packs));
+        });
     }
 
     pub(super) fn scrub(&mut self, node: Pid) {

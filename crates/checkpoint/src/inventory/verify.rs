@@ -1,0 +1,58 @@
+//! Has the copies that a checkpoint inherits read again before it is called saved.
+//!
+//! A new pack is checked as it is written. An inherited one may have lain on disk for days, so its
+//! holders' old reports say nothing about it now (`journal/inherited-copies.md`).
+
+use std::collections::BTreeMap;
+
+use stencil_protocol::node::ToNode;
+use stencil_protocol::{CheckpointId, MachineName, PackId};
+
+use super::Inventory;
+use crate::{COPIES, Manifest};
+
+/// The latest request that a machine read one of its copies again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Verification {
+    /// The pending checkpoint that inherits the pack.
+    pub checkpoint: CheckpointId,
+    pub is_passed: bool,
+}
+
+impl Inventory {
+    /// Asks each holder of an inherited pack to verify it, once for each pending checkpoint.
+    pub fn request_verification(&mut self, manifest: &Manifest) -> Vec<(MachineName, ToNode)> {
+        let Some(checkpoint) = manifest.pending() else { return Vec::new() };
+        let mut requests = BTreeMap::<MachineName, Vec<PackId>>::new();
+        for pack in manifest.inherited_packs() {
+            for name in self.copies.get(pack).into_iter().flat_map(|entry| &entry.holders) {
+                let Some(machine) = self.machines.get_mut(name) else { continue };
+                if machine.verifications.get(&pack).is_none_or(|v| v.checkpoint != checkpoint) {
+                    let asked = Verification { checkpoint, is_passed: false };
+                    machine.verifications.insert(pack, asked);
+                    requests.entry(name.clone()).or_default().push(pack);
+                }
+            }
+        }
+        let request = |(name, packs)| (name, ToNode::Verify { checkpoint, packs });
+        requests.into_iter().map(request).collect()
+    }
+
+    /// Whether enough copies of each inherited pack have been verified for the pending checkpoint.
+    pub fn is_verified(&self, manifest: &Manifest) -> bool {
+        let passed =
+            manifest.pending().map(|checkpoint| Verification { checkpoint, is_passed: true });
+        manifest.inherited_packs().all(|pack| {
+            let has_passed = |name: &&MachineName| {
+                self.machines[name].verifications.get(&pack) == passed.as_ref()
+            };
+            self.holders(pack).filter(has_passed).count() >= COPIES
+        })
+    }
+
+    /// Whether the pending checkpoint inherits a pack that no connected machine holds. It can then
+    /// only be replaced by one that inherits nothing.
+    pub fn lacks_inherited(&self, manifest: &Manifest) -> bool {
+        manifest.inherited_packs().any(|pack| self.copies.get(pack).is_none())
+    }
+}
