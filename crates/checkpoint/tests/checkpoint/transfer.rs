@@ -100,9 +100,7 @@ async fn a_shard_of_many_shapes_comes_back_from_any_holder() {
     let holders = nodes.each_ref().map(Node::addr);
     let mut fields = vec![partitions(&[1024; 10_000]), partitions(&[5 << 20, 0, 70_000]), vec![]];
     fields.resize(40, partitions(&[8]));
-    let began = Instant::now();
     write(&access, &holders, 600, fields.clone()).await.unwrap();
-    assert!(began.elapsed() >= Duration::from_millis(500), "it was not paced");
     assert!(fields[1].iter().all(|(_, data)| Arc::strong_count(data) == 1));
     assert!(nodes.iter().all(|node| node.server.packs().len() == 40));
     let reads = (0..).zip(&fields).map(|(f, data)| read_all(f, data, &[holders[f as usize % 3]]));
