@@ -8,7 +8,7 @@ mod split;
 
 use std::collections::BTreeMap;
 
-use split::{Calm, Effort, Stretch};
+use split::{Baseline, Effort, Stretch};
 use stencil_protocol::worker::Report;
 use stencil_protocol::{Attempt, CoreTime, MemberId, Position};
 
@@ -25,7 +25,7 @@ pub(super) struct Ledger {
     closed: CoreTime,
     /// The latest of them.
     pub recent: CoreTime,
-    calm: Option<Calm>,
+    baseline: Baseline,
     open: Stretch,
     /// Where the open stretch ends, once it is long enough, and how many blocks come before that.
     end: Option<(Position, u64)>,
@@ -70,7 +70,7 @@ impl Ledger {
     /// Everything so far, with an estimate for the open stretch.
     pub fn total(&self) -> CoreTime {
         let unseen = self.closed.scaled(self.unseen as f64 / self.closed.total().max(1) as f64);
-        self.closed + unseen + self.open.split(&self.efforts(), self.calm)
+        self.closed + unseen + self.open.split(&self.efforts(), &mut { self.baseline })
     }
 
     /// The share of a member's time that went to tasks lately.
@@ -122,8 +122,7 @@ impl Ledger {
             self.open = Stretch { wall_us, held: unowed, unowed, spares, ..Stretch::default() };
             self.accounts.values_mut().for_each(|account| account.within = Effort::default());
         }
-        let time = self.open.split(&self.efforts(), self.calm);
-        self.calm = self.open.as_calm(time, self.calm);
+        let time = self.open.split(&self.efforts(), &mut self.baseline);
         (self.closed, self.recent, self.end) = (self.closed + time, time, None);
         if self.open.blocks > 0 {
             let unseen = std::mem::take(&mut self.unseen) as f64;
@@ -185,9 +184,8 @@ impl Conductor {
             is_missing || !view.seats.held_back.is_empty() || run.replaying.is_some();
         // The first patch only hands out the shares.
         let is_moving = run.patched > run.committed && view.watermark.has_advanced;
-        ledger.open.is_disturbed |=
-            is_moving || run.pending.as_ref().is_some_and(|cut| cut.until > run.committed);
-        ledger.open.is_saving |= run.pending.is_some();
+        ledger.open.is_disturbed |= is_moving || run.pending.is_some();
+        ledger.open.is_held |= view.exposure.is_held;
 
         if ledger.open.wall_us >= STRETCH_US && ledger.open.blocks > 0 {
             let (end, blocks) =

@@ -25,23 +25,45 @@ pub(super) struct Stretch {
     pub blocks_again: u64,
     /// Whether a member was missing, or being restored.
     pub is_troubled: bool,
-    /// Whether partitions were moving, or passing a checkpoint.
+    /// Whether a checkpoint was being written, or partitions were moving.
     pub is_disturbed: bool,
-    /// Whether a checkpoint was being written. With frequent ones, that is always so.
-    pub is_saving: bool,
+    /// Whether the job was held back until a checkpoint was saved.
+    pub is_held: bool,
 }
 
-/// The latest stretch in which nothing special happened. Slowdowns are judged against it.
-#[derive(Clone, Copy)]
-pub(super) struct Calm {
-    busy_per_block: f64,
-    network_per_busy: f64,
-    is_saving: bool,
+/// How the job uses its time when nothing special happens. Slowdowns are judged against it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Baseline {
+    /// The sum of the calm stretches, each of which counts for less as later ones come.
+    time: CoreTime,
+    blocks: f64,
+    stretches: u32,
+    /// How much disturbed stretches have been *faster* than this, which only chance explains. It is
+    /// set against later slowdowns, or else noise would count against checkpoints and never for them.
+    credit: u64,
+}
+
+/// How much of the baseline each calm stretch leaves. It remembers about half a minute of them.
+const BASELINE_DECAY: f64 = 0.97;
+/// Sharing cores with a checkpoint lengthens tasks. Beyond this factor the job's own work has grown.
+const TASK_SLOWDOWN_MAX: f64 = 1.5;
+
+impl Baseline {
+    /// What a stretch with this much task time would have used, had it been calm.
+    fn expect(&self, blocks: u64, tasks: u64) -> Option<CoreTime> {
+        (self.blocks > 0.0 && self.time.tasks > 0).then(|| {
+            let by_tasks = tasks as f64 / self.time.tasks as f64;
+            let by_blocks = blocks as f64 / self.blocks;
+            let is_like =
+                (1.0 / TASK_SLOWDOWN_MAX..=TASK_SLOWDOWN_MAX).contains(&(by_tasks / by_blocks));
+            self.time.scaled(if is_like { by_blocks } else { by_tasks })
+        })
+    }
 }
 
 impl Stretch {
-    /// `members` gives the cores and the effort of each.
-    pub fn split(&self, members: &[(u32, Effort)], calm: Option<Calm>) -> CoreTime {
+    /// `members` gives the cores and the effort of each. A calm stretch is added to the baseline.
+    pub fn split(&self, members: &[(u32, Effort)], baseline: &mut Baseline) -> CoreTime {
         let cores = members.iter().map(|&(cores, _)| f64::from(cores)).sum::<f64>();
         let busy = members.iter().map(|(_, effort)| effort.busy_us as f64).sum::<f64>();
         let per_core = |&(cores, effort): &(u32, Effort)| effort.busy_us / u64::from(cores.max(1));
@@ -62,38 +84,35 @@ impl Stretch {
             network: take(f64::MAX),
             ..CoreTime::default()
         };
-        self.blame_events(&mut time, calm);
+        self.blame_events(&mut time, baseline);
         let again = time.scaled(self.blocks_again as f64 / self.blocks.max(1) as f64);
         time - again + CoreTime { recovery: again.total(), spares: self.spares, ..<_>::default() }
     }
 
-    /// What later stretches may be judged against: this one if it is fit for it, or else `earlier`.
-    pub fn as_calm(&self, time: CoreTime, earlier: Option<Calm>) -> Option<Calm> {
-        let is_no_worse = !self.is_saving || earlier.is_none_or(|calm| calm.is_saving);
-        let is_calm = !self.is_troubled && !self.is_disturbed && self.blocks_again == 0;
-        if !(is_calm && is_no_worse && self.blocks > 0 && time.tasks > 0) {
-            return earlier;
-        }
-        Some(Calm {
-            is_saving: self.is_saving,
-            busy_per_block: time.tasks as f64 / self.blocks as f64,
-            network_per_busy: time.network as f64 / time.tasks as f64,
-        })
-    }
-
-    fn blame_events(&self, time: &mut CoreTime, calm: Option<Calm>) {
-        let usual = calm.map(|calm| (calm.network_per_busy * time.tasks as f64) as u64);
-        let is_slowed = self.is_disturbed || (self.is_saving && calm.is_some_and(|c| !c.is_saving));
+    fn blame_events(&self, time: &mut CoreTime, baseline: &mut Baseline) {
+        let expected = baseline.expect(self.blocks, time.tasks);
         if self.is_troubled {
-            time.recovery = time.network.saturating_sub(usual.unwrap_or(0));
+            time.recovery = time.network.saturating_sub(expected.map_or(0, |usual| usual.network));
             time.network -= time.recovery;
-        } else if let (true, Some(calm), Some(usual)) = (is_slowed, calm, usual) {
-            let idle = time.network.saturating_sub(usual);
-            // Copying on write lengthens tasks. A greater change is more likely the job's own.
-            let expected = (calm.busy_per_block * self.blocks as f64) as u64;
-            let longer = time.tasks.saturating_sub(expected).min(time.tasks / 10);
-            (time.network, time.tasks) = (time.network - idle, time.tasks - longer);
-            time.checkpoints_and_moves = idle + longer;
+        } else if self.is_disturbed {
+            let Some(mut usual) = expected else { return };
+            if !self.is_held {
+                // Only a hold makes workers lack grants because of a checkpoint.
+                usual.control = time.control;
+            }
+            let excess = *time - usual;
+            baseline.credit = baseline.credit.saturating_add((usual - *time).total());
+            let forgiven = baseline.credit.min(excess.total());
+            // Chance evens out within seconds. More credit than this comes from a change in the job.
+            baseline.credit = (baseline.credit - forgiven).min(time.total());
+            let blamed = excess.scaled(1.0 - forgiven as f64 / excess.total().max(1) as f64);
+            *time = CoreTime { checkpoints_and_moves: blamed.total(), ..*time - blamed };
+        } else if self.blocks > 0 && self.blocks_again == 0 {
+            // The second stretch replaces the first, in which the job set itself up.
+            let decay = if baseline.stretches == 1 { 0.0 } else { BASELINE_DECAY };
+            baseline.time = baseline.time.scaled(decay) + *time;
+            baseline.blocks = baseline.blocks * decay + self.blocks as f64;
+            baseline.stretches = baseline.stretches.saturating_add(1);
         }
     }
 }
@@ -113,13 +132,14 @@ mod tests {
 
     #[test]
     fn a_member_that_waits_for_a_busier_one_does_not_blame_the_controller() {
-        let time = plain().split(&members([100, 300]), None);
+        let time = plain().split(&members([100, 300]), &mut Baseline::default());
         assert_eq!(time.parts().map(|part| part.1), [2400, 0, 500, 400, 400, 0, 800]);
     }
 
     #[test]
     fn only_the_slowdown_counts_against_a_checkpoint_or_a_failure() {
-        let calm = plain().as_calm(plain().split(&members([0, 0]), None), None);
+        let calm = &mut Baseline::default();
+        plain().split(&members([0, 0]), calm);
         let slow = Stretch { held: 5000, ..plain() };
         let time = Stretch { is_disturbed: true, ..slow }.split(&members([0, 0]), calm);
         assert_eq!((time.checkpoints_and_moves, time.network), (1000, 1200));
@@ -128,10 +148,34 @@ mod tests {
     }
 
     #[test]
+    fn a_checkpoint_is_blamed_for_longer_tasks_uneven_workers_and_holds() {
+        let calm = &mut Baseline::default();
+        plain().split(&members([0, 0]), calm);
+        let slowed = [2100, 1000].map(|busy_us| (2, Effort { busy_us, ungranted_us: 500 }));
+        let slow = Stretch { held: 8000, is_disturbed: true, ..plain() };
+        let time = Stretch { is_held: true, ..slow }.split(&slowed, calm);
+        assert_eq!(time.parts().map(|part| part.1), [2400, 0, 500, 0, 400, 4000, 1200]);
+        let time = slow.split(&slowed, calm);
+        assert_eq!((time.control, time.checkpoints_and_moves), (2000, 2000));
+    }
+
+    #[test]
+    fn noise_does_not_count_against_a_checkpoint() {
+        let calm = &mut Baseline::default();
+        plain().split(&members([0, 0]), calm);
+        for held in [3000, 5000, 3500, 4500] {
+            let time =
+                Stretch { held, is_disturbed: true, ..plain() }.split(&members([0, 0]), calm);
+            assert_eq!((time.checkpoints_and_moves, time.total()), (0, held + 500));
+        }
+    }
+
+    #[test]
     fn a_replay_is_not_useful_and_nothing_is_counted_twice() {
-        let time = Stretch { blocks_again: 5, ..plain() }.split(&members([0, 0]), None);
+        let time = Stretch { blocks_again: 5, ..plain() }
+            .split(&members([0, 0]), &mut Baseline::default());
         assert_eq!((time.tasks, time.recovery, time.total()), (1200, 2000, 4500));
         let lying = [(1, Effort { busy_us: u64::MAX, ungranted_us: u64::MAX }); 3];
-        assert_eq!(plain().split(&lying, None).total(), 4500);
+        assert_eq!(plain().split(&lying, &mut Baseline::default()).total(), 4500);
     }
 }
