@@ -195,7 +195,7 @@ impl Core {
         partition.checks = checks;
         self.reads.clear();
         for (&field, buffer) in launch.writes.iter().zip(self.writes.drain(..)) {
-            *Arc::make_mut(partition.field(field, schema)) = buffer;
+            *partition.field_mut(field, schema) = buffer;
         }
         for (&index, halos) in self.held.iter().zip(self.halos.drain(..)) {
             partition.luggage.held[index].halos = halos;
@@ -216,7 +216,7 @@ impl Core {
             let index = partition.current_halos(channel, context.seat.attempt)?;
             let mut halos = take(&mut partition.luggage.held[index].halos);
             if schema.tile(channel.field, self.id).is_some() {
-                let stored = Arc::make_mut(partition.field(channel.field, schema));
+                let stored = partition.field_mut(channel.field, schema);
                 halo::fill_margins(schema, channel, self.id, stored, &halos);
             } else if launch.receives.contains(&channel.field) {
                 let mailbox = Arc::make_mut(partition.field(channel.field, schema));
@@ -228,7 +228,7 @@ impl Core {
         self.reads.extend(launch.reads.iter().map(|&field| partition.field(field, schema).clone()));
         // A field that a checkpoint still shares is copied here, which is all that a checkpoint
         // costs the partition.
-        let unshared = |&field| take(Arc::make_mut(partition.field(field, schema)));
+        let unshared = |&field| take(partition.field_mut(field, schema));
         self.writes.extend(launch.writes.iter().map(unshared));
         self.reductions.clear();
         self.reductions

@@ -26,6 +26,8 @@ pub struct Partition {
     /// By [`FieldId`]; `None`, or missing, while a field is as declared. Shared only with
     /// checkpoints and fetches.
     pub fields: Vec<Option<Arc<Buffer>>>,
+    /// By [`FieldId`], the buffer that was last lent to a checkpoint or a fetch.
+    lent: Vec<Option<Arc<Buffer>>>,
     pub luggage: Luggage,
     pub edges: Edges,
     pub checks: RectangleChecks,
@@ -62,6 +64,21 @@ impl Partition {
     pub fn field(&mut self, field: FieldId, schema: &Schema) -> &mut Arc<Buffer> {
         let id = self.id;
         grown(&mut self.fields, field).get_or_insert_with(|| Arc::new(schema.initial(field, id)))
+    }
+
+    /// The field's contents, to change. If a checkpoint or a fetch still shares them, they are first
+    /// copied into the buffer that was lent the time before. Fresh memory would take several times
+    /// as long to fill, and the partition's neighbours wait meanwhile.
+    pub fn field_mut(&mut self, field: FieldId, schema: &Schema) -> &mut Buffer {
+        if Arc::strong_count(self.field(field, schema)) > 1 {
+            let shared = self.field(field, schema).clone();
+            let previous = grown(&mut self.lent, field).replace(shared.clone());
+            let reusable = |old: &Buffer| old.is_shared() == shared.is_shared();
+            let mut copy = previous.and_then(Arc::into_inner).filter(reusable);
+            copy.iter_mut().for_each(|copy| copy.assign(&shared));
+            self.set_field(field, copy.unwrap_or_else(|| Buffer::clone(&shared)));
+        }
+        Arc::make_mut(self.field(field, schema))
     }
 
     /// The field's contents as they are now, whatever later tasks do.
