@@ -22,7 +22,7 @@ class Spec:
     spares: int
     iterations: int | None
     checkpoint_every_ms: int | None
-    work_lost_max_ms: int
+    work_lost_max_ms: int | None
 
 
 def job_name(asked: str | None) -> str:

@@ -45,7 +45,8 @@ class Job:
         spares: How many more to hold idle, to replace lost ones.
         iterations: How many iterations to expect, for `stencil status`.
         checkpoint_every: Seconds between checkpoints; by default chosen from their measured cost.
-        work_lost_max: The most seconds of work that a failure may undo.
+        work_lost_max: The most seconds of work that a failure may undo, whatever that costs.
+            By default Stencil aims for a minute, as far as that takes about 3% of the job's time.
     """
 
     def __init__(
@@ -58,9 +59,9 @@ class Job:
         spares: int = 0,
         iterations: int | None = None,
         checkpoint_every: float | None = None,
-        work_lost_max: float = 60,
+        work_lost_max: float | None = None,
     ) -> None:
-        if min(work_lost_max, checkpoint_every or 0) < 0:
+        if min(work_lost_max or 0, checkpoint_every or 0) < 0:
             raise BadInput("`work_lost_max` and `checkpoint_every` cannot be negative")
         self.name = _venue.job_name(name)
         """What the cluster calls it."""
@@ -69,7 +70,7 @@ class Job:
         if self._cluster is None:
             self._native = _native.Job.reference(self.name)
         else:
-            lost_ms = round(work_lost_max * 1000)
+            lost_ms = None if work_lost_max is None else round(work_lost_max * 1000)
             spec = _venue.Spec(self.name, workers, spares, iterations, every_ms, lost_ms)
             self._native = self._cluster.open(spec)
         self._launcher = Launcher(self._native)

@@ -1,6 +1,6 @@
 //! Measures what saving and restoring one worker's shard costs, over loopback to three stores.
 //!
-//! `checkpoint_cost FOLDER [PARTITIONS] [KIB_EACH] [PACE_MS] [ROUNDS]`. The CPU time is that of the
+//! `checkpoint_cost FOLDER [PARTITIONS] [KIB_EACH] [DEADLINE_MS] [ROUNDS]`. The CPU time is that of the
 //! whole process, so of the writer and all three holders, but not of the kernel's own threads.
 
 use std::error::Error;
@@ -36,7 +36,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let mut saved = None;
     for checkpoint in (0..number(5, 3)?.into()).map(CheckpointId) {
         let (fields, holders) = (vec![field], holders.clone());
-        let write = ShardWrite { checkpoint, shard, fields, holders, pace_ms: number(4, 0)? };
+        let write = ShardWrite { checkpoint, shard, fields, holders, deadline_ms: number(4, 0)? };
         measure("save", gib, write_shard(&access, job, &write, vec![(field, state.clone())]))
             .await?;
         let old = saved.replace(PackId { job, checkpoint, shard, field });

@@ -109,7 +109,7 @@ impl Manifest {
         &mut self,
         copysets: &Copysets,
         members: impl IntoIterator<Item = (&'a MachineName, impl IntoIterator<Item = PartitionId>)>,
-        pace_ms: u32,
+        deadline_ms: u32,
     ) -> (CheckpointId, Vec<Option<ShardWrite>>) {
         if let Some(pending) = self.pending() {
             self.abandon(pending);
@@ -128,7 +128,7 @@ impl Manifest {
             let (machines, holders) = copysets.of(machine).cloned().unzip();
             cut.holders.push(machines);
             let fields = fields.iter().copied().collect();
-            Some(ShardWrite { checkpoint, shard, fields, holders, pace_ms })
+            Some(ShardWrite { checkpoint, shard, fields, holders, deadline_ms })
         };
         let writes = members
             .into_iter()

@@ -1,14 +1,16 @@
 //! An authenticated connection.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
-use crate::{Error, Receiver, Role, Sender, Service, halves, tls};
+use crate::read_ahead::ReadAhead;
+use crate::{Error, Receiver, Role, RoundTrip, Sender, Service, halves, tls};
+
+/// How much is encrypted before it is handed to the system, so that bulk data takes few calls.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
 
 /// An ordered, two-way stream of frames to an authenticated peer. Dropping it closes it.
 pub struct Connection {
@@ -18,17 +20,19 @@ pub struct Connection {
     role: Role,
     peer_addr: SocketAddr,
     local_addr: SocketAddr,
-    round_trip: Duration,
 }
 
 impl Connection {
-    pub(crate) fn new(stream: TlsStream<TcpStream>, service: Service) -> Result<Self, Error> {
-        let (socket, session) = stream.get_ref();
+    pub(crate) fn new(mut stream: TlsStream<ReadAhead>, service: Service) -> Result<Self, Error> {
+        match &mut stream {
+            TlsStream::Client(tls) => tls.get_mut().1.set_buffer_limit(Some(SEND_BUFFER_BYTES)),
+            TlsStream::Server(tls) => tls.get_mut().1.set_buffer_limit(Some(SEND_BUFFER_BYTES)),
+        }
+        let (socket, session) = (stream.get_ref().0.socket(), stream.get_ref().1);
         let (peer_addr, local_addr) = (socket.peer_addr()?, socket.local_addr()?);
         let role = tls::peer_role(session);
-        let round_trip = crate::socket::least_round_trip(socket).unwrap_or_default();
         let (sender, receiver) = halves::split(stream);
-        Ok(Self { sender, receiver, service, role, peer_addr, local_addr, round_trip })
+        Ok(Self { sender, receiver, service, role, peer_addr, local_addr })
     }
 
     /// The service that the dialer named.
@@ -51,9 +55,9 @@ impl Connection {
         self.local_addr
     }
 
-    /// The shortest round trip of the handshake, or zero if the system does not tell.
-    pub fn round_trip(&self) -> Duration {
-        self.round_trip
+    /// The round trip so far, or zeros if the system does not tell.
+    pub fn round_trip(&self) -> RoundTrip {
+        self.sender.stream.round_trip().unwrap_or_default()
     }
 
     /// See [`Sender::send`].

@@ -14,24 +14,28 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
 use tokio::io::{AsyncBufRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use crate::frame::{self, DEFAULT_FRAME_LIMIT, Deframer};
-use crate::{Error, Frame};
+use crate::read_ahead::ReadAhead;
+use crate::{Error, Frame, RoundTrip, socket};
 
 /// How many queued frames are offered to TLS at once.
 const GATHER_MAX: usize = 256;
 
 /// The TLS session that both halves share. Its lock is never held across an await.
 #[derive(Clone)]
-pub(crate) struct Stream(Arc<Mutex<TlsStream<TcpStream>>>);
+pub(crate) struct Stream(Arc<Mutex<TlsStream<ReadAhead>>>);
 
 impl Stream {
     /// Ends both directions now, waking any task that waits on either.
     pub fn abort(&self) {
         // This fails only if the connection has already ended.
-        let _ = SockRef::from(self.0.lock().get_ref().0).shutdown(Shutdown::Both);
+        let _ = SockRef::from(self.0.lock().get_ref().0.socket()).shutdown(Shutdown::Both);
+    }
+
+    pub fn round_trip(&self) -> Option<RoundTrip> {
+        socket::round_trip(self.0.lock().get_ref().0.socket())
     }
 
     async fn write(&self, slices: &[IoSlice<'_>]) -> Result<usize, Error> {
@@ -42,7 +46,7 @@ impl Stream {
     }
 }
 
-pub(crate) fn split(tls: TlsStream<TcpStream>) -> (Sender, Receiver) {
+pub(crate) fn split(tls: TlsStream<ReadAhead>) -> (Sender, Receiver) {
     let stream = Stream(Arc::new(Mutex::new(tls)));
     let receiver =
         Receiver { stream: stream.clone(), deframer: Deframer::new(DEFAULT_FRAME_LIMIT) };

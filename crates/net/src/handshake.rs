@@ -7,6 +7,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::greeting::{self, Greeting};
+use crate::read_ahead::ReadAhead;
 use crate::{Access, Connection, Error, Service, socket, tls};
 
 /// How long [`connect`] tries, and how long a listener waits for a dialer to finish. It leaves
@@ -36,7 +37,7 @@ async fn dial(addr: &str, access: &Access, service: Service) -> Result<Connectio
         .map_err(|cause| Error::Unreachable { addr: addr.into(), cause })?;
     socket::tune(&socket, socket::SILENCE_MAX)?;
     let connector = TlsConnector::from(access.tls.dialer.clone());
-    let mut stream = connector.connect(tls::cluster_name(), socket).await?;
+    let mut stream = connector.connect(tls::cluster_name(), ReadAhead::new(socket)).await?;
     stream.write_all(&greeting::request(service)).await?;
     stream.flush().await?;
     let mut answer = Greeting::default();
@@ -48,7 +49,8 @@ async fn dial(addr: &str, access: &Access, service: Service) -> Result<Connectio
 /// The listener's side.
 pub(crate) async fn admit(socket: TcpStream, access: &Access) -> Result<Connection, Error> {
     socket::tune(&socket, socket::SILENCE_MAX)?;
-    let mut stream = TlsAcceptor::from(access.tls.acceptor.clone()).accept(socket).await?;
+    let mut stream =
+        TlsAcceptor::from(access.tls.acceptor.clone()).accept(ReadAhead::new(socket)).await?;
     let mut request = Greeting::default();
     stream.read_exact(&mut request).await?;
     let verdict = greeting::judge(&request, tls::peer_role(stream.get_ref().1), &Service::ALL);

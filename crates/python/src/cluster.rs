@@ -20,7 +20,7 @@ pub struct Spec {
     spares: u32,
     iterations: Option<u64>,
     checkpoint_every_ms: Option<u64>,
-    work_lost_max_ms: u64,
+    work_lost_max_ms: Option<u64>,
 }
 
 #[pyclass]

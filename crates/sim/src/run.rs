@@ -87,7 +87,7 @@ impl World {
             spares: dice.within(0..=(all - workers.unwrap_or(1)).min(2)) as u32,
             iterations: dice.one_in(2).then_some(Iteration(program.iterations)),
             checkpoint_every_ms: (!dice.one_in(4)).then(|| dice.scale(100..=2000)),
-            work_lost_max_ms: dice.scale(1000..=20_000),
+            work_lost_max_ms: Some(dice.scale(1000..=20_000)),
             templates: !dice.one_in(8),
             balance: !dice.one_in(4),
             recovery,

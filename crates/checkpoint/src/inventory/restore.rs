@@ -10,6 +10,10 @@ use super::Inventory;
 use crate::Manifest;
 use crate::copysets::place;
 
+/// A pack is read in at most so many streams, and in one for each so many bytes.
+const STREAMS_MAX: usize = 4;
+const STREAM_BYTES_MIN: u64 = 64 << 20;
+
 impl Inventory {
     /// What a worker on `reader` must read to restore these partitions, or else the machines to
     /// wait for. With no saved checkpoint there is nothing to read.
@@ -59,21 +63,25 @@ impl Inventory {
         known.into_iter().cloned().collect()
     }
 
-    /// One read from the reader's own machine, or else a part from each holder at once.
+    /// Reads from the reader's own machine, or else a part from each holder at once. A large pack is
+    /// read in several parts even from one holder, since one stream is limited by one core.
     fn reads(&self, pack: PackId, wanted: &[PartitionId], reader: &MachineName) -> Vec<PackRead> {
         let mut names: Vec<_> = self.holders(pack).collect();
-        let (first, parts) = match names.iter().position(|&name| name == reader) {
-            Some(own) => (own, 1),
+        let own = names.iter().position(|&name| name == reader);
+        let streams = self.copies.get(pack).map_or(0, |entry| entry.bytes / STREAM_BYTES_MIN);
+        let streams = (streams as usize).clamp(1, STREAMS_MAX);
+        let (first, parts) = match own {
+            Some(own) => (own, streams),
             None => {
                 let spread = (place(reader).0 >> 32) + u64::from(pack.field.0);
-                ((spread % names.len() as u64) as usize, names.len())
+                ((spread % names.len() as u64) as usize, streams.next_multiple_of(names.len()))
             }
         };
         names.rotate_left(first);
         let mut holders: Vec<_> = names.iter().map(|&name| self.machines[name].store).collect();
         let read = |part: &[PartitionId]| {
             let read = PackRead { pack, partitions: part.to_vec(), holders: holders.clone() };
-            holders.rotate_left(1);
+            holders.rotate_left(own.is_none().into());
             read
         };
         wanted.chunks(wanted.len().div_ceil(parts)).map(read).collect()

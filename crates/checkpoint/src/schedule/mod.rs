@@ -15,11 +15,21 @@ const PRIOR_WEIGHT: f64 = 0.01;
 /// The least that a checkpoint is taken to cost: this, and this much of one core for each GiB.
 const COST_FIXED_MS: f64 = 50.0;
 const COST_CORE_MS_PER_GIB: f64 = 4_000.0;
-/// How fast a machine sends its state when there is time to spare.
-const PACE_BYTES_PER_MS: u64 = 80 << 10;
-/// A guess at the first checkpoint's duration: a slow disk that takes three machines' state.
+/// A guess at the first checkpoint's duration: a machine that sends its state twice at 1.4 Gbit/s.
 const SAVE_FIXED_MS: u64 = 1_000;
-const SAVE_BYTES_PER_MS: u64 = 32 << 10;
+const SAVE_BYTES_PER_MS: u64 = 84 << 10;
+/// Until it is measured, a checkpoint is taken to cost this share of the time that its bytes take.
+const COST_GUESS_SHARE: f64 = 0.25;
+/// A machine sends its state at least this fast, however busy the network is.
+const DEADLINE_BYTES_PER_MS: u64 = 32 << 10;
+/// Unless the user sets a limit on lost work, the schedule aims for this one, as far as that costs
+/// no more than this share of the job's time. The share leaves room for error below 5%.
+const DEFAULT_LIMIT_MS: u64 = 60_000;
+const DEFAULT_LIMIT_COST_SHARE: f64 = 0.03;
+/// The share of the job's time that may be spent on saving earlier than a cap needs.
+const MARGIN_COST_SHARE: f64 = 0.01;
+/// The user is warned of a limit that costs more than this share of the job's time.
+const WARNING_COST_SHARE: f64 = 0.05;
 const INTERVAL_MIN_MS: u64 = 100;
 const TIMEOUT_MIN_MS: u64 = 30_000;
 const RETRY_MS: u64 = 500;
@@ -44,18 +54,16 @@ pub struct Load {
 pub struct Policy {
     /// From the start of one checkpoint to the start of the next.
     pub interval_ms: u64,
-    /// How long workers spread their writing over.
-    pub pace_ms: u32,
     /// When to give up a checkpoint that is not yet saved.
     pub timeout_ms: u64,
     /// The choice and its reason, for the user.
     pub reason: String,
 }
 
-/// The most progress that a job may commit beyond its saved checkpoint. A job that asks for a longer
-/// interval than its cap has given that up.
+/// The most progress that a job may commit beyond its saved checkpoint, if its user set a limit.
+/// A job that asks for a longer interval than its limit has given that up.
 pub fn binding_cap_ms(spec: &JobSpec) -> Option<u64> {
-    let cap_ms = spec.work_lost_max_ms;
+    let cap_ms = spec.work_lost_max_ms?;
     spec.checkpoint_every_ms.is_none_or(|every_ms| every_ms < cap_ms).then_some(cap_ms)
 }
 
@@ -64,12 +72,11 @@ pub fn binding_cap_ms(spec: &JobSpec) -> Option<u64> {
 #[derive(Clone, Debug)]
 pub struct Schedule {
     fixed_ms: Option<u64>,
-    work_lost_max_ms: u64,
-    is_capped: bool,
+    cap_ms: Option<u64>,
     load: Load,
     created_ms: u64,
-    /// When the saved checkpoint began. That may be before the clock's zero.
-    saved_began_ms: i128,
+    /// Since when the job's progress is unsaved. That may be before the clock's zero.
+    unsaved_since_ms: i128,
     pending_began_ms: Option<u64>,
     /// The durations and state sizes of the latest checkpoints.
     recent: [Option<(u64, u64)>; 3],
@@ -79,6 +86,8 @@ pub struct Schedule {
     /// Until then the job uses up its cap, since a checkpoint would only hold it back.
     rest_until_ms: u64,
     rollbacks: u32,
+    /// How many of them have come since a checkpoint was last saved.
+    rollbacks_unsaved: u32,
     now_ms: u64,
     meter: CostMeter,
 }
@@ -88,17 +97,17 @@ impl Schedule {
     pub fn new(spec: &JobSpec, now_ms: u64, unsaved_ms: u64) -> Self {
         Self {
             fixed_ms: spec.checkpoint_every_ms,
-            work_lost_max_ms: spec.work_lost_max_ms,
-            is_capped: binding_cap_ms(spec).is_some(),
+            cap_ms: binding_cap_ms(spec),
             load: Load::default(),
             created_ms: now_ms,
-            saved_began_ms: i128::from(now_ms) - i128::from(unsaved_ms),
+            unsaved_since_ms: i128::from(now_ms) - i128::from(unsaved_ms),
             pending_began_ms: None,
             recent: [None; 3],
             misses: 0,
             retry_at_ms: 0,
             rest_until_ms: 0,
             rollbacks: 0,
+            rollbacks_unsaved: 0,
             now_ms,
             meter: CostMeter::default(),
         }
@@ -112,9 +121,11 @@ impl Schedule {
 
     /// Whether a checkpoint should begin.
     pub fn is_due(&self, now_ms: u64) -> bool {
+        // A job that fails more often than its interval must still gain ground.
+        let interval_ms = self.interval_ms() >> self.rollbacks_unsaved.saturating_sub(1).min(16);
         self.pending_began_ms.is_none()
             && now_ms >= self.retry_at_ms.max(self.rest_until_ms)
-            && i128::from(now_ms) - self.saved_began_ms >= i128::from(self.interval_ms())
+            && i128::from(now_ms) - self.unsaved_since_ms >= i128::from(interval_ms)
     }
 
     /// Whether the rest after a failed checkpoint is over.
@@ -122,10 +133,10 @@ impl Schedule {
         now_ms >= self.retry_at_ms
     }
 
-    /// Notes that a checkpoint begins, and returns its pace in milliseconds.
+    /// Notes that a checkpoint begins, and returns how many milliseconds its writing may take.
     pub fn begin(&mut self, now_ms: u64) -> u32 {
         (self.pending_began_ms, self.rest_until_ms) = (Some(now_ms), 0);
-        self.pace_ms()
+        self.deadline_ms()
     }
 
     /// Notes that some worker has yet to reach the pending checkpoint's order. A kernel may run
@@ -143,16 +154,17 @@ impl Schedule {
     /// Notes that the pending checkpoint is saved. If this schedule did not begin it, its age is
     /// unknown, and the next is not put off.
     pub fn on_saved(&mut self, now_ms: u64) {
-        self.misses = 0;
+        (self.misses, self.rollbacks_unsaved) = (0, 0);
         let Some(began_ms) = self.pending_began_ms.take() else { return };
         let duration_ms = now_ms.saturating_sub(began_ms);
-        self.saved_began_ms = began_ms.into();
+        self.unsaved_since_ms = began_ms.into();
         self.recent.rotate_right(1);
         self.recent[0] = Some((duration_ms, self.load.state_bytes));
         self.meter.sample(duration_ms);
         // One that began now would save next to nothing, and keep the one that matters waiting.
-        let cap_ms = self.work_lost_max_ms;
-        if self.is_capped && self.recent.iter().all(|it| it.is_some_and(|(ms, _)| ms > cap_ms)) {
+        if let Some(cap_ms) = self.cap_ms
+            && self.recent.iter().all(|it| it.is_some_and(|(ms, _)| ms > cap_ms))
+        {
             self.rest_until_ms = now_ms + cap_ms;
         }
     }
@@ -166,27 +178,64 @@ impl Schedule {
         self.meter.restart();
     }
 
-    /// Notes a rollback, which ends any pending checkpoint. The next is not put off, so that a job
-    /// which fails more often than its interval still gains ground.
+    /// Notes a rollback, which ends any pending checkpoint. Nothing is unsaved now, so the interval
+    /// starts afresh.
     pub fn on_rollback(&mut self, now_ms: u64) {
         (self.now_ms, self.pending_began_ms, self.rest_until_ms) = (now_ms, None, 0);
+        self.unsaved_since_ms = now_ms.into();
         self.rollbacks += 1;
+        self.rollbacks_unsaved += 1;
         self.meter.restart();
     }
 
     /// The present choice.
     pub fn policy(&self) -> Policy {
-        let (pace_ms, timeout_ms) = (self.pace_ms(), self.timeout_ms());
-        Policy { interval_ms: self.interval_ms(), pace_ms, timeout_ms, reason: self.reason() }
+        let (interval_ms, timeout_ms) = (self.interval_ms(), self.timeout_ms());
+        Policy { interval_ms, timeout_ms, reason: self.reason() }
+    }
+
+    /// Whether a checkpoint's cost has been measured, and not only guessed.
+    pub fn has_measured_cost(&self) -> bool {
+        self.meter.cost_ms().is_some()
+    }
+
+    /// What the user's limit on lost work costs, if that is enough to tell them of.
+    pub fn cost_warning(&self) -> Option<String> {
+        let (cap_ms, duration_ms) = (self.cap_ms?, self.duration_ms());
+        let is_binding = self.fixed_ms != Some(self.interval_ms())
+            && self.longest_ms(cap_ms) < self.optimum_ms();
+        // Time that does not fit under the cap is spent held back, at most for the whole save.
+        let held_ms = (2 * duration_ms).saturating_sub(cap_ms).min(duration_ms) as f64;
+        let share = self.cost_ms().max(held_ms) / self.interval_ms().max(duration_ms) as f64;
+        (is_binding && share > WARNING_COST_SHARE).then(|| {
+            format!(
+                "keeping lost work under {} {} about {:.0}% of this job's time, since each machine \
+                 takes about {} to save its {} MiB; allow more lost work, or set no limit",
+                span(cap_ms),
+                if self.has_measured_cost() { "costs" } else { "is expected to cost" },
+                100.0 * share.min(0.99),
+                span(duration_ms),
+                self.per_machine(self.load.state_bytes) >> 20,
+            )
+        })
     }
 
     fn interval_ms(&self) -> u64 {
-        let longest_ms = self.longest_ms().max(INTERVAL_MIN_MS);
-        match self.fixed_ms {
-            Some(fixed_ms) if self.is_capped => fixed_ms.min(longest_ms),
-            Some(fixed_ms) => fixed_ms,
-            None => self.optimum_ms().clamp(INTERVAL_MIN_MS, longest_ms),
+        let longest_ms = |cap_ms| self.longest_ms(cap_ms).max(INTERVAL_MIN_MS);
+        match (self.fixed_ms, self.cap_ms) {
+            (Some(fixed_ms), None) => fixed_ms,
+            (Some(fixed_ms), Some(cap_ms)) => fixed_ms.min(longest_ms(cap_ms)),
+            (None, Some(cap_ms)) => self.optimum_ms().clamp(INTERVAL_MIN_MS, longest_ms(cap_ms)),
+            (None, None) => {
+                let default_ms = longest_ms(DEFAULT_LIMIT_MS).max(self.affordable_ms());
+                self.optimum_ms().clamp(INTERVAL_MIN_MS, default_ms)
+            }
         }
+    }
+
+    /// The shortest interval that a limit which the user did not set may impose.
+    fn affordable_ms(&self) -> u64 {
+        (self.cost_ms() / DEFAULT_LIMIT_COST_SHARE) as u64
     }
 
     /// The interval that loses the least time to checkpoints and replay together.
@@ -195,10 +244,14 @@ impl Schedule {
         ((2.0 * cost_ms * mtbf_ms).sqrt() - cost_ms).max(cost_ms) as u64
     }
 
-    /// The longest interval that keeps the cap, even if saving takes half as long again as expected.
-    fn longest_ms(&self) -> u64 {
-        let budget_ms = self.work_lost_max_ms - self.work_lost_max_ms / 20;
-        budget_ms.saturating_sub(self.duration_ms().saturating_mul(3) / 2)
+    /// The longest interval that keeps a cap. It leaves a wide margin for a slow save where that is
+    /// cheap. Otherwise the margin is narrow, since the cap is enforced anyway: a checkpoint that is
+    /// a second late holds the job back for at most that second.
+    fn longest_ms(&self, cap_ms: u64) -> u64 {
+        let duration_ms = self.duration_ms();
+        let room_ms = (cap_ms - cap_ms / 40).saturating_sub(duration_ms);
+        let cheap_ms = MARGIN_COST_SHARE * (room_ms as f64).powi(2) / self.cost_ms();
+        room_ms.saturating_sub((cheap_ms as u64).clamp(duration_ms / 20, duration_ms / 2))
     }
 
     /// How long the next checkpoint is expected to take, from its order to its acknowledgement.
@@ -207,16 +260,17 @@ impl Schedule {
         let guess_ms = |bytes| self.per_machine(bytes) / SAVE_BYTES_PER_MS;
         let recent = self.recent.iter().flatten();
         let worst_ms = recent.map(|&(ms, then)| ms + guess_ms(state_bytes.saturating_sub(then)));
-        let expected_ms = worst_ms.max().unwrap_or(lag_ms + SAVE_FIXED_MS + guess_ms(state_bytes));
-        expected_ms.max(lag_ms + u64::from(self.pace_ms()))
+        let first_ms = SAVE_FIXED_MS + guess_ms(state_bytes).max(self.deadline_ms().into());
+        worst_ms.max().unwrap_or(first_ms).max(lag_ms)
     }
 
-    fn pace_ms(&self) -> u32 {
-        let most_ms = self.fixed_ms.map_or(self.work_lost_max_ms / 6, |fixed_ms| fixed_ms / 3);
-        let gentle_ms = self.per_machine(self.load.state_bytes) / PACE_BYTES_PER_MS;
+    /// Under a cap, two saves must fit in it: the saved checkpoint's own, and the next.
+    fn deadline_ms(&self) -> u32 {
+        let gentle_ms = self.per_machine(self.load.state_bytes) / DEADLINE_BYTES_PER_MS;
+        let limits_ms = [self.cap_ms.map(|ms| ms / 5 * 2), self.fixed_ms.map(|ms| ms / 2)];
         // A retry is late already.
-        let pace_ms = gentle_ms.min(most_ms) >> self.misses.min(2);
-        pace_ms.try_into().unwrap_or(u32::MAX)
+        let deadline_ms = limits_ms.into_iter().flatten().fold(gentle_ms, u64::min);
+        (deadline_ms >> self.misses.min(2)).try_into().unwrap_or(u32::MAX)
     }
 
     /// It doubles with each miss, so that even a very slow disk gets a checkpoint in the end.
@@ -231,7 +285,8 @@ impl Schedule {
         let gib = self.load.state_bytes as f64 / f64::from(1 << 30);
         let least_ms =
             COST_FIXED_MS + gib * COST_CORE_MS_PER_GIB / f64::from(self.load.cores.max(1));
-        self.meter.cost_ms().unwrap_or(0.0).max(least_ms)
+        let sending_ms = self.per_machine(self.load.state_bytes) / SAVE_BYTES_PER_MS;
+        self.meter.cost_ms().unwrap_or(COST_GUESS_SHARE * sending_ms as f64).max(least_ms)
     }
 
     /// The mean time between the job's failures.
@@ -251,13 +306,11 @@ impl Schedule {
         if self.fixed_ms == Some(self.interval_ms()) {
             return format!("every {every}, as the job asked");
         }
-        let (cap, takes) = (span(self.work_lost_max_ms), span(self.duration_ms()));
-        let basis = format!(
-            "a cost of {} and a failure every {}",
-            span(self.cost_ms() as u64),
-            span(self.mtbf_ms() as u64)
-        );
-        if self.longest_ms() < self.duration_ms() {
+        let cap_ms = self.cap_ms.unwrap_or(DEFAULT_LIMIT_MS);
+        let (cap, takes) = (span(cap_ms), span(self.duration_ms()));
+        let (cost, optimum) = (span(self.cost_ms() as u64), span(self.optimum_ms()));
+        let basis = format!("a cost of {cost} and a failure every {}", span(self.mtbf_ms() as u64));
+        if self.cap_ms.is_some() && self.longest_ms(cap_ms) < self.duration_ms() {
             format!(
                 "as often as possible: saving takes {takes}, so the job may be held back to keep \
                  within the {cap} that a failure may undo; allow more, or use more machines"
@@ -267,14 +320,19 @@ impl Schedule {
                 "every {every}, which is sooner than asked, so that a failure undoes at most {cap} \
                  when saving takes {takes}"
             )
-        } else if self.longest_ms() < self.optimum_ms() {
+        } else if self.interval_ms() >= self.optimum_ms() {
+            format!("every {every}, the Young/Daly interval for {basis}")
+        } else if self.interval_ms() > self.longest_ms(cap_ms) {
             format!(
-                "every {every}, so that a failure undoes at most {cap} when saving takes {takes} \
-                 (Young/Daly gives {} for {basis})",
-                span(self.optimum_ms())
+                "every {every}, so that checkpoints take {:.0}% of the job's time (Young/Daly gives \
+                 {optimum} for {basis})",
+                100.0 * DEFAULT_LIMIT_COST_SHARE
             )
         } else {
-            format!("every {every}, the Young/Daly interval for {basis}")
+            format!(
+                "every {every}, so that a failure undoes at most {cap} when saving takes {takes} \
+                 (Young/Daly gives {optimum} for {basis})"
+            )
         }
     }
 }

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_net::{Access, Connection};
 use stencil_protocol::PackId;
 use stencil_protocol::worker::PackRead;
+use tokio::task::JoinSet;
 
 use super::{Request, ask, hear_verdict, within};
 use crate::StoreError;
@@ -20,14 +21,25 @@ const READS_AT_ONCE: usize = 8;
 const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(15)];
 
 /// Reads partitions from several stores at once, or names a pack of which no holder gave a sound
-/// copy. Every byte returned has matched the checksum that its writer made.
+/// copy. Every byte returned has matched the checksum that its writer made. Each read is a task of its
+/// own, so a runtime with several threads decrypts and checks them side by side.
 pub async fn read_packs(
     access: &Access,
     reads: &[PackRead],
 ) -> Result<Vec<(PartitionId, FieldId, Buffer)>, PackId> {
-    let suspects = Mutex::new(BTreeSet::new());
-    let reads: Vec<_> = reads.iter().map(|read| read_pack(access, read, &suspects)).collect();
-    stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().await
+    let suspects = Arc::new(Mutex::new(BTreeSet::new()));
+    let (mut waiting, mut running, mut partitions) = (reads.iter(), JoinSet::new(), Vec::new());
+    loop {
+        for read in waiting.by_ref().take(READS_AT_ONCE - running.len()) {
+            let (access, read, suspects) = (access.clone(), read.clone(), suspects.clone());
+            running.spawn(async move { read_pack(&access, &read, &suspects).await });
+        }
+        match running.join_next().await {
+            None => return Ok(partitions),
+            Some(Ok(read)) => partitions.extend(read?),
+            Some(Err(error)) => std::panic::resume_unwind(error.into_panic()),
+        }
+    }
 }
 
 /// `suspects` are holders that have failed another read, and are tried last.

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use stencil_net::{Access, Listener, Service};
-use stencil_protocol::{CheckpointId, PackId};
 use stencil_protocol::node::{Errand, ErrandId, FromNode};
+use stencil_protocol::{CheckpointId, PackId};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;

@@ -9,9 +9,9 @@ use stencil_net::{Access, CONNECT_TIMEOUT, Connection};
 use stencil_protocol::worker::ShardWrite;
 use stencil_protocol::{JobId, PackId};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::sleep;
 
-use super::{Request, ask, hear_verdict, silent_for, within};
+use super::{Pace, Request, ask, hear_verdict, silent_for, within};
 use crate::StoreError;
 use crate::pack::{self, Encoder};
 
@@ -21,10 +21,6 @@ const STALL_MAX: Duration = Duration::from_secs(8);
 const SILENCE_MAX: Duration = CONNECT_TIMEOUT;
 /// How long holders may take to sync. Nothing else waits for this.
 const SYNC_MAX: Duration = Duration::from_secs(300);
-/// The longest rest between chunks, so that a holder never takes a slow pace for silence.
-const REST_MAX: Duration = Duration::from_millis(100);
-/// A halo waits behind whatever is sent in one go.
-const BURST_BYTES: usize = 56 << 10;
 
 /// No holder took a shard. It says why, for each.
 #[derive(Debug, thiserror::Error)]
@@ -53,26 +49,15 @@ pub async fn write_shard(
         }
     }
     let total: usize = fields.iter().flat_map(|(_, all)| all).map(|(_, data)| data.len()).sum();
-    let pace = Duration::from_millis(write.pace_ms.into());
-    let mut due = Instant::now();
+    let mut pace = Pace::new(total as u64, Duration::from_millis(write.deadline_ms.into()));
     for (field, partitions) in fields {
         let mut encoder = Encoder::new(id(field), partitions);
         while let Some(chunk) = encoder.next_chunk() {
-            for burst in chunk.chunks(BURST_BYTES) {
-                // Time lost in a stall is made up, but only so much of it in one burst.
-                due = due.max(Instant::now().checked_sub(REST_MAX).unwrap_or(due));
-                if due > Instant::now() {
-                    sleep_until(due).await;
-                }
-                due +=
-                    pace.mul_f64(burst.len() as f64 / total.max(burst.len()) as f64).min(REST_MAX);
-                let sends = holders
-                    .open
-                    .iter_mut()
-                    .map(|(_, to)| within(SILENCE_MAX, to.send_bytes(burst)));
-                let outcomes = together(sends).await;
-                holders.keep_successful(outcomes)?;
-            }
+            let sends =
+                holders.open.iter_mut().map(|(_, to)| within(SILENCE_MAX, to.send_bytes(chunk)));
+            let outcomes = together(sends).await;
+            holders.keep_successful(outcomes)?;
+            pace.rest_after(chunk.len(), holders.open.iter().map(|(_, to)| to)).await;
         }
     }
     let verdicts = holders.open.iter_mut().map(|(_, from)| hear_verdict(from, SYNC_MAX));

@@ -238,7 +238,9 @@ fn inherited_copies_are_verified_afresh_for_each_checkpoint() {
         for (holder, request) in world.inventory.request_verification(&world.manifest) {
             let ToNode::Verify { checkpoint, packs } = request else { panic!("{request:?}") };
             let holder = crate::world::number(&holder);
-            answers.extend(packs.into_iter().map(|pack| (holder, FromNode::Verified { checkpoint, pack })));
+            answers.extend(
+                packs.into_iter().map(|pack| (holder, FromNode::Verified { checkpoint, pack })),
+            );
         }
         assert_eq!(answers.len(), 4 * 3, "each copy of the one inherited field");
         assert!(world.inventory.request_verification(&world.manifest).is_empty());

@@ -13,7 +13,7 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
         spares: 0,
         iterations: None,
         checkpoint_every_ms,
-        work_lost_max_ms,
+        work_lost_max_ms: Some(work_lost_max_ms),
         templates: true,
         balance: false,
         recovery: None,
@@ -91,7 +91,8 @@ fn three_saves_longer_than_the_cap_earn_a_rest_which_a_rollback_ends() {
     }
     assert!(!schedule.is_due(11_999) && schedule.is_due(12_000));
     schedule.on_rollback(10_500);
-    assert!(schedule.is_due(10_500));
+    assert!(schedule.is_due(10_500 + schedule.policy().interval_ms));
+    assert!(schedule.policy().interval_ms <= 100);
 }
 
 #[test]
@@ -113,4 +114,42 @@ fn misses_are_retried_with_growing_rests_and_timeouts() {
     assert!(!schedule.is_overdue(70_000));
     schedule.on_failed(70_000);
     assert!(!schedule.is_due(70_500) && schedule.is_due(71_000));
+}
+
+#[test]
+fn a_limit_that_the_user_did_not_set_costs_under_five_percent() {
+    let unlimited = JobSpec { work_lost_max_ms: None, ..spec(None, 0) };
+    for (bytes_each, unpaced_ms) in [(320 << 20, 3_000), (2_500_000_000, 21_000)] {
+        let mut schedule = Schedule::new(&unlimited, 0, 0);
+        let (_, count) = run(&mut schedule, load(8, bytes_each), unpaced_ms, true);
+        let lost_ms = u64::from(count) * u64::from(schedule.begin(0)).max(unpaced_ms) * 11 / 20;
+        assert!(count > 0 && lost_ms < 3_600_000 / 20, "{count} checkpoints of {bytes_each}");
+        assert_eq!(schedule.cost_warning(), None);
+    }
+    let mut schedule = Schedule::new(&unlimited, 0, 0);
+    let (oldest_ms, _) = run(&mut schedule, load(8, 1 << 20), 500, true);
+    assert!(oldest_ms <= 60_000, "a cheap checkpoint keeps within a minute, not {oldest_ms}");
+}
+
+#[test]
+fn the_cost_of_a_limit_is_told_before_the_first_checkpoint_and_again_once_measured() {
+    let mut schedule = Schedule::new(&spec(None, 60_000), 0, 0);
+    schedule.observe(0, load(8, 16 << 20));
+    assert_eq!(schedule.cost_warning(), None);
+    schedule.observe(0, load(8, 2_500_000_000));
+    assert!(schedule.cost_warning().unwrap().contains("under 60 s is expected to cost about"));
+    run(&mut schedule, load(8, 2_500_000_000), 21_000, true);
+    assert!(schedule.cost_warning().unwrap().contains("under 60 s costs about"));
+}
+
+#[test]
+fn a_rollback_starts_the_interval_afresh_and_repeated_ones_shorten_it() {
+    let mut schedule = Schedule::new(&spec(Some(100_000), 60_000), 0, 0);
+    for (at_ms, interval_ms) in [(90_000, 100_000), (180_000, 50_000), (220_000, 25_000)] {
+        schedule.on_rollback(at_ms);
+        assert!(!schedule.is_due(at_ms + interval_ms - 1) && schedule.is_due(at_ms + interval_ms));
+    }
+    schedule.begin(245_000);
+    schedule.on_saved(246_000);
+    assert!(!schedule.is_due(344_999));
 }

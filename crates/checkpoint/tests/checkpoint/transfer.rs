@@ -57,13 +57,13 @@ impl Node {
 async fn write(
     access: &Access,
     holders: &[SocketAddr],
-    pace_ms: u32,
+    deadline_ms: u32,
     fields: Vec<Partitions>,
 ) -> Result<(), WriteError> {
     let fields: Vec<_> = (0..).map(FieldId).zip(fields).collect();
     let PackId { checkpoint, shard, .. } = pack_id(0);
     let (ids, holders) = (fields.iter().map(|field| field.0).collect(), holders.to_vec());
-    let write = ShardWrite { checkpoint, shard, fields: ids, holders, pace_ms };
+    let write = ShardWrite { checkpoint, shard, fields: ids, holders, deadline_ms };
     write_shard(access, JOB, &write, fields).await
 }
 

@@ -12,7 +12,7 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         spares: 0,
         iterations: None,
         checkpoint_every_ms: None,
-        work_lost_max_ms: 60_000,
+        work_lost_max_ms: None,
         templates: true,
         balance: true,
         recovery: None,

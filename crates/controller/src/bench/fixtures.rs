@@ -71,7 +71,7 @@ pub(crate) fn spec(name: &str) -> JobSpec {
         spares: 0,
         iterations: None,
         checkpoint_every_ms: Some(3_600_000),
-        work_lost_max_ms: 3_600_000,
+        work_lost_max_ms: Some(3_600_000),
         templates: true,
         balance: true,
         recovery: None,

@@ -85,8 +85,8 @@ impl Conductor {
 
     /// The reason for the user, while the job is held back.
     pub fn why_held(&self, job: &Job) -> Option<String> {
-        self.view.exposure.is_held.then(|| {
-            let cap = span(job.spec.work_lost_max_ms);
+        job.spec.work_lost_max_ms.filter(|_| self.view.exposure.is_held).map(|cap_ms| {
+            let cap = span(cap_ms);
             format!(
                 "the job is held back until a checkpoint is saved, so that a failure undoes at \
                  most {cap}; if this recurs, allow more lost work, or use more machines"

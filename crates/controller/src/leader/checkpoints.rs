@@ -6,6 +6,7 @@ use stencil_checkpoint::{Attendance, Load, RollCall, Safety, Schedule};
 use stencil_protocol::node::ToNode;
 use stencil_protocol::{CheckpointId, MachineName, RollCallId};
 
+use super::notices::Topic;
 use super::{Conductor, Proposal, Scene};
 use crate::state::{Acknowledgement, Advance, AttemptOp, Cut, JobOp};
 
@@ -205,8 +206,8 @@ impl Conductor {
             let is_whole = std::mem::take(&mut checkpoints.is_lost);
             // One that begins late must hurry.
             let room_ms = self.view.exposure.room_ms(job).map_or(u64::MAX, |ms| ms - ms / 6);
-            let pace_ms = schedule.begin(now).min(room_ms.try_into().unwrap_or(u32::MAX));
-            let begin = AttemptOp::Checkpoint(Box::new(copysets), pace_ms, is_whole);
+            let deadline_ms = schedule.begin(now).min(room_ms.try_into().unwrap_or(u32::MAX));
+            let begin = AttemptOp::Checkpoint(Box::new(copysets), deadline_ms, is_whole);
             checkpoints.proposal = scene.out.propose_for_attempt(job, begin);
         } else if job.saved.is_none() && job.history.bytes() > 2 * HISTORY_BYTES_EARLY {
             checkpoints.proposal = scene.out.propose_for_job(job, JobOp::Forget);
@@ -274,6 +275,11 @@ impl Conductor {
                 lag_ms: job.run.blocks_ahead() * self.view.pacer.block_us().unwrap_or(0) / 1000,
             };
             schedule.observe(scene.now_ms, load);
+            // Until every rank has reported, the size of the state is not known.
+            let topic = Topic::CapCost { is_measured: schedule.has_measured_cost() };
+            if load.iterations.0 > 0 && self.notices.get(topic).is_none() {
+                self.notices.set(topic, schedule.cost_warning().as_deref());
+            }
         }
     }
 }

@@ -45,8 +45,11 @@ impl Leader {
             }
             FromNode::Printed(by, text) => self.on_printed(state, machine, by, text),
             FromNode::Present(call) => self.on_roll_call_answer(state, call),
-            FromNode::Hello(_) | FromNode::Heartbeat | FromNode::Stored(..) | FromNode::Lost(_) | FromNode::Verified { .. } => {
-            }
+            FromNode::Hello(_)
+            | FromNode::Heartbeat
+            | FromNode::Stored(..)
+            | FromNode::Lost(_)
+            | FromNode::Verified { .. } => {}
         }
     }
 

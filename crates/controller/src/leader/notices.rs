@@ -9,6 +9,10 @@ pub(super) enum Topic {
     Machines,
     Checkpoints,
     Cap,
+    /// What the limit on lost work is expected to cost, and then what it was measured to.
+    CapCost {
+        is_measured: bool,
+    },
     History,
     Setbacks,
 }

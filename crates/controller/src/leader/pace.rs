@@ -64,7 +64,8 @@ impl Pacer {
         let workers = job.crew.iter().len() as u64;
         let by_count =
             (workers / WORKERS_PER_GRANT_BLOCK).clamp(GRANT_BLOCKS_MIN, GRANT_BLOCKS_MAX);
-        let grant_us = GRANT_US_MAX.min(job.spec.work_lost_max_ms.saturating_mul(1000) / 12);
+        let grant_us = GRANT_US_MAX
+            .min(job.spec.work_lost_max_ms.unwrap_or(u64::MAX).saturating_mul(1000) / 12);
         let grant = by_count.min(grant_us / block_us).max(1);
         let by_time = AHEAD_US_MIN.max(4 * self.log_latency_us) / block_us;
         // It at most doubles, since a few quick blocks say little about those that follow.

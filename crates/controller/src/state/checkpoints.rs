@@ -24,7 +24,7 @@ impl Job {
     pub(super) fn checkpoint(
         &mut self,
         copysets: &Copysets,
-        pace_ms: u32,
+        deadline_ms: u32,
         is_whole: bool,
         cx: &Applying,
     ) {
@@ -41,7 +41,7 @@ impl Job {
         let shards = self.crew.staying().map(|(id, worker)| {
             (&worker.name.machine, self.placement.partitions(id).iter().copied())
         });
-        let (id, writes) = self.manifest.begin(copysets, shards, pace_ms);
+        let (id, writes) = self.manifest.begin(copysets, shards, deadline_ms);
         let orders =
             self.crew.staying().zip(writes).filter_map(|((member, _), write)| {
                 Some((member, Order::Checkpoint(Box::new(write?))))

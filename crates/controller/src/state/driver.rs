@@ -30,7 +30,7 @@ impl Job {
                 spares: asked.spares.max(spec.spares),
                 iterations: asked.iterations.or(spec.iterations),
                 checkpoint_every_ms: asked.checkpoint_every_ms.or(spec.checkpoint_every_ms),
-                work_lost_max_ms: spec.work_lost_max_ms,
+                work_lost_max_ms: asked.work_lost_max_ms.or(spec.work_lost_max_ms),
                 templates: asked.templates && spec.templates,
                 balance: asked.balance && spec.balance,
                 recovery: asked.recovery.or(spec.recovery),

@@ -187,8 +187,8 @@ impl Job {
             AttemptOp::Commit(until, values, horizon) => self.commit(until, &values, horizon, cx),
             AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),
             AttemptOp::Patch(patch) => drop(self.apply_patch(*patch, cx)),
-            AttemptOp::Checkpoint(copysets, pace_ms, is_whole) => {
-                self.checkpoint(&copysets, pace_ms, is_whole, cx)
+            AttemptOp::Checkpoint(copysets, deadline_ms, is_whole) => {
+                self.checkpoint(&copysets, deadline_ms, is_whole, cx)
             }
             AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, cx),
             AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),

@@ -12,7 +12,7 @@ const CAP_ITERATIONS: u64 = 8 * CAP_MS / TICK_MS;
 fn slow(checkpoint_every_ms: Option<u64>) -> (World, Driver) {
     let mut world = World::new(3);
     world.slow_down();
-    let spec = JobSpec { checkpoint_every_ms, work_lost_max_ms: CAP_MS, ..spec("job") };
+    let spec = JobSpec { checkpoint_every_ms, work_lost_max_ms: Some(CAP_MS), ..spec("job") };
     let driver = Driver::open(&mut world, spec, 6);
     (world, driver)
 }

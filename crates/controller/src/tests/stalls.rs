@@ -21,7 +21,7 @@ fn failed_checkpoints(world: &mut World) -> usize {
 
 /// A job with a checkpoint and some work beyond it, one of whose workers is in a long kernel.
 fn in_a_long_kernel() -> (World, Driver) {
-    let (mut world, mut driver) = running(3, |spec| spec.work_lost_max_ms = 4000);
+    let (mut world, mut driver) = running(3, |spec| spec.work_lost_max_ms = Some(4000));
     world.slow_down();
     world.machines[0].worker.is_stuck = true;
     driver.iterate(&mut world, 1);

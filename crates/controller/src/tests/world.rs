@@ -243,7 +243,10 @@ impl World {
                 let Some(index) = found else { return };
                 match message {
                     ToNode::Verify { checkpoint, packs } => {
- for pack in packs { self.node_says(index, FromNode::Verified { checkpoint, pack }); } }
+                        for pack in packs {
+                            self.node_says(index, FromNode::Verified { checkpoint, pack });
+                        }
+                    }
                     ToNode::Copy(pack, _) => self.store_pack(index, pack),
                     message => self.machines[index].obey(message),
                 }

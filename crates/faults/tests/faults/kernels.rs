@@ -19,7 +19,7 @@ fn start() -> (Audit, Job) {
     // With no checkpoint, a rollback replays everything.
     let spec = JobSpec {
         checkpoint_every_ms: Some(3_600_000),
-        work_lost_max_ms: 3_600_000,
+        work_lost_max_ms: Some(3_600_000),
         ..job_spec(JOB)
     };
     let mut job = audit.cluster.open(JobSpec { workers: Some(2), ..spec }).unwrap();

@@ -193,8 +193,8 @@ impl Node {
             ToNode::Copy(pack, sources) => actions.push_back(Action::Copy(pack, sources)),
             ToNode::Errand(id, errand) => actions.push_back(Action::Errand(id, errand)),
             ToNode::Verify { checkpoint, packs } => {
- actions.push_back(Action::Verify(checkpoint, packs))
-}
+                actions.push_back(Action::Verify(checkpoint, packs))
+            }
             ToNode::Delete(packs) => actions.push_back(Action::Delete(packs)),
             ToNode::StartDriver(job, name, driver) => {
                 if self.drivers.start(job) {

@@ -18,8 +18,9 @@ pub struct JobSpec {
     pub iterations: Option<Iteration>,
     /// A fixed time between checkpoints, in place of the Young/Daly interval.
     pub checkpoint_every_ms: Option<u64>,
-    /// The most progress that a failure may undo.
-    pub work_lost_max_ms: u64,
+    /// The most progress that a failure may undo, whatever that costs. If `None`, the job aims for
+    /// a minute as far as that is cheap, and is never held back for a checkpoint.
+    pub work_lost_max_ms: Option<u64>,
     /// Whether recurring blocks become templates.
     pub templates: bool,
     /// Whether partitions move to even out measured load.

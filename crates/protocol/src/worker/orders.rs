@@ -169,6 +169,6 @@ pub struct ShardWrite {
     pub fields: Vec<FieldId>,
     /// The stores to write to.
     pub holders: Vec<SocketAddr>,
-    /// Spread the writing over about this long, to stay out of the halos' way.
-    pub pace_ms: u32,
+    /// The writing gives way to halos, but only so far that it ends within this time.
+    pub deadline_ms: u32,
 }

@@ -52,7 +52,7 @@ impl World {
                     world.tell_worker(pid, |engine| engine.on_not_saved(seat, checkpoint, why));
                 }
             };
-            let pace = self.dice.within(0..=u64::from(write.pace_ms) * MS);
+            let pace = self.dice.within(0..=u64::from(write.deadline_ms) * MS);
             self.later(pid, pace, move |world| {
                 world.call_store(pid, holder, WRITE_PATIENCE, put, done)
             });

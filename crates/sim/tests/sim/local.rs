@@ -68,7 +68,7 @@ fn a_replaced_worker_that_wakes_at_any_moment_does_no_harm() {
 fn a_replay_counts_against_the_cap_on_lost_work() {
     let holds = |replay_ms| {
         let mut world = cluster(0, 6);
-        let (recovery, work_lost_max_ms) = (Some(Recovery::Local(None)), 2000);
+        let (recovery, work_lost_max_ms) = (Some(Recovery::Local(None)), Some(2000));
         let spec = JobSpec { recovery, spares: 1, work_lost_max_ms, ..spec(NAME) };
         world.add_job(spec, ring(20, 3000), false);
         wait_for_event(&mut world, is_saved);

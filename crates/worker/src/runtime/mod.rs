@@ -107,7 +107,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         Engine::new(info, config.loader),
         cores as usize,
         mesh,
-        Transfers::new(access.clone())?,
+        Transfers::new(access.clone(), cores as usize)?,
     );
     let observer = Arc::new(overstay::Cores::new(cores, observer));
     let tracer = Arc::new(tracer::Tracer::new(observer.clone()));

@@ -53,7 +53,7 @@ async fn session(
     address: &str,
 ) -> Result<(), Error> {
     let connection = stencil_net::connect(address, access, Service::Worker).await?;
-    let round_trip = connection.round_trip();
+    let round_trip = connection.round_trip().least;
     let (sender, receiver) = connection.split();
     let (to_leader, outgoing) = mpsc::unbounded_channel();
     shared.with(|state| {

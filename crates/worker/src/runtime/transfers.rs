@@ -11,22 +11,33 @@ use tokio::task::AbortHandle;
 use super::shared::Shared;
 use crate::ShardData;
 
+const RESTORE_THREADS_MAX: usize = 4;
+
 pub struct Transfers {
     access: Access,
     saving: Handle,
+    /// Tasks wait for a restore, so its threads are several, and keep their priority.
+    restoring: Handle,
     save: Option<AbortHandle>,
     restore: Option<AbortHandle>,
 }
 
 impl Transfers {
-    pub fn new(access: Access) -> std::io::Result<Self> {
+    pub fn new(access: Access, cores: usize) -> std::io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let saving = runtime.handle().clone();
+        let readers = Builder::new_multi_thread()
+            .worker_threads(RESTORE_THREADS_MAX.min(cores))
+            .thread_name("restore")
+            .enable_all()
+            .build()?;
+        let restoring = readers.handle().clone();
         super::spawn("checkpoints".to_owned(), move || {
+            let _readers = readers;
             stencil_checkpoint::lower_priority();
             runtime.block_on(std::future::pending())
         })?;
-        Ok(Self { access, saving, save: None, restore: None })
+        Ok(Self { access, saving, restoring, save: None, restore: None })
     }
 
     pub fn save(&mut self, shared: &Arc<Shared>, seat: Seat, write: ShardWrite, data: ShardData) {
@@ -47,7 +58,7 @@ impl Transfers {
 
     pub fn restore(&mut self, shared: &Arc<Shared>, seat: Seat, reads: Vec<PackRead>) {
         let (shared, access) = (shared.clone(), self.access.clone());
-        let restore = self.saving.spawn(async move {
+        let restore = self.restoring.spawn(async move {
             let read = stencil_checkpoint::read_packs(&access, &reads).await;
             shared.with(|state| state.engine.on_restored(seat, read));
         });

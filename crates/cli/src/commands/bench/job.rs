@@ -22,9 +22,9 @@ pub(crate) struct JobArgs {
     /// The time between checkpoints [default: chosen from their cost and the failure rate]
     #[arg(long, value_name = "SECONDS", value_parser = amount)]
     checkpoint_every: Option<f64>,
-    /// The most work that a failure may undo
-    #[arg(long, value_name = "SECONDS", default_value_t = 60.0, value_parser = amount)]
-    work_lost_max: f64,
+    /// The most work that a failure may undo, whatever that costs. `none` leaves it to Stencil
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = limit)]
+    work_lost_max: Limit,
     /// Send every block to the workers whole, instead of replaying templates
     #[arg(long)]
     no_templates: bool,
@@ -68,13 +68,22 @@ impl JobArgs {
             workers: self.use_workers,
             spares: self.spares,
             checkpoint_every_ms: self.checkpoint_every.map(|seconds| (seconds * 1e3).ceil() as u64),
-            work_lost_max_ms: (self.work_lost_max * 1e3).ceil() as u64,
+            work_lost_max_ms: self.work_lost_max.0.map(|seconds| (seconds * 1e3).ceil() as u64),
             templates: !self.no_templates,
             balance: !self.no_balance,
             recovery: self.recovery.recovery,
             ..job_spec(self.name.clone().unwrap_or_else(unique))
         }
     }
+}
+
+/// A number of seconds, or no limit.
+#[derive(Clone, Copy)]
+struct Limit(Option<f64>);
+
+fn limit(text: &str) -> std::result::Result<Limit, String> {
+    let seconds = (text != "none").then(|| amount(text)).transpose();
+    seconds.map(Limit).map_err(|why| why.to_string())
 }
 
 /// Parses a number that is neither negative nor absurd.
