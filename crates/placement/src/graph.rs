@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use stencil_model::{PartitionId, Structure, Topology};
 
 /// The other end of each link of `partition`. A neighbour comes once for each link.
-pub(crate) fn neighbours(
+pub fn neighbours(
     structure: &Structure,
     partition: PartitionId,
 ) -> impl Iterator<Item = PartitionId> {
@@ -35,7 +35,8 @@ pub(crate) fn visit_nearby(
 }
 
 /// The links among some partitions, which it numbers from zero as *vertices*.
-pub(crate) struct Graph {
+#[derive(Clone)]
+pub struct Graph {
     /// By vertex, in ascending order.
     pub partitions: Vec<PartitionId>,
     starts: Vec<usize>,
@@ -56,7 +57,7 @@ impl Graph {
 
     /// The graph with a vertex for each run, and one link between runs that have any. The runs hold
     /// every vertex once. It has no `partitions`.
-    pub fn merged(&self, runs: &[&[usize]]) -> Self {
+    pub(crate) fn merged(&self, runs: &[&[usize]]) -> Self {
         let mut owners = vec![0; self.len()];
         for (owner, run) in (0..).zip(runs) {
             run.iter().for_each(|&vertex| owners[vertex] = owner);
@@ -70,11 +71,18 @@ impl Graph {
         Self { partitions: Vec::new(), starts, ends }
     }
 
+    /// The number of vertices.
     pub fn len(&self) -> usize {
         self.starts.len() - 1
     }
 
-    pub fn neighbours(&self, vertex: usize) -> impl Iterator<Item = usize> {
+    /// Whether there are no vertices.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The other end of each link of `vertex`.
+    pub fn neighbours(&self, vertex: usize) -> impl ExactSizeIterator<Item = usize> {
         self.ends[self.starts[vertex]..self.starts[vertex + 1]].iter().map(|&end| end as usize)
     }
 }

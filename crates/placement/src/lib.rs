@@ -2,10 +2,9 @@
 //!
 //! A [`Placement`] is replicated state. Each operation on it returns [`Patches`]: what to tell the
 //! members that it touches, at a cost in proportion to the change. A [`Planner`] chooses moves for
-//! an operator's request, and the [`Balancer`] chooses them from measured load. All of it is
-//! deterministic and free of I/O.
+//! an operator's request, and [`divide`] cuts a weighted [`Graph`] into compact regions. All of it
+//! is deterministic and free of I/O.
 
-mod balance;
 mod error;
 mod follow;
 mod graph;
@@ -18,8 +17,9 @@ mod restart;
 mod share;
 mod tree;
 
-pub use balance::{Advice, Balancer, Cost, Pace};
 pub use error::PlacementError;
+pub use graph::{Graph, neighbours};
+pub use layout::{divide, scatter};
 pub use placement::{Capacity, Members, Patches, Placement};
 pub use plan::Planner;
 pub use rearrange::{Move, Rearrangement};

@@ -22,11 +22,12 @@ pub struct Capacity {
 
 impl Capacity {
     /// Whether there is memory for this many bytes.
-    pub(crate) fn holds(self, bytes: u64) -> bool {
+    pub fn holds(self, bytes: u64) -> bool {
         self.memory_bytes == 0 || bytes <= self.memory_bytes
     }
 
-    pub(crate) fn weight(self) -> u64 {
+    /// Its share of the work, relative to other workers.
+    pub fn weight(self) -> u64 {
         self.cores.max(1).into()
     }
 

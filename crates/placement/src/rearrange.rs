@@ -26,7 +26,7 @@ pub struct Rearrangement {
     /// Members that go. `moves` must empty them.
     pub leave: BTreeSet<MemberId>,
     /// Whether the moves even out measured load. Their members then count as fairly loaded,
-    /// however many partitions they hold.
+    /// however many partitions they hold. Such a plan is applied even if the graph has changed since.
     pub measured: bool,
 }
 

@@ -1,32 +1,59 @@
-//! Carries out the balancer's advice.
+//! Tells the balancer how a job stands, and carries out its advice.
 
-use stencil_placement::{Advice, Pace};
+use std::collections::BTreeSet;
+
+use stencil_balancer::{Advice, Situation, Width};
 use stencil_protocol::worker::ToWorker;
 
 use super::{Conductor, Scene};
-use crate::state::{AttemptOp, PlannedPatch};
+use crate::state::{AttemptOp, Job, PlannedPatch};
+
+/// A sentence that says on how few machines `job` would run nearly as fast.
+pub(super) fn sizing_advice(job: &Job, width: Option<Width>) -> Option<String> {
+    let Width { workers: enough, slowdown_percent } = width.filter(|_| job.is_running())?;
+    let machines =
+        BTreeSet::from_iter(job.crew.staying().map(|(_, info)| &info.name.machine)).len();
+    let workers = job.crew.staying().count();
+    let fewer = (enough as usize * machines).div_ceil(workers.max(1));
+    (fewer < machines).then(|| {
+        format!(
+            "The job's cores are often idle, so it would run nearly as fast on {fewer} of its \
+             {machines} machines: with `--workers {enough}`, an iteration should take about \
+             {slowdown_percent}% longer."
+        )
+    })
+}
 
 impl Conductor {
     pub fn balance(&mut self, scene: &mut Scene) {
         let (job, run) = (scene.job, &scene.job.run);
-        if !job.spec.balance || !run.placed {
-            return;
-        }
         let iterations = run.committed_mark.iteration.0;
-        let pace = Pace {
+        let now = Situation {
+            time_ms: scene.now_us as f64 / 1e3,
+            structure: &run.structure,
+            placement: &job.placement,
+            committed: run.committed,
+            patched: run.patched,
             iterations,
             iterations_left: job.spec.iterations.map(|all| all.0.saturating_sub(iterations)),
-            settled: self.is_steady(scene) && run.patched <= run.committed,
-            saving: run.pending.is_some(),
+            is_steady: self.is_steady(scene),
+            is_saving: run.pending.is_some(),
+            state_bytes: self.view.seats.state_bytes,
         };
-        match self.view.balancer.poll(scene.now_ms, pace, &job.placement, &run.structure) {
+        if !job.spec.balance {
+            return self.balancer.observe(&now);
+        }
+        match self.balancer.poll(&now) {
             None => {}
-            Some(Advice::Measure(members)) => {
-                for member in members {
-                    self.tell_member(scene, member, ToWorker::Measure(job.seat(member), u32::MAX));
+            Some(Advice::Survey(ranks)) => {
+                let resources = scene.roster.resources(job.crew.staying().map(|(_, info)| info));
+                self.balancer.set_round_trip(f64::from(resources.round_trip_us) / 1e3);
+                for rank in ranks {
+                    self.tell_member(scene, rank, ToWorker::Measure(job.seat(rank), u32::MAX));
                 }
             }
-            Some(Advice::Rearrange { base, plan, reason }) => {
+            Some(Advice::Rearrange { plan, reason }) => {
+                let base = job.placement.epoch();
                 let patch = Box::new(PlannedPatch { base, plan, recruits: Vec::new(), reason });
                 self.rearranging = scene.out.propose_for_attempt(job, AttemptOp::Patch(patch));
             }

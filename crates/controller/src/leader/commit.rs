@@ -65,6 +65,7 @@ impl Conductor {
             return view.alarm.raise(format!("{} ran beyond its grants", member.info.name));
         }
         self.ledger.on_report(&report, member.info.cores);
+        self.balancer.on_report(&report, run.committed);
         let news = run.batches_after(seat.done).take_while(|batch| batch.until <= report.done);
         news.filter(|b| b.concerns(id, member)).for_each(|b| view.watermark.count_finished(b));
         seat.done = seat.done.max(report.done);
@@ -74,9 +75,6 @@ impl Conductor {
 
         let awaited = run.committed_mark.value..run.sequenced.value;
         view.watermark.values.extend(report.values.into_iter().filter(|v| awaited.contains(&v.0)));
-        if scene.job.spec.balance {
-            view.balancer.on_report(scene.now_ms, id, report.busy_us);
-        }
     }
 
     pub fn commit(&mut self, scene: &mut Scene) {

@@ -1,7 +1,7 @@
 //! The leader's own knowledge of one job.
 
+use stencil_balancer::Balancer;
 use stencil_checkpoint::Inventory;
-use stencil_placement::Balancer;
 use stencil_protocol::status::Traffic;
 use stencil_protocol::{Attempt, Timeouts};
 
@@ -52,6 +52,7 @@ pub(super) struct Conductor {
     pub checkpoints: Checkpoints,
     pub ledger: Ledger,
     pub gauge: Gauge,
+    pub balancer: Balancer,
     pub messages: u64,
     pub bytes: u64,
     /// How many attempts in a row have committed nothing.
@@ -73,7 +74,6 @@ pub(super) struct View {
     pub alarm: Alarm,
     pub watchdog: Watchdog,
     pub local_recovery: LocalRecovery,
-    pub balancer: Balancer,
 }
 
 impl Conductor {
@@ -96,6 +96,9 @@ impl Conductor {
                 true => Exposure::inherited(scene.job, scene.out.wall_ms),
                 false => Exposure::default(),
             };
+            if self.view.attempt.is_some() {
+                self.balancer.on_recovery();
+            }
             self.view = View { attempt, exposure, ..View::default() };
             self.refetch();
             self.checkpoints.on_new_attempt(scene);

@@ -71,7 +71,8 @@ impl Conductor {
             (Some(replaying), Stage::Proposed) => self.seat_heirs(scene, replaying),
             (None, Stage::Replaying) => {
                 self.view.local_recovery.stage = Stage::Idle;
-                (self.view.balancer, self.view.pacer) = Default::default();
+                self.view.pacer = Default::default();
+                self.balancer.on_recovery();
             }
             _ => {}
         }

@@ -3,6 +3,7 @@
 use stencil_protocol::status::{ClusterStatus, JobStatus, Process, Role, ScriptState};
 
 use super::Leader;
+use super::balance::sizing_advice;
 use crate::State;
 use crate::state::{Exclusion, Job};
 
@@ -78,6 +79,7 @@ impl Leader {
         let (Some(job), Some(conductor)) = (state.job(status.id), self.jobs.get(&status.id)) else {
             return;
         };
+        status.sizing_advice = sizing_advice(job, conductor.balancer.width());
         status.traffic = conductor.traffic(job, &self.out);
         if let Some(schedule) =
             conductor.checkpoints.schedule.as_ref().filter(|_| job.not_saved.is_none())

@@ -6,6 +6,7 @@ use stencil_protocol::client::{Outcome, Reply};
 use stencil_protocol::worker::{Cause, ToWorker, Wait};
 use stencil_protocol::{JobId, MemberId, Seat};
 
+use super::balance::sizing_advice;
 use super::notices::Topic;
 use super::{Conductor, Leader, Scene, list};
 use crate::state::Job;
@@ -46,7 +47,7 @@ impl Leader {
             None => Ok(job.ask_hindmost(scene)),
         });
         match asked.unwrap_or(Ok(BTreeSet::new())) {
-            Err(reason) => self.answer(conn, Reply::Why(with_setbacks(job, reason))),
+            Err(reason) => self.answer(conn, Reply::Why(self.with_remarks(job, reason))),
             Ok(silent) => {
                 let until_ms = self.now_ms() + PATIENCE_MS;
                 self.requests
@@ -54,6 +55,13 @@ impl Leader {
                     .insert(conn, Inquiry { job: job.id, until_ms, silent, best: None });
             }
         }
+    }
+
+    /// Adds what one moment does not show: repeated rollbacks, and machines that are not needed.
+    fn with_remarks(&self, job: &Job, now: String) -> String {
+        let width = self.jobs.get(&job.id).and_then(|job| job.balancer.width());
+        let remarks = [job.setbacks().map(|clause| sentence(&clause)), sizing_advice(job, width)];
+        remarks.into_iter().flatten().fold(now, |text, remark| format!("{text} {remark}"))
     }
 
     pub(super) fn on_waits(&mut self, seat: Seat, waits: Vec<Wait>) {
@@ -71,7 +79,8 @@ impl Leader {
         let is_over =
             |_: &ConnId, each: &mut Inquiry| each.silent.is_empty() || now >= each.until_ms;
         for (conn, inquiry) in self.requests.inquiries.extract_if(.., is_over).collect::<Vec<_>>() {
-            let text = state.job(inquiry.job).map(|job| with_setbacks(job, inquiry.sum_up(job)));
+            let text =
+                state.job(inquiry.job).map(|job| self.with_remarks(job, inquiry.sum_up(job)));
             self.answer(conn, Reply::Why(text.unwrap_or_else(|| "The job has ended.".into())));
         }
     }
@@ -125,14 +134,6 @@ impl Conductor {
 /// Every clause begins with "the".
 fn sentence(clause: &str) -> String {
     format!("T{}.", &clause[1..])
-}
-
-/// A job that keeps rolling back looks healthy at most moments.
-fn with_setbacks(job: &Job, now: String) -> String {
-    match job.setbacks() {
-        Some(clause) => format!("{now} {}", sentence(&clause)),
-        None => now,
-    }
 }
 
 /// The lowest is nearest to the root of a delay. At one tick, what is running or queued holds up

@@ -1,6 +1,5 @@
 //! Workers' sessions: greets them, and hands what they say to their job's conductor.
 
-use stencil_placement::Cost;
 use stencil_protocol::worker::{self, FromWorker, ToWorker};
 
 use super::Leader;
@@ -48,17 +47,12 @@ impl Leader {
                 }
                 FromWorker::Pulse(_, pulse) => job.view.watchdog.on_pulse(seat.member, *pulse),
                 FromWorker::Trouble(_, trouble) => job.on_trouble(scene, seat.member, trouble),
-                FromWorker::Loads(_, loads) => {
+                FromWorker::Loads(_, mut loads) => {
                     job.gauge.on_loads(seat.member, &loads, scene.now_ms);
-                    let costs = loads.partitions.iter().map(|load| Cost {
-                        partition: load.partition,
-                        iteration_ns: load.iteration_ns.min(MEASURE_MAX),
-                        state_bytes: load.state_bytes.min(MEASURE_MAX),
-                    });
-                    if let Some(member) = scene.job.crew.get(seat.member) {
-                        let machine = &member.info.name.machine.0;
-                        job.view.balancer.on_loads(seat.member, machine, costs.collect());
+                    for load in &mut loads.partitions {
+                        load.state_bytes = load.state_bytes.min(MEASURE_MAX);
                     }
+                    job.balancer.on_loads(seat.member, loads);
                 }
                 FromWorker::Recovering(_, answer) => {
                     job.on_recovery_answer(scene, seat.member, answer)

@@ -146,6 +146,7 @@ impl Job {
             checkpoint: self.saved.as_ref().map(|cut| cut.mark.iteration),
             unsaved_since_ms: self.saved.as_ref().map_or(self.started_ms, |cut| cut.began_ms),
             checkpoint_policy: self.not_saved.as_ref().unwrap_or(&self.policy).clone(),
+            sizing_advice: None,
             traffic: self.traffic,
             script,
         }

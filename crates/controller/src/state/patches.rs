@@ -10,10 +10,14 @@ use super::{Applying, Batch, Job, PlannedPatch};
 impl Job {
     /// Returns false, having changed nothing, if the plan is stale.
     pub(super) fn apply_patch(&mut self, patch: PlannedPatch, cx: &Applying) -> bool {
-        let PlannedPatch { base, plan, recruits, reason } = patch;
+        let PlannedPatch { base, mut plan, recruits, reason } = patch;
+        if plan.measured {
+            // A driver may edit its graph more often than a plan can reach the log.
+            plan.moves.retain(|step| self.placement.owner(step.partition).is_some());
+        }
         let current = self.run.placed
             && self.run.replaying.is_none()
-            && base == self.placement.epoch()
+            && (plan.measured || base == self.placement.epoch())
             && plan.join == self.crew.capacities(&recruits)
             && recruits.iter().all(|worker| self.crew.id_of(&worker.name).is_none());
         if !current {

@@ -74,7 +74,7 @@ fn meddle(world: &mut World, driver: &mut Driver, dice: u64) {
                     state_bytes: 1,
                 }),
                 FromWorker::Trouble(seat, Trouble::LinkBroken(MemberId(1))),
-                FromWorker::Loads(seat, Loads { partitions: vec![load] }),
+                FromWorker::Loads(seat, Loads { partitions: vec![load], ..Loads::default() }),
                 FromWorker::Fetched(seat, done, Vec::new(), true),
             ];
             world.worker_says(0, mangle(&pick(messages, dice), dice));

@@ -5,34 +5,31 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use super::division::{Demand, Division};
 use crate::graph::Graph;
 
 const SMOOTHING_PASSES_MAX: usize = 4;
 /// How many moves a pass makes beyond its best, in search of a better cut.
 const PATIENCE: usize = 32;
 
-/// An order whose runs, `bounds[i]..bounds[i + 1]`, have few links between them.
-pub(super) fn order(graph: &Graph, bounds: &[usize]) -> Vec<usize> {
-    let mut order: Vec<_> = (0..graph.len()).collect();
+/// Divides `graph` into runs that have few links between them.
+pub(super) fn divide(graph: &Graph, demand: &Demand) -> Division {
     let mut numbers = vec![0; graph.len()];
-    let mut pending = vec![bounds];
-    while let Some(bounds) = pending.pop() {
-        let middle = bounds.len() / 2;
-        let vertices = &mut order[bounds[0]..bounds[bounds.len() - 1]];
-        if bounds.len() <= 2 || vertices.is_empty() {
-            continue;
-        }
+    demand.bisect(|vertices, goal| {
         let part = Part::new(graph, vertices, &mut numbers);
-        let mut sides = part.split(bounds[middle] - bounds[0]);
+        let weights: Vec<_> = vertices.iter().map(|&vertex| demand.weight(vertex)).collect();
+        let order = part.pole_to_pole();
+        let count = Demand::prefix(order.iter().map(|&vertex| weights[vertex]), goal);
+        let mut sides = vec![1; part.len()];
+        order[..count].iter().for_each(|&vertex| sides[vertex] = 0);
         for _ in 0..SMOOTHING_PASSES_MAX {
-            if !part.smooth(&mut sides) {
+            if !part.smooth(&mut sides, &weights, goal) {
                 break;
             }
         }
         vertices.sort_by_key(|&vertex| sides[numbers[vertex]]);
-        pending.extend([&bounds[..=middle], &bounds[middle..]]);
-    }
-    order
+        sides.iter().filter(|&&side| side == 0).count()
+    })
 }
 
 /// The links within some vertices, numbered afresh from zero.
@@ -86,23 +83,23 @@ impl Part {
         (places, farthest)
     }
 
-    /// Puts on side 0 the `count` vertices that lie most toward one pole.
-    fn split(&self, count: usize) -> Vec<usize> {
+    /// The vertices in order, from one end of the part to the other.
+    fn pole_to_pole(&self) -> Vec<usize> {
         let (_, poles) = self.search(0..self.len());
         let (near, opposite_poles) = self.search(poles);
         let (far, _) = self.search(opposite_poles);
         let mut order: Vec<_> = (0..self.len()).collect();
-        if count < order.len() {
-            let key = |&v: &usize| (near[v].0, near[v].1 - far[v].1, near[v].1, v);
-            order.select_nth_unstable_by_key(count, key);
-        }
-        let mut sides = vec![1; self.len()];
-        order[..count].iter().for_each(|&vertex| sides[vertex] = 0);
-        sides
+        order.sort_unstable_by_key(|&v| (near[v].0, near[v].1 - far[v].1, near[v].1, v));
+        order
     }
 
-    /// One Fiduccia-Mattheyses pass that takes from each side in turn. Returns whether it helped.
-    fn smooth(&self, sides: &mut [usize]) -> bool {
+    /// One Fiduccia-Mattheyses pass, which keeps the weight of side 0 near `goal` by always taking
+    /// from the heavier side. Returns whether it helped.
+    fn smooth(&self, sides: &mut [usize], weights: &[u64], goal: u64) -> bool {
+        let on_first_side = (0..self.len()).filter(|&v| sides[v] == 0).map(|v| weights[v]);
+        let mut surplus = on_first_side.sum::<u64>() as i64 - goal as i64;
+        let half_mean = weights.iter().sum::<u64>() / (2 * weights.len() as u64 + 1);
+        let tolerance = half_mean.max(surplus.unsigned_abs());
         let gain = |sides: &[usize], vertex: usize| -> i64 {
             let pull = |&other: &usize| if sides[other] == sides[vertex] { -1 } else { 1 };
             self.neighbours(vertex).iter().map(pull).sum()
@@ -115,18 +112,19 @@ impl Part {
         let (mut locked, mut moved) = (vec![false; self.len()], Vec::new());
         let (mut total, mut best, mut kept) = (0, 0, 0);
         while moved.len() < kept + PATIENCE.min(self.len() / 4 + 2)
-            && let Some((gain, Reverse(vertex))) = heaps[moved.len() % 2].pop()
+            && let Some((gain, Reverse(vertex))) = heaps[usize::from(surplus < 0)].pop()
         {
             if locked[vertex] || gain != gains[vertex] {
                 continue;
             }
             (locked[vertex], sides[vertex], total) = (true, 1 - sides[vertex], total + gain);
+            surplus += weights[vertex] as i64 * if sides[vertex] == 0 { 1 } else { -1 };
             moved.push(vertex);
             for &other in self.neighbours(vertex).iter().filter(|&&other| !locked[other]) {
                 gains[other] += if sides[other] == sides[vertex] { -2 } else { 2 };
                 heaps[sides[other]].push((gains[other], Reverse(other)));
             }
-            if total > best && moved.len().is_multiple_of(2) {
+            if total > best && surplus.unsigned_abs() <= tolerance {
                 (best, kept) = (total, moved.len());
             }
         }

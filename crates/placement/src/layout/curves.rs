@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use stencil_model::{Grid, PartitionId};
 
+use super::division::{Demand, Division};
+
 type Point = [u32; Grid::AXES_MAX];
 
 /// Where each vertex lies.
@@ -66,26 +68,41 @@ impl Tiles {
     }
 
     /// Halves the members again and again, cutting their tiles across the longest axis.
-    pub fn bisection(&self, bounds: &[usize]) -> Vec<usize> {
-        let mut order: Vec<_> = (0..self.points.len()).collect();
-        let mut pending = vec![bounds];
-        while let Some(bounds) = pending.pop() {
-            let middle = bounds.len() / 2;
-            let part = &mut order[bounds[0]..bounds[bounds.len() - 1]];
-            if bounds.len() <= 2 || part.is_empty() {
-                continue;
-            }
+    pub fn bisection(&self, demand: &Demand) -> Division {
+        demand.bisect(|part, goal| {
             let spread = |&axis: &usize| {
                 let values = || part.iter().map(|&vertex| self.points[vertex][axis]);
                 values().max().unwrap_or(0) - values().min().unwrap_or(0)
             };
             let axis = (0..self.extents.len()).max_by_key(spread).unwrap_or(0);
-            // Keys are distinct, so the halves do not depend on how the selection is done.
-            let split = (bounds[middle] - bounds[0]).min(part.len() - 1);
-            part.select_nth_unstable_by_key(split, |&vertex| (self.points[vertex][axis], vertex));
-            pending.extend([&bounds[..=middle], &bounds[middle..]]);
-        }
-        order
+            part.sort_unstable_by_key(|&vertex| (self.points[vertex][axis], vertex));
+            Demand::prefix(part.iter().map(|&vertex| demand.weight(vertex)), goal)
+        })
+    }
+
+    /// Deals the tiles to `ranks` by the lattice rule that keeps each rank's tiles furthest apart:
+    /// tile (x, y, z) goes to rank x + a y + a² z, modulo their number.
+    pub fn lattice(&self, ranks: usize) -> Vec<usize> {
+        /// How many values of `a` are tried.
+        const RULES_MAX: usize = 64;
+        let axes: Vec<_> = (0..self.extents.len()).filter(|&axis| self.extents[axis] > 1).collect();
+        let rank_of = |a: i64, at: &mut dyn Iterator<Item = i64>| {
+            at.fold(0, |rank, coordinate| (rank * a + coordinate).rem_euclid(ranks as i64))
+        };
+        // Some tile within this distance along each axis has the same rank.
+        let reach =
+            (1..).find(|r: &i64| r.pow(axes.len().max(1) as u32) >= ranks as i64).unwrap_or(1);
+        let (side, dimensions) = (2 * reach + 1, axes.len() as u32);
+        let offset =
+            |index: i64| (0..dimensions).map(move |axis| index / side.pow(axis) % side - reach);
+        let spacing = |&a: &i64| {
+            let same = (0..side.pow(dimensions) / 2).filter(|&i| rank_of(a, &mut offset(i)) == 0);
+            same.map(|index| offset(index).map(|d| d * d).sum::<i64>()).min()
+        };
+        let rules = (1..=ranks as i64).step_by(ranks.div_ceil(RULES_MAX));
+        let a = rules.max_by_key(spacing).unwrap_or(1);
+        let owner = |point: &Point| rank_of(a, &mut axes.iter().map(|&axis| point[axis].into()));
+        self.points.iter().map(|point| owner(point) as usize).collect()
     }
 
     fn sorted_by<K: Ord>(&self, key: impl Fn(&Point) -> K) -> Vec<usize> {

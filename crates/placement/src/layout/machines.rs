@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
+use super::best_division;
 use super::curves::Tiles;
-use super::{best_order, bounds};
+use super::division::Demand;
 use crate::graph::Graph;
 use crate::{MemberId, Placement};
 
@@ -28,5 +29,11 @@ pub(super) fn arrange(
     sizes: &[u64],
 ) -> Vec<usize> {
     let tiles = tiles.map(|tiles| tiles.merged(runs));
-    best_order(&graph.merged(runs), tiles.as_ref(), true, &bounds(runs.len(), sizes))
+    let weights = vec![1; runs.len()];
+    let demand = Demand::new(&weights, sizes);
+    best_division(&graph.merged(runs), tiles.as_ref(), true, &demand)
+        .runs()
+        .flatten()
+        .copied()
+        .collect()
 }

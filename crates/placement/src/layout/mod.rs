@@ -1,30 +1,29 @@
-//! First placement. Each method puts the partitions in an order, which is cut into one run for each
-//! member. They are all cheap, so all are tried, and the one that needs the least traffic wins.
+//! Compact placement. Each method puts the partitions in an order, which is cut into one run for
+//! each rank. They are all cheap, so all are tried, and the one that needs the least traffic wins.
 
 mod bisect;
 mod curves;
+mod division;
 mod machines;
 
 use stencil_model::{Structure, Topology};
 
 use self::curves::Tiles;
+use self::division::{Demand, Division};
 use crate::graph::Graph;
 use crate::{Move, Placement};
 
 /// Places every partition of `structure`, in proportion to the members' cores.
 pub(crate) fn first(structure: &Structure, placement: &Placement) -> Vec<Move> {
     let graph = Graph::new(structure, structure.partitions().iter().copied().collect());
-    let topologies = &structure.schema().topologies;
-    let tiles = topologies.iter().find_map(|topology| match topology {
-        Topology::Grid(grid) => Some(Tiles::new(grid, &graph.partitions)),
-        Topology::Graph => None,
-    });
+    let tiles = tiles(structure, &graph);
     let (members, machines) = machines::group(placement);
-    let weights: Vec<_> = members.iter().map(|&id| placement.capacity(id).weight()).collect();
-    let bounds = bounds(graph.len(), &weights);
-    let order = best_order(&graph, tiles.as_ref(), topologies.contains(&Topology::Graph), &bounds);
-    let mut runs: Vec<_> = bounds.windows(2).map(|run| &order[run[0]..run[1]]).collect();
-    let are_alike = weights.iter().all(|&weight| weight == weights[0]);
+    let shares: Vec<_> = members.iter().map(|&id| placement.capacity(id).weight()).collect();
+    let weights = vec![1; graph.len()];
+    let demand = Demand::new(&weights, &shares);
+    let division = best_division(&graph, tiles.as_ref(), has_graph(structure), &demand);
+    let mut runs: Vec<_> = division.runs().collect();
+    let are_alike = shares.iter().all(|&share| share == shares[0]);
     if are_alike && (2..members.len()).contains(&machines.len()) {
         let dealt = machines::arrange(&graph, tiles.as_ref(), &runs, &machines);
         runs = dealt.into_iter().map(|run| runs[run]).collect();
@@ -35,34 +34,65 @@ pub(crate) fn first(structure: &Structure, placement: &Placement) -> Vec<Move> {
         .collect()
 }
 
-/// Cuts `len` vertices in proportion to `weights`. Run `i` is `bounds[i]..bounds[i + 1]`.
-fn bounds(len: usize, weights: &[u64]) -> Vec<usize> {
-    let (total, mut so_far) = (weights.iter().sum(), 0);
-    let ends = weights.iter().map(|weight| {
-        so_far += weight;
-        (len as u64 * so_far).div_ceil(total) as usize
-    });
-    [0].into_iter().chain(ends).collect()
+/// Divides the vertices of `graph`, which have these positive `weights`, into compact regions
+/// whose weights are in proportion to `shares`. Costs O(n log² n) for n vertices.
+pub fn divide(
+    structure: &Structure,
+    graph: &Graph,
+    weights: &[u64],
+    shares: &[u64],
+) -> Vec<Vec<usize>> {
+    let (tiles, demand) = (tiles(structure, graph), Demand::new(weights, shares));
+    let division = best_division(graph, tiles.as_ref(), has_graph(structure), &demand);
+    division.runs().map(<[_]>::to_vec).collect()
 }
 
-/// Of the orders of the vertices that are worth trying, the one that needs the least traffic.
-fn best_order(graph: &Graph, tiles: Option<&Tiles>, bisect: bool, bounds: &[usize]) -> Vec<usize> {
-    let mut orders = vec![(0..graph.len()).collect()];
-    if let Some(tiles) = tiles {
-        orders.extend(tiles.strip_widths(bounds.len() - 1).map(|widths| tiles.strips(&widths)));
-        orders.push(tiles.bisection(bounds));
+/// Divides the vertices of `graph` into `ranks` groups, each of which has an even sample of every
+/// region. Their sizes are only about equal.
+pub fn scatter(structure: &Structure, graph: &Graph, ranks: usize) -> Vec<Vec<usize>> {
+    let mut groups = vec![Vec::new(); ranks];
+    if let Some(tiles) = tiles(structure, graph) {
+        (0..).zip(tiles.lattice(ranks)).for_each(|(vertex, owner)| groups[owner].push(vertex));
+        return groups;
     }
-    orders.extend(bisect.then(|| bisect::order(graph, bounds)));
-    let best = orders.into_iter().min_by_key(|order| traffic(graph, order, bounds));
+    // Each small, compact block has one vertex for each rank.
+    let sizes = (0..graph.len()).step_by(ranks).map(|at| ranks.min(graph.len() - at) as u64);
+    for block in divide(structure, graph, &vec![1; graph.len()], &Vec::from_iter(sizes)) {
+        block.into_iter().enumerate().for_each(|(at, vertex)| groups[at % ranks].push(vertex));
+    }
+    groups
+}
+
+fn tiles(structure: &Structure, graph: &Graph) -> Option<Tiles> {
+    structure.schema().topologies.iter().find_map(|topology| match topology {
+        Topology::Grid(grid) => Some(Tiles::new(grid, &graph.partitions)),
+        Topology::Graph => None,
+    })
+}
+
+fn has_graph(structure: &Structure) -> bool {
+    structure.schema().topologies.contains(&Topology::Graph)
+}
+
+/// Of the divisions that are worth trying, the one that needs the least traffic.
+fn best_division(graph: &Graph, tiles: Option<&Tiles>, bisect: bool, demand: &Demand) -> Division {
+    let mut divisions = vec![demand.cut((0..graph.len()).collect())];
+    if let Some(tiles) = tiles {
+        let strips = tiles.strip_widths(demand.ranks()).map(|widths| tiles.strips(&widths));
+        divisions.extend(strips.map(|order| demand.cut(order)));
+        divisions.push(tiles.bisection(demand));
+    }
+    divisions.extend(bisect.then(|| bisect::divide(graph, demand)));
+    let best = divisions.into_iter().min_by_key(|division| traffic(graph, division));
     best.expect("the order of ids is always tried")
 }
 
 /// Cut links, plus pairs of members that exchange anything: each costs CPU at every stage.
-fn traffic(graph: &Graph, order: &[usize], bounds: &[usize]) -> usize {
-    let runs = || bounds.windows(2).map(|run| &order[run[0]..run[1]]).enumerate();
+fn traffic(graph: &Graph, division: &Division) -> usize {
+    let runs = || division.runs().enumerate();
     let mut owners = vec![0; graph.len()];
     runs().for_each(|(owner, run)| run.iter().for_each(|&vertex| owners[vertex] = owner));
-    let mut last_seen_by = vec![usize::MAX; bounds.len()];
+    let mut last_seen_by = vec![usize::MAX; division.runs().len()];
     let mut total = 0;
     for (owner, run) in runs() {
         let peers = run.iter().flat_map(|&v| graph.neighbours(v)).map(|v| owners[v]);

@@ -60,16 +60,6 @@ impl Job {
         links.filter(|link| self.placement.owner(link.neighbour) != Some(member)).count()
     }
 
-    /// How many others the average member talks to.
-    pub fn peers(&self) -> f64 {
-        let owner = |partition| self.placement.owner(partition);
-        let links = |&p| self.structure.links(p, TopologyId(0)).into_iter().map(move |l| (p, l));
-        let links = self.structure.partitions().iter().flat_map(links);
-        let pairs = links.map(|(p, link)| (owner(p), owner(link.neighbour)));
-        let pairs: BTreeSet<_> = pairs.filter(|(near, far)| near != far).collect();
-        pairs.len() as f64 / self.placement.members().len() as f64
-    }
-
     /// How many pairs of neighbours are on different members.
     pub fn cut(&self) -> usize {
         self.placement.members().map(|member| self.border(member)).sum::<usize>() / 2

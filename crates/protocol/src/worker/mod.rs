@@ -9,5 +9,6 @@ pub use orders::{
     Entry, Grant, Instance, Join, Order, PackRead, Patch, Plan, ShardWrite, ToWorker,
 };
 pub use reports::{
-    Cause, FromWorker, Hello, Loads, PartitionLoad, Pulse, Report, Trouble, Wait, WorkerInfo,
+    Cause, FromWorker, Hello, Loads, PartitionLoad, Pulse, Report, Stage, StageLoads, Trouble,
+    Wait, WorkerInfo,
 };

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Failure, Iteration, PartitionId, Pieces, Scalar, ValueId};
+use stencil_model::{Failure, Iteration, KernelId, PartitionId, Pieces, Scalar, SetId, ValueId};
 
 use crate::local_recovery::RecoveryAnswer;
 use crate::trace::Trace;
@@ -21,7 +21,7 @@ pub enum FromWorker {
     Fetched(Seat, Position, Pieces, bool),
     /// Something is wrong. Sent again in each new session, while the seat lasts.
     Trouble(Seat, Trouble),
-    /// What its partitions cost since it was last asked.
+    /// What its partitions have cost lately.
     Loads(Seat, Loads),
     /// What its hindmost partitions wait for.
     Waits(Seat, Vec<Wait>),
@@ -88,7 +88,7 @@ pub struct Report {
     pub done: Position,
     /// From the root of the reduction tree: the values of the blocks finished since its last report.
     pub values: Vec<(ValueId, Scalar)>,
-    /// Time spent in tasks since it took the seat, over all cores, in microseconds.
+    /// The time of its tasks before `done` in this attempt, over all cores, in microseconds.
     #[serde(with = "postcard::fixint::le")]
     pub busy_us: u64,
     /// How long it had nothing granted, since its last report, in microseconds.
@@ -115,10 +115,34 @@ pub enum Trouble {
 }
 
 /// Measured task times.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loads {
     /// The costliest first.
     pub partitions: Vec<PartitionLoad>,
+    /// How their time divides among the worker's costliest stages.
+    pub stages: Vec<StageLoads>,
+    /// How many times an average partition sends halos in a thousand iterations.
+    pub exchanges_per_mille: u32,
+    /// The thousandths of these times that went to other programs or virtual machines.
+    pub stolen_per_mille: u16,
+}
+
+/// The launches of one kernel over one set of partitions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stage {
+    /// The kernel.
+    pub kernel: KernelId,
+    /// The set, or `None` for all partitions.
+    pub over: Option<SetId>,
+}
+
+/// What one stage costs on one worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageLoads {
+    /// The stage.
+    pub stage: Stage,
+    /// For each of [`Loads::partitions`], its time in an average iteration, in nanoseconds.
+    pub iteration_ns: Vec<u64>,
 }
 
 /// What one partition costs.
@@ -126,7 +150,7 @@ pub struct Loads {
 pub struct PartitionLoad {
     /// The partition.
     pub partition: PartitionId,
-    /// Its task time in a recent iteration: a moving average over about eight, in nanoseconds.
+    /// Its task time in an average recent iteration, in nanoseconds.
     pub iteration_ns: u64,
     /// The size of its fields.
     pub state_bytes: u64,

@@ -13,6 +13,7 @@ mod load;
 mod partition;
 mod run;
 mod sent_log;
+mod stages;
 mod tape;
 mod values;
 mod waiting_room;

@@ -14,6 +14,7 @@ use stencil_protocol::{Attempt, MemberId, Tick};
 use super::edges::Edges;
 use super::inbox::Pool;
 use super::load::Load;
+use super::stages::StageCosts;
 use super::tape::{Cursor, Exchange, Stamp};
 
 #[derive(Default)]
@@ -45,6 +46,8 @@ pub struct Luggage {
     /// The last step that could have written each field, here or in any other partition.
     written: Vec<Option<Tick>>,
     pub load: Load,
+    /// Empty except during a move. Its slot keeps them, so that they can be read during a task.
+    pub stages: StageCosts,
 }
 
 /// The halos last received on one channel.

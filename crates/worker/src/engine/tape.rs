@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -40,6 +41,8 @@ pub struct TapeStep {
     pub iteration: Iteration,
     /// How many partitions have still to pass it.
     pub remaining: u32,
+    /// The time that its tasks have taken. It is reported once the step is retired.
+    pub busy: Duration,
     pub work: Work,
 }
 

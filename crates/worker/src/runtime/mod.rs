@@ -12,6 +12,7 @@ mod overstay;
 mod pin;
 mod session;
 mod shared;
+mod stolen;
 mod tracer;
 mod transfers;
 mod vigil;
@@ -120,6 +121,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         let (shared, observer, pins) = (shared.clone(), tracer.clone(), pins.clone());
         let cpu = config.cpus.get(index).copied();
         spawn(format!("core-{index}"), move || {
+            shared.stolen.lock().add_this_thread();
             cpu.into_iter().for_each(|cpu| pins.pin(cpu));
             compute::run(&shared, index, cores, cpu.is_some(), &*observer)
         })?;

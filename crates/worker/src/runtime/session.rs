@@ -96,7 +96,9 @@ fn complete(message: &mut FromWorker, shared: &Shared, hunger: &Mutex<Hunger>) {
     match message {
         FromWorker::Report(report) => {
             report.ungranted_us = hunger.lock().on_report(report.done).as_micros() as u64;
+            shared.stolen.lock().on_report(Duration::from_micros(report.busy_us));
         }
+        FromWorker::Loads(_, loads) => loads.stolen_per_mille = shared.stolen.lock().per_mille(),
         // One large frame on a slow link is progress too.
         FromWorker::Pulse(_, pulse) => pulse.unsent_bytes = shared.unsent_bytes(),
         _ => {}

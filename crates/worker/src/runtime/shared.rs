@@ -15,6 +15,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use super::coalesce::Coalescer;
 use super::links::{Links, Unflushed};
 use super::mail::Mail;
+use super::stolen::Stolen;
 use super::transfers::Transfers;
 use crate::{Action, Engine};
 
@@ -31,6 +32,7 @@ pub struct Shared {
     is_seated: CachePadded<AtomicBool>,
     mail: CachePadded<Mutex<Mail>>,
     mesh: Mesh,
+    pub stolen: Mutex<Stolen>,
 }
 
 /// Aligned so that it shares no cache line with its lock, which waiting cores read constantly.
@@ -78,6 +80,7 @@ impl Shared {
             is_seated: CachePadded::default(),
             mail: CachePadded::default(),
             mesh,
+            stolen: Mutex::default(),
         })
     }
 

@@ -1,23 +1,46 @@
 //! Answers the leader's questions about load and delay.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use stencil_model::PartitionId;
-use stencil_protocol::worker::{Cause, FromWorker, Loads, PartitionLoad, Wait};
+use stencil_protocol::worker::{Cause, FromWorker, Loads, PartitionLoad, StageLoads, Wait};
 
 use super::Run;
 use super::slot::{Slot, State};
 use crate::engine::tape::{Cursor, TapeStep, Work};
 
 const WAITS_MAX: usize = 8;
+/// The leader is told of this many stages separately.
+const STAGES_MAX: usize = 6;
 
 impl Run {
     pub fn tell_loads(&mut self, most: usize) {
-        let mut partitions: Vec<PartitionLoad> =
-            self.slots.values().filter_map(Slot::load).collect();
+        let measured = |slot: &Slot| {
+            let load = slot.load()?;
+            let staged_ns = slot.stages.per_iteration().map(|(_, ns)| ns).reduce(|a, b| a + b);
+            Some(PartitionLoad { iteration_ns: staged_ns.unwrap_or(load.iteration_ns), ..load })
+        };
+        let mut partitions: Vec<_> = self.slots.values().filter_map(measured).collect();
         partitions.sort_unstable_by_key(|load| (Reverse(load.iteration_ns), load.partition));
         partitions.truncate(most);
-        self.tell(FromWorker::Loads(self.seat(), Loads { partitions }));
+
+        let (mut columns, mut exchanges) = (BTreeMap::new(), 0.0);
+        for (row, load) in partitions.iter().enumerate() {
+            let costs = &self.slots[&load.partition].stages;
+            exchanges += costs.exchanges_per_iteration() / partitions.len() as f32;
+            for (stage, ns) in costs.per_iteration() {
+                columns.entry(stage).or_insert_with(|| vec![0; partitions.len()])[row] = ns;
+            }
+        }
+        let stages =
+            columns.into_iter().map(|(stage, iteration_ns)| StageLoads { stage, iteration_ns });
+        let mut stages: Vec<_> = stages.collect();
+        stages.sort_by_cached_key(|stage| Reverse(stage.iteration_ns.iter().sum::<u64>()));
+        stages.truncate(STAGES_MAX);
+        let exchanges_per_mille = (exchanges * 1e3) as u32;
+        let loads = Loads { partitions, stages, exchanges_per_mille, stolen_per_mille: 0 };
+        self.tell(FromWorker::Loads(self.seat(), loads));
     }
 
     pub fn tell_waits(&mut self) {

@@ -98,6 +98,8 @@ impl Run {
             }
             partition.relink(next.arrival.routes, here);
         }
+        slot.stages = std::mem::take(&mut partition.luggage.stages);
+        slot.stages.on_moved();
         self.burden.add(partition.load());
         (slot.state, slot.partition) = (State::Woken, Some(partition));
         self.woken.push(id);

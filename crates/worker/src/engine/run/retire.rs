@@ -14,7 +14,7 @@ use crate::engine::tape::{Cursor, Mark, TapeStep, Work};
 /// What the worker reports.
 pub struct Watermark {
     pub done: Position,
-    pub busy: Duration,
+    busy: Duration,
     unreported: Vec<(ValueId, Scalar)>,
     /// Reported, but to a leader that may yet fail before it logs them.
     unlogged: VecDeque<(ValueId, Scalar)>,
@@ -57,6 +57,7 @@ impl Run {
     }
 
     fn conclude(&mut self, step: TapeStep) {
+        self.watermark.busy += step.busy;
         match step.work {
             Work::Mark(Mark::Values(first, cells)) => {
                 let values =

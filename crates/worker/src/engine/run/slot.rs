@@ -8,6 +8,7 @@ use stencil_protocol::worker::PartitionLoad;
 use crate::engine::handover::Parcel;
 use crate::engine::inbox::Inbox;
 use crate::engine::partition::Partition;
+use crate::engine::stages::StageCosts;
 use crate::engine::tape::{Cursor, Stamp};
 
 /// It outlasts the partition's stay at both ends: halos can come before the partition does, and a
@@ -18,6 +19,7 @@ pub struct Slot {
     /// `None` while it is away or running.
     pub partition: Option<Box<Partition>>,
     pub inbox: Inbox,
+    pub stages: StageCosts,
     /// Its arrivals on the tape, earliest first.
     pub expected: VecDeque<Expected>,
     /// By the stamp of the patch that moves it.

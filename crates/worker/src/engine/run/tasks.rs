@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stencil_model::Halo;
+use stencil_protocol::worker::Stage;
 
 use super::Run;
 use super::slot::State;
@@ -51,6 +52,7 @@ impl Run {
                     unreachable!("at a patch, only a move needs a core");
                 };
                 core.departs_to = Some(to);
+                partition.luggage.stages = std::mem::take(&mut slot.stages);
             }
             _ => partition.sent_until = self.list_sends(cursor, core),
         }
@@ -95,7 +97,7 @@ impl Run {
         let (kernel, edges) = (core.launch.as_ref().map(|launch| launch.kernel), core.edges.take());
         partition.luggage.load.add(core.iteration, kernel.filter(|_| edges.is_none()), elapsed);
         self.burden.add(partition.load());
-        self.watermark.busy += elapsed;
+        self.tape.get_mut(partition.cursor).expect("a task is at a step").busy += elapsed;
         self.keep_halos(&partition, core);
         if self.context.schema.auto_tiles().is_some() {
             let reads_halos = core.launch.as_ref().is_some_and(|launch| !launch.halos.is_empty());
@@ -113,6 +115,8 @@ impl Run {
             }
         }
         let slot = self.slots.get_mut(&core.id).expect("a running partition has a slot");
+        let stage = core.launch.as_ref().map(|l| Stage { kernel: l.kernel, over: l.over });
+        slot.stages.add(core.iteration, stage, elapsed.as_nanos() as u64, !core.sends.is_empty());
         (slot.state, slot.partition) = (State::Woken, Some(partition));
         self.woken.push(core.id);
     }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stencil_model::{Arg, Channel, Failure, Iteration, Launch, Operand, Until, ValueId};
 use stencil_placement::Branch;
@@ -129,7 +130,7 @@ impl Run {
         let Unroller { stamp, iteration, population: remaining, .. } = self.unroller;
         // Marks differ from worker to worker, so they must not count.
         self.unroller.stamp.tick.step += u64::from(!matches!(work, Work::Mark(_)));
-        self.tape.push(TapeStep { stamp, iteration, remaining, work });
+        self.tape.push(TapeStep { stamp, iteration, remaining, busy: Duration::ZERO, work });
     }
 
     /// Pushes whole exchanges: every send, then every receive.

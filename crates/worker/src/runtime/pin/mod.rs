@@ -6,7 +6,7 @@
 //! that gives way to everything is starved by any busy program, so a warden frees it then.
 
 mod starvation;
-mod system;
+pub mod system;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

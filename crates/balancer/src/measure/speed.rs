@@ -1,0 +1,123 @@
+//! Separates the speed of a machine from the cost of its partitions.
+//!
+//! A task's time is its partition's cost times its rank's slowness, so one survey cannot tell them
+//! apart, and every rank starts with a slowness of 1. Two surveys can. If all the partitions that
+//! stayed on a rank changed by one factor, its slowness did. If all the partitions that moved to or
+//! from a rank changed by one factor, its slowness was misjudged all along. Before any has moved,
+//! one large step in cost all along a rank's border suggests the same.
+//!
+//! These are estimates for planning, which the next move corrects. They are never shown to users.
+
+use std::collections::BTreeMap;
+
+use stencil_model::Structure;
+use stencil_placement::neighbours;
+use stencil_protocol::MemberId;
+
+use super::Sample;
+use crate::{Config, quantile};
+
+/// If fewer than this share of the ranks change uniformly, the job's own costs are changing, and
+/// nothing can be learnt about machines.
+const UNIFORM_RANKS_MIN: f64 = 0.75;
+/// One partition's change of cost is no evidence about a machine.
+const WITNESSES_MIN: usize = 2;
+const SLOWNESS_MAX: f64 = 100.0;
+
+/// Neighbours' costs differ anyway, so a step at a border must be this many times the agreement.
+const BORDER_STEP_MIN: f64 = 2.0;
+
+/// Two task times on different ranks, which are expected to reflect the same cost.
+struct Comparison {
+    from: MemberId,
+    to: MemberId,
+    /// The logarithm of their ratio, less what the ranks' slownesses explain.
+    surprise: f64,
+}
+
+/// Sets the slownesses in the newest of `samples`, and corrects them in the older ones.
+pub(super) fn infer(samples: &mut [Sample], structure: &Structure, config: &Config) {
+    compare_surveys(samples, config);
+    if config.infers_speed_from_borders {
+        let borders = compare_neighbours(&samples[0], structure);
+        correct(samples, borders, BORDER_STEP_MIN * config.agreement, config);
+    }
+}
+
+fn compare_neighbours(sample: &Sample, structure: &Structure) -> Vec<Comparison> {
+    let mut comparisons = Vec::new();
+    for (&partition, near) in &sample.partitions {
+        let others = neighbours(structure, partition).filter_map(|p| sample.partitions.get(&p));
+        comparisons.extend(others.filter(|far| far.rank > near.rank).map(|far| {
+            let [from, to] = [near, far].map(|seen| seen.total_ms / sample.slowness(seen.rank));
+            Comparison { from: near.rank, to: far.rank, surprise: (to / from).ln() }
+        }));
+    }
+    comparisons
+}
+
+fn compare_surveys(samples: &mut [Sample], config: &Config) {
+    let [new, old, ..] = samples else { return };
+    let (mut stayed, mut moved) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for (partition, after) in &new.partitions {
+        let Some(before) = old.partitions.get(partition) else { continue };
+        let change = (after.total_ms / before.total_ms).ln();
+        match before.rank == after.rank {
+            true => stayed.entry(after.rank).or_default().push(change),
+            false => moved.push(Comparison { from: before.rank, to: after.rank, surprise: change }),
+        }
+    }
+    stayed.retain(|_, changes| changes.len() >= WITNESSES_MIN);
+    let uniform = stayed.iter().filter_map(|(&rank, all)| Some((rank, consensus(all, config)?)));
+    let uniform: BTreeMap<_, _> = uniform.collect();
+    if (uniform.len() as f64) < UNIFORM_RANKS_MIN * stayed.len() as f64 {
+        let machines = samples.iter_mut().flat_map(|sample| sample.ranks.values_mut());
+        return machines.for_each(|machine| machine.slowness = 1.0);
+    }
+    // A change on most ranks is a change in the job's work.
+    let common = quantile(uniform.values().copied(), 0.5).unwrap_or(0.0);
+    for (rank, machine) in &mut new.ranks {
+        let change = uniform.get(rank).map_or(0.0, |change| change - common);
+        machine.slowness = bounded(old.slowness(*rank) * change.exp());
+    }
+    let is_informative = |rank| uniform.contains_key(&rank) || !stayed.contains_key(&rank);
+    moved.retain(|migration| is_informative(migration.from) && is_informative(migration.to));
+    for migration in &mut moved {
+        let expected = new.slowness(migration.to) / old.slowness(migration.from);
+        migration.surprise -= common + expected.ln();
+    }
+    correct(samples, moved, config.agreement / 2.0, config);
+}
+
+/// Corrects the slowness of each rank whose comparisons all show one error of over `error_min`.
+/// Only differences between ranks can be seen, so those with the most comparisons are blamed first.
+fn correct(samples: &mut [Sample], mut all: Vec<Comparison>, error_min: f64, config: &Config) {
+    let mut witnesses = BTreeMap::<_, Vec<_>>::new();
+    for (index, comparison) in all.iter().enumerate() {
+        witnesses.entry(comparison.to).or_default().push((index, 1.0));
+        witnesses.entry(comparison.from).or_default().push((index, -1.0));
+    }
+    let mut witnesses = Vec::from_iter(witnesses);
+    witnesses.retain(|(_, own)| own.len() >= WITNESSES_MIN);
+    witnesses.sort_by_key(|(_, own)| std::cmp::Reverse(own.len()));
+    for (rank, own) in witnesses {
+        let errors: Vec<_> = own.iter().map(|&(at, sign)| sign * all[at].surprise).collect();
+        let Some(error) = consensus(&errors, config).filter(|e| e.abs() > error_min) else {
+            continue;
+        };
+        own.iter().for_each(|&(at, sign)| all[at].surprise -= sign * error);
+        let machines = samples.iter_mut().filter_map(|sample| sample.ranks.get_mut(&rank));
+        machines.for_each(|machine| machine.slowness = bounded(machine.slowness * error.exp()));
+    }
+}
+
+/// The median of some logarithms, if nearly all of them agree with it.
+fn consensus(values: &[f64], config: &Config) -> Option<f64> {
+    let at = |share| quantile(values.iter().copied(), share);
+    let (low, median, high) = (at(0.1)?, at(0.5)?, at(0.9)?);
+    (high - low <= config.agreement * (1.0 + median.abs())).then_some(median)
+}
+
+fn bounded(slowness: f64) -> f64 {
+    slowness.clamp(1.0 / SLOWNESS_MAX, SLOWNESS_MAX)
+}

@@ -1,0 +1,138 @@
+//! What the balancer must do. Each bound comes from the requirement that `docs/balancing.md` lists
+//! under the same number, and not from what the code happens to reach.
+
+use stencil_balancer::Config;
+use stencil_placement::MemberId;
+
+use crate::run::Run;
+use crate::world::World;
+
+fn start(name: &str, workers: u32) -> Run {
+    Run::new(World::named(name, workers, 1), Config::default())
+}
+
+fn unbalanced(name: &str, workers: u32) -> Run {
+    let mut run = start(name, workers);
+    run.is_balanced = false;
+    run
+}
+
+#[test]
+fn r1_uneven_work_loses_under_8_percent_to_imbalance() {
+    for name in ["ocean", "storms", "ocean+edited", "hubs", "ring+slowed"] {
+        let imbalance = start(name, 8).finish().imbalance();
+        assert!(imbalance < 0.08, "{name} lost {imbalance}");
+    }
+}
+
+#[test]
+fn r1_every_worker_gets_its_share_of_each_coupled_component() {
+    let mut run = start("coupled", 8);
+    run.until(400);
+    for rank in run.placement.members() {
+        let of_first = run.placement.partitions(rank).iter().filter(|p| p.0 < 80).count();
+        assert_eq!((of_first, run.placement.partitions(rank).len()), (10, 20));
+    }
+}
+
+#[test]
+fn r2_the_ocean_keeps_its_cores_95_percent_busy_once_balanced() {
+    let mut run = start("ocean", 8);
+    assert!(run.finish().goodput() >= 0.95, "{}", run.goodput());
+}
+
+#[test]
+fn r3_it_never_does_over_2_percent_worse_than_being_off() {
+    for name in
+        ["jitter", "ring+shared", "storms+shared", "ring+slowed+large", "ocean+wide", "storms+wide"]
+    {
+        let [on, off] = [start(name, 8), unbalanced(name, 8)].map(|mut run| run.finish().goodput());
+        assert!(on >= 0.98 * off, "{name}: {on} against {off}");
+    }
+}
+
+#[test]
+fn r4_checkpoints_and_stolen_time_move_nothing_in_an_even_job() {
+    for name in ["ring+shared+large", "ring+shared+large+saving"] {
+        let mut run = start(name, 8);
+        run.world.iterations = 40_000;
+        assert_eq!(run.until(2400).patches, [], "{name}");
+    }
+}
+
+#[test]
+fn r5_a_rollback_is_not_followed_by_a_rebalance() {
+    let mut run = start("ocean+shared", 8);
+    let patches = run.until(600).patches.len();
+    run.balancer.on_recovery();
+    assert_eq!(run.finish().patches.len(), patches, "{:?}", run.patches);
+}
+
+#[test]
+fn r6_a_worker_slowed_for_10_seconds_is_relieved_within_3_and_then_used_again() {
+    let mut run = start("ring+slowed", 8);
+    let first_s = run.finish().patches[0].0;
+    assert!((10.0..13.0).contains(&first_s), "{:?}", run.patches);
+    assert_eq!(run.placement.partitions(MemberId(1)).len(), 20);
+}
+
+#[test]
+fn r6_a_machine_that_is_too_slow_for_any_partition_is_emptied() {
+    let mut run = start("ring+crawling", 20);
+    assert!(run.until(400).placement.partitions(MemberId(1)).is_empty(), "{:?}", run.patches);
+}
+
+#[test]
+fn r7_moves_that_cannot_pay_before_the_end_are_not_made() {
+    for (iterations, is_patched) in [(150, false), (50_000, true)] {
+        let mut run = start("ocean+large", 8);
+        run.world.iterations = iterations;
+        assert_eq!(!run.until(144).patches.is_empty(), is_patched);
+    }
+}
+
+#[test]
+fn r7_no_worker_is_filled_beyond_its_memory() {
+    let mut world = World::named("ocean", 8, 1);
+    world.memory_bytes = 21 * world.partition_bytes;
+    let mut run = Run::new(world, Config::default());
+    assert!(run.until(400).moves() > 0);
+    assert!(run.placement.members().all(|rank| run.placement.partitions(rank).len() <= 21));
+}
+
+#[test]
+fn r8_an_even_job_is_asked_nothing() {
+    assert_eq!(start("ring", 8).until(1000).surveyed, 0);
+}
+
+#[test]
+fn r8_what_cannot_be_improved_is_asked_about_ever_less() {
+    // Once the first burst is over, a worker describes at most one partition in four iterations.
+    let mut run = start("jitter", 8);
+    let surveyed = run.until(400).surveyed;
+    assert!(run.until(2000).surveyed - surveyed < 8 * 1600 / 4, "{}", run.surveyed);
+}
+
+#[test]
+fn r8_one_slow_machine_in_a_large_job_costs_a_small_survey() {
+    let mut run = start("ring+slow", 400);
+    while run.patches.is_empty() {
+        run.until(run.committed + 1);
+        assert!(run.committed < 100, "the slow machine was not relieved");
+    }
+    assert!(run.surveyed < 20 * 400 && run.moves() <= 40, "{} {}", run.surveyed, run.moves());
+}
+
+#[test]
+fn r9_a_job_that_waits_is_told_of_a_size_on_which_it_runs_nearly_as_fast() {
+    assert_eq!(start("ring", 8).until(400).balancer.width(), None);
+    let serial = |workers| {
+        // Every task is short but one, so more workers do not help.
+        let mut world = World::named("ring", 8, 1);
+        (world.workers, world.work) = (workers, Box::new(|p, _, _| if p == 0 { 5.0 } else { 0.6 }));
+        Run::new(world, Config::default())
+    };
+    let mut wide = serial(8);
+    let workers = wide.until(600).balancer.width().unwrap().workers;
+    assert!(workers <= 6 && serial(workers).until(600).now_ms < 1.15 * wide.now_ms, "{workers}");
+}

@@ -1,0 +1,359 @@
+//! Runs a world task by task, with the real balancer in the loop.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+
+use stencil_balancer::{Advice, Balancer, Config, Situation};
+use stencil_model::{KernelId, PartitionId};
+use stencil_placement::{Capacity, MemberId, Placement, neighbours};
+use stencil_protocol::worker::{Loads, PartitionLoad, Report, Stage, StageLoads};
+use stencil_protocol::{Attempt, JobId, Position, Seat};
+
+use crate::world::{CORES, STAGES, World, chance};
+
+const GRANT: u64 = 8;
+const AHEAD: u64 = 3 * GRANT;
+const TICK_MS: f64 = 10.0;
+/// How long a stolen CPU stays away.
+const STALL_MS: f64 = 9.0;
+const TRANSFER_BYTES_PER_MS: f64 = 150e3;
+
+#[derive(Default)]
+struct Partition {
+    neighbours: Vec<usize>,
+    worker: usize,
+    /// Its next task: the iteration times the number of stages, plus the stage.
+    step: u64,
+    /// The halos that have come for an even step, and for an odd one.
+    halos: [usize; 2],
+    is_taken: bool,
+    average_ms: [f64; STAGES],
+    last_run: [u64; STAGES],
+    gaps: [u64; STAGES],
+    runs: [u32; STAGES],
+}
+
+#[derive(Clone, Default)]
+struct Worker {
+    /// By step, then long tasks first.
+    ready: BinaryHeap<Reverse<(u64, bool, usize)>>,
+    running: u32,
+    /// Until when it is sending partitions, and receiving them.
+    transferring_until_ms: [f64; 2],
+    /// When it last began a packet for each peer.
+    packets: BTreeMap<usize, f64>,
+    busy_ms: f64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Event {
+    Finished(usize),
+    CoreFree(usize),
+    Halo(usize, u64),
+    Arrived(usize),
+    Tick,
+}
+
+/// A running job, and what has been seen of it.
+pub struct Run {
+    pub world: World,
+    pub placement: Placement,
+    pub balancer: Balancer,
+    pub is_balanced: bool,
+    pub now_ms: f64,
+    pub committed: u64,
+    /// The time in seconds, the number of moves and the reason of each patch.
+    pub patches: Vec<(f64, usize, String)>,
+    /// How many partitions' costs have been sent to the leader.
+    pub surveyed: usize,
+    partitions: Vec<Partition>,
+    workers: Vec<Worker>,
+    events: BinaryHeap<Reverse<(u64, Event)>>,
+    /// The iteration at which the latest patch takes effect.
+    patched: u64,
+    /// How many partitions have finished each step that is not over, and how many steps are over.
+    finished: BTreeMap<u64, usize>,
+    steps_over: u64,
+    /// Each worker's task time in each grant that is not committed.
+    busy_ms: BTreeMap<u64, Vec<f64>>,
+    work_ms: f64,
+    /// The sums over the grants of the mean and of the highest task time of a worker.
+    mean_and_peak_ms: (f64, f64),
+}
+
+impl Run {
+    pub fn new(world: World, config: Config) -> Self {
+        let capacity = |id: u32| Capacity {
+            cores: CORES,
+            memory_bytes: world.memory_bytes,
+            machine: id.into(),
+        };
+        let members = (0..world.workers).map(|id| (MemberId(id), capacity(id))).collect();
+        let mut placement = Placement::default();
+        placement.restart(&world.structure, &BTreeSet::new(), &members).unwrap();
+        let partition = |&id: &PartitionId| {
+            let neighbours: Vec<_> = neighbours(&world.structure, id).map(|p| p.index()).collect();
+            let (worker, halos) = (placement.owner(id).unwrap().index(), [neighbours.len(), 0]);
+            Partition { neighbours, worker, halos, ..Partition::default() }
+        };
+        let mut run = Self {
+            partitions: world.structure.partitions().iter().map(partition).collect(),
+            workers: vec![Worker::default(); world.workers as usize],
+            events: [Reverse((0, Event::Tick))].into(),
+            balancer: Balancer::new(config),
+            is_balanced: true,
+            now_ms: 0.0,
+            committed: 0,
+            patches: Vec::new(),
+            surveyed: 0,
+            patched: 0,
+            finished: BTreeMap::new(),
+            steps_over: 0,
+            busy_ms: BTreeMap::new(),
+            work_ms: 0.0,
+            mean_and_peak_ms: (0.0, 0.0),
+            placement,
+            world,
+        };
+        run.offer_all();
+        run
+    }
+
+    /// Runs until this many iterations are committed.
+    pub fn until(&mut self, iterations: u64) -> &mut Self {
+        while self.committed < iterations {
+            let Reverse((at_us, event)) = self.events.pop().unwrap();
+            self.now_ms = at_us as f64 / 1e3;
+            match event {
+                Event::Finished(p) => self.on_finished(p),
+                Event::CoreFree(worker) => {
+                    self.workers[worker].running -= 1;
+                    self.dispatch(worker);
+                }
+                Event::Halo(p, step) => {
+                    self.partitions[p].halos[step as usize % 2] += 1;
+                    self.offer(p);
+                }
+                Event::Arrived(p) => {
+                    self.partitions[p].is_taken = false;
+                    self.offer(p);
+                }
+                Event::Tick => self.on_tick(),
+            }
+        }
+        self
+    }
+
+    pub fn finish(&mut self) -> &mut Self {
+        self.until(self.world.iterations)
+    }
+
+    /// Declared task time over the time of all cores.
+    pub fn goodput(&self) -> f64 {
+        self.work_ms / (self.now_ms * f64::from(CORES * self.world.workers))
+    }
+
+    /// The share of the cores' time that was lost because one worker had more to do in a grant.
+    pub fn imbalance(&self) -> f64 {
+        (self.mean_and_peak_ms.1 - self.mean_and_peak_ms.0) / f64::from(CORES) / self.now_ms
+    }
+
+    pub fn moves(&self) -> usize {
+        self.patches.iter().map(|patch| patch.1).sum()
+    }
+
+    /// The number of links between workers, for each worker.
+    pub fn border(&self) -> f64 {
+        let cut = |p: &Partition| {
+            p.neighbours.iter().filter(|&&q| self.partitions[q].worker != p.worker).count()
+        };
+        self.partitions.iter().map(cut).sum::<usize>() as f64 / self.workers.len() as f64
+    }
+
+    fn at(&mut self, time_ms: f64, event: Event) {
+        self.events.push(Reverse(((time_ms * 1e3).round() as u64, event)));
+    }
+
+    fn offer_all(&mut self) {
+        (0..self.partitions.len()).for_each(|p| self.offer(p));
+    }
+
+    /// Starts the next step of `p` if nothing holds it back.
+    fn offer(&mut self, p: usize) {
+        let partition = &mut self.partitions[p];
+        let (step, iteration) = (partition.step, partition.step / STAGES as u64);
+        if partition.is_taken
+            || partition.halos[step as usize % 2] < partition.neighbours.len()
+            || iteration >= self.committed + AHEAD
+            || (self.world.has_barriers && step > self.steps_over)
+        {
+            return;
+        }
+        partition.is_taken = true;
+        let (from, to) =
+            (partition.worker, self.placement.owner(PartitionId(p as u32)).unwrap().index());
+        if from != to && iteration >= self.patched {
+            (partition.worker, partition.runs) = (to, [0; STAGES]);
+            let transfer_ms = self.world.partition_bytes as f64 / TRANSFER_BYTES_PER_MS;
+            let ends_ms = [(from, 0), (to, 1)].map(|(worker, way)| {
+                let until_ms = &mut self.workers[worker].transferring_until_ms[way];
+                *until_ms = until_ms.max(self.now_ms) + transfer_ms;
+                *until_ms
+            });
+            return self.at(ends_ms[0].max(ends_ms[1]), Event::Arrived(p));
+        }
+        partition.halos[step as usize % 2] = 0;
+        let is_short = partition.average_ms[step as usize % STAGES] < 3.1;
+        self.workers[from].ready.push(Reverse((step, is_short, p)));
+        self.dispatch(from);
+    }
+
+    fn dispatch(&mut self, worker: usize) {
+        while self.workers[worker].running < CORES
+            && let Some(Reverse((step, _, p))) = self.workers[worker].ready.pop()
+        {
+            self.workers[worker].running += 1;
+            let (iteration, stage, seconds) =
+                (step / STAGES as u64, step as usize % STAGES, self.now_ms / 1e3);
+            let declared_ms = (self.world.work)(p, iteration, stage);
+            let draw = |what| chance(&[self.world.seed, what, p as u64, step]);
+            let own_ms =
+                declared_ms * (self.world.slowness)(worker, seconds) * (1.0 + 0.03 * draw(20));
+            let stolen = self.world.stolen(worker, seconds).0;
+            // A little stolen time only slows a task. The rest comes in stalls.
+            let (lost_ms, smooth_ms) =
+                (own_ms * stolen / (1.0 - stolen), own_ms * stolen.min(0.03));
+            let stalls = ((lost_ms - smooth_ms) / STALL_MS + draw(21)).floor();
+            let task_ms = own_ms + smooth_ms + stalls * STALL_MS;
+            self.work_ms += declared_ms;
+            let workers = self.workers.len();
+            self.busy_ms.entry(iteration / GRANT).or_insert_with(|| vec![0.0; workers])[worker] +=
+                task_ms;
+            if declared_ms > 0.0 {
+                let Partition { average_ms, runs, last_run, gaps, .. } = &mut self.partitions[p];
+                average_ms[stage] +=
+                    (task_ms - average_ms[stage]) / f64::from(runs[stage].clamp(1, 6));
+                (gaps[stage], last_run[stage]) = (iteration - last_run[stage], iteration);
+                runs[stage] += 1;
+            }
+            self.at(self.now_ms + task_ms, Event::Finished(p));
+        }
+    }
+
+    fn on_finished(&mut self, p: usize) {
+        let (worker, step) = (self.partitions[p].worker, self.partitions[p].step + 1);
+        (self.partitions[p].step, self.partitions[p].is_taken) = (step, false);
+        let (halo_ms, packet_ms) = if self.world.is_shared { (0.06, 0.18) } else { (0.005, 0.01) };
+        let mut sending_ms = 0.0;
+        for index in 0..self.partitions[p].neighbours.len() {
+            let other = self.partitions[p].neighbours[index];
+            let peer = self.partitions[other].worker;
+            if peer == worker {
+                self.partitions[other].halos[step as usize % 2] += 1;
+                self.offer(other);
+                continue;
+            }
+            // Halos for one peer share a packet for a while, and what a worker sends at about one
+            // time is delayed alike. The sender pays for both ends.
+            let began_ms = self.workers[worker].packets.entry(peer).or_insert(f64::MIN);
+            if self.now_ms > *began_ms + 1.5 {
+                (*began_ms, sending_ms) = (self.now_ms, sending_ms + packet_ms);
+            }
+            sending_ms += halo_ms + self.world.hidden_link_ms;
+            let draw = chance(&[self.world.seed, 22, worker as u64, (self.now_ms / 5.0) as u64]);
+            self.at(self.now_ms + self.world.delay_ms(draw), Event::Halo(other, step));
+        }
+        self.at(self.now_ms + sending_ms, Event::CoreFree(worker));
+        self.offer(p);
+        let count = self.finished.entry(step).or_default();
+        *count += 1;
+        if *count == self.partitions.len() {
+            (self.steps_over, _) = (step, self.finished.remove(&step));
+            let ends_grant = step.is_multiple_of(GRANT * STAGES as u64);
+            if ends_grant {
+                self.commit();
+            }
+            if ends_grant || self.world.has_barriers {
+                self.offer_all();
+            }
+        }
+    }
+
+    fn commit(&mut self) {
+        let (_, busy_ms) = self.busy_ms.pop_first().unwrap();
+        self.mean_and_peak_ms.0 += busy_ms.iter().sum::<f64>() / busy_ms.len() as f64;
+        self.mean_and_peak_ms.1 += busy_ms.iter().copied().fold(0.0, f64::max);
+        for ((id, worker), more_ms) in (0..).zip(&mut self.workers).zip(busy_ms) {
+            worker.busy_ms += more_ms;
+            let report = Report {
+                seat: Seat { job: JobId(0), attempt: Attempt(0), member: MemberId(id) },
+                done: Position(self.committed + GRANT),
+                values: Vec::new(),
+                busy_us: (worker.busy_ms * 1e3) as u64,
+                ungranted_us: 0,
+                state_bytes: 0,
+            };
+            self.balancer.on_report(&report, Position(self.committed));
+        }
+        self.committed += GRANT;
+    }
+
+    fn on_tick(&mut self) {
+        self.at(self.now_ms + TICK_MS, Event::Tick);
+        let last_patch =
+            if self.world.is_edited { self.committed + AHEAD } else { self.patched + 1 };
+        let now = Situation {
+            time_ms: self.now_ms,
+            structure: &self.world.structure,
+            placement: &self.placement,
+            committed: Position(self.committed),
+            patched: Position(last_patch.max(self.patched + 1)),
+            iterations: self.committed,
+            iterations_left: self.world.iterations.checked_sub(self.committed),
+            is_steady: true,
+            is_saving: self.world.is_saving(self.now_ms / 1e3),
+            state_bytes: self.world.partition_bytes * self.partitions.len() as u64,
+        };
+        if !self.is_balanced {
+            return self.balancer.observe(&now);
+        }
+        match self.balancer.poll(&now) {
+            None => {}
+            Some(Advice::Survey(ranks)) => {
+                self.balancer.set_round_trip(if self.world.is_shared { 1.3 } else { 0.02 });
+                for rank in ranks {
+                    let loads = self.loads(rank);
+                    self.surveyed += loads.partitions.len();
+                    self.balancer.on_loads(rank, loads);
+                }
+            }
+            Some(Advice::Rearrange { plan, reason }) => {
+                self.placement.rearrange(&self.world.structure, &plan).unwrap();
+                self.patched = self.committed + AHEAD;
+                self.patches.push((self.now_ms / 1e3, plan.moves.len(), reason));
+            }
+        }
+    }
+
+    fn loads(&self, rank: MemberId) -> Loads {
+        let held =
+            || self.placement.partitions(rank).iter().map(|&id| (id, &self.partitions[id.index()]));
+        let ns =
+            |p: &Partition, stage: usize| (p.average_ms[stage] * 1e6) as u64 / p.gaps[stage].max(1);
+        let load = |(partition, p)| PartitionLoad {
+            partition,
+            iteration_ns: (0..STAGES).map(|stage| ns(p, stage)).sum(),
+            state_bytes: self.world.partition_bytes,
+        };
+        let stage = |stage: usize| StageLoads {
+            stage: Stage { kernel: KernelId(stage as u32), over: None },
+            iteration_ns: held().map(|(_, p)| ns(p, stage)).collect(),
+        };
+        Loads {
+            partitions: held().map(load).collect(),
+            stages: (0..if self.world.has_barriers { STAGES } else { 0 }).map(stage).collect(),
+            exchanges_per_mille: 1000 * STAGES as u32,
+            stolen_per_mille: (self.world.stolen(rank.index(), self.now_ms / 1e3).1 * 1e3) as u16,
+        }
+    }
+}

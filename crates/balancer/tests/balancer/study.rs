@@ -1,0 +1,82 @@
+//! Prints the tables in `journal/balancer.md`. Run these with `--release -- --ignored --nocapture`.
+
+use stencil_balancer::Config;
+
+use crate::run::Run;
+use crate::world::World;
+
+fn setting(name: &str, default: &str) -> Vec<String> {
+    std::env::var(name).unwrap_or(default.into()).split(',').map(String::from).collect()
+}
+
+fn numbers(name: &str, default: &str) -> Vec<u64> {
+    setting(name, default).iter().map(|word| word.parse().unwrap()).collect()
+}
+
+/// The configuration with one heuristic switched off.
+fn without(heuristic: &str) -> Config {
+    let mut config = Config::default();
+    match heuristic {
+        "nothing" | "balancer" => {}
+        "stages" => config.balances_stages = false,
+        "speed" => config.infers_speed = false,
+        "borders" => config.infers_speed_from_borders = false,
+        "stolen" => config.subtracts_stolen = false,
+        "compact" => config.tries_compact = false,
+        "scattered" => config.tries_scattered = false,
+        "tight" => config.tight_link_surcharge = 0.0,
+        "crowding" => config.crowding_delay = 0.0,
+        "latency" => config.delay_per_round_trip = 0.0,
+        "saving" => config.gain_min_while_saving = 0.0,
+        "stolen-margin" => config.stolen_error = 0.0,
+        "proof" => config.proof_per_stall = 0.0,
+        "drift" => config.drift_tolerated = f64::INFINITY,
+        "pause" => config.waste_max = f64::MAX,
+        "reversal" => config.harm_min = f64::MAX,
+        _ => panic!("no heuristic is called {heuristic}"),
+    }
+    config
+}
+
+/// One line for each of `WORLDS`, `WORKERS` and `WITHOUT`, with means over `SEEDS`.
+#[test]
+#[ignore = "a study, not a check"]
+fn study() {
+    println!("world workers without | goodput imbalance patches moves border surveys");
+    for name in setting("WORLDS", "ring,ocean,ring+shared,ocean+shared") {
+        for workers in numbers("WORKERS", "8,56") {
+            for heuristic in setting("WITHOUT", "balancer,nothing") {
+                let (seeds, mut means) = (numbers("SEEDS", "1,2,3"), [0.0; 6]);
+                for &seed in &seeds {
+                    let mut world = World::named(&name, workers as u32, seed);
+                    world.iterations = numbers("ITERATIONS", "2000")[0];
+                    let mut run = Run::new(world, without(&heuristic));
+                    run.is_balanced = heuristic != "balancer";
+                    run.finish();
+                    let counts = [run.patches.len(), run.moves(), run.surveyed].map(|n| n as f64);
+                    let surveys = counts[2] / (20 * workers) as f64;
+                    let figures = [
+                        run.goodput(),
+                        run.imbalance(),
+                        counts[0],
+                        counts[1],
+                        run.border(),
+                        surveys,
+                    ];
+                    means.iter_mut().zip(figures).for_each(|(m, x)| *m += x / seeds.len() as f64);
+                    if std::env::var("EXPLAIN").is_ok() {
+                        run.patches
+                            .iter()
+                            .for_each(|(s, _, why)| println!("  {seed} {s:5.1} s: {why}"));
+                        println!("  {seed} {:.3} {:?}", run.goodput(), run.balancer.width());
+                    }
+                }
+                let [goodput, imbalance, patches, moves, border, surveys] = means;
+                println!(
+                    "{name:24} {workers:4} {heuristic:13} | {goodput:.3} {imbalance:.3} {patches:4.1} \
+                     {moves:5.0} {border:4.1} {surveys:5.1}"
+                );
+            }
+        }
+    }
+}
