@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use stencil_client::Job;
 use stencil_client::model::*;
-use stencil_workloads::{Bench, Burn, Ocean, Pace, Ring, Size, Steering, Workload, kernels};
+use stencil_workloads::{Bench, Burn, Ocean, Pace, Ring, Size, Steering, Tiles, Workload, kernels};
 
 const SIZE: Size = Size { x: 6, y: 4 };
 
@@ -117,5 +117,32 @@ fn ocean_counts_the_tasks_that_declare_time_and_its_halos_are_8_kib() {
         };
         digest_with(&ocean, steps, Pace::default(), Arc::new(count));
         assert_eq!(tasks.load(Ordering::Relaxed), ocean.launches(steps) * ocean.partitions());
+    }
+}
+
+#[test]
+fn the_automatic_ocean_depends_on_its_halos_but_not_on_its_tiles() {
+    let on = |tiles: &str| ocean(|ocean| ocean.tiles = tiles.parse::<Tiles>().unwrap());
+    let plain = digest(&on("auto"));
+    for tiles in ["1x1", "6x4", "11x9"] {
+        assert_eq!(digest(&on(tiles)), plain, "on {tiles}");
+    }
+    // In one stage, every tile gets the halo of the stage before on one side.
+    let grid = Grid::new(&[SIZE.y, SIZE.x]);
+    for (side, stage) in grid.sides().zip([1, 2, 3, 3]) {
+        let (grid, earlier) = (grid.clone(), Mutex::new(std::collections::BTreeMap::new()));
+        let repeat_halo = move |name: &str, task: &mut Task<'_>| {
+            if name != "ocean.cells" || task.iteration.0 != 9 {
+                return;
+            }
+            let Some(halo) = task.halos[0].iter().find(|halo| halo.side == side) else { return };
+            assert_eq!(halo.data.len(), 8192);
+            let stale = earlier.lock().unwrap().insert(task.partition, halo.data.clone());
+            if let Some(stale) = stale.filter(|_| task.params[2].u64() == stage) {
+                let tile = task.tile(task.launch.writes[0]).unwrap();
+                tile.write_margin(&grid, side, &mut task.writes[0], Some(&stale));
+            }
+        };
+        assert_ne!(digest_with(&on("6x4"), 20, Pace::default(), Arc::new(repeat_halo)), plain);
     }
 }

@@ -20,9 +20,11 @@ use crate::{Pace, Size};
 const COLUMNS: usize = 64;
 /// With [`COLUMNS`] to an edge, this makes such a tile's halo 8 KiB.
 const LEVELS: usize = 16;
-/// A task changes the columns on one diagonal in this many, which keeps its own work small. No two
-/// of them are neighbours, so it can change them in place.
-const DIAGONALS: usize = 16;
+/// A stage changes the columns on one diagonal in this many, which keeps its own work as small as
+/// the fixed job's. No two of them are neighbours, so it can change them in place.
+const DIAGONALS: usize = COLUMNS;
+/// Forcing rewrites the deep state on one diagonal in this many, and so all of it in 960 steps.
+const FORCED_DIAGONALS: usize = 16;
 /// Which diagonal each stage changes. Each lies beside the last, now on one side and now on the
 /// other, so a halo that is one stage old changes the digest.
 const DIAGONAL_OF_STAGE: [u64; 4] = [0, 1, 2, 1];
@@ -107,9 +109,14 @@ impl World {
 
     fn take_time(&self, task: &Task<'_>, tile: &Tile) {
         let weather = Weather { shift: task.params[0].f64(), gain: task.params[1].f64() };
+        self.pace.pass(self.cost(tile, weather));
+    }
+
+    /// What a task on `tile` declares, as a multiple of the fixed job's mean.
+    fn cost(&self, tile: &Tile, weather: Weather) -> f64 {
         let costs =
             self.sea_in(tile).map(|(id, columns)| columns as f64 * self.hot.cost(id, weather));
-        self.pace.pass(costs.sum::<f64>() / (COLUMNS * COLUMNS) as f64);
+        costs.sum::<f64>() / (COLUMNS * COLUMNS) as f64
     }
 }
 
@@ -160,12 +167,11 @@ fn stage(world: &World, task: &mut Task<'_>) {
     world.take_time(task, &sea);
 }
 
-/// Also rewrites a part of the deep state, and so all of it within 1,000 steps.
 fn force(world: &World, task: &mut Task<'_>) {
     let (air, abyss, weather) = (tile(task, 0), tile(task, 1), task.params[2].u64());
     let [wind, deep] = task.writes else { panic!("forcing writes the wind and the deep state") };
     let (wind, deep) = (wind.as_mut_slice::<u64>(), deep.as_mut_slice::<u64>());
-    world.visit(&air, (task.iteration.0 / FORCING_EVERY, DIAGONALS), |y, x| {
+    world.visit(&air, (task.iteration.0 / FORCING_EVERY, FORCED_DIAGONALS), |y, x| {
         let (wind, deep) = (&mut wind[words(&air, y, x).start], &mut deep[words(&abyss, y, x)]);
         *wind = absorb(*wind ^ weather, deep);
         stir(deep, *wind);
@@ -223,4 +229,25 @@ fn mixed(water: &[u64], tile: &Tile, (y, x): (usize, usize), salt: u64) -> [u64;
 
 fn absorb(hash: u64, words: &[u64]) -> u64 {
     xxh3_64_with_seed(bytemuck::cast_slice(words), hash)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_tiles_declare_the_time_of_the_fixed_job() {
+        let size = Size { x: 9, y: 6 };
+        let (sea, hot) = (crate::ocean::coast::sea(size, 3), HotSpots::new(size, 3));
+        let weather = hot.weather(0.0, &sea);
+        let fixed_tasks = sea.iter().filter(|&&is_sea| is_sea).count() as f64;
+        let world = World { pace: Pace::default(), seed: 3, hot, size, sea };
+        for grid in [[1, 1], [6, 9], [7, 4], [50, 61]].map(|tiles| Grid::new(&tiles)) {
+            let shape = [6 * COLUMNS as u64, 9 * COLUMNS as u64];
+            let tiles =
+                (0..grid.count()).map(|id| Tile::new(&grid, &shape, 1, PartitionId(id as u32)));
+            let declared: f64 = tiles.map(|tile| world.cost(&tile, weather)).sum();
+            assert!((declared - fixed_tasks).abs() < 1e-6, "{declared} on {:?}", grid.tiles);
+        }
+    }
 }
