@@ -17,7 +17,7 @@ initial = np.zeros((256, 256))
 initial[96:160, 96:160] = 100.0
 
 with stencil.Job() as job:
-    heat = job.grid(initial.shape, tiles=(4, 4)).field("heat", initial)
+    heat = job.grid(initial.shape, tiles="auto").field("heat", initial)
     for step in job.steps(500):
         heat.map_overlap(diffuse, 0.2)
         if step % 100 == 0:

@@ -20,7 +20,7 @@ contains
     real(dp) :: dy, depth
     call stencil_read(task, 1, eta); call stencil_read(task, 2, u); call stencil_read(task, 3, v)
     call stencil_read(task, 4, dx); dy = stencil_real(task, 5); depth = stencil_real(task, 6)
-    call stencil_contribute(task, 1, maxval((sqrt(g * (depth + eta)) + abs(u) + abs(v)) / min(dx, dy)))
+    call stencil_contribute(task, 1, (sqrt(g * (depth + eta)) + abs(u) + abs(v)) / min(dx, dy))
     signal_rate = STENCIL_OK
   end function
 

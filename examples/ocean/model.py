@@ -23,10 +23,10 @@ class Basin:
 
 
 class Model:
-    def __init__(self, job, kernels, basin, tiles, eta, u=0.0):
+    def __init__(self, job, kernels, basin, eta, u=0.0):
         self.job, self.kernels, self.dy = job, kernels, basin.dy
         sea = basin.sea
-        grid = job.grid(sea.shape, tiles, periodic=(False, True), corners=True, mask=sea)
+        grid = job.grid(sea.shape, "auto", periodic=(False, True), corners=True, mask=sea)
         self.grid = grid
 
         def by_row(name, values):

@@ -14,7 +14,6 @@ from model import DEPTH, GRAVITY, Basin, Model
 import stencil
 
 COURANT = 2.0
-TILE_DEGREES = 20
 
 
 def check_wave_speed(kernels):
@@ -24,7 +23,7 @@ def check_wave_speed(kernels):
     angle = 2 * np.pi * np.arange(cells) / cells
     eta, u = 0.1 * np.cos(angle), 0.1 * np.cos(angle + np.pi / cells) * speed / DEPTH
     with stencil.Job() as job:
-        model = Model(job, kernels, channel, (1, 4), eta, u)
+        model = Model(job, kernels, channel, eta, u)
         for _ in job.steps(30):
             model.step(COURANT)
         turned = -np.angle(np.fft.rfft(model.eta.fetch()[0])[1])
@@ -35,9 +34,8 @@ def check_wave_speed(kernels):
 
 def tsunami(kernels, degrees, hours, store):
     latitude, longitude = world.coordinates(degrees)
-    tiles = (2 * world.LATITUDE_MAX // TILE_DEGREES, 360 // TILE_DEGREES)
     with stencil.Job() as job:
-        model = Model(job, kernels, world.basin(degrees), tiles, world.bump(degrees, 36, 146, 3))
+        model = Model(job, kernels, world.basin(degrees), world.bump(degrees, 36, 146, 3))
         before = model.volume()
         output = store and job.output(
             store,
@@ -56,9 +54,7 @@ def tsunami(kernels, degrees, hours, store):
                 output.write(model.time)
         drift = float(model.volume() / before) - 1
         rounds = model.solver_rounds / job.iteration
-        print(
-            f"{job.iteration} steps on {len(job.partitions)} tiles, {rounds:.1f} solver rounds each"
-        )
+        print(f"{job.iteration} steps, {rounds:.1f} solver rounds each")
         print("digest", hashlib.sha256(model.eta.fetch(land=0)).hexdigest())
     print(f"the wave's volume changed by {drift:.1e} of itself")
     assert abs(drift) < 1e-12

@@ -1,8 +1,15 @@
 """How a grid's cells are split into tiles. It must agree with the model's `Tile`."""
 
+from __future__ import annotations
+
 from bisect import bisect_right
 from dataclasses import dataclass
+from math import prod
 
+import numpy as np
+from numpy.typing import ArrayLike
+
+from stencil import _native
 from stencil.errors import BadInput
 
 
@@ -12,6 +19,18 @@ class Tiling:
 
     shape: tuple[int, ...]
     tiles: tuple[int, ...]
+    is_auto: bool = False
+    """Whether Stencil chose the numbers of tiles."""
+
+    @staticmethod
+    def auto(job: _native.Job, shape: tuple[int, ...], halo: int, mask: ArrayLike | None) -> Tiling:
+        """Has Stencil choose the tiles. It waits until the job has its workers."""
+        if min(shape, default=0) <= 0:
+            raise BadInput(f"a grid cannot have {shape} cells")
+        if mask is not None and np.size(mask) != prod(shape):
+            raise BadInput(f'with tiles="auto" the mask needs an item for each of {shape} cells')
+        sea_share = 1 if mask is None else np.count_nonzero(np.asarray(mask)) / prod(shape)
+        return Tiling(shape, tuple(job.auto_tiles(shape, max(halo, 0), sea_share)), is_auto=True)
 
     def __post_init__(self) -> None:
         if len(self.shape) != len(self.tiles):

@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike, DTypeLike
 from stencil import _input, _native, _venue
 from stencil._axes import Labels
 from stencil.errors import BadInput
-from stencil.task import TASK, Array, List, converted, unmasked
+from stencil.task import WHOLE_TASK, Array, List, converted, unmasked
 
 if TYPE_CHECKING:
     from stencil.job import Job
@@ -170,7 +170,7 @@ class TiledField(Field):
         self._dims = self._sources[where].check_here(at) or self._dims
         record = -1 if at is None else at
         source, job = self._sources[where], self._job
-        checksum = job.launch(source, Use(self, True, None), TASK, record, reduce="sum")
+        checksum = job.launch(source, Use(self, True, None), WHOLE_TASK, record, reduce="sum")
         if not job._native.is_in_loop():
             is_news = not job.is_catching_up
             total = float(checksum)

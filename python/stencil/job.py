@@ -93,7 +93,7 @@ class Job:
     def grid(
         self,
         shape: Sequence[int],
-        tiles: Sequence[int],
+        tiles: Sequence[int] | Literal["auto"],
         *,
         halo: int = 1,
         periodic: bool | Sequence[bool] = False,
@@ -106,6 +106,10 @@ class Job:
         """Declares a grid of `shape` cells, split as evenly as can be into `tiles` on each axis.
 
         Args:
+            tiles: `"auto"` lets Stencil choose, for the job's cores and network, once the job has
+                its workers. It promises that kernels work on any rectangle: each cell follows from
+                its global index and the cells within `halo` of it, as they were before the launch,
+                and sums are given term by term. Kernels that are seen to break this fail the job.
             halo: How many cells deep a tile sees into its neighbours.
             periodic: Whether the axes wrap around: all of them, or each.
             corners: Whether diagonal tiles count as neighbours for messages and for halos of whole
@@ -119,9 +123,17 @@ class Job:
                 By default they are those of the first such array.
             coords: The coordinates along some of them, by name, with the same default.
         """
-        if np.ndim(shape) != 1 or np.ndim(tiles) != 1:
-            raise BadInput("`shape` and `tiles` take a number for each axis, as in tiles=(4, 4)")
-        tiling = Tiling(tuple(map(int, shape)), tuple(map(int, tiles)))
+        is_auto = isinstance(tiles, str) and tiles == "auto"
+        if np.ndim(shape) != 1 or (np.ndim(tiles) != 1 and not is_auto):
+            raise BadInput(
+                "`shape` and `tiles` take a number for each axis, as in tiles=(4, 4); "
+                'or let Stencil choose with tiles="auto"'
+            )
+        cells = tuple(map(int, shape))
+        if is_auto:
+            tiling = Tiling.auto(self._native, cells, halo, mask)
+        else:
+            tiling = Tiling(cells, tuple(map(int, tiles)))
         axes = self._axes.setdefault(tiling.shape, Axes(len(tiling.shape)))
         if dims or coords:
             axes = Axes.declared(tiling.shape, dims or tuple(coords or ()), coords or {})

@@ -16,7 +16,7 @@ from stencil.draws import Draws, Form
 from stencil.errors import BadInput
 from stencil.fields import Adapted, Field, TiledField, Use
 from stencil.library import NativeKernel
-from stencil.task import TASK, TaskMark
+from stencil.task import TaskMark
 from stencil.values import Value
 
 if TYPE_CHECKING:
@@ -154,8 +154,8 @@ class Launcher:
                 use.field._bind(launch, use)
             elif isinstance(kind, Form):
                 launch.random(kind.like._handle if kind.like else None, kind.is_normal)
-            elif kind is TASK:
-                launch.task()
+            elif isinstance(kind, TaskMark):
+                launch.task(kind.whole_tiles)
             else:
                 launch.param(integer=kind is int)
         if isinstance(known.kernel, NativeKernel):

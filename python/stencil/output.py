@@ -24,7 +24,7 @@ from stencil._axes import Labels
 from stencil.errors import BadInput, Error
 from stencil.fields import TiledField
 from stencil.launches import write
-from stencil.task import TASK
+from stencil.task import WHOLE_TASK
 from stencil.values import Value
 
 if TYPE_CHECKING:
@@ -104,7 +104,9 @@ class Output:
         for field in self._fields:
             self._job._native.checksum(field._handle, None)
         staged = [write(field) for field in (self._stamp, *self._staged)]
-        self._job.launch(self._launches()[0], TASK, self._written, time, *staged, *self._fields)
+        self._job.launch(
+            self._launches()[0], WHOLE_TASK, self._written, time, *staged, *self._fields
+        )
         self._note_settled()
         self._written += 1
 
@@ -137,7 +139,7 @@ class Output:
 
     def _settle(self) -> None:
         if self._settled < self._written:
-            self._job.launch(self._launches()[1], TASK, self._stamp, *self._staged)
+            self._job.launch(self._launches()[1], WHOLE_TASK, self._stamp, *self._staged)
             self._note_settled()
 
     def _note_settled(self) -> None:

@@ -48,12 +48,18 @@ def generator(key: Sequence[int], counter: Sequence[int]) -> np.random.Generator
 
 
 class TaskMark:
+    def __init__(self, whole_tiles: bool = False) -> None:
+        self.whole_tiles = whole_tiles
+
     def __repr__(self) -> str:
         return "stencil.TASK"
 
 
 TASK = TaskMark()
 """As an argument of a launch, gives a Python kernel its `Task`."""
+
+WHOLE_TASK = TaskMark(whole_tiles=True)
+"""`TASK` for Stencil's own kernels that load or store tiles, and so never run on parts of one."""
 
 
 class List:

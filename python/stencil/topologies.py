@@ -79,7 +79,8 @@ class Grid(Topology):
         self._has_spare_diagonals = not (corners or star) and halo > 0 and len(self.tiles) > 1
         diagonals = corners or self._has_spare_diagonals
         land = None if self._land is None else (self.shape, self._land.tobytes())
-        self._handle = job._native.grid(self.tiles, wraps, halo, diagonals, (sea, land))
+        tiles = (self.tiles, tiling.is_auto)
+        self._handle = job._native.grid(tiles, wraps, halo, diagonals, (sea, land))
         job._tiles = max(job._tiles, len(sea))
 
     @cached_property

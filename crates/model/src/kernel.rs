@@ -70,7 +70,8 @@ impl From<&str> for KernelError {
 pub struct Task<'a> {
     /// Where it runs.
     pub partition: PartitionId,
-    /// Its cells, if it runs on only a [`Part`](crate::Part) of a tile. `partition` then names none.
+    /// Its cells, if it runs on only a [`Part`](crate::Part) of a tile. `partition` may then be
+    /// the number of another tile.
     pub part: Option<&'a Rectangle>,
     /// When it runs.
     pub iteration: Iteration,

@@ -9,11 +9,9 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::{Accumulator, Buffer, Kernel, KernelError, KernelId, PartitionId, Rectangle, Task};
-
-/// What a task on a part is told that its partition is. A kernel whose result depends on its
-/// partition's number therefore fails the comparison with the whole task.
-const NO_PARTITION: PartitionId = PartitionId(u32::MAX);
+use crate::{
+    Accumulator, Buffer, Kernel, KernelError, KernelId, PartitionId, Rectangle, Scalar, Task,
+};
 
 /// A task on a part of a tile: copies of its inputs, and then its results. Reusing one for parts
 /// of the same launch does not allocate.
@@ -28,6 +26,16 @@ impl Part {
     /// Runs `kernel` on copies of the `cells` of `whole`, which is left as it is.
     pub fn run(
         &mut self,
+        whole: &Task<'_>,
+        kernel: &dyn Kernel,
+        cells: &Rectangle,
+    ) -> Result<(), KernelError> {
+        self.run_as(whole.partition, whole, kernel, cells)
+    }
+
+    fn run_as(
+        &mut self,
+        partition: PartitionId,
         whole: &Task<'_>,
         kernel: &dyn Kernel,
         cells: &Rectangle,
@@ -47,7 +55,7 @@ impl Part {
         self.reductions.clear();
         self.reductions.extend(launch.reductions.iter().map(|r| Accumulator::new(r.0)));
         Task {
-            partition: NO_PARTITION,
+            partition,
             part: Some(cells),
             reads: &self.reads[..reads],
             writes: &mut self.writes[..writes],
@@ -113,12 +121,16 @@ impl RectangleChecks {
 struct Results {
     hashes: Vec<Xxh3Default>,
     reductions: Vec<Accumulator>,
+    /// The same without the parts that are all land, which other tiles might leave out of the job.
+    at_sea: Vec<Accumulator>,
 }
 
 impl Results {
     fn new(task: &Task<'_>) -> Self {
-        let reductions = task.launch.reductions.iter().map(|r| Accumulator::new(r.0)).collect();
-        Self { hashes: vec![Xxh3Default::new(); task.writes.len()], reductions }
+        let reductions: Vec<_> =
+            task.launch.reductions.iter().map(|r| Accumulator::new(r.0)).collect();
+        let hashes = vec![Xxh3Default::new(); task.writes.len()];
+        Self { hashes, at_sea: reductions.clone(), reductions }
     }
 
     fn of_parts(
@@ -127,15 +139,20 @@ impl Results {
         parts: &[Rectangle],
     ) -> Result<Self, KernelError> {
         let (mut results, mut part) = (Self::new(whole), Part::default());
+        // Under another tile's number, a kernel whose result depends on that number shows it.
+        let tiles: u32 = whole.schema.auto_tiles().into_iter().flatten().product();
+        let alias = PartitionId((whole.partition.0 + 1) % tiles);
         for cells in parts {
-            part.run(whole, kernel, cells)?;
+            part.run_as(alias, whole, kernel, cells)?;
             for (index, &field) in whole.launch.writes.iter().enumerate() {
                 let tile = whole.tile(field).expect("it is tiled").narrowed(cells);
                 let (hash, stored) = (&mut results.hashes[index], part.written(index));
                 tile.visit_rows(cells, 0, |row| hash.update(&stored[row]));
             }
-            let totals = results.reductions.iter_mut();
-            totals.zip(&part.reductions).for_each(|(total, terms)| total.merge(terms));
+            merge(&mut results.reductions, &part.reductions);
+            if !is_all_land(whole, cells) {
+                merge(&mut results.at_sea, &part.reductions);
+            }
         }
         Ok(results)
     }
@@ -151,6 +168,18 @@ impl Results {
         }
         results
     }
+}
+
+fn merge(totals: &mut [Accumulator], terms: &[Accumulator]) {
+    totals.iter_mut().zip(terms).for_each(|(total, terms)| total.merge(terms));
+}
+
+fn is_all_land(whole: &Task<'_>, cells: &Rectangle) -> bool {
+    whole.launch.writes.iter().chain(&whole.launch.reads).any(|&field| {
+        let tile = whole.tile(field).expect("it is tiled").narrowed(cells);
+        let land: usize = whole.schema.land(field, &tile, 0).iter().map(|run| run.len()).sum();
+        land == tile.extent[..tile.axes].iter().product()
+    })
 }
 
 fn run_twice(
@@ -170,7 +199,8 @@ fn run_twice(
             )));
         }
     }
-    for (a, b) in whole.reductions.iter().zip(&in_parts.reductions) {
+    for ((a, b), at_sea) in whole.reductions.iter().zip(&in_parts.reductions).zip(&in_parts.at_sea)
+    {
         if a.rounded_terms() != b.rounded_terms() {
             return Err("with tiles=\"auto\" a kernel must contribute its terms to a sum one by \
                         one, since the rounding of a subtotal depends on the tiles. Give the whole \
@@ -179,6 +209,14 @@ fn run_twice(
         }
         if a.finish() != b.finish() {
             return Err(depends_on_tiles("it reduced to another value when done in parts"));
+        }
+        if a.finish().map(Scalar::f64) != at_sea.finish().map(Scalar::f64) {
+            return Err(
+                "with tiles=\"auto\" land must not count in a reduction, since tiles with no \
+                        sea are left out of the job. Give the whole array of terms, and Stencil \
+                        drops those of land"
+                    .into(),
+            );
         }
     }
     Ok(())

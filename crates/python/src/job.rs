@@ -111,20 +111,31 @@ impl Job {
         self.monitor.expect(Some(Iteration(iterations)));
     }
 
+    fn auto_tiles(
+        &self,
+        py: Python<'_>,
+        shape: Vec<u64>,
+        width: u32,
+        sea: f64,
+    ) -> PyResult<Vec<u32>> {
+        Ok(self.call(py, |job| job.auto_tiles(&shape, width, sea))?.tiles)
+    }
+
     fn grid(
         &self,
         py: Python<'_>,
-        tiles: Vec<u32>,
+        tiling: (Vec<u32>, bool),
         periodic: Vec<bool>,
         width: u32,
         corners: bool,
         mask: Mask<'_>,
     ) -> PyResult<Topology> {
+        let (tiles, auto) = tiling;
         let land = |(shape, cells): (Vec<u64>, Bound<'_, PyBytes>)| {
             Land::new(&shape, cells.as_bytes().iter().map(|&is_land| is_land != 0))
         };
         let (sea, grid) =
-            (mask.0, Grid { tiles, periodic, width, corners, auto: false, land: mask.1.map(land) });
+            (mask.0, Grid { tiles, periodic, width, corners, auto, land: mask.1.map(land) });
         self.call(py, |job| job.masked_grid(grid, &sea)).map(Topology)
     }
 
@@ -248,6 +259,12 @@ impl Job {
         launch: &Launch,
         params: Vec<Object<'_>>,
     ) -> PyResult<Vec<Value>> {
+        if launch.has_generator() && self.driver()?.job.structure().schema().auto_tiles().is_some()
+        {
+            let why = "the draws of stencil.random() depend on the tiles, which this job leaves to \
+                       Stencil; use stencil.noise(field), which has a draw for each cell";
+            return Err(BadInput::new_err(why));
+        }
         let launch = launch.with(&params)?;
         Ok(self.call(py, |job| job.launch(&launch))?.into_iter().map(Value).collect())
     }

@@ -23,6 +23,7 @@ pub struct Launch {
     /// For each parameter, whether it is an integer.
     integers: Vec<bool>,
     reductions: Vec<Reduce>,
+    whole_tiles: bool,
 }
 
 #[pymethods]
@@ -84,12 +85,18 @@ impl Launch {
         self.signature.0.push(argument);
     }
 
-    fn task(&mut self) {
+    fn task(&mut self, whole_tiles: bool) {
+        self.whole_tiles |= whole_tiles;
         self.signature.0.push(Argument::Task);
     }
 }
 
 impl Launch {
+    /// Whether its tasks draw random numbers by partition.
+    pub fn has_generator(&self) -> bool {
+        self.signature.0.iter().any(|argument| matches!(argument, Argument::Random { .. }))
+    }
+
     pub fn with(&self, params: &[Bound<'_, PyAny>]) -> PyResult<client::Launch> {
         let params = params.iter().zip(&self.integers).map(|(param, &is_integer)| {
             if is_integer { integer(param) } else { convert::operand(param) }
@@ -99,7 +106,7 @@ impl Launch {
             place(&mut reads, field);
         }
         Ok(client::Launch {
-            whole_tiles: false,
+            whole_tiles: self.whole_tiles,
             kernel: self.kernel.expect("a launch is declared before it is issued"),
             over: self.over,
             reads,

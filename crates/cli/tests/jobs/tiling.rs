@@ -29,3 +29,16 @@ fn a_driver_that_is_run_again_keeps_the_tiles_though_the_job_has_lost_workers() 
     let report = &bed.lab().ask(&format!("{bench} --name sea"))[0];
     assert_eq!((&report["digest"], &report["resumed"]), (&reference(&bench), &true.into()));
 }
+
+#[test]
+fn an_export_keeps_its_tiles_on_a_cluster_of_another_size() {
+    let (bed, folder) = (Bed::new(3, 2), tempfile::tempdir().unwrap());
+    let (bench, export) = (format!("{OCEAN} --steps 600 --tiles auto"), folder.path().join("out"));
+    let first = bed.lab().start(&format!("{bench} --name sea --checkpoint-every 0.2"));
+    bed.lab().await_event("sea", "checkpoint_saved");
+    bed.lab().ask(&format!("export sea {}", export.display()));
+    drop((first, bed));
+    let resume = format!("{bench} --name sea --resume-from {}", export.display());
+    let report = &Bed::new(3, 3).lab().ask(&resume)[0];
+    assert_eq!((&report["digest"], &report["resumed"]), (&reference(&bench), &true.into()));
+}
