@@ -5,7 +5,7 @@ set -euo pipefail
 
 root=$(cd "$(dirname "$0")/../.." && pwd)
 export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$root/target}
-# The copy is compiled seven times, with a few lines changed.
+# The copy is compiled once for each bug, with a few lines changed.
 export CARGO_INCREMENTAL=1
 copy=$CARGO_TARGET_DIR/planted
 
@@ -65,6 +65,17 @@ never_hold_back() {
     plant controller/src/leader/cap.rs '&& !ends_job' '&& ends_job && !ends_job'
 }
 
+# Every answer is still right once the link heals, so only the check of liveness can tell.
+keep_a_machine_whose_link_is_broken() {
+    expected='stalled for' first_seed=2000000
+    plant controller/src/leader/health.rs 'take(known.len() + 1)' 'take(known.len())'
+}
+
+bear_with_a_stuck_task_for_long() {
+    expected='stalled for' first_seed=2000000
+    plant controller/src/leader/tolerances.rs 'task_min_ms: 5 *' 'task_min_ms: 25 *'
+}
+
 # plant FILE OLD NEW
 plant() {
     local file=$copy/crates/$1 text
@@ -87,7 +98,8 @@ printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/crates/s
 
 [[ $# -gt 0 ]] || set -- no_stamp_check acknowledge_at_two_copies no_sync \
     resume_from_the_older_checkpoint replay_from_an_older_checkpoint \
-    announce_a_replayed_iteration never_hold_back
+    announce_a_replayed_iteration never_hold_back \
+    keep_a_machine_whose_link_is_broken bear_with_a_stuck_task_for_long
 for bug; do
     planted=() first_seed=0
     "$bug"

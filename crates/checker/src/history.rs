@@ -16,7 +16,7 @@ pub type Client = u32;
 /// Facts, in the order in which they were seen. It describes a test that has run to its end.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct History {
-    /// Each with its time in microseconds, which is only for people.
+    /// Each with its time in microseconds, by which only promise 9 is judged.
     pub facts: Vec<(u64, Fact)>,
 }
 
@@ -106,6 +106,14 @@ pub enum JobFact {
     Destroyed(BTreeSet<MachineName>),
     /// At the end of the test the job said that it waits for these machines.
     Waiting(Vec<MachineName>),
+    /// Faults have stopped, or have settled into a state that promise 9 covers. From here on the
+    /// job must get further at least once in each stretch of this length.
+    Due { within_us: u64 },
+    /// From here on it need not: faults have begun again, or it lacks work, workers or a copy.
+    Excused,
+    /// The job's kernels or its driver were computing for this long, in this attempt. That is no
+    /// stall, unless a rollback then undoes it.
+    Computed { attempt: Attempt, us: u64 },
 }
 
 /// For each part of a checkpoint, however the test names it, where a sound and synced copy is.

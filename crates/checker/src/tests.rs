@@ -238,3 +238,19 @@ fn costs_do_not_grow_with_the_job() {
     assert_eq!(broken_by([traffic(4, 2000, 440.0)]), [Promise::Traffic]);
     assert_eq!(broken_by([patch(2000, 1000)]), [Patches]);
 }
+
+#[test]
+fn a_job_that_is_due_must_get_further_in_time() {
+    let due = || (0, job(JobFact::Due { within_us: 10 }));
+    let computed = |at, attempt| (at, job(JobFact::Computed { attempt: Attempt(attempt), us: 5 }));
+    let is_live = |facts: &[(u64, Fact)]| {
+        let violations = check(&History { facts: facts.to_vec() }).violations;
+        violations.iter().all(|violation| violation.promise != Promise::Liveness)
+    };
+    assert!(is_live(&[due(), (10, progress(1)), (20, progress(2))]));
+    assert!(!is_live(&[due(), (10, progress(1)), (21, progress(2))]));
+    assert!(!is_live(&[due(), (5, progress(1)), (10, progress(1)), (16, progress(1))]));
+    assert!(is_live(&[due(), (9, job(JobFact::Excused)), (99, progress(1))]));
+    assert!(is_live(&[due(), computed(5, 1), computed(10, 1), (20, progress(1))]));
+    assert!(!is_live(&[due(), computed(5, 1), computed(10, 2), (20, progress(1))]));
+}

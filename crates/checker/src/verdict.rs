@@ -18,6 +18,8 @@ pub enum Promise {
     Traffic,
     /// 6. A patch costs in proportion to what changed.
     Patches,
+    /// 9. While enough of the cluster is up, jobs get further with no operator.
+    Liveness,
 }
 
 /// One way in which a history breaks a promise.

@@ -11,7 +11,7 @@ use stencil_protocol::status::{Event, EventKind};
 use stencil_protocol::{JobId, MachineName, words};
 
 use crate::leader::list;
-use crate::state::{Applying, Ask, AttemptOp, Exclusion, Job, JobOp, Op};
+use crate::state::{Applying, Ask, AttemptOp, Exclusion, Job, JobOp, Op, Quarantine};
 use crate::{Command, Now, State};
 
 /// Applies commands, and logs what they decide.
@@ -45,6 +45,8 @@ struct Before {
     next_events: BTreeMap<JobId, u64>,
     /// `None` if the command cannot change them.
     excluded: Option<BTreeMap<MachineName, Exclusion>>,
+    /// The reason, if the command ends a quarantine.
+    readmission: Option<String>,
 }
 
 impl Before {
@@ -54,10 +56,15 @@ impl Before {
             Op::Job(id, _) | Op::Attempt(id, ..) => Self {
                 next_events: state.job(*id).map(next_event).into_iter().collect(),
                 excluded: None,
+                readmission: None,
             },
             _ => Self {
                 next_events: state.jobs().map(next_event).collect(),
                 excluded: Some(state.excluded.clone()),
+                readmission: match op {
+                    Op::Readmit { reason, .. } => Some(reason.clone()),
+                    _ => None,
+                },
             },
         }
     }
@@ -69,13 +76,15 @@ impl Before {
         }
         let Some(excluded) = self.excluded else { return };
         for machine in excluded.keys().filter(|machine| !state.excluded.contains_key(machine)) {
-            tracing::info!(decision = "readmission", %machine, "{machine} may have work again");
+            let reason = self.readmission.as_deref().unwrap_or("an operator asked for it");
+            let text = format!("{machine} may have work again, since {reason}");
+            tracing::info!(decision = "readmission", %machine, "{text}");
         }
         for (machine, exclusion) in state.excluded.iter().filter(|e| excluded.get(e.0) != Some(e.1))
         {
             let (decision, text) = match exclusion {
                 Exclusion::Drained => ("drain", "drained, since an operator asked for it".into()),
-                Exclusion::Quarantined { reason, .. } => {
+                Exclusion::Quarantined(Quarantine { reason, .. }) => {
                     ("quarantine", format!("quarantined, since {reason}"))
                 }
             };

@@ -2,5 +2,6 @@
 //!
 //! Without either, a kill came from outside, and says nothing against the kernel that was running.
 
+pub mod family;
 pub mod oom;
 pub mod tripwire;

@@ -16,6 +16,16 @@ pub fn kills() -> Option<u64> {
     read(&COUNTER)
 }
 
+/// The machine's memory in bytes: how much is available, and how much there is.
+pub fn available_and_total() -> Option<(u64, u64)> {
+    let info = read_to_string("/proc/meminfo").ok()?;
+    let kib = |name: &str| {
+        let value = info.lines().find_map(|line| line.strip_prefix(name))?;
+        value.split_whitespace().next()?.parse::<u64>().ok()
+    };
+    Some((kib("MemAvailable:")? << 10, kib("MemTotal:")? << 10))
+}
+
 fn read(file: &Path) -> Option<u64> {
     let counters = read_to_string(file).ok()?;
     counters.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())

@@ -81,6 +81,8 @@ pub(crate) struct Death {
     /// Whether its own code may be the cause. A kill from outside says nothing against a kernel,
     /// and must not add up to a failed job however often it comes.
     pub self_inflicted: bool,
+    /// Whether there are signs that it, or a kernel's process, was killed for its memory.
+    pub lacked_memory: bool,
 }
 
 /// Watches one process's life for kills by the system's out-of-memory handler.
@@ -102,19 +104,29 @@ impl Coroner {
         self.oom_kills_before = std::mem::replace(&mut self.oom_kills_latest, oom::kills());
     }
 
-    /// `confessed` says whether one of its tasks took the blame.
-    pub fn examine(&self, status: ExitStatus, confessed: bool) -> Death {
+    /// `confessed` says whether one of its tasks took the blame. `memory` is any sign that a
+    /// watchdog outside the operating system, such as `earlyoom`, had reason to kill it.
+    pub fn examine(&self, status: ExitStatus, confessed: bool, memory: Option<String>) -> Death {
+        let ran_out = oom::kills() > self.oom_kills_before;
+        let is_kill = matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
+        let memory = memory.filter(|_| is_kill && !confessed);
+        // A worker aborts when its allocator fails, or its Python process is killed for memory.
+        let lacked_memory = memory.is_some()
+            || (ran_out && matches!(status.signal(), Some(libc::SIGKILL | libc::SIGABRT)));
         let fault = FAULTS.iter().find(|(signal, _)| Some(*signal) == status.signal());
         let (how, self_inflicted) = match (status.signal(), fault) {
             (_, Some((_, words))) => ((*words).to_owned(), true),
             (Some(signal), _) if confessed => (format!("it sent itself signal {signal}"), true),
-            (Some(libc::SIGKILL), _) if oom::kills() > self.oom_kills_before => {
+            (Some(libc::SIGKILL), _) if ran_out => {
                 ("killed, probably for lack of memory".to_owned(), true)
             }
-            (Some(signal), _) => (format!("killed by signal {signal}"), false),
+            (Some(signal), _) => match memory {
+                Some(sign) => (format!("killed, probably for lack of memory: {sign}"), true),
+                None => (format!("killed by signal {signal}"), false),
+            },
             (None, _) => (format!("exit code {}", status.code().unwrap_or_default()), true),
         };
-        Death { how, self_inflicted }
+        Death { how, self_inflicted, lacked_memory }
     }
 }
 
@@ -123,7 +135,7 @@ mod tests {
     use super::*;
 
     fn blames(coroner: &Coroner, signal: c_int) -> bool {
-        coroner.examine(ExitStatus::from_raw(signal), false).self_inflicted
+        coroner.examine(ExitStatus::from_raw(signal), false, None).self_inflicted
     }
 
     fn counted(kills: Option<u64>) -> Coroner {

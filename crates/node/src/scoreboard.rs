@@ -1,6 +1,6 @@
 //! What each of a worker's cores is running, in memory that outlives the worker.
 //!
-//! The worker writes and its node reads, but only once the worker is dead. So plain stores are
+//! The worker writes and its node reads, but names a task only once the worker is dead. So plain stores are
 //! enough. A wild kernel can scribble here too, so the reader trusts nothing.
 
 use std::fs::File;
@@ -110,6 +110,11 @@ pub(crate) fn create(cores: u32) -> io::Result<File> {
     let file = File::from(memfd_create("stencil-scoreboard", MemfdFlags::CLOEXEC)?);
     file.set_len(u64::from(cores) * SLOT_WORDS as u64 * 8)?;
     Ok(file)
+}
+
+/// Whether any core is in a kernel at this moment.
+pub(crate) fn is_in_use(file: &File, cores: u32) -> bool {
+    !suspects(file, cores).0.is_empty()
 }
 
 /// The tasks that confessed, or else all that were running; and whether they confessed.

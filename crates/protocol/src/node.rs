@@ -93,6 +93,8 @@ pub struct WorkerEnd {
     /// The tasks that may have caused it: the one that raised the signal if that is known, else all
     /// that were running. None if the node or an operator killed it.
     pub suspects: Vec<(JobId, Place)>,
+    /// Whether there are signs that it was killed for the memory that it took.
+    pub lacked_memory: bool,
 }
 
 /// How a driver ended.
@@ -143,6 +145,13 @@ pub enum ToNode {
         checkpoint: CheckpointId,
         /// The packs.
         packs: Vec<PackId>,
+    },
+    /// Kill a worker that is stuck, report its end, and start another.
+    KillWorker {
+        /// Which run of which worker.
+        incarnation: Incarnation,
+        /// What to report as the way that it ended.
+        reason: String,
     },
 }
 

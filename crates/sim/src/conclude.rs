@@ -44,7 +44,7 @@ impl World {
                 let jobs = self.status().jobs;
                 self.complain(format!("the cluster never came to rest: {jobs:?}"));
             }
-            self.run_for(200 * MS);
+            self.run_calmly(200 * MS);
             self.help_along(self.now - healed_at);
         }
         self.close_audit();

@@ -6,7 +6,7 @@ use stencil_programs::{Call, Program};
 use stencil_protocol::client::{JobSpec, Request};
 
 use crate::faults::Storm;
-use crate::{MS, Report, SECOND, Setup, World};
+use crate::{GRAY_SEEDS, MS, Report, SECOND, Setup, World};
 
 /// One seed in this many has no faults, and only operators who shuffle the placement.
 const FAULT_FREE_EVERY: u64 = 8;
@@ -15,6 +15,9 @@ const FAULT_FREE_EVERY: u64 = 8;
 /// that many has enough workers for a deep reduction tree.
 const HASTY_EVERY: u64 = 5;
 const LARGE_EVERY: u64 = 97;
+
+/// How long a lasting fault is left in place, if the jobs need that long.
+const SETTLED_MAX: crate::Micros = 200 * SECOND;
 
 /// Runs one seed.
 pub fn run(setup: Setup) -> Report {
@@ -28,6 +31,7 @@ pub fn run_program(setup: Setup, calls: &[Call]) -> Report {
 
 fn run_jobs(mut setup: Setup, calls: Option<&[Call]>) -> Report {
     let has_faults = !setup.seed.is_multiple_of(FAULT_FREE_EVERY);
+    let is_gray = setup.seed >= GRAY_SEEDS && has_faults;
     let haste = if setup.seed % HASTY_EVERY == 1 { 30 } else { 1 };
     if setup.seed % LARGE_EVERY == 1 {
         (setup.machines, setup.workers_max) = (12, 6);
@@ -44,21 +48,32 @@ fn run_jobs(mut setup: Setup, calls: Option<&[Call]>) -> Report {
     }
 
     // Tasks take as long as makes the jobs last through several faults.
-    let length = world.dice.scale(SECOND..=12 * SECOND) / haste;
+    let length = world.dice.scale(SECOND..=12 * SECOND) / haste * if is_gray { 4 } else { 1 };
     let cores: u32 = world.machines.values().map(|machine| machine.workers * machine.cores).sum();
     let tasks = world.audit.witness.learned().max(1);
     world.setup.task_time = (length * u64::from(cores.min(6)) / tasks).clamp(20, 100 * MS);
 
-    let mut storm = Storm::new(&mut world.dice, has_faults, haste);
+    let mut storm = Storm::new(&mut world.dice, has_faults, is_gray, haste);
     world.is_stormy = has_faults;
     if has_faults && world.setup.recovery.is_some() && world.dice.one_in(2) {
         world.pick_off_workers();
     }
-    let duration = world.dice.within(length..=4 * length + 60 * SECOND);
+    let settles = is_gray && world.dice.one_in(2);
+    let duration = match settles {
+        true => world.dice.within(0..=length / 2),
+        false => world.dice.within(length..=4 * length + 60 * SECOND),
+    };
     world.run_until(duration, |world| {
         storm.rage(world);
-        world.jobs.iter().all(|(name, job)| job.has_reached_hold || world.audit.is_over(name))
+        world.has_done_its_work()
     });
+    if settles {
+        world.settle();
+        let until = world.now + SETTLED_MAX;
+        while world.now < until && !world.has_done_its_work() {
+            world.run_calmly(SECOND);
+        }
+    }
     let mut report = world.conclude();
     if !has_faults
         && report
@@ -72,6 +87,10 @@ fn run_jobs(mut setup: Setup, calls: Option<&[Call]>) -> Report {
 }
 
 impl World {
+    fn has_done_its_work(&self) -> bool {
+        self.jobs.iter().all(|(name, job)| job.has_reached_hold || self.audit.is_over(name))
+    }
+
     fn add_random_job(&mut self, name: &str, calls: Option<&[Call]>) {
         let recovery = self.setup.recovery;
         let dice = &mut self.dice;

@@ -7,6 +7,10 @@ use crate::{Dice, MS, Micros};
 /// Every other stretch of this many seeds, starting here, recovers locally.
 pub const LOCAL_SEEDS: u64 = 1_000_000;
 
+/// From this seed on, storms also bring slow and intermittent faults, and half of them settle into
+/// a fault that lasts.
+pub const GRAY_SEEDS: u64 = 2 * LOCAL_SEEDS;
+
 /// What stays the same throughout a run.
 #[derive(Clone, Debug)]
 pub struct Setup {

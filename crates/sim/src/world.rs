@@ -78,6 +78,8 @@ pub(crate) struct Process {
     pub role: Role,
     /// While it is paused, what it will do when it wakes.
     pub held: Option<Vec<Work>>,
+    /// When its latest pause began.
+    pub paused_at: Micros,
 }
 
 /// A whole cluster, its users, and all that has been seen of them.
@@ -101,6 +103,12 @@ pub struct World {
     pub(crate) is_stormy: bool,
     /// What tasks of this iteration send is lost, in attempts before this one.
     pub(crate) sabotage: Option<(Iteration, Attempt)>,
+    /// The name of the fault that lasts until everything is healed, if there is one.
+    pub(crate) lasting: Option<&'static str>,
+    /// How often everything has been healed. Faults that repeat stop when it rises.
+    pub(crate) healings: u32,
+    /// What is to become of the next task whose partition has run its kernel twice on its worker.
+    pub(crate) mishap: Option<crate::faults::Mishap>,
     /// The live ones.
     pub(crate) processes: BTreeMap<Pid, Process>,
     pub(crate) network: Network,
@@ -132,6 +140,9 @@ impl World {
             fingerprint: 0,
             is_stormy: false,
             sabotage: None,
+            lasting: None,
+            healings: 0,
+            mishap: None,
             processes: BTreeMap::new(),
             network: Network::default(),
             log: Log::default(),
@@ -220,7 +231,7 @@ impl World {
     pub(crate) fn spawn(&mut self, host: Host, role: Role) -> Pid {
         let pid = self.next_pid;
         self.next_pid = pid.next();
-        self.processes.insert(pid, Process { host, role, held: None });
+        self.processes.insert(pid, Process { host, role, held: None, paused_at: 0 });
         self.trace(pid, format_args!("starts"));
         pid
     }

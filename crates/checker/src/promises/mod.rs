@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod costs;
+mod liveness;
 mod order;
 mod requests;
 mod results;
@@ -25,6 +26,7 @@ pub fn check(history: &History) -> Verdict {
         order::check(job, &facts, &mut verdict);
     }
     requests::check(history, &mut verdict);
+    liveness::check(history, &mut verdict);
     costs::check(history, &mut verdict);
     verdict
 }

@@ -72,6 +72,8 @@ impl InstantWorker {
             | ToWorker::Recover(..)
             | ToWorker::Probe(_)
             | ToWorker::Pull(..)
+            | ToWorker::Ping
+            | ToWorker::TestLink { .. }
             | ToWorker::Trace(..) => {}
         }
         answers

@@ -8,7 +8,7 @@ use stencil_protocol::worker::Trouble;
 use stencil_protocol::{MemberId, WorkerName};
 
 use super::{Conductor, Proposal, Scene};
-use crate::state::JobOp;
+use crate::state::{AttemptOp, JobOp};
 
 /// What has gone wrong in one attempt.
 #[derive(Default)]
@@ -100,8 +100,13 @@ impl Conductor {
         let job = scene.job;
         let places: Vec<_> =
             end.suspects.into_iter().filter(|s| s.0 == job.id).map(|s| s.1).collect();
-        if job.crew.id_of(&name).is_some() {
+        let (is_rank, worker) = (job.crew.id_of(&name).is_some(), name.clone());
+        if is_rank {
             self.view.alarm.ends.insert(name, (end.how.clone(), job.has_crashed_at(&places)));
+        }
+        if end.lacked_memory && is_rank {
+            let reason = format!("worker {worker} ended ({})", end.how);
+            scene.out.propose_for_attempt(job, AttemptOp::OutOfMemory { reason });
         }
         if !places.is_empty() {
             scene.out.propose_for_job(job, JobOp::Crashed(places, end.how));

@@ -16,6 +16,7 @@ use super::hosting::Hosting;
 use super::ledger::Ledger;
 use super::local_recovery::LocalRecovery;
 use super::notices::Notices;
+use super::overruns::Overruns;
 use super::pace::Pacer;
 use super::printing::Transcript;
 use super::roster::Roster;
@@ -53,6 +54,7 @@ pub(super) struct Conductor {
     pub ledger: Ledger,
     pub gauge: Gauge,
     pub balancer: Balancer,
+    pub overruns: Overruns,
     pub messages: u64,
     pub bytes: u64,
     /// How many attempts in a row have committed nothing.

@@ -5,13 +5,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use stencil_protocol::MachineName;
 
 use super::links::BrokenLinks;
-use super::{Leader, Proposal, Scene};
-use crate::State;
-use crate::state::{Exclusion, Op};
+use super::probation::Probations;
+use super::stutter::StutterDetector;
+use super::tolerances::Tolerances;
+use super::{Proposal, Scene};
+use crate::state::{Op, Quarantine, QuarantineEnd};
 
-/// How long a fault is held against a machine.
-const MEMORY_MS: u64 = 300_000;
-const QUARANTINE_MS: u64 = 120_000;
 /// A machine that has caused this many rollbacks is flapping.
 const STRIKES_MAX: usize = 3;
 
@@ -32,25 +31,46 @@ pub(super) struct Incident {
 pub(super) struct Verdict {
     /// Those to keep out, and why.
     pub unfit: BTreeMap<MachineName, String>,
-    /// Which of those are kept out for their links.
-    cut_off: BTreeSet<MachineName>,
+    /// Which of those are kept out for their links, and where those links lead.
+    cut_off: BTreeMap<MachineName, Vec<MachineName>>,
     /// Those that were, and that now seem to be on the better side.
     cleared: BTreeSet<MachineName>,
 }
 
-#[derive(Default)]
 pub(super) struct Health {
+    tolerances: Tolerances,
     incidents: VecDeque<Incident>,
     /// The machines that this leader keeps out for their links.
     cut_off: BTreeSet<MachineName>,
-    pardoning: Proposal,
+    pub stutter: StutterDetector,
+    pub probations: Probations,
+    /// The latest eviction or readmission, and when to consider the next.
+    pub proposal: Proposal,
+    pub next_review_ms: u64,
 }
 
 impl Health {
+    pub fn new(tolerances: Tolerances) -> Self {
+        let (incidents, cut_off, proposal, next_review_ms) = Default::default();
+        let (stutter, probations) = (StutterDetector::new(tolerances), Probations::new(tolerances));
+        Self { tolerances, incidents, cut_off, stutter, probations, proposal, next_review_ms }
+    }
+
+    /// Forgets those of a machine's broken links that have been seen to work again.
+    pub fn on_readmitted(&mut self, machine: &MachineName, now_ms: u64) {
+        self.cut_off.remove(machine);
+        for incident in &mut self.incidents {
+            incident.links.retain(|(from, to)| !self.probations.link_works(from, to, now_ms));
+        }
+    }
+
     /// The machines to keep out, counting this incident too, and why. At most `room` are kept out
     /// for flapping: if more fail than that, the machines are not the cause.
     pub fn judge(&self, latest: &Incident, room: usize) -> Verdict {
-        let recent = self.incidents.iter().filter(|past| past.at_ms + MEMORY_MS > latest.at_ms);
+        let recent = self
+            .incidents
+            .iter()
+            .filter(|past| past.at_ms + self.tolerances.incident_memory_ms > latest.at_ms);
         let recent: Vec<_> = recent.chain([latest]).collect();
         let mut unfit = BTreeMap::new();
         for machine in &latest.culprits {
@@ -64,14 +84,15 @@ impl Health {
             }
         }
         let mut verdict = Verdict { unfit, ..Verdict::default() };
-        let links = BrokenLinks::around_repeats(recent.iter().map(|incident| &incident.links));
+        let links = BrokenLinks::around_latest(recent.iter().map(|incident| &incident.links));
         let cover = links.cover();
         let (known, new): (Vec<_>, Vec<_>) = cover.iter().partition(|m| self.cut_off.contains(**m));
         // The count at most doubles, so a passing fault of the whole network costs one machine.
         for &machine in new.into_iter().take(known.len() + 1) {
             let others = super::list(links.others(machine));
-            verdict.unfit.insert(machine.clone(), format!("its links to {others} keep breaking"));
-            verdict.cut_off.insert(machine.clone());
+            verdict.unfit.insert(machine.clone(), format!("its links to {others} are broken"));
+            let peers = links.others(machine).iter().map(|&peer| peer.clone());
+            verdict.cut_off.insert(machine.clone(), peers.collect());
         }
         let is_cleared = |machine: &&MachineName| links.touch(machine) && !cover.contains(machine);
         verdict.cleared = self.cut_off.iter().filter(is_cleared).cloned().collect();
@@ -83,18 +104,27 @@ impl Scene<'_> {
     /// Records an incident, and carries out the verdict. A machine that flapped starts afresh
     /// afterwards. Broken links are remembered, since they tell on the machines at both ends.
     pub fn record(&mut self, incident: Incident, verdict: Verdict) {
-        let Verdict { unfit, cut_off, cleared } = verdict;
-        self.health.cut_off.extend(cut_off);
+        let Verdict { unfit, mut cut_off, cleared } = verdict;
+        self.health.cut_off.extend(cut_off.keys().cloned());
         for machine in cleared {
             self.health.cut_off.remove(&machine);
-            self.out.propose(Op::Pardon(machine));
+            let reason = "the machines that it could not reach seem to be at fault".into();
+            self.out.propose(Op::Readmit { machine, reason });
         }
+        let Tolerances { incident_memory_ms, quarantine_ms, .. } = self.health.tolerances;
         let incidents = &mut self.health.incidents;
-        incidents.retain(|past| past.at_ms + MEMORY_MS > incident.at_ms);
+        incidents.retain(|past| past.at_ms + incident_memory_ms > incident.at_ms);
         incidents.push_back(incident);
         for (machine, reason) in unfit {
             incidents.iter_mut().for_each(|past| _ = past.culprits.remove(&machine));
-            self.out.propose(Op::Quarantine(machine, self.out.wall_ms + QUARANTINE_MS, reason));
+            let until = match cut_off.remove(&machine) {
+                Some(peers) => QuarantineEnd::Probation {
+                    healthy_ms: self.health.probations.begin(&machine, self.now_ms),
+                    peers,
+                },
+                None => QuarantineEnd::Time { wall_ms: self.out.wall_ms + quarantine_ms },
+            };
+            self.out.propose(Op::Quarantine(machine, Quarantine { reason, until }));
         }
     }
 
@@ -104,27 +134,9 @@ impl Scene<'_> {
         let excluded = &self.state.excluded;
         if !excluded.contains_key(&machine) && self.roster.node_conns().len() > excluded.len() + 3 {
             let reason = "its checkpoints reach no other machine's store".into();
-            self.out.propose(Op::Quarantine(machine, self.out.wall_ms + QUARANTINE_MS, reason));
-        }
-    }
-}
-
-impl Leader {
-    /// Ends the quarantines that have expired, or all of them if no other worker is left.
-    pub(super) fn pardon(&mut self, state: &State) {
-        if state.excluded.is_empty() || !self.out.is_applied(self.health.pardoning) {
-            return;
-        }
-        let needed = self.now_ms() > self.timeouts.failure_ms()
-            && self.roster.all_usable().all(|w| state.excluded.contains_key(&w.name.machine));
-        // An end that is too far off was set by a clock that was ahead of this one.
-        let to_come = self.out.wall_ms + 1..self.out.wall_ms + 2 * QUARANTINE_MS;
-        for (machine, exclusion) in &state.excluded {
-            if matches!(exclusion, Exclusion::Quarantined { until_ms, .. } if needed || !to_come.contains(until_ms))
-            {
-                self.health.cut_off.remove(machine);
-                self.health.pardoning = self.out.propose(Op::Pardon(machine.clone()));
-            }
+            let wall_ms = self.out.wall_ms + self.health.tolerances.quarantine_ms;
+            let until = QuarantineEnd::Time { wall_ms };
+            self.out.propose(Op::Quarantine(machine, Quarantine { reason, until }));
         }
     }
 }

@@ -7,9 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_protocol::MachineName;
 
-/// A machine whose links break in this many attempts will go on having them break.
-const BREAKS_MAX: usize = 2;
-
 type Links = BTreeSet<(MachineName, MachineName)>;
 
 /// A graph of machines, with an edge for each broken link.
@@ -21,30 +18,28 @@ pub(super) struct BrokenLinks<'a> {
 #[derive(Clone, Default)]
 struct End<'a> {
     others: BTreeSet<&'a MachineName>,
-    incidents: BTreeSet<usize>,
+    is_in_latest: bool,
     /// How often it was the one that could not be reached.
     accusations: usize,
 }
 
 impl<'a> BrokenLinks<'a> {
-    /// The links of these incidents that hang together with a machine that is in the last of them,
-    /// and not for the first time. Each link starts at the machine that complained.
-    pub fn around_repeats(incidents: impl ExactSizeIterator<Item = &'a Links>) -> Self {
+    /// The links of these incidents that hang together with a machine that is in the last of them.
+    /// Each link starts at the machine that complained.
+    pub fn around_latest(incidents: impl ExactSizeIterator<Item = &'a Links>) -> Self {
         let (last, mut all) = (incidents.len().saturating_sub(1), BTreeMap::<_, End>::new());
         for (index, links) in incidents.enumerate() {
             for (from, to) in links {
                 for (machine, other) in [(from, to), (to, from)] {
                     let end = all.entry(machine).or_default();
                     end.others.insert(other);
-                    end.incidents.insert(index);
+                    end.is_in_latest |= index == last;
                     end.accusations += usize::from(machine == to);
                 }
             }
         }
-        let repeats =
-            |end: &End| end.incidents.len() >= BREAKS_MAX && end.incidents.contains(&last);
         let mut next: Vec<_> =
-            all.iter().filter(|(_, end)| repeats(end)).map(|(&m, _)| m).collect();
+            all.iter().filter(|(_, end)| end.is_in_latest).map(|(&m, _)| m).collect();
         let mut ends = BTreeMap::new();
         while let Some(machine) = next.pop() {
             if let Some(end) = all.remove(machine) {
@@ -96,14 +91,14 @@ mod tests {
         let pair = |pair: &str| (MachineName(pair[..1].into()), MachineName(pair[1..].into()));
         let links: Vec<Links> =
             incidents.iter().map(|i| i.split(' ').map(pair).collect()).collect();
-        let cover = BTreeSet::from_iter(BrokenLinks::around_repeats(links.iter()).cover());
+        let cover = BTreeSet::from_iter(BrokenLinks::around_latest(links.iter()).cover());
         cover.into_iter().map(|machine| &*machine.0).collect()
     }
 
     #[test]
-    fn one_break_or_unrelated_ones_condemn_nobody() {
-        assert_eq!(cover(&["ab ac"]), "");
-        assert_eq!(cover(&["ab", "cd"]), "");
+    fn the_first_break_condemns_one_machine_and_unrelated_ones_nobody() {
+        assert_eq!(cover(&["ab ac"]), "a");
+        assert_eq!(cover(&["ab", "cd"]), "d");
         assert_eq!(cover(&["ab", "cd", "cd"]), "d");
     }
 

@@ -25,14 +25,19 @@ mod local_recovery;
 mod nodes;
 mod notices;
 mod output;
+mod overruns;
 mod pace;
 mod printing;
+mod probation;
+mod quarantine;
 mod recovery;
 mod requests;
 mod roster;
 mod staffing;
 mod status;
+mod stutter;
 mod survey;
+mod tolerances;
 mod traces;
 mod used_workers;
 mod watchdog;
@@ -97,7 +102,7 @@ impl Leader {
             out: Output::new(term, now.wall_ms),
             roster: roster::Roster::new(timeouts),
             inventory: Inventory::new(0),
-            health: Default::default(),
+            health: health::Health::new(tolerances::Tolerances::new(timeouts)),
             staffing: Default::default(),
             requests: Default::default(),
             exports: Default::default(),
@@ -210,7 +215,7 @@ impl Leader {
     fn review(&mut self, state: &State) {
         self.drop_silent_machines(state);
         self.restart_used_workers(state);
-        self.pardon(state);
+        self.review_quarantines(state);
         let ended = self.drivers.values().filter(|id| !state.live.contains_key(id));
         self.stirred.extend(ended);
         for &id in state.live.keys() {

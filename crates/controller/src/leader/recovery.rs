@@ -7,6 +7,7 @@ use stencil_protocol::{MachineName, MemberId};
 
 use super::health::{Incident, Verdict};
 use super::notices::Topic;
+use super::tolerances::Tolerances;
 use super::{Conductor, Scene, list};
 use crate::state::{AttemptOp, Job, JobOp, Rollback};
 
@@ -31,6 +32,11 @@ impl Conductor {
         let waited = now - *self.view.alarm.since_ms.get_or_insert(now);
         let gather =
             scene.timeouts.recovery_batch_ms() << self.futile_attempts.saturating_sub(2).min(5);
+        // All the links of one fault are needed to tell which machine to do without.
+        let gather = match lost.is_empty() && !self.view.alarm.broken.is_empty() {
+            true => gather.max(Tolerances::new(scene.timeouts).link_batch_ms),
+            false => gather,
+        };
         if waited < gather
             || (waited < gather + scene.timeouts.failure_ms()
                 && self.is_unfolding(scene, &lost, waited))
@@ -131,8 +137,7 @@ impl Conductor {
     /// Returns false if there are too few workers.
     fn roll_back(&mut self, scene: &mut Scene, lost: BTreeMap<MemberId, String>) -> bool {
         let incident = self.incident(scene, &lost);
-        let quarantined = scene.state.excluded.keys().filter(|name| !scene.state.is_drained(name));
-        let room = (scene.roster.nodes.len() / 3).max(1).saturating_sub(quarantined.count());
+        let room = scene.roster.quarantine_room(scene.state);
         let mut verdict = scene.health.judge(&incident, room);
         let mut rollback = self.plan_rollback(scene, &lost, &verdict.unfit);
         if rollback.is_none() && !verdict.unfit.is_empty() {

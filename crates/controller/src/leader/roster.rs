@@ -105,6 +105,10 @@ impl Roster {
         self.machines.get(&conn)
     }
 
+    pub fn worker_on(&self, conn: ConnId) -> Option<&WorkerInfo> {
+        self.workers.get(&conn)
+    }
+
     pub fn has_worker_on(&self, conn: ConnId) -> bool {
         self.workers.contains_key(&conn)
     }
@@ -159,6 +163,25 @@ impl Roster {
         let process = node.workers.iter().find(|process| process.index == name.index)?;
         let worker = self.workers.get(self.sessions.get(name)?.get(&process.incarnation)?)?;
         (!self.used.contains(worker)).then_some(worker)
+    }
+
+    /// One of a machine's usable workers.
+    pub fn usable_on(&self, machine: &MachineName) -> Option<&WorkerInfo> {
+        let name = |index| WorkerName { machine: machine.clone(), index };
+        self.nodes.get(machine)?.workers.iter().find_map(|worker| self.usable(&name(worker.index)))
+    }
+
+    /// The connected machines that run workers.
+    pub fn worker_machines(&self) -> impl Iterator<Item = &MachineName> {
+        let has_workers = |node: &Node| node.conn.is_some() && !node.workers.is_empty();
+        self.nodes.iter().filter(move |(_, node)| has_workers(node)).map(|(machine, _)| machine)
+    }
+
+    /// How many more machines may be quarantined for their own faults. If more than a third have
+    /// faults, the machines are not the cause.
+    pub fn quarantine_room(&self, state: &State) -> usize {
+        let quarantined = state.excluded.keys().filter(|name| !state.is_drained(name));
+        (self.nodes.len() / 3).max(1).saturating_sub(quarantined.count())
     }
 
     /// In order of name, so that one machine's workers get neighbouring partitions.

@@ -5,7 +5,7 @@ use stencil_protocol::status::{ClusterStatus, JobStatus, Process, Role, ScriptSt
 use super::Leader;
 use super::balance::sizing_advice;
 use crate::State;
-use crate::state::{Exclusion, Job};
+use crate::state::{Exclusion, Job, Quarantine};
 
 /// What any controller knows.
 pub(crate) fn bare_status(
@@ -17,7 +17,7 @@ pub(crate) fn bare_status(
     jobs.sort_by_key(|job| job.id);
     let excluded = state.excluded.iter().map(|(machine, exclusion)| match exclusion {
         Exclusion::Drained => (machine.clone(), "drained".into()),
-        Exclusion::Quarantined { reason, .. } => {
+        Exclusion::Quarantined(Quarantine { reason, .. }) => {
             (machine.clone(), format!("quarantined: {reason}"))
         }
     });

@@ -1,20 +1,21 @@
 //! Ends a hang in which every member is alive (`journal/hangs.md`). No fault should ever need it.
+//! The same probes find tasks that are stuck, which `overruns` judges.
 
 use std::collections::BTreeMap;
 
 use stencil_model::Iteration;
+use stencil_protocol::node::ToNode;
 use stencil_protocol::worker::{Pulse, ToWorker};
 use stencil_protocol::{MemberId, Position};
 
+use super::tolerances::Tolerances;
 use super::why::{describe, name_of, rank};
 use super::{Conductor, Scene, list};
 use crate::state::AttemptOp;
 
-/// A job that advances more often than this is never probed.
-const PROBE_EVERY_MS: u64 = 10_000;
 /// This many rounds in a row with nothing done make a hang. Together they take twice as long as
 /// the slowest timeout of a connection, which explains a stall better.
-const STILL_ROUNDS_MAX: u32 = 6;
+const STILL_ROUNDS_MAX: u32 = 12;
 
 /// What the job waits for its members to do.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -36,10 +37,6 @@ pub(super) struct Watchdog {
 }
 
 impl Watchdog {
-    pub fn on_pulse(&mut self, member: MemberId, pulse: Pulse) {
-        self.pulses.insert(member, pulse);
-    }
-
     /// Ends a round. A member that did not answer may be reading a large grant, so that is no hang.
     fn count_round(&mut self, members: usize) {
         let is_still = self.pulses.len() == members
@@ -51,10 +48,24 @@ impl Watchdog {
 }
 
 impl Conductor {
+    pub fn on_pulse(&mut self, scene: &mut Scene, rank: MemberId, pulse: Pulse) {
+        self.overruns.on_pulse(rank, &pulse, scene.now_ms);
+        self.view.watchdog.pulses.insert(rank, pulse);
+        if let Some(reason) = self.overruns.judge(rank, Tolerances::new(scene.timeouts))
+            && let Some(worker) = scene.job.crew.get(rank).map(|rank| &rank.info)
+            && let Some(conn) = scene.roster.node_conn(&worker.name.machine)
+        {
+            let incarnation = worker.incarnation;
+            scene.out.tell_node(conn, ToNode::KillWorker { incarnation, reason });
+        }
+    }
+
     pub fn watch_for_hang(&mut self, scene: &mut Scene) {
-        let (awaited, next_round_ms) = (self.awaited(scene), scene.now_ms + PROBE_EVERY_MS);
+        let next_round_ms = scene.now_ms + Tolerances::new(scene.timeouts).probe_every_ms;
+        let awaited = self.awaited(scene);
         let watchdog = &mut self.view.watchdog;
         if awaited != watchdog.awaited || awaited == Awaited::default() {
+            self.overruns.on_progress();
             return *watchdog = Watchdog { awaited, next_round_ms, ..Watchdog::default() };
         }
         if scene.now_ms < watchdog.next_round_ms {
@@ -94,7 +105,8 @@ impl Conductor {
             }
             _ => (job.run.committed_mark.iteration, format!("{unseated} never joined")),
         };
-        let seconds = u64::from(STILL_ROUNDS_MAX) * PROBE_EVERY_MS / 1000;
+        let seconds =
+            u64::from(STILL_ROUNDS_MAX) * Tolerances::new(scene.timeouts).probe_every_ms / 1000;
         (iteration, format!("no worker had anything to do for {seconds} s, and {cause}"))
     }
 }

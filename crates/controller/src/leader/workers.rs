@@ -11,9 +11,20 @@ const MEASURE_MAX: u64 = 1 << 44;
 impl Leader {
     pub fn on_worker(&mut self, state: &State, conn: ConnId, mut message: FromWorker) {
         self.unsettled = true;
+        if let FromWorker::Hello(hello) = &message {
+            return self.greet_worker(state, conn, hello);
+        }
+        let (Some(worker), now) = (self.roster.worker_on(conn), self.now_ms()) else {
+            return self.out.close(conn);
+        };
+        let machine = &worker.name.machine;
+        self.health.stutter.on_heard(machine, now);
         let seat = match &mut message {
-            FromWorker::Hello(hello) => return self.greet_worker(state, conn, hello),
-            _ if !self.roster.has_worker_on(conn) => return self.out.close(conn),
+            FromWorker::Hello(_) | FromWorker::Pong => return,
+            FromWorker::Paused { ms } => return self.health.stutter.on_paused(machine, *ms, now),
+            FromWorker::LinkWorks { address } => {
+                return self.on_link_works(machine.clone(), *address);
+            }
             FromWorker::Traced(number, trace) => {
                 return self.on_traced(conn, *number, std::mem::take(trace));
             }
@@ -45,7 +56,7 @@ impl Leader {
                 FromWorker::Offer(_, position, bytes) => {
                     job.on_offer(seat.member, position, bytes.min(MEASURE_MAX));
                 }
-                FromWorker::Pulse(_, pulse) => job.view.watchdog.on_pulse(seat.member, *pulse),
+                FromWorker::Pulse(_, pulse) => job.on_pulse(scene, seat.member, *pulse),
                 FromWorker::Trouble(_, trouble) => job.on_trouble(scene, seat.member, trouble),
                 FromWorker::Loads(_, mut loads) => {
                     job.gauge.on_loads(seat.member, &loads, scene.now_ms);
@@ -57,7 +68,12 @@ impl Leader {
                 FromWorker::Recovering(_, answer) => {
                     job.on_recovery_answer(scene, seat.member, answer)
                 }
-                FromWorker::Hello(_) | FromWorker::Waits(..) | FromWorker::Traced(..) => {}
+                FromWorker::Hello(_)
+                | FromWorker::Pong
+                | FromWorker::Paused { .. }
+                | FromWorker::LinkWorks { .. }
+                | FromWorker::Waits(..)
+                | FromWorker::Traced(..) => {}
             }
         });
     }

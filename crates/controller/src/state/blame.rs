@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Failure, Iteration, Place};
+use stencil_model::{Failure, Iteration, Place, StatementId};
 use stencil_protocol::Attempt;
 use stencil_protocol::status::EventKind;
 
@@ -11,6 +11,9 @@ use super::{Applying, Job};
 
 /// What has happened this often at one place would go on happening.
 const TIMES_MAX: u32 = 3;
+/// Kills for memory need not share a place. More are allowed, so that a machine whose memory
+/// something else has taken is quarantined first.
+const MEMORY_KILLS_MAX: u32 = 6;
 const PLACES_MAX: usize = 4096;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -19,6 +22,15 @@ pub(super) struct Blame {
     hangs: BTreeMap<Iteration, u32>,
     /// Two leaders may find the same hang.
     last_hung: Option<Attempt>,
+    memory_kills: Option<MemoryKills>,
+}
+
+/// Attempts in a row that began from one checkpoint, and lost a worker for lack of memory.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct MemoryKills {
+    checkpoint: StatementId,
+    latest: Attempt,
+    times: u32,
 }
 
 /// Counts one more time at `place`, and says whether that is too many.
@@ -49,6 +61,25 @@ impl Job {
             _ => Failure::CrashesAmong { places, times: TIMES_MAX, how },
         };
         self.fail(failure, cx);
+    }
+
+    /// Catches a leak, which kills a different task each time, and also in replays. One attempt in
+    /// between may end in another way, since the signs of such a kill are sometimes missed.
+    pub(super) fn count_memory_kill(&mut self, reason: &str, cx: &Applying) {
+        let (checkpoint, latest) = (self.history.base.statement, self.attempt);
+        let is_streak = |kills: &MemoryKills| {
+            kills.checkpoint == checkpoint && latest <= kills.latest.next().next()
+        };
+        let streak = self.blame.memory_kills.filter(is_streak);
+        let times = streak.map_or(1, |kills| kills.times + u32::from(kills.latest != latest));
+        self.blame.memory_kills = Some(MemoryKills { checkpoint, latest, times });
+        if times >= MEMORY_KILLS_MAX {
+            let why = format!(
+                "it ran out of memory {times} times without saving a checkpoint in between. The \
+                 last time, {reason}. Look for a leak in its kernels, or use more machines"
+            );
+            self.fail(Failure::Unrecoverable(why), cx);
+        }
     }
 
     /// Unlike a crash, it counts in a replay too: it says nothing of any task.

@@ -32,10 +32,15 @@ pub enum Op {
     Lead(Term),
     /// A client's request, applied once for each key.
     Ask(RetryKey, Box<Ask>),
-    /// Keep work off a machine until this wall time, for this reason.
-    Quarantine(MachineName, u64, String),
+    /// Keep work off a machine.
+    Quarantine(MachineName, Quarantine),
     /// End a quarantine.
-    Pardon(MachineName),
+    Readmit {
+        /// The machine.
+        machine: MachineName,
+        /// Why.
+        reason: String,
+    },
     /// A change to a live job.
     Job(JobId, JobOp),
     /// A change to a live job that is still in this attempt.
@@ -49,6 +54,32 @@ pub enum Op {
     },
     /// Of an encoded op of this size, too large for one entry: the bytes from this offset.
     Part(usize, usize, Bytes),
+}
+
+/// Why a machine gets no work, and until when. It also ends if a job cannot do without the machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quarantine {
+    /// Why.
+    pub reason: String,
+    /// When it ends.
+    pub until: QuarantineEnd,
+}
+
+/// What ends a quarantine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QuarantineEnd {
+    /// The fault cannot be observed from outside a job, so the machine is simply tried again.
+    Time {
+        /// When, in milliseconds since 1970.
+        wall_ms: u64,
+    },
+    /// The machine has been healthy for long enough: it has not stuttered, and its links have worked.
+    Probation {
+        /// For how long it must be healthy.
+        healthy_ms: u64,
+        /// The machines to which its links broke.
+        peers: Vec<MachineName>,
+    },
 }
 
 /// A request that changes something.
@@ -130,6 +161,11 @@ pub enum AttemptOp {
     Replayed,
     /// It has hung in this iteration, in this way.
     Hung(Iteration, String),
+    /// One of its workers was killed, by all signs for lack of memory.
+    OutOfMemory {
+        /// Which worker, and how.
+        reason: String,
+    },
 }
 
 /// How far ahead of the committed position blocks are sequenced.

@@ -195,6 +195,7 @@ impl Job {
             AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
             AttemptOp::Replace(replacement) => self.replace(*replacement, cx),
             AttemptOp::Hung(iteration, reason) => self.count_hang(iteration, reason, cx),
+            AttemptOp::OutOfMemory { reason } => self.count_memory_kill(&reason, cx),
             AttemptOp::Replayed => self.run.replaying = None,
         }
     }

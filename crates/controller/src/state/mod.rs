@@ -28,7 +28,7 @@ use bytes::Bytes;
 pub(crate) use checkpoints::Cut;
 pub use command::{
     Acknowledgement, Advance, Ask, AttemptOp, Command, Fetch, Horizon, JobOp, Op, PlannedPatch,
-    Replacement, Rollback,
+    Quarantine, QuarantineEnd, Replacement, Rollback,
 };
 pub(crate) use command::{Applying, Effect};
 pub use exports::Exported;
@@ -62,7 +62,7 @@ pub struct State {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Exclusion {
     Drained,
-    Quarantined { until_ms: u64, reason: String },
+    Quarantined(Quarantine),
 }
 
 impl State {
@@ -74,14 +74,14 @@ impl State {
                 self.live.values_mut().for_each(|j| j.note(EventKind::LeaderChanged { term }, cx));
             }
             Op::Ask(key, ask) => self.ask(key, *ask, cx),
-            Op::Quarantine(machine, until_ms, reason) => {
-                self.excluded.entry(machine).or_insert(Exclusion::Quarantined { until_ms, reason });
+            Op::Quarantine(machine, quarantine) => {
+                self.excluded.entry(machine).or_insert(Exclusion::Quarantined(quarantine));
             }
-            Op::Pardon(machine) if !self.is_drained(&machine) => {
+            Op::Readmit { machine, .. } if !self.is_drained(&machine) => {
                 self.excluded.remove(&machine);
             }
-            Op::Pardon(_) => {}
             Op::ScriptEnded { job, end } => self.end_script(job, end),
+            Op::Readmit { .. } => {}
             Op::Part(total, offset, bytes) => {
                 if let Some(op) = self.assemble(total, offset, bytes) {
                     return self.apply(Command { time_ms, op });

@@ -194,16 +194,15 @@ fn a_flapping_machine_is_quarantined_for_a_while_unless_it_is_the_last() {
 }
 
 #[test]
-fn of_machines_whose_links_keep_breaking_the_worst_is_left_out() {
+fn of_machines_whose_links_break_the_worst_is_left_out_at_the_first_rollback() {
     let (mut world, mut driver) = running(4, |_| ());
-    for attempt in 1..=2 {
-        for (from, to) in [(1, 0), (1, 2), (3, 1)] {
-            let seat = world.machines[from].worker.logic.seat.unwrap();
-            world.worker_says(from, FromWorker::Trouble(seat, Trouble::LinkBroken(MemberId(to))));
-        }
-        driver.run(&mut world, 1000);
-        assert_eq!(world.rollbacks("job").len(), attempt);
+    for (from, to) in [(1, 0), (1, 2), (3, 1)] {
+        let seat = world.machines[from].worker.logic.seat.unwrap();
+        world.worker_says(from, FromWorker::Trouble(seat, Trouble::LinkBroken(MemberId(to))));
+        driver.run(&mut world, 500);
     }
+    driver.run(&mut world, 1000);
+    assert_eq!(world.rollbacks("job").len(), 1);
     assert_eq!((world.shares(), excluded(&mut world)), (vec![8, 0, 8, 8], vec!["m1".into()]));
     driver.finish(&mut world);
 }

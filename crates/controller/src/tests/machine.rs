@@ -142,6 +142,7 @@ impl World {
             process: fixtures::process(&killed.logic.info),
             how: "a signal".into(),
             suspects,
+            lacked_memory: false,
         };
         self.node_says(index, FromNode::WorkerEnded(end));
         self.node_says(index, FromNode::Workers(listed));

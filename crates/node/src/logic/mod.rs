@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use stencil_model::{Place, id_type};
 use stencil_protocol::node::{
-    Driver, DriverEnd, Errand, ErrandId, FromNode, Hello, Printer, ToNode, WorkerEnd,
+    Driver, DriverEnd, Errand, ErrandId, FromNode, Hello, Printer, ToNode, WorkerEnd, WorkerProcess,
 };
 use stencil_protocol::{CheckpointId, Incarnation, JobId, MachineName, PackId, Timeouts};
 
@@ -56,6 +56,22 @@ pub enum Directive {
     Leader(String),
     /// Show that you are alive.
     Ping,
+}
+
+/// How a worker's process ended. The fields are those of [`WorkerEnd`].
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub struct Ending {
+    pub how: String,
+    pub suspects: Vec<(JobId, Place)>,
+    pub lacked_memory: bool,
+}
+
+impl Ending {
+    /// One that says nothing against any task.
+    pub fn plain(how: String) -> Self {
+        Self { how, suspects: Vec::new(), lacked_memory: false }
+    }
 }
 
 /// What a node wants done.
@@ -189,6 +205,9 @@ impl Node {
             // Only the leader of the highest term seen gives orders.
             _ if !from_leader => {}
             ToNode::Heartbeat => {}
+            ToNode::KillWorker { incarnation, reason } => {
+                self.kill_worker(|worker| worker.incarnation == incarnation, reason);
+            }
             ToNode::RollCall(id) => actions.push_back(Action::Send(call, FromNode::Present(id))),
             ToNode::Copy(pack, sources) => actions.push_back(Action::Copy(pack, sources)),
             ToNode::Errand(id, errand) => actions.push_back(Action::Errand(id, errand)),
@@ -236,10 +255,22 @@ impl Node {
         self.workers.on_answer(index, self.now_ms);
     }
 
-    /// This worker's process is gone. See [`WorkerEnd`].
-    pub fn on_worker_ended(&mut self, index: u32, how: String, suspects: Vec<(JobId, Place)>) {
+    /// A process that this worker started has been stopped, while tasks ran, for this many pings.
+    pub fn on_kernel_process_stopped(&mut self, index: u32, pid: u32, pings: u64) {
+        let stopped_ms = pings * self.timeouts.worker_ping_ms();
+        if stopped_ms >= self.timeouts.failure_ms() {
+            let seconds = stopped_ms / 1000;
+            let how =
+                format!("restarted, since a kernel's process, {pid}, was frozen for {seconds} s");
+            self.kill_worker(|worker| worker.index == index, how);
+        }
+    }
+
+    /// This worker's process is gone.
+    pub fn on_worker_ended(&mut self, index: u32, ending: Ending) {
+        let Ending { how, suspects, lacked_memory } = ending;
         if let Some(process) = self.workers.on_ended(index, self.now_ms, &mut self.actions) {
-            self.report_worker(WorkerEnd { process, how, suspects });
+            self.report_worker(WorkerEnd { process, how, suspects, lacked_memory });
         }
     }
 
@@ -262,8 +293,15 @@ impl Node {
         }
     }
 
+    fn kill_worker(&mut self, is_it: impl Fn(&WorkerProcess) -> bool, how: String) {
+        if let Some(process) = self.workers.list().into_iter().find(is_it) {
+            let end = self.workers.kill(process, how, &mut self.actions);
+            self.report_worker(end);
+        }
+    }
+
     fn report_worker(&mut self, end: WorkerEnd) {
-        let WorkerEnd { process, how, suspects } = &end;
+        let WorkerEnd { process, how, suspects, .. } = &end;
         tracing::warn!(index = process.index, pid = process.pid, how, ?suspects, "a worker ended");
         self.report(FromNode::WorkerEnded(end));
         self.broadcast(&FromNode::Workers(self.workers.list()));

@@ -57,7 +57,7 @@ impl Rig {
     }
 
     fn crash_worker(&mut self) -> Vec<Action> {
-        self.node.on_worker_ended(0, "aborted".into(), Vec::new());
+        self.node.on_worker_ended(0, Ending::plain("aborted".into()));
         self.drain()
     }
 }

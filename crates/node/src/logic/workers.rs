@@ -67,6 +67,16 @@ impl Workers {
         self.slots.iter_mut().filter_map(|slot| slot.check(now, timeouts, actions)).collect()
     }
 
+    /// Kills a listed worker, and returns what to report.
+    pub fn kill(
+        &mut self,
+        process: WorkerProcess,
+        how: String,
+        actions: &mut Actions,
+    ) -> WorkerEnd {
+        self.slots[process.index as usize].kill(process, how, actions)
+    }
+
     /// Has the workers connect afresh, even to the same leader: whatever ended the node's last
     /// session may have left theirs stuck.
     pub fn follow(&mut self, address: String, actions: &mut Actions) {
@@ -137,16 +147,19 @@ impl Workers {
 }
 
 impl Slot {
+    fn kill(&mut self, process: WorkerProcess, how: String, actions: &mut Actions) -> WorkerEnd {
+        self.state = State::Dying;
+        actions.push_back(Action::KillWorker(process.index));
+        WorkerEnd { process, how, suspects: Vec::new(), lacked_memory: false }
+    }
+
     fn check(&mut self, now: u64, timeouts: Timeouts, actions: &mut Actions) -> Option<WorkerEnd> {
         let State::Running(run) = &self.state else { return None };
         let (index, silence_ms) = (run.process.index, now - run.heard_ms);
         let limit_ms = if run.ready_ms.is_some() { timeouts.failure_ms() } else { START_MAX_MS };
         if silence_ms >= limit_ms {
             let how = format!("silent for {} s, so its node killed it", limit_ms as f64 / 1000.0);
-            let end = WorkerEnd { process: run.process.clone(), how, suspects: Vec::new() };
-            self.state = State::Dying;
-            actions.push_back(Action::KillWorker(index));
-            return Some(end);
+            return Some(self.kill(run.process.clone(), how, actions));
         }
         actions.push_back(Action::TellWorker(index, Directive::Ping));
         if silence_ms >= timeouts.worker_inspection_ms() {

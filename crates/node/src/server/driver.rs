@@ -70,7 +70,7 @@ async fn live(
     let status = child.wait().await?;
     drop(tether);
 
-    let death = coroner.examine(status, false);
+    let death = coroner.examine(status, false, None);
     tracing::info!(job = name, how = death.how, "a driver ended");
     let tail = tokio::time::timeout(OUTPUT_WAIT, tail).await.ok().and_then(Result::ok);
     Ok(match status.code().filter(|code| !SHELL_KILLED.contains(code)) {

@@ -15,7 +15,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stencil_checkpoint::{StoreError, StoreServer};
-use stencil_model::Place;
 use stencil_net::Outbox;
 use stencil_protocol::node::{DriverEnd, Printer, ToNode};
 use stencil_protocol::{Incarnation, JobId};
@@ -47,7 +46,8 @@ enum Event {
     Closed(CallId),
     WorkerStarted(u32, u32),
     WorkerAnswered(u32),
-    WorkerEnded(u32, String, Vec<(JobId, Place)>),
+    KernelProcessStopped { worker: u32, pid: u32, pings: u64 },
+    WorkerEnded(u32, crate::Ending),
     DriverEnded(JobId, DriverEnd),
     Printed(Printer, String),
 }
@@ -162,8 +162,11 @@ impl Server {
             }
             Event::WorkerStarted(index, pid) => self.node.on_worker_started(index, pid),
             Event::WorkerAnswered(index) => self.node.on_worker_answer(index),
-            Event::WorkerEnded(index, how, suspects) => {
-                self.node.on_worker_ended(index, how, suspects);
+            Event::KernelProcessStopped { worker, pid, pings } => {
+                self.node.on_kernel_process_stopped(worker, pid, pings);
+            }
+            Event::WorkerEnded(index, ending) => {
+                self.node.on_worker_ended(index, ending);
             }
             Event::DriverEnded(job, end) => {
                 self.drivers.remove(&job);

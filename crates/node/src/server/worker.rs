@@ -6,10 +6,11 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::process::ExitStatus;
 use std::sync::Arc;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
-use stencil_model::Place;
+use stencil_forensics::family;
 use stencil_protocol::node::Printer;
-use stencil_protocol::{Incarnation, JobId, WorkerName};
+use stencil_protocol::{Incarnation, WorkerName};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::net::unix::{ReadHalf, WriteHalf};
@@ -18,7 +19,8 @@ use tokio::sync::{Notify, mpsc};
 
 use super::{Config, Event, Shared, Task, output};
 use crate::crash::Coroner;
-use crate::{Directive, WorkerSetup, scoreboard};
+use crate::vitals::Vitals;
+use crate::{Directive, Ending, WorkerSetup, scoreboard};
 
 /// A worker that falls this far behind is about to be killed for its silence.
 const DIRECTIVES_MAX: usize = 64;
@@ -55,11 +57,11 @@ pub(super) fn start(shared: Arc<Shared>, index: u32, incarnation: Incarnation) -
     let bells = Arc::<Bells>::default();
     let run = Run { shared, index, incarnation, bells: bells.clone() };
     let task = Task::spawn(async move {
-        let (how, suspects) = run.live(queue).await.unwrap_or_else(|error| {
+        let end = run.live(queue).await.unwrap_or_else(|error| {
             tracing::error!(index, %error, "cannot run a worker");
-            (error.to_string(), Vec::new())
+            Ending::plain(error.to_string())
         });
-        run.shared.tell(Event::WorkerEnded(index, how, suspects)).await;
+        run.shared.tell(Event::WorkerEnded(index, end)).await;
     });
     Handle { directives, bells, _task: task }
 }
@@ -71,20 +73,27 @@ struct Run {
     bells: Arc<Bells>,
 }
 
+/// What the node observes of a worker from outside.
+struct Watch {
+    board: File,
+    coroner: Coroner,
+    vitals: Vitals,
+}
+
 impl Run {
-    async fn live(
-        &self,
-        directives: mpsc::Receiver<Directive>,
-    ) -> io::Result<(String, Vec<(JobId, Place)>)> {
+    async fn live(&self, directives: mpsc::Receiver<Directive>) -> io::Result<Ending> {
         let cores = self.shared.config.cores;
         let board = scoreboard::create(cores)?;
         let setup = self.setup(&board);
-        let mut coroner = Coroner::new();
+        let coroner = Coroner::new();
         let (child, tie) = self.spawn(&setup.name).await?;
-        let status = self.supervise(child, tie, &setup, directives, &mut coroner).await?;
-        let (suspects, confessed) = scoreboard::suspects(&board, cores);
-        let death = coroner.examine(status, confessed);
-        Ok((death.how, if death.self_inflicted { suspects } else { Vec::new() }))
+        let mut watch =
+            Watch { board, coroner, vitals: Vitals::new(child.id().unwrap_or_default()) };
+        let status = self.supervise(child, tie, &setup, directives, &mut watch).await?;
+        let (mut suspects, confessed) = scoreboard::suspects(&watch.board, cores);
+        let death = watch.coroner.examine(status, confessed, watch.vitals.memory_evidence());
+        suspects.retain(|_| death.self_inflicted);
+        Ok(Ending { how: death.how, suspects, lacked_memory: death.lacked_memory })
     }
 
     fn setup(&self, board: &File) -> WorkerSetup {
@@ -123,7 +132,7 @@ impl Run {
         mut tie: UnixStream,
         setup: &WorkerSetup,
         directives: mpsc::Receiver<Directive>,
-        coroner: &mut Coroner,
+        watch: &mut Watch,
     ) -> io::Result<ExitStatus> {
         let pid = child.id().unwrap_or_default();
         tracing::info!(index = self.index, pid, "started a worker");
@@ -131,7 +140,7 @@ impl Run {
         let (reader, writer) = tie.split();
         // A broken tie is no event in itself: the worker's exit or its silence follows.
         let converse = async {
-            let listen = self.listen(reader, pid, coroner);
+            let listen = self.listen(reader, pid, watch);
             let _ = tokio::join!(instruct(writer, setup, directives), listen);
             std::future::pending().await
         };
@@ -140,7 +149,12 @@ impl Run {
             () = self.bells.kill.notified() => {}
             () = converse => {}
         }
+        // A kernel's process that is stuck or stopped would not notice that its worker has gone.
+        let descendants = family::members(pid).into_iter().skip(1);
         child.start_kill()?;
+        for pid in descendants.filter_map(|pid| Pid::from_raw(pid as i32)) {
+            _ = kill_process(pid, Signal::KILL);
+        }
         child.wait().await
     }
 
@@ -148,7 +162,7 @@ impl Run {
         &self,
         mut reader: ReadHalf<'_>,
         pid: u32,
-        coroner: &mut Coroner,
+        watch: &mut Watch,
     ) -> io::Result<()> {
         let thread = reader.read_i32().await?;
         loop {
@@ -157,10 +171,19 @@ impl Run {
             tokio::select! {
                 count = reader.read(&mut answers) => match count? {
                     0 => return Ok(()),
-                    _ => coroner.on_alive(),
+                    _ => self.observe(watch).await,
                 },
                 () = self.found_runnable(pid, thread) => {}
             }
+        }
+    }
+
+    /// Looks at a worker that has just answered a ping.
+    async fn observe(&self, watch: &mut Watch) {
+        watch.coroner.on_alive();
+        let runs_tasks = scoreboard::is_in_use(&watch.board, self.shared.config.cores);
+        if let Some((pid, pings)) = watch.vitals.sample(runs_tasks) {
+            self.shared.tell(Event::KernelProcessStopped { worker: self.index, pid, pings }).await;
         }
     }
 

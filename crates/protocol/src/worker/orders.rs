@@ -39,6 +39,13 @@ pub enum ToWorker {
     Pull(Seat, Position),
     /// Answer with [`super::FromWorker::Pulse`], even without this seat.
     Probe(Seat),
+    /// Answer with [`super::FromWorker::Pong`].
+    Ping,
+    /// Connect to another worker, and answer with [`super::FromWorker::LinkWorks`] if that succeeds.
+    TestLink {
+        /// Where that worker listens.
+        address: SocketAddr,
+    },
 }
 
 /// What a worker needs before its first grant.

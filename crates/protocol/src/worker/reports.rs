@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Failure, Iteration, KernelId, PartitionId, Pieces, Scalar, SetId, ValueId};
+use stencil_model::{
+    Failure, Iteration, KernelId, PartitionId, Pieces, Place, Scalar, SetId, ValueId,
+};
 
 use crate::local_recovery::RecoveryAnswer;
 use crate::trace::Trace;
@@ -33,6 +35,18 @@ pub enum FromWorker {
     Offer(Seat, Position, u64),
     /// Whether it is getting anywhere.
     Pulse(Seat, Box<Pulse>),
+    /// It was pinged.
+    Pong,
+    /// Its process has just been unable to run, and not for lack of a CPU.
+    Paused {
+        /// For how long.
+        ms: u64,
+    },
+    /// It has reached another worker, as it was asked to.
+    LinkWorks {
+        /// Where that worker listens.
+        address: SocketAddr,
+    },
 }
 
 /// A worker that is not busy, and whose pulse stays the same, has done nothing in between.
@@ -46,6 +60,33 @@ pub struct Pulse {
     pub unsent_bytes: u64,
     /// What it waits for, furthest back. `None` if it lacks the seat.
     pub wait: Option<Wait>,
+    /// The tasks that its cores are in.
+    pub running: Vec<RunningTask>,
+    /// The kernels that it has run in this attempt.
+    pub kernels: Vec<KernelHistory>,
+}
+
+/// A task that has begun and not ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunningTask {
+    /// Its kernel, partition and iteration.
+    pub place: Place,
+    /// Its kernel again, since names need not be unique.
+    pub kernel: KernelId,
+    /// Its step, which tells it from other tasks in that place.
+    pub tick: Tick,
+}
+
+/// How one kernel's tasks have gone on one worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KernelHistory {
+    /// The kernel.
+    pub id: KernelId,
+    /// The step and the iteration of its second launch. A partition that is beyond it has run the
+    /// kernel before, and more than just its first time, which is often unlike the others.
+    pub second_launch: Option<(Tick, Iteration)>,
+    /// The time that the longest took.
+    pub longest_ms: u64,
 }
 
 /// Who a worker is, and where it stands.

@@ -2,6 +2,7 @@
 
 mod cap;
 mod disks;
+mod liveness;
 mod local;
 mod replays;
 mod witness;
@@ -39,6 +40,7 @@ struct Watched {
     earliest_tasks: BTreeMap<Attempt, Iteration>,
     replays: replays::Replays,
     work: cap::Work,
+    obligation: liveness::Obligation,
     tasks: u64,
     wrong_tasks: Vec<String>,
 }
@@ -131,6 +133,15 @@ impl World {
         if let Op::Attempt(job, _, AttemptOp::Replayed) = command.op {
             self.audit.jobs[job.index()].work.is_replaying = false;
             self.count("a local recovery ends");
+        }
+        match &command.op {
+            Op::Quarantine(_, it) if it.reason.contains("stalling") => {
+                self.count("a stuttering machine is evicted");
+            }
+            Op::Readmit { reason, .. } if reason.contains("healthy") => {
+                self.count("a machine passes its probation");
+            }
+            _ => {}
         }
         if let Op::Ask(key, _) = command.op {
             let before = self.status().jobs;
@@ -228,6 +239,9 @@ fn describe(event: &Event) -> &'static str {
         EventKind::Resumed { local: true, .. } => "a local recovery spread over workers",
         EventKind::Resumed { reason, .. } if reason.contains("quarantined") => {
             "a rollback with a quarantine"
+        }
+        EventKind::Resumed { reason, .. } if reason.contains("had run for") => {
+            "a rollback for a stuck task"
         }
         EventKind::Resumed { .. } if event.iteration.0 == 0 => "a rollback to the start",
         EventKind::Resumed { .. } => "a rollback to a checkpoint",

@@ -134,6 +134,7 @@ impl World {
             if self.setup.think_time > 0 && self.dice.one_in(8) {
                 let time = self.dice.within(1..=self.setup.think_time);
                 driver.thinks_until = self.now + time;
+                self.note_computing(|_, name| name == driver.name, time);
                 self.later(pid, time, move |world| world.wake_driver(pid));
             }
         }

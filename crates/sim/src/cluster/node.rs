@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 
 use stencil_checkpoint::{MemoryDisk, Store};
-use stencil_node::{Action, CallId, Directive, Node, Settings, TICK_MS};
+use stencil_node::{Action, CallId, Directive, Ending, Node, Settings, TICK_MS};
 use stencil_protocol::node::{DriverEnd, FromNode};
 use stencil_protocol::{Incarnation, JobId};
 
@@ -79,8 +79,9 @@ impl World {
         self.later(node, delay, move |world| {
             let mut found = world.node(node).workers.extract_if(.., |_, pid| *pid == worker);
             let Some((index, _)) = found.next() else { return };
-            world
-                .tell_node(node, |logic| logic.on_worker_ended(index, "killed".into(), Vec::new()));
+            world.tell_node(node, |logic| {
+                logic.on_worker_ended(index, Ending::plain("killed".into()))
+            });
         });
     }
 

@@ -4,16 +4,17 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use stencil_model::{KernelId, PartitionId};
 use stencil_protocol::local_recovery::RecoveryStep;
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, ToWorker, Trouble, WorkerInfo};
-use stencil_protocol::{Incarnation, Seat, WorkerName};
+use stencil_protocol::{Incarnation, Seat, Timeouts, WorkerName};
 use stencil_worker::{Action, Core, Engine};
 
 use super::store::Wanted;
 use crate::audit::Tenure;
 use crate::network::{ConnectionId, Incoming, Service, decode};
-use crate::{MS, Micros, Moment, Pid, Role, SECOND, World};
+use crate::{MS, Micros, Mishap, Moment, Pid, Role, SECOND, World};
 
 const REDIAL: Micros = 50 * MS;
 
@@ -30,6 +31,8 @@ pub(crate) struct WorkerProcess {
     links: BTreeMap<SocketAddr, ConnectionId>,
     save: Option<Wanted>,
     restore: Option<Wanted>,
+    /// How many tasks each kernel has begun in each partition, in this tenure.
+    tasks_begun: BTreeMap<(KernelId, PartitionId), u32>,
 }
 
 fn header_of(frame: &[u8]) -> Header {
@@ -90,6 +93,7 @@ impl World {
             links: BTreeMap::new(),
             save: None,
             restore: None,
+            tasks_begun: BTreeMap::new(),
         };
         self.workers.insert(pid, process);
         self.network.listeners.insert(address, pid);
@@ -115,6 +119,10 @@ impl World {
                 let message = decode(&bytes);
                 if let ToWorker::Join(_) | ToWorker::Recover(_, RecoveryStep::Host(..)) = message {
                     worker.tenure.number += 1;
+                    worker.tasks_begun.clear();
+                }
+                if let ToWorker::TestLink { address } = message {
+                    self.test_link(pid, address);
                 }
                 self.tell_worker(pid, |engine| engine.on_leader(message));
             }
@@ -137,7 +145,12 @@ impl World {
                 break;
             }
             core.set_waited(Duration::from_micros(self.now - since));
+            if self.is_stuck(pid, &core) {
+                continue;
+            }
             let (time, tenure) = (self.task_time(pid, &core), self.worker(pid).tenure);
+            let job = core.seat().map(|seat| seat.job.index());
+            self.note_computing(|index, _| Some(index) == job, time);
             self.later(pid, time, move |world| world.finish_task(tenure, core, time));
         }
         while let Some(action) = self.worker(pid).engine.poll() {
@@ -159,9 +172,44 @@ impl World {
         self.deliver_frame(pid, frame);
     }
 
+    /// A worker that wakes tells the leader how long it slept.
+    pub(crate) fn report_pause(&mut self, pid: Pid, pause: Micros) {
+        let ms = pause / MS;
+        if self.workers.contains_key(&pid) && ms >= Timeouts::default().heartbeat_ms() {
+            self.perform_for_worker(pid, Action::Tell(FromWorker::Paused { ms }));
+        }
+    }
+
+    fn test_link(&mut self, pid: Pid, address: SocketAddr) {
+        let Some(&peer) = self.network.listeners.get(&address) else { return };
+        let (from, to) = (self.host_of(pid), self.host_of(peer));
+        let handshake = 6 * self.latency(from, to);
+        self.later(pid, handshake, move |world| {
+            if world.network.joins(from, to, true) && world.is_running(peer) {
+                world.perform_for_worker(pid, Action::Tell(FromWorker::LinkWorks { address }));
+            }
+        });
+    }
+
+    /// Whether this task is the one that never ends.
+    fn is_stuck(&mut self, pid: Pid, core: &Core) -> bool {
+        let place = core.place().filter(|_| self.mishap == Some(Mishap::Stuck));
+        let Some((kernel, (_, partition, _))) = core.kernel().zip(place) else { return false };
+        let begun = self.worker(pid).tasks_begun.entry((kernel, partition)).or_default();
+        *begun += 1;
+        let has_history = *begun > 2;
+        self.mishap.take_if(|_| has_history).is_some()
+    }
+
     fn task_time(&mut self, pid: Pid, core: &Core) -> Micros {
         let Some((_, partition, iteration)) = core.place() else { return self.dice.scale(2..=200) };
         self.moments.push(Moment::Task(pid, iteration));
+        if let Some(Mishap::Long { partitions, every, time }) = self.mishap
+            && partition.0 < partitions
+            && iteration.0.is_multiple_of(every.0)
+        {
+            return time;
+        }
         if self.is_stormy && self.dice.one_in(2000) {
             return self.dice.scale(100 * MS..=8 * SECOND);
         }

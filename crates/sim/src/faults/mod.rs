@@ -1,5 +1,6 @@
 //! What can be done to a cluster, and the storm that does it at random.
 
+mod gray;
 mod losses;
 mod random;
 mod storm;
@@ -10,6 +11,7 @@ use stencil_model::Iteration;
 use stencil_protocol::Attempt;
 use stencil_protocol::node::DriverEnd;
 
+pub use self::gray::Mishap;
 pub(crate) use self::storm::Storm;
 use crate::{Host, Micros, Pid, Role, World};
 
@@ -23,7 +25,9 @@ impl World {
     /// Stops a process until [`Self::resume`].
     pub fn pause(&mut self, pid: Pid) {
         self.note_fault(format!("pause {}", self.name_of(pid)));
-        self.processes.entry(pid).and_modify(|process| _ = process.held.get_or_insert_default());
+        if let Some(process) = self.processes.get_mut(&pid).filter(|it| it.held.is_none()) {
+            (process.held, process.paused_at) = (Some(Vec::new()), self.now);
+        }
         self.note_quorum();
     }
 
@@ -32,7 +36,9 @@ impl World {
         let Some(held) = self.processes.get_mut(&pid).and_then(|p| p.held.take()) else { return };
         self.note_fault(format!("resume {}", self.name_of(pid)));
         self.note_quorum();
+        let pause = self.now - self.processes[&pid].paused_at;
         held.into_iter().for_each(|work| self.run_on(pid, work));
+        self.report_pause(pid, pause);
     }
 
     /// Every process on a host.
@@ -152,7 +158,7 @@ impl World {
     /// Ends every fault that can be ended.
     pub fn heal(&mut self) {
         self.note_fault("heal everything".into());
-        self.is_stormy = false;
+        (self.is_stormy, self.lasting, self.healings) = (false, None, self.healings + 1);
         self.network.cuts.clear();
         self.network.delays.clear();
         for machine in self.machines.values_mut() {

@@ -2,6 +2,7 @@
 
 use stencil_protocol::status::{Event, EventKind};
 
+use super::gray::PASSING;
 use super::random::{FAULTS, Kind, OPERATIONS};
 use crate::{Dice, Entry, MS, Micros, Moment, Pid, Role, SECOND, World};
 
@@ -19,9 +20,9 @@ pub(crate) struct Storm {
 
 impl Storm {
     /// Its faults come `haste` times as often as usual, while a job makes progress.
-    pub fn new(dice: &mut Dice, has_faults: bool, haste: u64) -> Self {
+    pub fn new(dice: &mut Dice, has_faults: bool, is_gray: bool, haste: u64) -> Self {
         let odds = dice.within(1..=6);
-        let faults = FAULTS.iter().filter(|_| has_faults);
+        let faults = FAULTS.iter().chain(PASSING.iter().filter(|_| is_gray)).filter(|_| has_faults);
         let kinds = faults.chain(OPERATIONS).filter(|_| !has_faults || dice.one_in(odds)).collect();
         let ambush_odds = (has_faults && !dice.one_in(3)).then(|| dice.scale(3..=60));
         let is_patient = has_faults && !dice.one_in(4);

@@ -13,8 +13,9 @@ use crate::{Host, MS, Micros, Moment, Pid, SECOND, World};
 
 /// How long a connection outlives a silent peer.
 const TCP_PATIENCE: Micros = 30 * SECOND;
-/// The mesh has heartbeats of its own, which a paused peer does not answer.
-const MESH_PATIENCE: std::ops::RangeInclusive<Micros> = 3 * SECOND..=4500 * MS;
+/// A link replaces a connection that has been silent for about 4 s, and gives up 12 s later. One
+/// simulated connection stands for all of a link's. A paused peer answers none of them.
+const MESH_PATIENCE: std::ops::RangeInclusive<Micros> = 15 * SECOND..=16_200 * MS;
 
 id_type! {
     /// Never reused.

@@ -9,6 +9,7 @@ mod local;
 mod regressions;
 mod scenarios;
 mod seeds;
+mod stragglers;
 
 use stencil_client::job_spec;
 use stencil_model::Iteration;

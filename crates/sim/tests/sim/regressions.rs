@@ -123,8 +123,8 @@ fn a_worker_rejoins_after_the_links_to_it_broke_while_it_was_out() {
     let host = world.machine_hosts()[0];
     world.request(|key| Request::Drain(key, host.machine_name(), true));
     world.run_for(5 * SECOND);
-    world.isolate(&[host], 6 * SECOND);
-    world.run_for(12 * SECOND);
+    world.isolate(&[host], 18 * SECOND);
+    world.run_for(36 * SECOND);
     assert!(world.counts.contains_key("a worker reports a broken link"));
     world.request(|key| Request::Drain(key, host.machine_name(), false));
     world.run_for(5 * SECOND);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use stencil_sim::{LOCAL_SEEDS, Setup, run, sweep};
+use stencil_sim::{GRAY_SEEDS, LOCAL_SEEDS, Setup, run, sweep};
 
 /// Rare paths, and how often the seeds must reach each: about a third of what they do.
 const PATHS: &[(&str, u64)] = &[
@@ -67,6 +67,19 @@ const LOCAL_PATHS: &[(&str, u64)] = &[
     ("a rollback, not local: the leader changed", 15),
 ];
 
+/// The same, for the seeds with slow, intermittent and lasting faults.
+const GRAY_PATHS: &[(&str, u64)] = &[
+    ("a machine passes its probation", 13),
+    ("a rollback for a stuck task", 8),
+    ("a stuttering machine is evicted", 11),
+    ("lasting: a controller is down", 8),
+    ("lasting: a link comes and goes", 6),
+    ("lasting: a link is down", 8),
+    ("lasting: a machine stutters", 8),
+    ("lasting: a machine's network comes and goes", 8),
+    ("lasting: a machine's network is slow", 8),
+];
+
 #[track_caller]
 fn check_seeds(seeds: Range<u64>, paths: &[(&str, u64)]) {
     let sweep = sweep(seeds, std::thread::available_parallelism().unwrap().get(), 5);
@@ -84,6 +97,11 @@ fn every_seed_keeps_every_promise() {
 #[test]
 fn every_seed_keeps_every_promise_with_local_recovery() {
     check_seeds(LOCAL_SEEDS..LOCAL_SEEDS + 1_000, LOCAL_PATHS);
+}
+
+#[test]
+fn every_seed_keeps_every_promise_under_slow_intermittent_and_lasting_faults() {
+    check_seeds(GRAY_SEEDS..GRAY_SEEDS + 400, GRAY_PATHS);
 }
 
 #[test]

@@ -85,6 +85,11 @@ impl Core {
         self.waited = waited;
     }
 
+    /// The id of that kernel.
+    pub fn kernel(&self) -> Option<stencil_model::KernelId> {
+        self.launch.as_ref().map(|launch| launch.kernel)
+    }
+
     /// The other workers that the task may send halos to.
     pub(crate) fn destinations(&self) -> impl Iterator<Item = SocketAddr> {
         let sender = self.partition.as_ref().filter(|_| !self.sends.is_empty());

@@ -137,12 +137,13 @@ impl Engine {
                 self.vacate();
                 self.job_loader.take().inspect(|(_, loader)| loader.close());
             }
-            ToWorker::Leave(_) | ToWorker::Trace(..) => {}
+            ToWorker::Leave(_) | ToWorker::Trace(..) | ToWorker::TestLink { .. } => {}
             ToWorker::Measure(seat, most) => {
                 self.in_seat(seat, |run| run.tell_loads(most as usize))
             }
             ToWorker::Explain(seat) => self.in_seat(seat, Run::tell_waits),
             ToWorker::Pull(seat, position) => self.in_seat(seat, |run| run.on_pull(position)),
+            ToWorker::Ping => self.actions.push_back(Action::Tell(FromWorker::Pong)),
             ToWorker::Probe(seat) => self.tell_pulse(seat),
             ToWorker::Recover(seat, mend) => self.on_recovery_step(seat, mend),
         }
@@ -237,9 +238,12 @@ impl Engine {
     fn tell_pulse(&mut self, seat: Seat) {
         let (own, guest) = (self.run.as_deref(), self.guest.as_ref().map(|guest| &*guest.run));
         let is_busy = own.into_iter().chain(guest).any(Run::is_busy);
-        let waits = own.filter(|run| run.seat() == seat).map(Run::waits).unwrap_or_default();
+        let own = own.filter(|run| run.seat() == seat);
+        let waits = own.map(Run::waits).unwrap_or_default();
+        let running = own.map(Run::running_tasks).unwrap_or_default();
+        let kernels = own.map(Run::kernel_history).unwrap_or_default();
         let (deeds, wait) = (self.deeds, waits.into_iter().next());
-        let pulse = Box::new(Pulse { is_busy, deeds, unsent_bytes: 0, wait });
+        let pulse = Box::new(Pulse { is_busy, deeds, unsent_bytes: 0, wait, running, kernels });
         self.actions.push_back(Action::Tell(FromWorker::Pulse(seat, pulse)));
     }
 

@@ -9,6 +9,7 @@ mod hunger;
 mod links;
 mod mail;
 mod overstay;
+mod pauses;
 mod pin;
 mod session;
 mod shared;
@@ -23,7 +24,7 @@ use std::time::Duration;
 
 use stencil_model::{Iteration, KernelLoader, PartitionId};
 use stencil_net::{Access, LinkTimeouts, Mesh};
-use stencil_protocol::worker::WorkerInfo;
+use stencil_protocol::worker::{FromWorker, WorkerInfo};
 use stencil_protocol::{Incarnation, JobId, WorkerName};
 use tokio::sync::watch;
 
@@ -127,10 +128,16 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         })?;
     }
     let tended = shared.clone();
+    // Shorter pauses make a machine slow rather than absent, which is for the balancer.
+    let pause_min_ms = config.timeouts.heartbeat_ms();
     spawn("backstop".to_owned(), move || {
+        let meter = pauses::PauseMeter::for_this_thread();
         let mut overstaying = None;
         loop {
-            std::thread::sleep(BACKSTOP_INTERVAL);
+            let ms = meter.sleep(BACKSTOP_INTERVAL).as_millis() as u64;
+            if ms >= pause_min_ms {
+                tended.tell_leader(FromWorker::Paused { ms });
+            }
             tended.tend_network();
             let seated = tended.lock().engine.seat().map(|seat| seat.job);
             overstaying = observer.evict(seated, overstaying);

@@ -67,7 +67,7 @@ async fn session(
     let hunger = Mutex::default();
     tokio::select! {
         ended = write(sender, outgoing, shared, &hunger) => ended,
-        ended = read(receiver, shared, tracer, &hunger) => ended,
+        ended = read(receiver, shared, tracer, access, &hunger) => ended,
         () = tracer.deliver(shared) => Ok(()),
     }
 }
@@ -120,6 +120,7 @@ async fn read(
     mut receiver: Receiver,
     shared: &Arc<Shared>,
     tracer: &Tracer,
+    access: &Access,
     hunger: &Mutex<Hunger>,
 ) -> Result<(), Error> {
     loop {
@@ -128,6 +129,16 @@ async fn read(
         if let ToWorker::Trace(job, number, window, spans_max) = message {
             tracer.start(job, number, window, spans_max);
         }
+        if let ToWorker::TestLink { address } = message {
+            tokio::spawn(test_link(shared.clone(), access.clone(), address));
+        }
         shared.with(|state| state.engine.on_leader(message));
+    }
+}
+
+/// Opens a connection to another worker's mesh as a link would, and drops it.
+async fn test_link(shared: Arc<Shared>, access: Access, address: std::net::SocketAddr) {
+    if stencil_net::connect(&address.to_string(), &access, Service::Peer).await.is_ok() {
+        shared.tell_leader(FromWorker::LinkWorks { address });
     }
 }

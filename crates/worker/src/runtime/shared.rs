@@ -156,6 +156,11 @@ impl Shared {
         (state.engine.seat() == seat).then(|| state.links.get(&self.mesh, address).clone())
     }
 
+    /// Sends a message that the engine has no part in, if there is a session.
+    pub fn tell_leader(&self, message: FromWorker) {
+        self.lock().to_leader.as_ref().map(|session| session.send(message));
+    }
+
     /// How much the seat's links have yet to send.
     pub fn unsent_bytes(&self) -> u64 {
         self.lock().links.backlogged().iter().map(|link| link.backlog() as u64).sum()

@@ -3,8 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use stencil_model::PartitionId;
-use stencil_protocol::worker::{Cause, FromWorker, Loads, PartitionLoad, StageLoads, Wait};
+use stencil_model::{PartitionId, Place};
+use stencil_protocol::worker::{
+    Cause, FromWorker, KernelHistory, Loads, PartitionLoad, RunningTask, StageLoads, Wait,
+};
 
 use super::Run;
 use super::slot::{Slot, State};
@@ -51,6 +53,23 @@ impl Run {
     pub fn is_busy(&self) -> bool {
         let has_task = |slot: &Slot| matches!(slot.state, State::Running(..) | State::Ready);
         self.restored.is_none() || self.slots.values().any(has_task)
+    }
+
+    /// The tasks that are in a kernel.
+    pub fn running_tasks(&self) -> Vec<RunningTask> {
+        let tasks = self.slots.iter().filter_map(|(&id, slot)| {
+            let State::Running(cursor, _) = slot.state else { return None };
+            let step = self.tape.get(cursor)?;
+            let Work::Launch(launch, _) = &step.work else { return None };
+            let kernel = self.context.schema.kernel(launch.kernel).name.clone();
+            let place = Place { kernel, partition: Some(id), iteration: step.iteration };
+            Some(RunningTask { place, kernel: launch.kernel, tick: step.stamp.tick })
+        });
+        tasks.collect()
+    }
+
+    pub fn kernel_history(&self) -> Vec<KernelHistory> {
+        self.task_times.history()
     }
 
     /// The hindmost first.

@@ -11,6 +11,7 @@ mod reduce;
 mod resend;
 mod retire;
 mod slot;
+mod task_times;
 mod tasks;
 mod unroll;
 mod walk;
@@ -30,6 +31,7 @@ use self::ready::ReadyQueue;
 use self::reduce::Reduction;
 use self::retire::Watermark;
 use self::slot::Slot;
+use self::task_times::TaskTimes;
 use self::unroll::Unroller;
 use super::context::Context;
 use super::edges::HaloLateness;
@@ -58,6 +60,7 @@ pub struct Run {
     lateness: HaloLateness,
     /// Memory for computing edges, which a core borrows for one task.
     parts: Vec<Part>,
+    task_times: TaskTimes,
     watermark: Watermark,
     answer: Option<Answer>,
     /// `None` until the checkpoint has been read; then what partitions have not yet claimed of it.
@@ -102,6 +105,7 @@ impl Run {
             burden: Burden::new(cores),
             lateness: HaloLateness::default(),
             parts: Vec::new(),
+            task_times: TaskTimes::default(),
             watermark: Watermark::new(position),
             answer: None,
             restored: (!restores).then(BTreeMap::new),

@@ -98,6 +98,9 @@ impl Run {
         partition.luggage.load.add(core.iteration, kernel.filter(|_| edges.is_none()), elapsed);
         self.burden.add(partition.load());
         self.tape.get_mut(partition.cursor).expect("a task is at a step").busy += elapsed;
+        if let Some(kernel) = kernel {
+            self.task_times.add(kernel, core.stamp.tick, core.iteration, elapsed);
+        }
         self.keep_halos(&partition, core);
         if self.context.schema.auto_tiles().is_some() {
             let reads_halos = core.launch.as_ref().is_some_and(|launch| !launch.halos.is_empty());

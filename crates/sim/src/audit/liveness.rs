@@ -1,0 +1,61 @@
+//! Tells the checker when each job is due to get further, which is what promise 9 is judged by.
+
+use stencil_checker::JobFact;
+use stencil_protocol::status::{JobState, JobStatus};
+
+use crate::{MS, Micros, SECOND, World};
+
+/// The bound of promise 9: the longest stall once faults have stopped or settled, beside the time
+/// for which the job computes.
+pub const STALL_MAX: Micros = 60 * SECOND;
+/// How often jobs are looked at.
+const LOOK_EVERY: Micros = 200 * MS;
+
+#[derive(Default)]
+pub(super) struct Obligation {
+    is_due: bool,
+    /// When the last of its tasks that have begun will end, or its driver will stop thinking.
+    pub computes_until: Micros,
+}
+
+impl World {
+    /// Runs for about this long, with every job that can be expected to get further held to that.
+    pub fn run_calmly(&mut self, duration: Micros) {
+        let until = self.now + duration;
+        while self.now < until {
+            let began = self.now;
+            self.run_for(LOOK_EVERY);
+            let jobs = self.status().jobs;
+            jobs.iter().for_each(|job| self.review_obligation(job, &jobs, began));
+        }
+    }
+
+    /// A job has begun a task, or its driver a thought, that takes this long. `is_it` picks the job
+    /// by its index or its name.
+    pub(crate) fn note_computing(&mut self, is_it: impl Fn(usize, &str) -> bool, time: Micros) {
+        let jobs = self.audit.jobs.iter_mut().enumerate();
+        for (_, job) in jobs.filter(|(index, job)| is_it(*index, &job.name)) {
+            job.obligation.computes_until = job.obligation.computes_until.max(self.now + time);
+        }
+    }
+
+    fn review_obligation(&mut self, job: &JobStatus, all: &[JobStatus], began: Micros) {
+        let user = &self.jobs[&job.name];
+        let is_live = |job: &&JobStatus| !matches!(job.state, JobState::Ended(_));
+        let is_due = match job.state {
+            JobState::Ended(_) => return,
+            _ if self.sabotage.is_some() || (user.is_held && user.has_reached_hold) => false,
+            JobState::Queued => all.iter().filter(is_live).count() == 1 && self.lasting.is_none(),
+            JobState::WaitingForMachines(_) => self.last_holders(job.id).is_empty(),
+            _ => true,
+        };
+        let obligation = &mut self.audit.jobs[job.id.index()].obligation;
+        let us = obligation.computes_until.min(self.now).saturating_sub(began);
+        if std::mem::replace(&mut obligation.is_due, is_due) != is_due {
+            let due = JobFact::Due { within_us: STALL_MAX };
+            self.note(job, if is_due { due } else { JobFact::Excused });
+        } else if is_due && us > 0 {
+            self.note(job, JobFact::Computed { attempt: job.attempt, us });
+        }
+    }
+}

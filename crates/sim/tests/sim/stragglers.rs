@@ -1,0 +1,147 @@
+//! Tasks, machines and links that hold a job up without failing, and others that only seem to.
+
+use stencil_sim::{Micros, Mishap};
+
+use crate::*;
+
+const FOR_EVER: Micros = 1_000_000 * SECOND;
+/// The aim for stragglers.
+const REACTION_MAX: Micros = 30 * SECOND;
+
+/// Five machines, a while into a job that takes about ten minutes.
+fn running(seed: u64, spares: u32) -> World {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(seed, 5) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(3_000), spares, ..spec(NAME) };
+    world.add_job(spec, ring(20, 1500), false);
+    wait_for_task(&mut world, 20 + seed);
+    world
+}
+
+fn rollbacks(world: &World) -> usize {
+    world.events(JOB).iter().filter(|event| is_resumed(&event.kind)).count()
+}
+
+fn has_work(world: &mut World, host: Host) -> bool {
+    world.status().jobs[0].workers.iter().any(|(name, _)| name.machine == host.machine_name())
+}
+
+/// Runs until `holds`, looking once a second.
+fn within(world: &mut World, time: Micros, holds: impl Fn(&mut World) -> bool) -> bool {
+    (0..time / SECOND).any(|_| {
+        world.run_calmly(SECOND);
+        holds(world)
+    })
+}
+
+#[test]
+fn a_stuck_task_costs_one_rollback_within_thirty_seconds() {
+    let mut world = running(0, 0);
+    world.afflict_tasks(Mishap::Stuck);
+    assert!(within(&mut world, REACTION_MAX, |world| rollbacks(world) > 0));
+    let counts = conclude(world);
+    assert_eq!((counts["a rollback for a stuck task"], counts["a job finishes"]), (1, 1));
+}
+
+#[test]
+fn a_kernel_that_is_sometimes_long_is_restarted_at_most_once_for_each_twentyfold() {
+    for (partitions, seconds, expected) in [(20, 200, 0), (1, 12, 0), (1, 200, 1), (1, 1000, 2)] {
+        let mut world = running(0, 0);
+        let (every, time) = (Iteration(500), seconds * SECOND);
+        world.afflict_tasks(Mishap::Long { partitions, every, time });
+        assert!(world.run_until(10_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+        assert_eq!(rollbacks(&world), expected, "{partitions} partitions take {seconds} s");
+        assert_eq!(conclude(world)["a job finishes"], 1);
+    }
+}
+
+#[test]
+fn a_partition_that_is_always_long_is_left_alone() {
+    let mut world = cluster(0, 4);
+    world.afflict_tasks(Mishap::Long { partitions: 1, every: Iteration(1), time: 400 * SECOND });
+    world.add_job(spec(NAME), ring(40, 6), false);
+    assert!(world.run_until(10_000 * SECOND, |world| world.counts.contains_key("a job finishes")));
+    assert_eq!(rollbacks(&world), 0);
+    conclude(world);
+}
+
+#[test]
+fn a_stuttering_machine_is_evicted_with_no_rollback_and_returns_once_it_is_steady() {
+    let faults: [fn(&mut World, Host); 2] = [
+        |world, host| world.stutter(host, [1800 * MS, 200 * MS], 100 * SECOND),
+        |world, host| {
+            let others = world.machine_hosts().into_iter().chain(world.controller_hosts());
+            let others = others.filter(|&other| other != host).collect();
+            world.flicker(host, others, [1700 * MS, 300 * MS], 100 * SECOND);
+        },
+    ];
+    for (seed, fault) in (0..6).zip(faults.iter().cycle()) {
+        let mut world = running(seed, 0);
+        let (host, began) = (world.machine_hosts()[seed as usize % 5], world.now);
+        fault(&mut world, host);
+        let is_evicted = |world: &mut World| !world.status().excluded.is_empty();
+        assert!(within(&mut world, REACTION_MAX, is_evicted), "seed {seed}");
+        assert!(within(&mut world, REACTION_MAX, |world| !has_work(world, host)), "seed {seed}");
+        let rest = began + 100 * SECOND - world.now;
+        assert!(!within(&mut world, rest, |world| has_work(world, host)), "seed {seed}");
+        assert!(within(&mut world, 15 * SECOND, |world| has_work(world, host)), "seed {seed}");
+        assert_eq!(rollbacks(&world), 0);
+        conclude(world);
+    }
+}
+
+#[test]
+fn a_machine_is_evicted_only_if_that_makes_the_job_faster() {
+    let is_evicted = |spares, machines: usize, off: Micros, duration| {
+        let mut world = running(0, spares);
+        for host in world.machine_hosts().into_iter().take(machines) {
+            world.stutter(host, [off, 2 * SECOND - off], duration);
+        }
+        within(&mut world, 100 * SECOND, |world| !world.status().excluded.is_empty())
+    };
+    assert!(!is_evicted(0, 1, 600 * MS, FOR_EVER), "it loses little more than it adds");
+    assert!(is_evicted(1, 1, 600 * MS, FOR_EVER), "a spare can take its place");
+    assert!(!is_evicted(1, 1, 300 * MS, FOR_EVER), "that is within the usual noise");
+    assert!(!is_evicted(1, 5, 1500 * MS, FOR_EVER), "all machines do it");
+    assert!(!is_evicted(1, 1, 1800 * MS, 6 * SECOND), "it is soon over");
+}
+
+#[test]
+fn a_node_that_stutters_while_its_workers_run_is_left_alone() {
+    let mut world = running(0, 1);
+    let node = world.pids(Role::Node)[0];
+    for _ in 0..30 {
+        world.pause(node);
+        world.run_for(1200 * MS);
+        world.resume(node);
+        world.run_for(800 * MS);
+        assert_eq!(world.status().excluded, []);
+    }
+}
+
+#[test]
+fn a_broken_link_costs_at_most_one_rollback_and_its_machine_returns_soon_after_it_heals() {
+    for (seed, seconds) in (0..12).zip([10, 30, 400].into_iter().cycle()) {
+        let mut world = running(seed, 0);
+        let hosts = world.machine_hosts();
+        let (one, mesh_only) = (&hosts[2..3], seed % 2 == 0);
+        let others = if seed < 6 { &hosts[1..2] } else { &[&hosts[..2], &hosts[3..]].concat() };
+        world.cut(one, others, mesh_only, seconds * SECOND);
+        world.run_calmly(seconds * SECOND);
+        assert_eq!(world.status().excluded.len(), usize::from(seconds > 10), "seed {seed}");
+        let is_whole = |world: &mut World| hosts.iter().all(|&host| has_work(world, host));
+        assert!(within(&mut world, 8 * SECOND, is_whole), "seed {seed}");
+        assert_eq!(rollbacks(&world), usize::from(seconds > 10), "seed {seed}");
+        conclude(world);
+    }
+}
+
+#[test]
+fn a_link_that_keeps_breaking_soon_stops_costing_rollbacks() {
+    let mut world = running(0, 0);
+    let hosts = world.machine_hosts();
+    world.flicker(hosts[1], vec![hosts[2]], [25 * SECOND, 20 * SECOND], FOR_EVER);
+    world.run_calmly(500 * SECOND);
+    assert!((1..=3).contains(&rollbacks(&world)), "{}", rollbacks(&world));
+    conclude(world);
+}
