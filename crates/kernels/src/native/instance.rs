@@ -174,7 +174,7 @@ impl Instance {
         // SAFETY: `stencil.h` gives this symbol this type in every version of the interface.
         let built_for =
             unsafe { std::mem::transmute::<usize, extern "C" fn() -> c_int>(version) }();
-        if built_for == INTERFACE_VERSION {
+        if (1..=INTERFACE_VERSION).contains(&built_for) {
             return Ok(());
         }
         Err(format!(
