@@ -75,7 +75,6 @@ contains
     call stencil_read(task, 4, east); call stencil_read(task, 5, north)
     call stencil_read(task, 6, area)
     nx = size(x, 1); ny = size(x, 2)
-    x = 0
     r = -stencil_real(task, 7) * (east(1:nx, 1:ny) - east(0:nx - 1, 1:ny) &
                                   + north(1:nx, 1:ny) - north(1:nx, 0:ny - 1))
     p = r / area

@@ -1,10 +1,11 @@
 """A shallow-water model: its fields, and one time step. The arithmetic is in kernels.f90."""
 
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
-from stencil import halo, write
+from stencil import halo, out, write
 
 GRAVITY = 9.81
 DEPTH = 4000.0
@@ -39,8 +40,11 @@ class Model:
         self.dx, self.area = by_row("dx", basin.dx), by_row("area", basin.dx * basin.dy)
         self.coriolis = by_row("coriolis", basin.coriolis)
         self.eta, self.u = grid.field("eta", eta * sea), grid.field("u", u * open_east)
-        self.v, self.flux_east, self.flux_north = map(grid.field, ["v", "east flux", "north flux"])
-        self.x, self.r, self.p, self.q = map(grid.field, "xrpq")
+        self.v = grid.field("v")
+        # Each step makes these afresh, so checkpoints need not hold them.
+        scratch = partial(grid.field, scratch=True)
+        self.flux_east, self.flux_north = scratch("east flux"), scratch("north flux")
+        self.x, self.r, self.p, self.q = map(scratch, "xrpq")
         self.time, self.solver_rounds = job.variable(0), job.variable(0)
 
     def step(self, courant):
@@ -48,13 +52,11 @@ class Model:
         launch, k = self.job.launch, self.kernels
         eta, u, v, f, dx, dy = self.eta, self.u, self.v, self.coriolis, self.dx, self.dy
         dt = courant / launch(k.signal_rate, eta, u, v, dx, dy, DEPTH, reduce="max")
-        launch(
-            k.push_east, write(u), write(self.flux_east), halo(v), halo(eta), self.east, f, dx, dt
-        )
+        launch(k.push_east, write(u), out(self.flux_east), halo(v), halo(eta), self.east, f, dx, dt)
         launch(
             k.push_north,
             write(v),
-            write(self.flux_north),
+            out(self.flux_north),
             halo(u),
             halo(eta),
             self.north,
@@ -73,12 +75,10 @@ class Model:
         x, r, p, q, area = self.x, self.r, self.p, self.q, self.area
         fluxes = (halo(self.flux_east), halo(self.flux_north))
         geometry = (halo(self.east), halo(self.north), area, self.dx, self.dy)
-        first = job.launch(
-            k.begin_solve, write(x), write(r), write(p), *fluxes, area, dt, reduce="sum"
-        )
+        first = job.launch(k.begin_solve, out(x), out(r), out(p), *fluxes, area, dt, reduce="sum")
         error = job.variable(first)
         with job.repeat(max_rounds=500) as loop:
-            curvature = job.launch(k.apply_operator, write(q), halo(p), *geometry, dt, reduce="sum")
+            curvature = job.launch(k.apply_operator, out(q), halo(p), *geometry, dt, reduce="sum")
             left = job.launch(
                 k.descend, write(x), write(r), p, q, area, error / curvature, reduce="sum"
             )

@@ -28,6 +28,7 @@ if TYPE_CHECKING:
     from stencil.fields import TiledField as TiledField
     from stencil.job import Job as Job
     from stencil.launches import halo as halo
+    from stencil.launches import out as out
     from stencil.launches import write as write
     from stencil.library import Library as Library
     from stencil.library import build as build
@@ -51,7 +52,7 @@ else:
         "errors": ["BadInput", "Error", "JobFailed", "OutcomeUnknown", "Refused"],
         "fields": ["Field", "LocalField", "Messages", "TiledField"],
         "job": ["Job"],
-        "launches": ["halo", "write"],
+        "launches": ["halo", "out", "write"],
         "library": ["Library", "build", "include_folder"],
         "output": ["Output"],
         "task": ["TASK", "List", "Outbox", "Task"],

@@ -25,11 +25,12 @@ _DTYPES = ("uint8", "int32", "uint32", "int64", "uint64", "float32", "float64")
 
 
 class Use(NamedTuple):
-    """How a launch uses a field. `write` and `halo` make these."""
+    """How a launch uses a field. `write`, `out` and `halo` make these."""
 
     field: Field
     writes: bool
     through: Topology | None
+    is_output: bool = False
 
 
 @dataclass(frozen=True)
@@ -68,7 +69,9 @@ class Field:
         raise BadInput(f"`{self.name}` lies on the workers; fetch() it, or pass it to a launch")
 
     def _bind(self, launch: _native.Launch, use: Use) -> None:
-        if use.through is None:
+        if use.is_output:
+            launch.output(self._handle)
+        elif use.through is None:
             launch.field(self._handle, use.writes, None)
         else:
             launch.halos(self._handle, use.through._neighbours, self.dtype.name)
@@ -111,7 +114,10 @@ class TiledField(Field):
         self._sources: dict[tuple[str, str, bool], _input.Source] = {}
 
     def _bind(self, launch: _native.Launch, use: Use) -> None:
-        launch.field(self._handle, use.writes, use.through._handle if use.through else None)
+        if use.through is None:
+            super()._bind(launch, use)
+        else:
+            launch.field(self._handle, use.writes, use.through._handle)
 
     def upload(self, values: ArrayLike) -> None:
         """Overwrites it with a global array, or with one number.

@@ -163,16 +163,26 @@ class Job:
         return self._subsets[members]
 
     def array(
-        self, name: str, shape: int | Sequence[int], dtype: DTypeLike = np.float64
+        self,
+        name: str,
+        shape: int | Sequence[int],
+        dtype: DTypeLike = np.float64,
+        *,
+        scratch: bool = False,
     ) -> LocalField:
-        """Declares an array of one shape in each partition, zero at first."""
+        """Declares an array of one shape in each partition, zero at first.
+
+        See `Grid.field` for `scratch`.
+        """
         return LocalField(
-            self, name, dtype, tuple(shape) if isinstance(shape, Iterable) else (shape,)
+            self, name, dtype, tuple(shape) if isinstance(shape, Iterable) else (shape,), scratch
         )
 
-    def list(self, name: str, dtype: DTypeLike = np.float64) -> LocalField:
+    def list(
+        self, name: str, dtype: DTypeLike = np.float64, *, scratch: bool = False
+    ) -> LocalField:
         """Declares a list of any length in each partition, empty at first."""
-        return LocalField(self, name, dtype, None)
+        return LocalField(self, name, dtype, None, scratch)
 
     @overload
     def launch(self, kernel: Kernel, *arguments: Argument, over: Subset | None = None) -> None: ...
@@ -193,8 +203,8 @@ class Job:
     ) -> Any:
         """Calls `kernel(*arguments)` in every partition, or in those of `over`, and does not wait.
 
-        A field arrives as a read-only NumPy view; see `write` and `halo` for more. Numbers and
-        values arrive as numbers. The views are valid until the kernel returns.
+        A field arrives as a read-only NumPy view; see `write`, `out` and `halo` for more. Numbers
+        and values arrive as numbers. The views are valid until the kernel returns.
 
         With `reduce`, the kernel returns a number or an array of terms, and the launch returns
         their exact sum, minimum or maximum as a `Value`. With a tuple, both return tuples. If all

@@ -14,7 +14,7 @@ from stencil import _native
 from stencil._snapshots import Shipper, Snapshot
 from stencil.draws import Draws, Form
 from stencil.errors import BadInput
-from stencil.fields import Adapted, Field, TiledField, Use
+from stencil.fields import Adapted, Field, LocalField, TiledField, Use
 from stencil.library import NativeKernel
 from stencil.task import TaskMark
 from stencil.values import Value
@@ -38,7 +38,20 @@ def write(field: Field | Use) -> Use:
     use = _use(field, "write")
     if use.through is not None and not isinstance(use.field, TiledField):
         raise BadInput(f"halos of `{use.field.name}` are read-only; pass it to write() by itself")
-    return Use(use.field, True, use.through)
+    return use._replace(writes=True)
+
+
+def out(field: Field) -> Use:
+    """Like `write`, for a field whose old contents the kernel does not need.
+
+    The kernel finds it zero, or empty if it is a list. A checkpoint that is taken shortly before
+    such a launch leaves the field out.
+    """
+    if not isinstance(field, TiledField | LocalField):
+        raise BadInput(
+            "out() takes an array or a list by itself; use write() with halos or messages"
+        )
+    return Use(field, True, None, is_output=True)
 
 
 def halo(field: Field | Use, through: Topology | None = None) -> Use:
@@ -49,6 +62,8 @@ def halo(field: Field | Use, through: Topology | None = None) -> Use:
     messages, it holds those that were sent to this partition and that it has not yet received.
     """
     use = _use(field, "halo")
+    if use.is_output:
+        raise BadInput(f"an output has no halos; use write(halo({use.field.name}))")
     if isinstance(through, Integral):
         raise BadInput(f"the depth of halos is the grid's; declare job.grid(..., halo={through})")
     through = through or use.field._topology

@@ -138,12 +138,16 @@ class Grid(Topology):
         *,
         dtype: DTypeLike | None = None,
         extra: Sequence[int] = (),
+        scratch: bool = False,
     ) -> TiledField:
         """Declares a global array, which is zero unless `initial` is given.
 
         `extra` adds trailing axes that are not split, such as depth. It and `dtype` are taken from
         `initial` if that is an array; the dtype is otherwise float64. An xarray object is matched
         to the grid by its axes' names and their coordinates.
+
+        A `scratch` field is work space, which checkpoints leave out. Its contents end with each
+        iteration: the first launch to write it finds zeros, and reading it before that is refused.
         """
         dims: tuple[str, ...] = ()
         if labels := Labels.of(initial):
@@ -153,7 +157,7 @@ class Grid(Topology):
             initial = unmasked(initial, f"`{name}`")
             dtype = dtype or (np.uint8 if initial.dtype == bool else initial.dtype)
             extra = extra or initial.shape[len(self.shape) :]
-        field = TiledField(self, name, dtype or np.float64, tuple(extra), dims)
+        field = TiledField(self, name, dtype or np.float64, tuple(extra), dims, scratch)
         if initial is not None:
             field.upload(initial)
         return field

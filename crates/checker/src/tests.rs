@@ -19,7 +19,7 @@ fn event(index: u64, iteration: u64, kind: EventKind) -> Fact {
 
 fn saved(machines_min: u32) -> EventKind {
     let (checkpoint, policy) = (CheckpointId(1), String::new());
-    EventKind::CheckpointSaved { checkpoint, machines_min, bytes: 0, policy }
+    EventKind::CheckpointSaved { checkpoint, machines_min, bytes: 0, policy, left_out: Vec::new() }
 }
 
 fn resumed() -> EventKind {

@@ -27,6 +27,12 @@ pub struct Manifest {
     pending: Option<(CheckpointId, BTreeSet<FieldId>)>,
     /// The fields written since the pending checkpoint, or else since the saved one.
     marked: BTreeSet<FieldId>,
+    /// The fields whose present contents nothing can read.
+    dead: BTreeSet<FieldId>,
+    /// More fields for the next checkpoint alone to treat as dead.
+    omitted: BTreeSet<FieldId>,
+    /// Those that the pending checkpoint neither writes nor inherits for that reason.
+    left_out: BTreeSet<FieldId>,
     cuts: BTreeMap<CheckpointId, Cut>,
 }
 
@@ -63,6 +69,9 @@ impl Manifest {
             sources: Sources::new(),
             pending: None,
             marked: BTreeSet::new(),
+            dead: BTreeSet::new(),
+            omitted: BTreeSet::new(),
+            left_out: BTreeSet::new(),
             cuts: BTreeMap::new(),
         }
     }
@@ -93,6 +102,24 @@ impl Manifest {
     /// Notes that an order just sequenced writes this field.
     pub fn mark_written(&mut self, field: FieldId) {
         self.marked.insert(field);
+        self.dead.remove(&field);
+    }
+
+    /// Notes that no driver can read this field before it is overwritten. Checkpoints leave it out
+    /// until it is marked as written, and a restore then finds it as it was declared.
+    pub fn mark_dead(&mut self, field: FieldId) {
+        self.dead.insert(field);
+    }
+
+    /// Has only the next checkpoint leave this field out. Returns false if it would hold nothing of
+    /// it in any case.
+    pub fn omit(&mut self, field: FieldId) -> bool {
+        self.has_contents(field) && !self.dead.contains(&field) && self.omitted.insert(field)
+    }
+
+    /// The fields that have been written, but that the pending checkpoint leaves out.
+    pub fn left_out(&self) -> impl Iterator<Item = FieldId> {
+        self.left_out.iter().copied().filter(|_| self.pending.is_some())
     }
 
     /// Notes that no pack can be inherited: partitions were added or removed, or packs were lost.
@@ -116,7 +143,9 @@ impl Manifest {
         }
         let checkpoint = self.next;
         self.next = checkpoint.next();
-        let fields = std::mem::take(&mut self.marked);
+        let unwanted = &std::mem::take(&mut self.omitted) | &self.dead;
+        self.left_out = unwanted.into_iter().filter(|&field| self.has_contents(field)).collect();
+        let fields = &std::mem::replace(&mut self.marked, self.left_out.clone()) - &self.left_out;
         let mut cut = Cut::default();
         let mut add_shard = |machine, partitions: &mut dyn Iterator<Item = PartitionId>| {
             let shard = ShardId(cut.holders.len() as u32);
@@ -146,6 +175,7 @@ impl Manifest {
             return false;
         };
         self.saved = Some(checkpoint);
+        self.sources.retain(|field, _| !self.left_out.contains(field));
         self.sources.extend(fields.into_iter().map(|field| (field, checkpoint)));
         self.drop_unused_cuts();
         true
@@ -165,6 +195,7 @@ impl Manifest {
     pub fn roll_back(&mut self) {
         self.pending = None;
         self.marked.clear();
+        self.dead.clear();
         self.drop_unused_cuts();
     }
 
@@ -224,6 +255,7 @@ impl Manifest {
     pub(crate) fn pending_sources(&self) -> Option<Sources> {
         let (checkpoint, fields) = self.pending.as_ref()?;
         let mut sources = self.sources.clone();
+        sources.retain(|field, _| !self.left_out.contains(field));
         sources.extend(fields.iter().map(|&field| (field, *checkpoint)));
         Some(sources)
     }
@@ -250,6 +282,10 @@ impl Manifest {
             self.cuts.get(&pack.checkpoint).filter(|_| self.uses(pack.field, pack.checkpoint));
         let repaired = cut.and_then(|cut| cut.repaired.get(&(pack.shard, pack.field)));
         repaired.or_else(|| cut?.holders.get(pack.shard.index())).map_or(&[], Vec::as_slice)
+    }
+
+    fn has_contents(&self, field: FieldId) -> bool {
+        self.marked.contains(&field) || self.sources.contains_key(&field)
     }
 
     fn drop_unused_cuts(&mut self) {

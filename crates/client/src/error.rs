@@ -108,6 +108,10 @@ pub enum Misuse {
         "cannot {0} inside a repeat loop, which the workers run without the driver; do it after the loop"
     )]
     InsideLoop(&'static str),
+    #[error(
+        "`{0}` is a scratch field, whose contents end with each iteration, and this iteration has not overwritten it wherever it is read; give it to a launch as an output, out(field), first, or declare it as an ordinary field"
+    )]
+    ScratchIsUndefined(String),
     #[error("there is no repeat loop to end; begin one first")]
     NoLoop,
     #[error("a repeat loop runs at least once; give it a limit of one round or more")]

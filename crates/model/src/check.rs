@@ -199,7 +199,10 @@ impl Structure {
         check_scalars(&block.body, block.args.len())
     }
 
-    fn check_new_field(&self, Field { name, layout, .. }: &Field) -> Checked {
+    fn check_new_field(&self, Field { name, layout, is_scratch, .. }: &Field) -> Checked {
+        require(!is_scratch || *layout != Layout::Messages, || {
+            ModelError::Malformed("messages cannot be scratch, since each must be delivered")
+        })?;
         let schema = self.schema();
         let unique = schema.fields.iter().all(|field| field.name != *name);
         require(unique, || ModelError::DuplicateField(name.clone()))?;

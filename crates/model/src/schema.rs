@@ -196,6 +196,11 @@ impl Schema {
         &self.kernels[id.index()]
     }
 
+    /// The fields that [are scratch](Field::is_scratch).
+    pub fn scratch_fields(&self) -> impl Iterator<Item = FieldId> {
+        (0..).map(FieldId).zip(&self.fields).filter(|(_, field)| field.is_scratch).map(|(id, _)| id)
+    }
+
     /// The fields of `channels` that hold messages, for [`Launch::receives`](crate::Launch::receives).
     pub fn mailboxes(&self, channels: &[Channel]) -> impl Iterator<Item = FieldId> {
         let holds_messages = |id: &FieldId| {

@@ -107,6 +107,13 @@ pub struct Launch {
 }
 
 impl Launch {
+    /// The fields whose contents from before it can affect its tasks.
+    pub fn inputs(&self) -> impl Iterator<Item = FieldId> {
+        let updated = self.writes.iter().filter(|field| !self.outputs.contains(field));
+        let seen = self.halos.iter().map(|channel| &channel.field);
+        self.reads.iter().chain(updated).chain(seen).copied()
+    }
+
     /// The fields that may be different after it, even in partitions where it does not run.
     pub fn changes(&self) -> impl Iterator<Item = FieldId> {
         self.writes.iter().chain(&self.receives).copied()

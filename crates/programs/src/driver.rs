@@ -58,14 +58,23 @@ pub fn drive(
         if !goes_on(driver.job)? {
             break;
         }
+        driver.overwrite_some()?;
         driver.perform_all(&plan)?;
         driver.job.end_iteration()?;
     }
+    driver.overwrite_some()?;
     (0..driver.values.len()).try_for_each(|age| driver.read(age).map(drop))?;
     driver.world.fields.clone().into_iter().try_for_each(|field| driver.fetch(field, false))
 }
 
 impl Driver<'_> {
+    fn overwrite_some(&mut self) -> Result<()> {
+        let fields = self.world.fields.iter();
+        let launches: Vec<_> =
+            fields.filter_map(|&field| self.world.overwrite(self.job, field)).collect();
+        launches.into_iter().try_for_each(|launch| self.launch(launch, &[]))
+    }
+
     fn perform_all(&mut self, actions: &[Action]) -> Result<()> {
         actions.iter().try_for_each(|action| self.perform(action))
     }
@@ -96,6 +105,7 @@ impl Driver<'_> {
     }
 
     fn launch(&mut self, mut launch: Launch, sources: &[Source]) -> Result<()> {
+        self.world.choose_outputs(self.job.structure().schema(), &mut launch);
         let version = self.next_version()?;
         launch.params.push(version);
         let seen = launch.halos.iter().map(|(field, _)| field);

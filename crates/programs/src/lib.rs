@@ -47,6 +47,9 @@ pub struct Program {
     /// The longest that a task sleeps, in microseconds. Sleeps vary, which shuffles the order of
     /// tasks, and change no answer.
     pub sleep_us_max: u64,
+    /// Whether some fields are scratch, and launches take others as outputs, so that checkpoints
+    /// leave them out.
+    pub has_dead_fields: bool,
 }
 
 /// One thing that a program's driver was told.
@@ -61,7 +64,7 @@ pub enum Answer {
 impl Program {
     /// A small, short program.
     pub fn new(seed: u64) -> Self {
-        Self { seed, iterations: 24, partitions_max: 24, sleep_us_max: 0 }
+        Self { seed, iterations: 24, partitions_max: 24, sleep_us_max: 0, has_dead_fields: false }
     }
 
     /// Issues the whole program but its finish, and shows `told` each answer as it comes. It ends

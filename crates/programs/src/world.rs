@@ -3,9 +3,9 @@
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use stencil_client::model::*;
-use stencil_client::{FieldRef, Job, KernelRef, Result, SubsetRef, TopologyRef};
+use stencil_client::{FieldRef, Job, KernelRef, Launch, Result, SubsetRef, TopologyRef};
 
-use crate::stamp::{Random, SUBSETS, is_member};
+use crate::stamp::{Random, SUBSETS, hash, is_member};
 use crate::{Program, kernel};
 
 /// How many ids are kept for partitions that edits add beyond the grid.
@@ -18,13 +18,16 @@ pub struct World {
     pub subsets: Vec<SubsetRef>,
     /// Every partition's id is below this.
     ids: u32,
+    /// The program's seed, if it has dead fields.
+    dead_seed: Option<u64>,
 }
 
 impl World {
     pub fn declare(program: &Program, job: &mut Job, random: &mut Random) -> Result<Self> {
         let kernel = job.builtin_with(kernel::NAME, kernel::config(program))?;
+        let dead_seed = program.has_dead_fields.then_some(program.seed);
         let mut world =
-            Self { kernel, topologies: vec![], fields: vec![], subsets: vec![], ids: 0 };
+            Self { kernel, topologies: vec![], fields: vec![], subsets: vec![], ids: 0, dead_seed };
         let first = grid(program.partitions_max, random);
         world.ids = first.count() as u32 + IDS_SPARE;
         let topologies = match random.random_range(0..6) {
@@ -61,9 +64,40 @@ impl World {
             (1 | 4, _) => Layout::List(if random.random() { Dtype::U8 } else { Dtype::F64 }),
             _ => Layout::Array { dtype: Dtype::I32, shape: vec![random.random_range(0..9), 3] },
         };
-        let field = job.field(&format!("field {}", self.fields.len()), layout)?;
+        let number = self.fields.len() as u64;
+        let is_scratch = layout != Layout::Messages && self.has_luck(&[number], 4);
+        let field = job
+            .declare_field(Field { is_scratch, ..Field::new(format!("field {number}"), layout) })?;
         self.fields.push(field);
         Ok(field)
+    }
+
+    /// Makes outputs of some fields that `launch` writes, the same ones whenever it is repeated.
+    pub fn choose_outputs(&self, schema: &Schema, launch: &mut Launch) {
+        for &field in &launch.writes {
+            let is_eligible = schema.field(field.id()).layout != Layout::Messages
+                && launch.halos.iter().all(|&(other, _)| other != field);
+            let words = [field.id().0.into(), launch.reads.len() as u64];
+            if is_eligible && !launch.outputs.contains(&field) && self.has_luck(&words, 2) {
+                launch.outputs.push(field);
+            }
+        }
+    }
+
+    /// The launch, if any, that overwrites `field` as this iteration begins. A scratch field always
+    /// has one. Some others have one now and then, so they are dead at only some checkpoints.
+    pub fn overwrite(&self, job: &Job, field: FieldRef) -> Option<Launch> {
+        let Field { layout, is_scratch, .. } = job.structure().schema().field(field.id());
+        let number = field.id().0.into();
+        let is_chosen = *layout != Layout::Messages
+            && self.has_luck(&[number, number], 2)
+            && self.has_luck(&[number, job.iteration().0, 0], 2);
+        (*is_scratch || is_chosen).then(|| Launch::new(self.kernel).overwrites(field))
+    }
+
+    /// True once in `times`, in a program with dead fields. It leaves the program's generator alone.
+    fn has_luck(&self, words: &[u64], times: u64) -> bool {
+        self.dead_seed.is_some_and(|seed| hash(&[seed, hash(words)]).is_multiple_of(times))
     }
 
     /// Adds and removes a few partitions and edges.

@@ -1,7 +1,7 @@
 //! What a cluster tells people about itself.
 
 use serde::{Deserialize, Serialize};
-use stencil_model::Iteration;
+use stencil_model::{FieldId, Iteration};
 
 use crate::client::Outcome;
 use crate::*;
@@ -179,7 +179,13 @@ pub enum EventKind {
     Committed,
     /// The state after this many iterations is safe. `machines_min` is the fewest distinct machines
     /// that hold any partition, and `policy` says when the next is due and why.
-    CheckpointSaved { checkpoint: CheckpointId, machines_min: u32, bytes: u64, policy: String },
+    CheckpointSaved {
+        checkpoint: CheckpointId,
+        machines_min: u32,
+        bytes: u64,
+        policy: String,
+        left_out: Vec<FieldId>,
+    },
     /// A checkpoint was given up, or none can be saved. The one before it stays.
     CheckpointFailed { reason: String },
     /// The job rolled back to this iteration; or only the lost partitions did, if it was `local`,

@@ -6,7 +6,7 @@ use stencil_programs::{Call, Program};
 use stencil_protocol::client::{JobSpec, Request};
 
 use crate::faults::Storm;
-use crate::{GRAY_SEEDS, MS, Report, SECOND, Setup, World};
+use crate::{DEAD_FIELD_SEEDS, GRAY_SEEDS, LOCAL_SEEDS, MS, Report, SECOND, Setup, World};
 
 /// One seed in this many has no faults, and only operators who shuffle the placement.
 const FAULT_FREE_EVERY: u64 = 8;
@@ -97,6 +97,7 @@ impl World {
         let program = Program {
             iterations: dice.scale(8..=100),
             partitions_max: dice.scale(4..=24) as u32,
+            has_dead_fields: self.setup.seed % LOCAL_SEEDS >= DEAD_FIELD_SEEDS,
             ..Program::new(dice.any())
         };
         let all: u64 = self.machines.values().map(|machine| u64::from(machine.workers)).sum();

@@ -11,6 +11,9 @@ pub const LOCAL_SEEDS: u64 = 1_000_000;
 /// a fault that lasts.
 pub const GRAY_SEEDS: u64 = 2 * LOCAL_SEEDS;
 
+/// In each stretch of [`LOCAL_SEEDS`], programs from this offset on have dead fields.
+pub const DEAD_FIELD_SEEDS: u64 = 900_000;
+
 /// What stays the same throughout a run.
 #[derive(Clone, Debug)]
 pub struct Setup {

@@ -27,9 +27,17 @@ impl Job {
         };
         checked.receives = self.structure.schema().mailboxes(&checked.halos).collect();
         self.structure.check_launch(&checked)?;
+        self.scratch.check_launch(
+            self.structure.schema(),
+            &mut checked,
+            self.block.is_in_loop(),
+        )?;
         let params = launch.params.iter().map(|&param| self.arg(param));
         let params = params.collect::<Result<Vec<_>, _>>()?;
         self.before_op()?;
+        for &field in &checked.outputs {
+            self.scratch.on_overwritten(self.structure.schema(), field, checked.over);
+        }
         let values = self.block.launch(checked, &params, &launch.reductions);
         Ok(values.into_iter().map(|value| Value(owner, value)).collect())
     }

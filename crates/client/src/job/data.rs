@@ -31,6 +31,10 @@ impl Job {
             let name = &self.structure.schema().field(field).name;
             check_size(piece.len() as u64, || format!("`{name}` in partition {id}"))?;
         }
+        let is_everywhere = pieces.len() == self.structure.partitions().len();
+        if !is_everywhere {
+            self.scratch.check_read(self.structure.schema(), field, None)?;
+        }
         self.cut("upload")?;
         let mut pieces = pieces.into_iter().peekable();
         while let Some(first) = pieces.next() {
@@ -42,6 +46,9 @@ impl Job {
             }
             self.backend()?.make_room()?;
             self.backend()?.issue(Statement::Upload(field, chunk))?;
+        }
+        if is_everywhere {
+            self.scratch.on_overwritten(self.structure.schema(), field, None);
         }
         Ok(())
     }
@@ -62,6 +69,7 @@ impl Job {
 
     fn fetch_some(&mut self, field: FieldRef, some: Option<Vec<PartitionId>>) -> Result<Pieces> {
         let field = field.id_in(self.owner)?;
+        self.scratch.check_read(self.structure.schema(), field, None)?;
         let all = || self.structure.partitions().iter().copied().collect();
         let wanted = some.clone().unwrap_or_else(all);
         wanted.iter().try_for_each(|&partition| self.check_fetch(field, partition))?;

@@ -7,6 +7,7 @@ mod block;
 mod compute;
 mod data;
 mod declare;
+mod scratch;
 mod tiling;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use stencil_protocol::JobId;
 use stencil_protocol::status::Traffic;
 
 use self::block::OpenBlock;
+use self::scratch::ScratchFields;
 pub use self::tiling::TilingBasis;
 use crate::handle::Owner;
 use crate::{Backend, Interrupt, Misuse, Monitor, ReferenceBackend, Result};
@@ -32,6 +34,7 @@ pub struct Job {
     owner: Owner,
     structure: Structure,
     block: OpenBlock,
+    scratch: ScratchFields,
     iteration: Iteration,
     monitor: Monitor,
     /// `None` once the driver has finished or left the job.
@@ -53,6 +56,7 @@ impl Job {
             owner: Owner::unique(),
             structure: Structure::default(),
             block: OpenBlock::default(),
+            scratch: ScratchFields::default(),
             iteration: Iteration(0),
             monitor: backend.monitor(),
             backend: Some(backend),
@@ -97,6 +101,7 @@ impl Job {
     pub fn end_iteration(&mut self) -> Result<()> {
         self.outside_loops("end an iteration")?;
         self.issue_block(true)?;
+        self.scratch.on_end_of_iteration();
         self.iteration = self.iteration.next();
         Ok(())
     }

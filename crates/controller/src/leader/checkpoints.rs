@@ -219,6 +219,9 @@ impl Conductor {
 
     fn finish_checkpoint(&mut self, scene: &mut Scene, cut: &Cut) {
         let job = scene.job;
+        if job.awaits_history(cut) {
+            return self.wait_for_history(scene, cut);
+        }
         let is_committed = cut.until <= job.run.committed;
         let is_reached = is_committed || cut.until <= self.finished();
         let is_held = self.view.exposure.is_held && is_reached;
@@ -236,6 +239,26 @@ impl Conductor {
         } else if self.checkpoints.schedule.as_ref().is_some_and(|s| s.is_overdue(scene.now_ms)) {
             let reason = "its copies did not reach three machines in time".into();
             self.give_up_checkpoint(scene, cut.id, None, reason);
+        }
+    }
+
+    /// The statements that a checkpoint needs may never be committed, if the cap on lost work holds
+    /// commits back or an export cannot wait. It is then exchanged for one that needs none.
+    fn wait_for_history(&mut self, scene: &mut Scene, cut: &Cut) {
+        let (job, checkpoints) = (scene.job, &mut self.checkpoints);
+        let Some(schedule) = &mut checkpoints.schedule else { return };
+        if !job.export_needs_checkpoint() {
+            schedule.on_unreached(scene.now_ms);
+        }
+        if self.view.exposure.is_held || schedule.is_overdue(scene.now_ms) {
+            schedule.on_failed(scene.now_ms);
+            let reason = format!(
+                "checkpoint {} was dropped: it left out fields that later launches overwrite, and \
+                 the job could not wait for those",
+                cut.id
+            );
+            checkpoints.proposal =
+                scene.out.propose_for_job(job, JobOp::NotSaved(Some(cut.id), reason));
         }
     }
 

@@ -71,12 +71,19 @@ impl Leader {
             (Some(request), _) => (&request.folder, Some(request.number)),
             (None, Some((folder, every_ms)))
                 if self.out.wall_ms.saturating_sub(exports.last_ms) >= *every_ms
+                    && !job.is_saved_with_history()
                     && job.manifest.saved() > exports.exported =>
             {
                 (folder, None)
             }
             _ => return None,
         };
+        if job.is_saved_with_history() {
+            let why = "the saved checkpoint leaves out fields that the job was about to overwrite, and no \
+                       complete one can be saved now; see `stencil why`, and export again";
+            let outcome = Err(why.into());
+            return Some(self.end_with(job, JobOp::Exported(Exported { request, outcome })));
+        }
         let Some((marker, checkpoint)) = job.marker().zip(job.manifest.saved()) else {
             let cause = if is_stalled {
                 "`stencil why` says what holds it up"

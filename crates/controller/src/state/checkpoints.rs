@@ -2,10 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Copysets;
+use stencil_model::StatementId;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::Order;
 use stencil_protocol::{CheckpointId, Position};
 
+use super::dead_fields::overwritten_after;
 use super::history::Mark;
 use super::{Acknowledgement, Advance, Applying, Job};
 
@@ -18,7 +20,13 @@ pub(crate) struct Cut {
     pub until: Position,
     /// When it was ordered, by the wall clock.
     pub began_ms: u64,
+    /// If it leaves out fields because later statements overwrite them, where those statements end.
+    /// See [`dead_fields`](super::dead_fields).
+    pub needs_history_until: Option<StatementId>,
 }
+
+/// After a checkpoint has failed while it waited for later statements, this many do not rely on any.
+const SELF_CONTAINED_AFTER_FAILURE: u32 = 8;
 
 impl Job {
     pub(super) fn checkpoint(
@@ -38,6 +46,7 @@ impl Job {
         if is_whole {
             self.manifest.mark_all_written();
         }
+        let needs_history_until = self.omit_dead_fields();
         let shards = self.crew.staying().map(|(id, worker)| {
             (&worker.name.machine, self.placement.partitions(id).iter().copied())
         });
@@ -49,8 +58,37 @@ impl Job {
         let mut batch = self.open_batch();
         batch.push_private(self.placement.epoch(), orders);
         let (mark, until) = (self.run.sequenced, batch.until);
-        self.run.pending = Some(Cut { id, mark, until, began_ms: cx.time_ms });
+        self.run.pending = Some(Cut { id, mark, until, began_ms: cx.time_ms, needs_history_until });
         self.close_batch(batch);
+    }
+
+    /// Whether `cut` relies on statements that are not committed, and so cannot be acknowledged yet.
+    pub fn awaits_history(&self, cut: &Cut) -> bool {
+        cut.needs_history_until > Some(self.committed.statement)
+    }
+
+    /// Whether the saved checkpoint cannot be exported, since it needs the history too.
+    pub fn is_saved_with_history(&self) -> bool {
+        self.saved.as_ref().is_some_and(|cut| cut.needs_history_until.is_some())
+    }
+
+    /// Has the next checkpoint leave out what the history overwrites, unless an export is wanted.
+    /// Returns the end of the statements that it then needs.
+    fn omit_dead_fields(&mut self) -> Option<StatementId> {
+        let mark = self.run.sequenced;
+        // Just after a rollback, the workers lack what the saved checkpoint left out.
+        let inherited = self.saved.as_ref().and_then(|cut| cut.needs_history_until);
+        let inherited = inherited.filter(|&until| until > mark.statement);
+        let is_wanted_whole = self.run.self_contained_checkpoints > 0
+            || self.exports.request.is_some()
+            || self.exports.periodic.is_some();
+        self.run.self_contained_checkpoints = self.run.self_contained_checkpoints.saturating_sub(1);
+        if is_wanted_whole {
+            return inherited;
+        }
+        let dead = overwritten_after(&self.history, mark).into_iter();
+        let omitted = dead.filter(|&(field, _)| self.manifest.omit(field));
+        omitted.map(|(_, until)| until).max().max(inherited)
     }
 
     pub(super) fn acknowledge(&mut self, acknowledgement: Acknowledgement, cx: &mut Applying) {
@@ -63,7 +101,10 @@ impl Job {
                 return;
             }
         }
-        let committed = self.run.committed;
+        if self.run.pending.as_ref().is_some_and(|cut| self.awaits_history(cut)) {
+            return;
+        }
+        let (committed, left_out) = (self.run.committed, self.manifest.left_out().collect());
         let Some(cut) =
             self.run.pending.take_if(|cut| cut.id == checkpoint && cut.until <= committed)
         else {
@@ -75,7 +116,8 @@ impl Job {
         self.history.advance_base(cut.mark);
         self.run.past.iter_mut().for_each(|past| past.forget_before(cut.until));
         (self.not_saved, self.policy) = (None, policy.clone());
-        let saved = EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy };
+        let saved =
+            EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
         self.events.push(cx.time_ms, cut.mark.iteration, saved);
         self.saved = Some(cut);
     }
@@ -86,6 +128,10 @@ impl Job {
         reason: String,
         cx: &Applying,
     ) {
+        let pending = self.run.pending.as_ref().filter(|cut| Some(cut.id) == checkpoint);
+        if pending.is_some_and(|cut| self.awaits_history(cut)) {
+            self.run.self_contained_checkpoints = SELF_CONTAINED_AFTER_FAILURE;
+        }
         match checkpoint {
             Some(id) if self.run.pending.take_if(|cut| cut.id == id).is_some() => {
                 self.manifest.abandon(id);

@@ -88,7 +88,13 @@ impl State {
             job.run = Run::starting_at(mark, history.base_structure.clone());
             (job.history, job.committed, job.sequenced_max) = (history, mark, mark);
             job.manifest.adopt(&marker.manifest);
-            job.saved = Some(Cut { id: checkpoint, mark, until: Position(0), began_ms });
+            job.saved = Some(Cut {
+                id: checkpoint,
+                mark,
+                until: Position(0),
+                began_ms,
+                needs_history_until: None,
+            });
             job.exports.origin = Some((folder, marker.manifest.job()));
             job.exports.is_importing = true;
         });
@@ -105,7 +111,10 @@ impl Job {
     /// Whether an export waits for a checkpoint newer than the saved one.
     pub fn export_needs_checkpoint(&self) -> bool {
         let from = self.exports.request.as_ref().and_then(|request| request.from);
-        from.is_some_and(|from| self.saved.as_ref().is_none_or(|cut| cut.mark.statement < from))
+        from.is_some_and(|from| {
+            self.is_saved_with_history()
+                || self.saved.as_ref().is_none_or(|cut| cut.mark.statement < from)
+        })
     }
 
     /// The marker for an export of the saved checkpoint.

@@ -5,6 +5,7 @@ mod checkpoints;
 mod command;
 mod commit;
 mod crew;
+mod dead_fields;
 mod driver;
 mod events;
 mod exports;

@@ -34,6 +34,8 @@ pub(crate) struct Run {
     pub patched: Position,
     /// The checkpoint that is being written.
     pub pending: Option<Cut>,
+    /// How many of the next checkpoints must not rely on later statements.
+    pub self_contained_checkpoints: u32,
     /// If the job recovers locally.
     pub past: Option<Past>,
     pub replaying: Option<Replaying>,

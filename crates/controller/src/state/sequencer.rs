@@ -112,7 +112,7 @@ impl Job {
         block.args.iter().any(|arg| matches!(arg, Arg::Value(value) if missing.contains(value)))
     }
 
-    fn order_block(&mut self, Block { body, mut args, .. }: Block, batch: &mut Batch) {
+    fn order_block(&mut self, Block { body, mut args, ends_iteration }: Block, batch: &mut Batch) {
         let epoch = self.placement.epoch();
         let lookup = match self.spec.templates {
             true => self.run.cache.lookup(&body),
@@ -128,6 +128,9 @@ impl Job {
         };
         self.history.fill_in(&mut args);
         template.writes.iter().for_each(|&field| self.manifest.mark_written(field));
+        if ends_iteration {
+            self.run.structure.schema().scratch_fields().for_each(|id| self.manifest.mark_dead(id));
+        }
         let fixups = self.run.halos.run(&template);
         self.traffic.fixups += fixups.len() as u64;
         match plan {

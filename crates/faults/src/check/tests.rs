@@ -54,7 +54,13 @@ fn sound() -> Logs {
 fn history(logs: &Logs) -> Vec<(u64, Fact)> {
     let saved = |id| {
         let (checkpoint, policy) = (CheckpointId(id), String::new());
-        EventKind::CheckpointSaved { checkpoint, machines_min: 3, bytes: 1, policy }
+        EventKind::CheckpointSaved {
+            checkpoint,
+            machines_min: 3,
+            bytes: 1,
+            policy,
+            left_out: Vec::new(),
+        }
     };
     let resumed = |attempt| {
         let attempt = Attempt(if logs.local { 0 } else { attempt });

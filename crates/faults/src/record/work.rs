@@ -32,7 +32,12 @@ pub(super) enum Work {
 
 pub(super) fn long(load: &Load, workers: u32) -> Plan {
     let partitions_max = 8 * workers.max(3);
-    let program = |seed| Program { seed, iterations: u64::MAX, partitions_max, sleep_us_max: 1000 };
+    let program = |seed| Program {
+        iterations: u64::MAX,
+        partitions_max,
+        sleep_us_max: 1000,
+        ..Program::new(seed)
+    };
     let program = (load.seed * SEEDS..).map(program).find(is_busy).expect("seeds never run out");
     let spec =
         JobSpec { spares: load.spares, ..spec(load, format!("long-{}", program.seed), workers) };

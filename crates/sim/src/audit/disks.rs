@@ -21,7 +21,9 @@ pub(super) struct Packs {
 }
 
 impl Packs {
-    pub fn acknowledge(&mut self, job: JobId, checkpoint: CheckpointId) {
+    pub fn acknowledge(&mut self, job: JobId, checkpoint: CheckpointId, left_out: &[FieldId]) {
+        // The witness checks that no task ever needs these.
+        self.saved.retain(|(of, field), _| *of != job || !left_out.contains(field));
         let own =
             self.written.iter().filter(|pack| (pack.job, pack.checkpoint) == (job, checkpoint));
         self.saved.extend(own.map(|pack| ((job, pack.field), checkpoint)));

@@ -221,8 +221,11 @@ impl World {
         );
         self.count(describe(&event));
         local::fallback(&event).into_iter().for_each(|path| self.count(path));
-        if let EventKind::CheckpointSaved { checkpoint, .. } = event.kind {
-            self.audit.packs.acknowledge(id, checkpoint);
+        if let EventKind::CheckpointSaved { checkpoint, ref left_out, .. } = event.kind {
+            self.audit.packs.acknowledge(id, checkpoint, left_out);
+            if !left_out.is_empty() {
+                self.count("a checkpoint leaves out a dead field");
+            }
             let copies = self.copies(id, true);
             self.history.about(self.now, &label, JobFact::Acknowledged(checkpoint, copies));
         }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use stencil_sim::{GRAY_SEEDS, LOCAL_SEEDS, Setup, run, sweep};
+use stencil_sim::{DEAD_FIELD_SEEDS, GRAY_SEEDS, LOCAL_SEEDS, Setup, run, sweep};
 
 /// Rare paths, and how often the seeds must reach each: about a third of what they do.
 const PATHS: &[(&str, u64)] = &[
@@ -102,6 +102,15 @@ fn every_seed_keeps_every_promise_with_local_recovery() {
 #[test]
 fn every_seed_keeps_every_promise_under_slow_intermittent_and_lasting_faults() {
     check_seeds(GRAY_SEEDS..GRAY_SEEDS + 400, GRAY_PATHS);
+}
+
+#[test]
+fn checkpoints_that_leave_out_dead_fields_keep_every_promise() {
+    let left_out = ("a checkpoint leaves out a dead field", 300);
+    let first = DEAD_FIELD_SEEDS;
+    check_seeds(first..first + 200, &[left_out, ("a rollback to a checkpoint", 100)]);
+    let first = LOCAL_SEEDS + DEAD_FIELD_SEEDS;
+    check_seeds(first..first + 200, &[left_out, ("a local recovery ends", 30)]);
 }
 
 #[test]

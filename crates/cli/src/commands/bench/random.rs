@@ -31,7 +31,12 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let site = args.job.site(context)?;
     for seed in (0..args.count).map(|offset| args.seed.wrapping_add(offset)) {
         let (iterations, partitions_max) = (args.steps, args.partitions);
-        let program = Program { seed, iterations, partitions_max, sleep_us_max: args.task_us };
+        let program = Program {
+            iterations,
+            partitions_max,
+            sleep_us_max: args.task_us,
+            ..Program::new(seed)
+        };
         let with_seed = |error| {
             let Error { exit, message } = Error::from(error);
             Error { exit, message: format!("with --seed {seed}: {message}") }
