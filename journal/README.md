@@ -35,6 +35,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [checkpoint-cost.md](checkpoint-cost.md): between machines the cost is the network's, whatever we tried; saving sooner lengthens the interval.
 - [roll-call.md](roll-call.md): a destroyed machine stays connected for 3 s, so holders must answer before a checkpoint is called saved.
 - [inherited-copies.md](inherited-copies.md): copies of unchanged fields are read again before a checkpoint is called saved.
+- [dead-fields.md](dead-fields.md): leaving scratch fields and outputs out of checkpoints, without betting on statements that could be taken back.
 - [lost-work-cap.md](lost-work-cap.md): the cap is kept by holding back commits, which the late checkpoint then makes.
 
 ## Faults
@@ -50,6 +51,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [native-kernels.md](native-kernels.md): calls that do not return on a mistake, so C and Fortran need no error handling.
 - [python-kernels.md](python-kernels.md): a process for each core on shared memory; yielding beats spinning and sleeping.
+- [numpy-answers.md](numpy-answers.md): corners, land, named axes, integers, messages, loops and random numbers; which to make right, and which to refuse.
 - [zarr-output.md](zarr-output.md): stage, settle, then publish; writes that need only be repeatable.
 
 ## Operating

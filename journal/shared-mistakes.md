@@ -62,6 +62,5 @@ export, running a driver again and `retry` gave right fields, values and output,
 - The watch follows names, so it misses a computed key in a dict whose other keys are spelled out, dicts of over 64 keys,
   what large containers hold, objects of installed classes such as a DataFrame, and a late change to a large array.
 - A kernel's process outlives its job, with its globals and settings such as `np.seterr`. Keeping it saves starting Python and compiling with Numba.
-- A `repeat` block runs once in Python, so `u, v = v, u` or `total = total + x` in it happens once.
-- Terms of reductions are float64, and a kernel's own assignments follow NumPy's casts.
+- A kernel's own assignments follow NumPy's casts. Loops, integers, corners and masks [were fixed later](numpy-answers.md).
 - Each search found more, so there are likely to be others.

@@ -61,7 +61,7 @@ def pipes_us(side, tasks, cores):
 def stencil_us(folder, side, tasks, cores):
     with stencil.Job(cluster=folder) as job:
         tiles = (cores, TILES_PER_CORE)
-        u = job.grid([side * n for n in tiles], tiles).field("u", 1.0)
+        u = job.grid([side * n for n in tiles], tiles, star=True).field("u", 1.0)
 
         def run():
             for _ in job.steps(tasks // TILES_PER_CORE):

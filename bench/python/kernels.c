@@ -92,3 +92,13 @@ int redirect(stencil_task *task) {
   EACH_CELL(p) AT(p, i, j) = AT(r, i, j) + beta * AT(p, i, j);
   return STENCIL_OK;
 }
+
+int five_points(stencil_task *task) {
+  stencil_array new = stencil_write(task, 0, STENCIL_F64, 2), u = stencil_read(task, 1, STENCIL_F64, 2);
+  for (int64_t i = 0; i < new.shape[0]; i++)
+    for (int64_t j = 0; j < new.shape[1]; j++)
+      STENCIL_AT2(double, new, i, j) =
+          (STENCIL_AT2(double, u, i - 1, j) + STENCIL_AT2(double, u, i + 1, j) +
+           STENCIL_AT2(double, u, i, j - 1) + STENCIL_AT2(double, u, i, j + 1)) / 4;
+  return STENCIL_OK;
+}

@@ -15,7 +15,7 @@ STAGES, WORDS = 4, 128
 def python_ring(folder, kernels, tiles, steps, task_us):
     """The seconds that the steps after the warm-up took, and the digest."""
     with stencil.Job(cluster=folder) as job:
-        torus = job.grid(tiles, tiles, periodic=True)
+        torus = job.grid(tiles, tiles, periodic=True, star=True)
         block = job.array("block", WORDS, np.uint64)
         job.launch(kernels.ring_start, write(block))
 

@@ -35,7 +35,7 @@ def through_driver(job, one_round, rounds):
 
 def measure(folder, k, tiles, rounds):
     with stencil.Job(cluster=folder) as job:
-        x, r, p, q = map(job.grid([CELLS * n for n in tiles], tiles).field, "xrpq")
+        x, r, p, q = map(job.grid([CELLS * n for n in tiles], tiles, star=True).field, "xrpq")
         error = job.variable(0)
 
         def cg():
