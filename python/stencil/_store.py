@@ -78,7 +78,7 @@ def _array(
         "data_type": dtype.name,
         "chunk_grid": {"name": "regular", "configuration": {"chunk_shape": list(chunk)}},
         "chunk_key_encoding": {"name": "default", "configuration": {"separator": "/"}},
-        "fill_value": "NaN" if dtype.kind == "f" else 0,
+        "fill_value": {"f": "NaN", "b": False}.get(dtype.kind, 0),
         "codecs": [{"name": "bytes", "configuration": {"endian": "little"}}],
         "dimension_names": dims,
         "attributes": {},

@@ -21,7 +21,7 @@ if TYPE_CHECKING:
     from stencil.topologies import Grid, Topology
     from stencil.values import Value
 
-_DTYPES = ("uint8", "int32", "uint32", "int64", "uint64", "float32", "float64")
+_DTYPES = ("bool", "uint8", "int32", "uint32", "int64", "uint64", "float32", "float64")
 
 
 class Use(NamedTuple):

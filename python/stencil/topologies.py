@@ -129,6 +129,8 @@ class Grid(Topology):
 
     def index(self, partition: int) -> tuple[slice, ...]:
         """A tile's place in a global array."""
+        if not 0 <= partition < prod(self.tiles):
+            raise BadInput(f"a grid of {self.tiles} tiles has no tile {partition}")
         return self._tiling.index(partition)
 
     def field(
@@ -155,7 +157,7 @@ class Grid(Topology):
             initial, dims = alignment.take(np.asarray(initial)), alignment.dims
         if initial is not None and np.ndim(initial) > 0:
             initial = unmasked(initial, f"`{name}`")
-            dtype = dtype or (np.uint8 if initial.dtype == bool else initial.dtype)
+            dtype = dtype or initial.dtype
             extra = extra or initial.shape[len(self.shape) :]
         field = TiledField(self, name, dtype or np.float64, tuple(extra), dims, scratch)
         if initial is not None:

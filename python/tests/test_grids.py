@@ -149,3 +149,19 @@ def test_labels_that_cannot_be_matched_are_refused(tmp_path):
                 mistake()
         u.read(tmp_path / "shifted.nc", align=False)
         np.testing.assert_array_equal(u.fetch(), WIND)
+
+
+def test_a_field_of_booleans_stays_one(job, tmp_path):
+    def clear(u, is_large):
+        u[is_large] = 0
+        return ~is_large
+
+    grid = job.grid((8, 8), (2, 2))
+    u, is_large = grid.field("u", START), grid.field("is_large", START > 20)
+    assert int(job.launch(clear, write(u), is_large, reduce="sum")) == 20
+    np.testing.assert_array_equal(u.fetch(), np.where(START > 20, 0, START))
+    output = job.output(tmp_path / "out.zarr", is_large)
+    output.write()
+    output.flush()
+    for got in (is_large.fetch(), xr.open_zarr(output.path, consolidated=False).is_large[0].values):
+        np.testing.assert_array_equal(got, START > 20, strict=True)

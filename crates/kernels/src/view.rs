@@ -5,15 +5,16 @@ use stencil_model::{Buffer, Distribution, Dtype, FieldId, KernelError, Layout, T
 /// The most axes that a kernel's argument can have.
 pub const AXES_MAX: usize = 8;
 
-/// Every type, in the order of its discriminant and of `stencil_dtype`.
-pub const DTYPES: [Dtype; 7] =
-    [Dtype::U8, Dtype::I32, Dtype::U32, Dtype::I64, Dtype::U64, Dtype::F32, Dtype::F64];
+/// Every type, in the order of its discriminant and of `stencil_dtype`, which has no booleans.
+pub const DTYPES: [Dtype; 8] =
+    [Dtype::U8, Dtype::I32, Dtype::U32, Dtype::I64, Dtype::U64, Dtype::F32, Dtype::F64, Dtype::Bool];
 
 type PerAxis = [usize; AXES_MAX];
 
 /// What NumPy calls `dtype`.
 pub fn dtype_name(dtype: Dtype) -> &'static str {
     match dtype {
+        Dtype::Bool => "bool",
         Dtype::U8 => "uint8",
         Dtype::I32 => "int32",
         Dtype::U32 => "uint32",

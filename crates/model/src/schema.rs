@@ -21,13 +21,15 @@ pub enum Dtype {
     U64,
     F32,
     F64,
+    /// A byte that is 0 or 1.
+    Bool,
 }
 
 impl Dtype {
     /// The size of one item.
     pub fn bytes(self) -> usize {
         match self {
-            Self::U8 => 1,
+            Self::U8 | Self::Bool => 1,
             Self::I32 | Self::U32 | Self::F32 => 4,
             Self::I64 | Self::U64 | Self::F64 => 8,
         }

@@ -32,7 +32,7 @@ extern "C" {
 #define STENCIL_AXES_MAX 8
 
 typedef enum {
-  STENCIL_U8,
+  STENCIL_U8, /* Also for booleans, which must be 0 or 1. */
   STENCIL_I32,
   STENCIL_U32,
   STENCIL_I64,

@@ -153,9 +153,10 @@ impl Call<'_, '_> {
     /// Describes the array at `stored`, if it has the dtype and the axes that the kernel expects.
     fn describe(&self, number: c_int, expected: [c_int; 2], view: &View, stored: *mut u8) -> Array {
         let [dtype, axes] = expected;
+        let stored_as = if view.dtype == Dtype::Bool { Dtype::U8 } else { view.dtype };
         // With no dtype it wants only the geometry.
         if let Some(&dtype) = DTYPES.get(dtype as usize)
-            && (dtype, axes as usize) != (view.dtype, view.axes)
+            && (dtype, axes as usize) != (stored_as, view.axes)
         {
             let (wanted, given) = (dtype_name(dtype), dtype_name(view.dtype));
             self.mistaken(
