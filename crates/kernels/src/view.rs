@@ -6,8 +6,16 @@ use stencil_model::{Buffer, Distribution, Dtype, FieldId, KernelError, Layout, T
 pub const AXES_MAX: usize = 8;
 
 /// Every type, in the order of its discriminant and of `stencil_dtype`, which has no booleans.
-pub const DTYPES: [Dtype; 8] =
-    [Dtype::U8, Dtype::I32, Dtype::U32, Dtype::I64, Dtype::U64, Dtype::F32, Dtype::F64, Dtype::Bool];
+pub const DTYPES: [Dtype; 8] = [
+    Dtype::U8,
+    Dtype::I32,
+    Dtype::U32,
+    Dtype::I64,
+    Dtype::U64,
+    Dtype::F32,
+    Dtype::F64,
+    Dtype::Bool,
+];
 
 type PerAxis = [usize; AXES_MAX];
 

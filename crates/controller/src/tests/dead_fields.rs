@@ -12,7 +12,8 @@ const FIELD: FieldId = FieldId(0);
 fn stuck_behind_a_checkpoint(stuck_ms: u64) -> (World, Driver) {
     let mut world = World::new(3);
     world.slow_down();
-    let spec = JobSpec { checkpoint_every_ms: Some(1000), work_lost_max_ms: 4000, ..spec("job") };
+    let spec =
+        JobSpec { checkpoint_every_ms: Some(1000), work_lost_max_ms: Some(4000), ..spec("job") };
     let mut driver = Driver::open(&mut world, spec, 6);
     let launch = Launch { writes: vec![FIELD], outputs: vec![FIELD], ..Launch::default() };
     let body = Body { ops: vec![Op::Launch(launch)], registers: 0 };

@@ -1,0 +1,45 @@
+# Leaving dead fields out of checkpoints
+
+A checkpoint wrote every field that had changed since the last one. In a real model most of those are work space:
+the ocean example changes nine fields in each step, and only three carry anything into the next.
+
+## What makes it hard
+
+Whether a field is dead depends on the future, and a job's future can be taken back. The controller usually holds the
+statements beyond a checkpoint, and a rollback replays those. But `stencil retry` drops whatever was not committed, and a
+script that is resumed from an export may do anything at all.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Infer it from the last iteration's template | A bet. One fetch in a thousand steps would read zeros after a rollback |
+| Trust a declaration, and leave the contents undefined | The answer would depend on whether a rollback happened |
+| Zero scratch fields on the workers at each iteration's end | Safe, but it needs a new order, and it hides the mistake of expecting the contents to last |
+| **Refuse to read a scratch field before it is overwritten** | Chosen. The client knows this at each call, so it holds for every future, exports included, and workers need no change |
+| Look ahead in the history, and acknowledge as usual | Wrong after a retry, and in an export |
+| **Look ahead, and make the checkpoint depend on those statements** | Chosen for `out()`. It alone finds the dead half of a double buffer, which is live in every other iteration |
+
+The options that were not chosen were argued through, and not built.
+
+An output is zeroed before its kernel runs. That costs a pass over the tile, and buys the property that a kernel which
+skips some cells, as the ocean's does on land, gives the same bits with and without a rollback.
+
+A checkpoint that looks ahead is acknowledged only when the overwriting launch is committed, and is never exported. Three
+cases needed care.
+
+- **The cap on lost work holds commits back until a checkpoint is saved,** and such a checkpoint waits for a commit. Letting the
+  acknowledgement commit the extra statements would break the cap whenever an iteration is long. So the checkpoint is dropped, and the next
+  eight do not look ahead.
+- **Just after a rollback the workers lack the field too.** A checkpoint there would look complete, and hold zeros. It inherits the dependence.
+- **A field that was left out stays marked as written,** and its old packs are let go. Keeping them would have been safe, but every restore would have read them.
+
+## Checks
+
+The simulator has a range of seeds whose random programs have scratch fields and outputs, some in only some iterations. Its witness compares
+the inputs of every task with the reference run's. `controller/src/tests/dead_fields.rs` stops a worker between the checkpoint and the launch.
+
+## What it misses
+
+A driver that waits for a value in every step has issued nothing beyond the checkpoint, which then usually falls inside an
+iteration. Such a job saves its scratch fields and its outputs as before. Cutting checkpoints only at iteration ends would fix the first half.
