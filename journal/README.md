@@ -50,6 +50,9 @@ One file for each key design decision: the problem, the options with their numbe
 ## Kernels and output
 
 - [native-kernels.md](native-kernels.md): calls that do not return on a mistake, so C and Fortran need no error handling.
+- [native-state.md](native-state.md): a copy of each library for each core, audits against a fresh copy, and new worker processes after each job.
+- [unlike-machines.md](unlike-machines.md): compare only what a kernel uses, by its results; hold newer machines back, and leave the rest out.
+- [replay-checksums.md](replay-checksums.md): a checksum is an ordinary reduction, so the record of values checks fetches, outputs and input files.
 - [python-kernels.md](python-kernels.md): a process for each core on shared memory; yielding beats spinning and sleeping.
 - [numpy-answers.md](numpy-answers.md): corners, land, named axes, integers, messages, loops and random numbers; which to make right, and which to refuse.
 - [zarr-output.md](zarr-output.md): stage, settle, then publish; writes that need only be repeatable.

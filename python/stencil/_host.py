@@ -15,6 +15,7 @@ import numpy as np
 
 from stencil import _native
 from stencil._loading import Kernels, Loaded
+from stencil._platform import UnlikeMachine
 from stencil.errors import BadInput
 
 PRINT_BYTES_MAX = 4096
@@ -54,6 +55,8 @@ def serve(host: _native.Host, printer: Labelled) -> None:
                     printer.write("\n")
             outputs = [(at, to, data) for at in sized for to, data in arguments[at]._outputs()]
             host.done(terms(result, reductions, host), outputs)
+        except UnlikeMachine as unlike:
+            host.unlike(unlike.difference, unlike.variables)
         except BadInput as mistake:
             host.failed(str(mistake))
         except BaseException as error:

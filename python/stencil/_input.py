@@ -95,7 +95,8 @@ class Source:
         """
         if at is not None and at < 0:
             raise BadInput(f"records are counted from 0, so there is none at {at}")
-        if self._found is None and os.path.exists(self._path):
+        # The script may have replaced the file by one with another shape or order of axes.
+        if os.path.exists(self._path):
             with self._open() as (array, attributes, labels):
                 self._layout = self._lay_out(len(array.shape), labels, self._axes)
                 self._found = (array.shape, array.dtype, attributes)
@@ -119,8 +120,11 @@ class Source:
                 "same file on every machine, and do not change it while it is being read"
             )
 
-    def __call__(self, tile: Array, task: Task, record: int) -> float:
-        """Returns a checksum. The job records it, so a replay that reads other values fails."""
+    def __call__(self, tile: Array, task: Task, record: int) -> tuple[float, float]:
+        """Returns checksums of the items as stored, and as unpacked.
+
+        The job records them, so a replay that reads other values fails.
+        """
         at = None if record < 0 else record
         with self._open() as (array, attributes, labels):
             layout = self._layout or self._lay_out(len(array.shape), labels, deepcopy(self._axes))
@@ -131,7 +135,10 @@ class Source:
             _unpack(tile, stored, attributes)
             if meant.dtype.kind != "f":
                 check_digits(self._field, tile.dtype, meant[~np.isnan(tile)])
-        return _native.checksum(stored.tobytes(), task.partition)
+        as_stored, as_unpacked = stored.tobytes(), tile.tobytes()
+        return _native.checksum(as_stored, task.partition), _native.checksum(
+            as_unpacked, task.partition
+        )
 
     def _lay_out(self, stored_axes: int, read_labels: _ReadLabels, axes: Axes | None) -> _Layout:
         count = len(self._shape)

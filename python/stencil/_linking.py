@@ -17,6 +17,8 @@ _RUNTIMES = re.compile(
 )
 """A process can hold only one of each of these. The maths functions are compared one by one."""
 _FORTRAN_RUNTIMES = re.compile(r"lib(gfortran|quadmath)\.so.*")
+_VENDORS = re.compile(r"lib(\w*blas|lapack|mkl|blis|mpi|cu(da|blas|fft)).*\.so.*")
+"""These load more files from beside themselves, or start threads, so a copy would not do."""
 _LINE = re.compile(r"\s*(?:(\S+) => )?(not found|/.*?)(?: \(0x\w+\))?")
 
 
@@ -34,7 +36,7 @@ def dependencies(library: Path, search: Sequence[str]) -> tuple[dict[str, bytes]
             is_system and _FORTRAN_RUNTIMES.fullmatch(name)
         ):
             continue
-        if not is_system and path.stat().st_size <= room:
+        if not (is_system or _VENDORS.fullmatch(name)) and path.stat().st_size <= room:
             shipped[name] = path.read_bytes()
             room -= len(shipped[name])
         else:

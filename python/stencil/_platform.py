@@ -1,8 +1,241 @@
-"""Keeps a kernel's results the same on machines that are not alike."""
+"""Makes a Python kernel give the bits that it would give on the driver's machine.
 
+The driver lists the facts about its machine on which a kernel depends. A kernel that uses only
+exact operations depends on none. A kernel's process compares the list with its own machine. If they
+differ, it asks to be started again with the libraries held to the driver's instructions, and if
+that does not help, the machine is left out of the job (`journal/unlike-machines.md`).
+"""
+
+import cmath
+import ctypes
+import dis
+import functools
+import importlib
+import math
 import os
+import sys
+import zlib
+from collections.abc import Iterable
+from pathlib import Path
+from types import CodeType
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+
+from stencil import _native
+
+Facts: TypeAlias = tuple[tuple[str, str, Any], ...]
+"""The kind, the subject and the value of each fact."""
+
+_EXACT = """
+    abs absolute add all allclose amax amin any append arange argmax argmin argwhere array
+    array_equal asarray ascontiguousarray astype atleast_1d atleast_2d atleast_3d average base
+    bincount bitwise_and bitwise_or bitwise_xor block bool bool_ broadcast_arrays broadcast_to c_
+    ceil choice choose clip column_stack compress concatenate copy copysign copyto count_nonzero
+    ctypes cumprod cumsum data default_rng delete diag diagonal diff digitize divide divmod double
+    dstack dtype e empty empty_like equal errstate expand_dims eye fabs fill finfo flags flat
+    flatnonzero flatten flip fliplr flipud float32 float64 floor floor_divide fmax fmin fmod
+    frexp frombuffer fromiter fsum full full_like Generator gradient greater greater_equal hstack
+    identity iinfo indices inf insert int8 int16 int32 int64 int_ integers intp invert isclose
+    isfinite isin isinf isnan item itemsize ix_ ldexp left_shift less less_equal lexsort linspace
+    load logical_and logical_not logical_or logical_xor ma max maximum mean median meshgrid mgrid
+    min minimum mod modf moveaxis multiply nan nan_to_num nanmax nanmean nanmin nansum nbytes
+    ndarray ndenumerate ndim ndindex negative newaxis nextafter nonzero not_equal ogrid ones
+    ones_like outer pad PCG64 permutation Philox pi prod ptp put putmask r_ random ravel reciprocal
+    remainder repeat reshape resize right_shift rint roll rot90 round s_ save searchsorted
+    SeedSequence select shape shuffle sign signbit size sort split sqrt square squeeze stack std
+    strides subtract sum swapaxes T take tile tobytes tolist trace transpose tril triu true_divide
+    trunc uint8 uint16 uint32 uint64 unique unravel_index var view vstack where zeros zeros_like
+"""
+"""The names in NumPy and `math` whose results do not depend on the processor or the C library."""
+_AMBIGUOUS = "core lib info test version sys step bytes seed f partition matvec"
+"""These are far more often a name of the user's or of Stencil's than anything in those modules."""
+_INEXACT_TOO = "complex fastmath gauss statistics"
+_BASIC_MATHS = ("exp", "log", "sin", "cos", "pow")
+_MATHS = """
+    exp2 expm1 log2 log10 log1p tan asin acos atan atan2 sinh cosh tanh asinh acosh atanh cbrt erf
+    erfc lgamma hypot
+"""
+_EXACT_PACKAGES = {"", "stencil", "cloudpickle", "numpy", "numba", *sys.stdlib_module_names}
+_CHOOSE_NO_CODE = {"scipy", "pandas", "xarray", "netCDF4", "zarr"}
+"""Packages that leave it to NumPy, OpenBLAS and the C library to pick code by the processor."""
+_COMPANIONS = {"jax": "jaxlib", "numba": "llvmlite"}
+_VECTOR_FLAGS = {"avx", "avx2", "fma", "avx512f", "asimd", "sve"}
+_FLAG_FOR_BLAS = {
+    **dict.fromkeys(("Prescott", "Katmai", "Nehalem"), "sse4_2"),
+    **dict.fromkeys(("Haswell", "Zen"), "avx2"),
+    "Sandybridge": "avx",
+    "SkylakeX": "avx512vl",
+    "Cooperlake": "avx512_bf16",
+    "SapphireRapids": "amx_bf16",
+}
+_WITHOUT_FMA = "glibc.cpu.hwcaps=-AVX2,-FMA,-FMA4,-AVX2_Usable,-FMA_Usable,-FMA4_Usable"
+_SOURCE_FILES_MAX = 200
+
+
+class UnlikeMachine(BaseException):
+    """This process would give other bits than the driver's."""
+
+    def __init__(self, difference: str, variables: list[tuple[str, str]]) -> None:
+        self.difference = difference
+        self.variables = variables
+        """Starting with these environment variables may help. An empty value unsets one."""
+
+
+class Uses(NamedTuple):
+    """What a kernel can reach."""
+
+    names: set[str]
+    packages: set[str]
+    codes: Iterable[CodeType]
 
 
 def compares_machines() -> bool:
     """Whether a job must get the bits that it would get on the driver's machine."""
     return os.environ.get("STENCIL_COMPARE_MACHINES") != "0"
+
+
+def facts(uses: Uses) -> Facts:
+    """What this machine is like, as far as it matters to a kernel."""
+    if not compares_machines():
+        return ()
+    operators = set().union(*map(_operators, uses.codes))
+    compilers = uses.names & _COMPANIONS.keys()
+    others = (uses.packages | compilers) - _EXACT_PACKAGES
+    # NumPy 2 changed which type a mix of arrays and numbers has.
+    subjects = [("major version", "numpy")]
+    if "square" in operators:
+        subjects += [("maths", "pow")]
+    if others or operators - {"square"} or (uses.names | uses.packages) & _inexact_names():
+        named = {name.replace("arc", "a") for name in uses.names} & set(_MATHS.split())
+        subjects += [("maths", name) for name in (*_BASIC_MATHS, *sorted(named))]
+        packages = others | compilers | {"numpy"}
+        packages |= {_COMPANIONS[name] for name in packages & _COMPANIONS.keys()}
+        # A package that only the kernel imports is not imported here to be asked.
+        subjects += [
+            ("version" if name in sys.modules else "release", name) for name in sorted(packages)
+        ]
+        subjects += [("dispatch", "numpy"), ("blas", "numpy")]
+        if others - _CHOOSE_NO_CODE or "fastmath" in uses.names or _blas() is None:
+            subjects += [("processor", "")]
+    measured = ((kind, name, _measure(kind, name)) for kind, name in dict.fromkeys(subjects))
+    return tuple(fact for fact in measured if fact[2] is not None)
+
+
+def check(drivers: Facts) -> None:
+    """Raises `UnlikeMachine` unless this process has the same facts."""
+    differences, variables = [], {}
+    for kind, subject, wanted in drivers:
+        found = _measure(kind, subject)
+        if found == wanted:
+            continue
+        if kind == "maths":
+            differences.append(f"the results of the C library's `{subject}`")
+            variables["GLIBC_TUNABLES"] = "" if "GLIBC_TUNABLES" in os.environ else _WITHOUT_FMA
+        elif kind == "dispatch":
+            differences.append(f"the instructions that NumPy uses ({_versus(found, wanted)})")
+            unwanted = [name for name in _umath().__cpu_dispatch__ if name not in wanted.split()]
+            variables["NPY_DISABLE_CPU_FEATURES"] = " ".join(unwanted)
+            variables["NPY_ENABLE_CPU_FEATURES"] = ""
+        elif kind == "blas":
+            differences.append(f"the code that OpenBLAS picks ({_versus(found, wanted)})")
+            if _FLAG_FOR_BLAS.get(wanted) in _processor_flags():
+                variables["OPENBLAS_CORETYPE"] = wanted
+        elif kind == "processor":
+            differences.append(f"the processor's vector instructions ({_versus(found, wanted)})")
+        else:
+            differences.append(f"the {kind} of {subject} ({_versus(found, wanted)})")
+    if differences:
+        raise UnlikeMachine(", ".join(differences), [*variables.items()])
+
+
+def _versus(found: Any, wanted: Any) -> str:
+    return f"{found or 'none'}, where the driver has {wanted or 'none'}"
+
+
+@functools.cache
+def _measure(kind: str, subject: str) -> Any:
+    if kind == "maths":
+        return _native.sample_maths(subject)
+    if kind == "dispatch":
+        enabled = _umath().__cpu_features__
+        return " ".join(name for name in _umath().__cpu_dispatch__ if enabled.get(name))
+    if kind == "blas":
+        return _blas()
+    if kind == "processor":
+        return " ".join(sorted(_processor_flags() & _VECTOR_FLAGS))
+    if kind == "release":
+        from importlib import metadata  # It takes 20 ms, which every kernel's process would pay.
+
+        return next((each.version for each in metadata.distributions(name=subject)), None)
+    module = importlib.import_module(subject)
+    version = str(vars(module).get("__version__", ""))
+    if kind == "major version":
+        return version.partition(".")[0]
+    return f"{version} {_source_digest(module)}".strip()
+
+
+def _source_digest(module: Any) -> str:
+    """Small packages, such as a laboratory's own, often change without a new version number."""
+    if module.__name__ in {"numpy", *_CHOOSE_NO_CODE, *_COMPANIONS, *_COMPANIONS.values()}:
+        return ""
+    files = [
+        file for folder in vars(module).get("__path__", ()) for file in Path(folder).rglob("*.py")
+    ]
+    files = sorted(files) or [Path(vars(module).get("__file__") or "")]
+    if len(files) > _SOURCE_FILES_MAX or files[0].suffix != ".py":
+        return ""
+    return f"with source {zlib.crc32(b''.join(map(Path.read_bytes, files))):08x}"
+
+
+@functools.cache
+def _inexact_names() -> frozenset[str]:
+    holders = (np, np.ndarray, np.random, np.random.Generator, math, cmath)
+    names = {name for holder in holders for name in dir(holder) if not name.startswith("_")}
+    return frozenset(names - {*_EXACT.split(), *_AMBIGUOUS.split()} | {*_INEXACT_TOO.split()})
+
+
+@functools.lru_cache(maxsize=8192)
+def _operators(code: CodeType) -> frozenset[str]:
+    """The operators in `code` that are not exact. A square is, unless its base is a lone number."""
+    found, previous = {"matvec"} & {*code.co_names}, None
+    for step in dis.get_instructions(code):
+        if step.opname == "BINARY_OP" and step.argrepr.startswith(("**", "@")):
+            is_square = step.argrepr.startswith("**") and previous == 2
+            found.add("square" if is_square else step.argrepr)
+        is_constant = step.opname in ("LOAD_CONST", "LOAD_SMALL_INT")
+        previous = step.argval if is_constant else None
+        if isinstance(previous, complex):
+            found.add("complex")
+        elif isinstance(previous, CodeType):
+            found |= _operators(previous)
+    return frozenset(found)
+
+
+def _umath() -> Any:
+    return (
+        sys.modules.get("numpy._core._multiarray_umath")
+        or sys.modules["numpy.core._multiarray_umath"]
+    )
+
+
+@functools.cache
+def _blas() -> str | None:
+    """The name of the processor for which NumPy's OpenBLAS has picked code, if NumPy uses that."""
+    library = ctypes.CDLL(_umath().__file__)
+    for name in (
+        "scipy_openblas_get_corename64_",
+        "openblas_get_corename64_",
+        "openblas_get_corename",
+    ):
+        if function := getattr(library, name, None):
+            function.restype = ctypes.c_char_p
+            return str(function().decode())
+    return None
+
+
+@functools.cache
+def _processor_flags() -> frozenset[str]:
+    with open("/proc/cpuinfo") as lines:
+        flags = next((line for line in lines if line.startswith(("flags", "Features"))), "")
+    return frozenset(flags.split())

@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil import _names, _venue
+from stencil import _names, _platform, _venue
 from stencil._guards import Guards, class_scope, is_plain
 from stencil._origin import is_users, is_users_file
 from stencil._restoring import ANY_VARIABLE
@@ -58,6 +58,7 @@ class Settings(NamedTuple):
     is_whole_environment: bool
     folder: str
     libraries: tuple[tuple[str, Any], ...]
+    machine: _platform.Facts = ()
 
 
 class _Library(NamedTuple):
@@ -191,7 +192,8 @@ def _inherited() -> dict[str, str]:
         return {name: value for name, _, value in pairs if name}
 
 
-def _is_sent_unasked(name: str) -> bool:
+def is_sent_unasked(name: str) -> bool:
+    """Whether a kernel that may read any environment variable is sent this one."""
     return not (_OF_THE_HOST.fullmatch(name) or _OF_THE_SESSION.fullmatch(name))
 
 
@@ -208,7 +210,7 @@ def _environment(words: set[str], packages: set[str]) -> tuple[tuple[str, str | 
     for name in os.environ.keys() | inherited.keys():
         is_changed = os.environ.get(name) != inherited.get(name)
         is_wanted = is_changed or ANY_VARIABLE in words or name.startswith(prefixes) or name == "TZ"
-        if is_wanted and _is_sent_unasked(name):
+        if is_wanted and is_sent_unasked(name):
             names.add(name)
     return tuple((name, os.environ.get(name)) for name in sorted(names))
 
@@ -316,9 +318,10 @@ class Process:
         """Takes on `settings`, unless it has those with this digest already."""
         if digest == self._adopted:
             return
+        self._adopted = None
         wanted = dict(self._environment)
         if settings.is_whole_environment:
-            wanted = {name: wanted[name] for name in wanted if not _is_sent_unasked(name)}
+            wanted = {name: wanted[name] for name in wanted if not is_sent_unasked(name)}
         wanted |= dict(settings.environment)  # type: ignore[arg-type]
         for name in os.environ.keys() | wanted.keys():
             if wanted.get(name) is None:
@@ -331,6 +334,7 @@ class Process:
             os.chdir(_NO_FILES)
         for name, value in settings.libraries:
             (_ALWAYS | _LIBRARIES)[name].write(importlib.import_module(name), value)
+        _platform.check(settings.machine)
         self._adopted = digest
 
     def assign(self, assignments: tuple[Assignment, ...]) -> None:

@@ -18,6 +18,7 @@ import importlib.util
 import io
 import linecache
 import os
+import pickle
 import re
 import sys
 import types
@@ -91,6 +92,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.codes: set[CodeType] = set()
         self.packages: set[str] = set()
         """The installed packages that the kernel refers to."""
+        self.numerics: set[str] = set()
+        """The real names of the installed functions that it holds, and how it is compiled."""
         self.bound: set[tuple[Kind, str]] = set()
         """The variables and attributes that the kernel has."""
         self.mutable: dict[int, Any] = {}
@@ -148,6 +151,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
+        if kind is np.ufunc:
+            self.numerics.add(obj.__name__)
+            home = pickle.whichmodule(obj, obj.__name__)  # type: ignore[attr-defined]
+            self.packages.add(home.partition(".")[0])
         if kind is _Call:
             return obj.parts
         if kind is FunctionType:
@@ -182,6 +189,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _by_name(self, obj: Any) -> Any:
         self.packages.add((obj.__module__ or "").partition(".")[0])
+        self.numerics.update(f"{obj.__module__}.{obj.__qualname__}".split("."))
         if isinstance(obj, FunctionType | types.BuiltinFunctionType):
             return NotImplemented
         return _restoring.installed, (obj.__module__, obj.__qualname__)
@@ -197,10 +205,14 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is functools.cached_property:
             return _restoring.cached_property, (obj.func, obj.attrname)
         if _is_numba(obj):
+            self.numerics.add("numba")
+            if obj.targetoptions.get("fastmath"):
+                self.numerics.add("fastmath")
             fixed = () if obj._can_compile else tuple(obj.nopython_signatures)
             options = (tuple(obj.targetoptions.items()), tuple(obj.locals.items()))
             return self._compiled(obj, (_restoring.numba_jit, (obj.py_func, *options, fixed)))
         if is_compiled(obj):
+            self.numerics.add("jax")
             return self._compiled(obj, (_restoring.jax_jit, (kind, obj.__getstate__())))
         if kind in self._dispatch_table:
             return NotImplemented
@@ -226,6 +238,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _array(self, array: Any) -> Any:
         self.guards.layout(array)
+        if array.dtype.kind == "c":
+            self.numerics.add("complex")
         base = root(array)
         self.mutable[id(base)] = array
         if self._views.setdefault(id(base), id(array)) != id(array):

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil import _native, _settings
+from stencil import _native, _platform, _settings
 from stencil._driver_code import Driver
 from stencil._guards import Guards
 from stencil._restoring import PYTHON
@@ -148,6 +148,8 @@ def image_of(
     has_hidden_state |= bool(pickler.compiled) and "random" in reach.words
     pickler.dump((source, tuple(pickler.modules.values()), exposed, arguments, has_hidden_state))
     first = Pickler(Reach(), ship, Guards())
-    first.dump(tuple(_settings.read(words | reach.words, pickler.packages, pickler.guards)))
+    uses = _platform.Uses(reach.words | pickler.numerics, pickler.packages, pickler.codes)
+    read = _settings.read(words | reach.words, pickler.packages, pickler.guards)
+    first.dump(tuple(read._replace(machine=_platform.facts(uses))))
     settings = first.out.getvalue()
     return len(settings).to_bytes(8, "little") + settings + pickler.out.getvalue(), pickler

@@ -176,7 +176,9 @@ class TiledField(Field):
         self._dims = self._sources[where].check_here(at) or self._dims
         record = -1 if at is None else at
         source, job = self._sources[where], self._job
-        checksum = job.launch(source, Use(self, True, None), WHOLE_TASK, record, reduce="sum")
+        checksum, _ = job.launch(
+            source, Use(self, True, None), WHOLE_TASK, record, reduce=("sum", "sum")
+        )
         if not job._native.is_in_loop():
             is_news = not job.is_catching_up
             total = float(checksum)

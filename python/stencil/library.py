@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from stencil import _elf, _linking, _native, _platform
+from stencil import _elf, _linking, _native, _platform, _settings
 from stencil.errors import BadInput
 
 # With fused multiply-adds, which the compiler may use on one machine and not on another, about one
@@ -33,13 +33,18 @@ class NativeKernel:
     def _declare(self, job: _native.Job, launch: _native.Launch) -> Callable[[], bool]:
         """Makes it the kernel of `launch`. Returns a test of whether that is still up to date."""
         seen = dict(os.environb)
-        # Fortran's run-time library reads these, which set the byte order of files, for example.
-        carried = [each for each in seen.items() if each[0].startswith(b"GFORTRAN_")]
+        carried = sorted(each for each in seen.items() if self._may_read(each[0]))
+        job.declare_native(launch, self.name, self.code, carried)
         if not self.reads_environment:
-            job.declare_native(launch, self.name, self.code, sorted(carried))
             return lambda: True
-        job.declare_native(launch, self.name, self.code, sorted(seen.items()))
         return lambda: os.environb._data == seen  # type: ignore[attr-defined]
+
+    def _may_read(self, variable: bytes) -> bool:
+        if not self.reads_environment:
+            # Fortran's run-time library reads these. One sets the byte order of files.
+            return variable.startswith(b"GFORTRAN_")
+        is_named = len(variable) > 2 and variable in self.code
+        return is_named or _settings.is_sent_unasked(os.fsdecode(variable))
 
 
 class Library:

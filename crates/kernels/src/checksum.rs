@@ -17,14 +17,14 @@ pub fn term(data: &[u8], partition: PartitionId) -> f64 {
 /// Contributes a hash of the fields that it reads. It skips the partitions that do not lie between
 /// its two parameters.
 pub(crate) fn run(task: &mut Task<'_>) -> Result<(), KernelError> {
-    let ([first, last], [sum]) = (task.params, &mut *task.reductions) else {
+    let ([first, last], [_]) = (task.params, &*task.reductions) else {
         return Err("it takes two partitions, and has one reduction".into());
     };
     let partition = task.partition;
     if (first.i64()..=last.i64()).contains(&partition.0.into()) {
         for (&field, stored) in task.launch.reads.iter().zip(task.reads) {
-            let piece = task.schema.piece(field, partition, stored);
-            sum.add(term(&piece, partition));
+            let term = term(&task.contents(field, stored), partition);
+            task.reductions[0].add(term);
         }
     }
     Ok(())

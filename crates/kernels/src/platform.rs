@@ -52,10 +52,9 @@ impl Platform {
         platform
     }
 
-    /// Describes all the common functions of the C maths library in one number.
-    pub fn maths_fingerprint() -> u64 {
-        let names = words(UNARY).chain(words(BINARY));
-        let names = names.flat_map(|name| [name.to_owned(), format!("{name}f")]).collect();
+    /// Describes the function of the C maths library that is called `name`, in one number.
+    pub fn sample_maths(name: &str) -> u64 {
+        let names = [name.to_owned(), format!("{name}f")].into();
         Self::of_library(&names, &BTreeMap::new()).0.values().fold(0, |all, one| all ^ one)
     }
 

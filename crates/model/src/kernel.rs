@@ -135,6 +135,15 @@ impl Task<'_> {
         RandomStream::shared(self.params[index].u64(), self.iteration, self.params[index + 1].u64())
     }
 
+    /// What counts of `field`, given as this task stores it: no margins, and zeros for land.
+    pub fn contents(&self, field: FieldId, stored: &[u8]) -> Buffer {
+        let Some(tile) = self.tile(field) else { return stored.into() };
+        let mut interior = Buffer::default();
+        tile.read_interior(stored, &mut interior);
+        land::set_zero(&mut interior, &self.schema.land(field, &tile, 0), tile.cell_bytes);
+        interior
+    }
+
     /// The land in the tile of the task's first field that has any, written fields first.
     pub fn coast(&self) -> Option<Coast> {
         let fields = || self.launch.writes.iter().chain(&self.launch.reads);

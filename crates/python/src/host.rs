@@ -115,6 +115,10 @@ impl Host {
         self.mailbox.post(&Reply::Failed(why)).map_err(broken)
     }
 
+    fn unlike(&mut self, difference: &str, variables: Vec<(String, String)>) -> PyResult<()> {
+        self.mailbox.post(&Reply::Unlike { difference, variables }).map_err(broken)
+    }
+
     /// The current task's arguments, made anew.
     fn arguments<'py>(&mut self, py: Python<'py>) -> PyResult<Vec<Object<'py>>> {
         let request: Request<'_> = self.mailbox.read().map_err(broken)?;

@@ -25,7 +25,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<cluster::Cluster>()?;
     module.add_function(wrap_pyfunction!(platform::pack_library, module)?)?;
     module.add_function(wrap_pyfunction!(platform::checksum, module)?)?;
-    module.add_function(wrap_pyfunction!(platform::maths_fingerprint, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::sample_maths, module)?)?;
     module.add_function(wrap_pyfunction!(platform::reset_float_modes, module)?)?;
     module.add_function(wrap_pyfunction!(command::main, module)?)
 }

@@ -28,8 +28,8 @@ pub fn checksum(data: &[u8], partition: u32) -> f64 {
 }
 
 #[pyfunction]
-pub fn maths_fingerprint() -> u64 {
-    Platform::maths_fingerprint()
+pub fn sample_maths(name: &str) -> u64 {
+    Platform::sample_maths(name)
 }
 
 #[pyfunction]

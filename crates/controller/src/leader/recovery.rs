@@ -154,9 +154,13 @@ impl Conductor {
                     scene.out.propose_for_job(scene.job, JobOp::Fail(failure.clone()));
                 return false;
             }
-            let text =
-                "the job waits for workers, since too few are left to hold it; add a machine";
-            self.notices.set(Topic::Workers, self.has_heard_all(scene).then_some(text));
+            let mut text =
+                "the job waits for workers, since too few are left to hold it; add a machine"
+                    .to_owned();
+            if !unlike.is_empty() {
+                text += &format!(" that is like the driver's, unlike {}", list(unlike.keys()));
+            }
+            self.notices.set(Topic::Workers, self.has_heard_all(scene).then_some(&text));
             return false;
         };
         scene.record(incident, verdict);

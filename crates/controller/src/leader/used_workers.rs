@@ -14,6 +14,8 @@ use crate::State;
 
 /// How long queued jobs wait for a restarted worker, so that they start on all that they would have.
 const RETURN_MS: u64 = 10_000;
+/// A worker has this long to send the end of a trace, and its node what the kernels printed last.
+const LINGER_MS: u64 = 60;
 /// The order is repeated this often, in case it was lost with the node's session.
 const REPEAT_MS: u64 = 1000;
 
@@ -70,6 +72,7 @@ impl Leader {
             }
             // A worker that a patch took out may still be writing its part of a checkpoint.
             if job.is_none_or(|job| job.run.pending.is_none())
+                && now >= used.since_ms + LINGER_MS
                 && used.ordered_ms.is_none_or(|then| now >= then + REPEAT_MS)
                 && let Some(conn) = self.roster.node_conn(&name.machine)
             {

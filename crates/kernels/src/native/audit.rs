@@ -3,49 +3,73 @@
 //! If the two runs differ, the kernel depends on what earlier tasks left in static variables. A
 //! library that never writes to them is never audited.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::instance::Function;
 
-/// How much time one instance of a library may spend on audits, and on looking for writes.
+/// How much time one instance of a library may spend on audits. It may spend as much again on
+/// looking for writes to its variables.
 #[derive(Clone, Copy)]
 pub struct AuditBudget {
-    /// What it earns, as a part of its tasks' time.
+    /// What it earns, as a part of the time that passes.
     share: f64,
-    /// What it starts with, in seconds. Half is kept for the tasks that follow a first write to
-    /// some variable, which is how a switch or a value cached late in a run shows itself.
+    /// What it starts with, and the most that it can save, in seconds.
     allowance_s: f64,
-    /// How far it may overspend on a kernel's 1st, 2nd, 4th, 8th task and so on, in seconds.
+    /// How far it may overspend on milestones, in seconds.
     debt_s: f64,
 }
 
 impl AuditBudget {
-    pub const WORKER: Self = Self { share: 0.005, allowance_s: 0.1, debt_s: 1.0 };
-    pub const REFERENCE: Self = Self { share: 0.25, allowance_s: 2.0, debt_s: 10.0 };
+    pub const WORKER: Self = Self { share: 0.004, allowance_s: 0.03, debt_s: 0.2 };
+    pub const REFERENCE: Self = Self { share: 0.2, allowance_s: 0.5, debt_s: 2.0 };
+
+    fn settle(&self, credit_s: &mut f64, passed: Duration, spent: Duration) {
+        let earned = *credit_s + passed.as_secs_f64() * self.share;
+        *credit_s = earned.min(self.allowance_s) - spent.as_secs_f64();
+    }
 }
 
-/// How many tasks after a first write may use the part of the allowance that is kept back.
-const SUSPECT_TASKS: u32 = 256;
+/// How many tasks of one kernel an instance has begun.
+#[derive(Default)]
+struct Counts {
+    ever: u64,
+    /// Since some variable was last written for the first time.
+    since_new_write: u64,
+}
 
 /// The audits of one instance.
+///
+/// A kernel's *milestones* are its 1st, 2nd, 4th, 8th task and so on. The count starts again when a
+/// variable is written for the first time, which is how a switch that is set late in a run shows
+/// itself. Other tasks are audited whenever there is credit.
 pub struct AuditSchedule {
     budget: AuditBudget,
-    credit_s: f64,
+    audit_credit_s: f64,
+    look_credit_s: f64,
     /// Whether the instance may differ from a fresh one.
     has_state: bool,
-    suspect_tasks: u32,
-    /// How many tasks each kernel has begun.
-    tasks: BTreeMap<Function, u64>,
-    /// The kernels that have been audited since the last first write.
-    audited: BTreeSet<Function>,
+    tasks: BTreeMap<Function, Counts>,
     skips_next: bool,
+}
+
+/// Where the time went, from the end of one task of an instance to the end of its next.
+pub struct Times {
+    pub passed: Duration,
+    pub looking: Duration,
+    pub auditing: Duration,
 }
 
 impl AuditSchedule {
     pub fn new(budget: AuditBudget, has_state: bool) -> Self {
-        let (tasks, audited) = Default::default();
-        let credit_s = budget.allowance_s;
-        Self { budget, credit_s, has_state, suspect_tasks: 0, tasks, audited, skips_next: false }
+        Self {
+            budget,
+            audit_credit_s: budget.allowance_s,
+            look_credit_s: budget.allowance_s,
+            has_state,
+            tasks: BTreeMap::new(),
+            skips_next: false,
+        }
     }
 
     /// Whether the instance has run other kernels, which may have left something for this one,
@@ -62,26 +86,19 @@ impl AuditSchedule {
         was_ever_audited: bool,
         has_new_writes: impl FnOnce() -> bool,
     ) -> bool {
-        let count = self.tasks.entry(function).or_default();
-        *count += 1;
-        let is_milestone = count.is_power_of_two();
-        if (is_milestone || self.credit_s > 0.0) && has_new_writes() {
-            (self.has_state, self.suspect_tasks) = (true, SUSPECT_TASKS);
-            self.audited.clear();
+        let ever = self.tasks.get(&function).map_or(1, |counts| counts.ever + 1);
+        if (ever.is_power_of_two() || self.look_credit_s > 0.0) && has_new_writes() {
+            self.has_state = true;
+            self.tasks.values_mut().for_each(|counts| counts.since_new_write = 0);
         }
-        self.suspect_tasks = self.suspect_tasks.saturating_sub(1);
-        let floor_s = match () {
-            _ if !self.has_state => return false,
-            _ if !was_ever_audited => f64::NEG_INFINITY,
-            _ if is_milestone => -self.budget.debt_s,
-            _ if self.suspect_tasks > 0 || !self.audited.contains(&function) => 0.0,
-            _ => self.budget.allowance_s / 2.0,
+        let counts = self.tasks.entry(function).or_default();
+        *counts = Counts { ever, since_new_write: counts.since_new_write + 1 };
+        let is_milestone = ever.is_power_of_two() || counts.since_new_write.is_power_of_two();
+        let is_affordable = match (std::mem::take(&mut self.skips_next), is_milestone) {
+            (_, true) => self.audit_credit_s > -self.budget.debt_s,
+            (skips, false) => !skips && self.audit_credit_s > 0.0,
         };
-        let audits =
-            self.credit_s > floor_s && !(self.skips_next && self.audited.contains(&function));
-        self.skips_next = false;
-        self.audited.extend(audits.then_some(function));
-        audits
+        self.has_state && (is_affordable || !was_ever_audited)
     }
 
     /// The second run was in a copy that could not be reloaded. If that copy ran every task, it
@@ -90,9 +107,9 @@ impl AuditSchedule {
         self.skips_next = true;
     }
 
-    /// A task took `task_s`, and its checks took `checks_s` more.
-    pub fn end(&mut self, task_s: f64, checks_s: f64) {
-        let earned = self.credit_s + task_s * self.budget.share;
-        self.credit_s = earned.min(self.budget.allowance_s) - checks_s;
+    /// A task has ended.
+    pub fn end(&mut self, Times { passed, looking, auditing }: Times) {
+        self.budget.settle(&mut self.look_credit_s, passed, looking);
+        self.budget.settle(&mut self.audit_credit_s, passed, auditing);
     }
 }

@@ -21,7 +21,7 @@ use super::bundle::{self, Bundle};
 use super::calls::{self, Entry, INTERFACE_VERSION};
 use super::elf::Elf;
 use super::redirect::{self, Environment};
-use super::statics::Statics;
+use super::statics::{self, Statics};
 use crate::platform::Platform;
 use crate::{Signature, float_modes};
 
@@ -29,12 +29,17 @@ use crate::{Signature, float_modes};
 /// copy of the machine's own, so that two cores can both read a namelist from unit 10.
 const FORTRAN_RUNTIME: &str = "libgfortran";
 
+const THREAD_SETTERS: [&str; 3] =
+    ["omp_set_num_threads", "openblas_set_num_threads", "MKL_Set_Num_Threads"];
+
 /// The files from which instances are made.
 pub struct Image {
     /// The one with the kernels is first.
     files: Vec<(String, Elf)>,
     /// What the user's own files take from others.
     imports: BTreeSet<String>,
+    /// The other libraries that they link to, which all instances share.
+    compared: Vec<String>,
 }
 
 impl Image {
@@ -52,20 +57,23 @@ impl Image {
             Some((name.to_owned(), Elf::parse(std::fs::read(path).ok()?)?))
         });
         files.extend(runtime);
-        Ok(Self { files, imports })
+        Ok(Self { files, imports, compared: bundle.compared.clone() })
     }
 
     /// Whether its kernels can keep state that is not in static variables, where it would be seen.
     pub fn has_hidden_state(&self) -> bool {
         let is_random = |name: &String| name.starts_with("_gfortran_") && name.contains("rand");
-        self.imports.iter().any(is_random)
-            || self.user_files().any(|(_, elf)| elf.has_thread_locals())
+        self.imports.iter().any(is_random) || !self.compared.is_empty() || self.has_thread_locals()
+    }
+
+    fn has_thread_locals(&self) -> bool {
+        self.user_files().any(|(_, elf)| elf.has_thread_locals())
     }
 
     /// This machine's side of the comparison with the driver's. An instance must be loaded.
-    pub fn platform(&self, compared: &[String]) -> Platform {
+    pub fn platform(&self) -> Platform {
         let path = |name| locate(name, libc::RTLD_NOLOAD).unwrap_or_default().1;
-        let paths = compared.iter().map(|name| (name.clone(), path(name))).collect();
+        let paths = self.compared.iter().map(|name| (name.clone(), path(name))).collect();
         Platform::of_library(&self.imports, &paths)
     }
 
@@ -117,7 +125,9 @@ pub struct Instance {
     variables: Vec<Range<usize>>,
     /// Code that a thread of its own may be running is never unloaded.
     is_permanent: bool,
-    set_openmp_threads: Option<unsafe extern "C" fn(c_int)>,
+    /// It has thread-local variables, or the dynamic linker would not unload the one before it.
+    leaks_unseen: bool,
+    thread_setters: Vec<unsafe extern "C" fn(c_int)>,
 }
 
 impl Instance {
@@ -128,10 +138,12 @@ impl Instance {
 
     /// Unloads it and loads it again, which resets all of its variables.
     pub fn reload(mut self, image: &Image, environment: Environment) -> Result<Self, KernelError> {
-        match self.unload() {
-            Some(files) => Self::open(image, files, environment),
-            None => Self::load(image, environment),
+        if let Some(files) = self.unload() {
+            return Self::open(image, files, environment);
         }
+        let mut another = Self::load(image, environment)?;
+        another.leaks_unseen = true;
+        Ok(another)
     }
 
     fn open(
@@ -148,12 +160,14 @@ impl Instance {
         let variables = loaded.flat_map(|(base, elf)| {
             elf.writable().map(move |range| base + range.start..base + range.end)
         });
+        // SAFETY: each of them takes one integer.
+        let setters = THREAD_SETTERS.iter().filter_map(|&name| unsafe { library.get(name) }.ok());
         let instance = Self {
             base: base(0).unwrap_or_default(),
             variables: variables.collect(),
             is_permanent: image.starts_threads(),
-            // SAFETY: OpenMP gives it this type.
-            set_openmp_threads: unsafe { library.get("omp_set_num_threads") }.ok().map(|f| *f),
+            leaks_unseen: image.has_thread_locals(),
+            thread_setters: setters.map(|setter| *setter).collect(),
             library: Some(library),
             files,
         };
@@ -223,10 +237,10 @@ impl Instance {
         }
     }
 
-    /// Each core has a task already, and the order of an OpenMP sum depends on its threads.
+    /// Each core has a task already, and the order of a sum depends on how many threads share it.
     fn on_one_thread<T>(&self, environment: Environment, action: impl FnOnce() -> T) -> (T, bool) {
-        if let Some(set_threads) = self.set_openmp_threads {
-            // SAFETY: it only changes a setting of the calling thread.
+        for set_threads in &self.thread_setters {
+            // SAFETY: it only changes a setting.
             unsafe { set_threads(1) };
         }
         run_user_code(environment, action)
@@ -241,11 +255,10 @@ impl Instance {
     /// Whether reloading it may leak memory: it cannot be unloaded, or a static variable seems to
     /// point to something that it has allocated.
     pub fn may_leak(&self) -> bool {
-        let words =
-            |range: &Range<usize>| (range.start.next_multiple_of(8)..range.end - 7).step_by(8);
-        // SAFETY: the variables are mapped, and the address is aligned.
-        let read = |address: usize| unsafe { (address as *const usize).read_volatile() };
-        self.is_permanent || self.variables.iter().flat_map(words).map(read).any(is_on_heap)
+        // SAFETY: the variables are mapped for as long as the instance is loaded.
+        self.is_permanent
+            || self.leaks_unseen
+            || unsafe { statics::any_word(&self.variables, is_on_heap) }
     }
 
     /// Returns the files, unless the dynamic linker still knows a library by one of their paths.

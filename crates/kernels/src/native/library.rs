@@ -2,12 +2,12 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::ThreadId;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use stencil_model::{Accumulator, Buffer, KernelError, Task};
+use stencil_model::{Accumulator, KernelError, Task};
 
-use super::audit::{AuditBudget, AuditSchedule};
+use super::audit::{AuditBudget, AuditSchedule, Times};
 use super::bundle::Bundle;
 use super::instance::{Function, Image, Instance};
 use super::redirect::Environment;
@@ -41,6 +41,7 @@ struct Pooled {
     statics: Statics,
     instance: Instance,
     schedule: AuditSchedule,
+    last_ended: Instant,
     /// The thread that had it last, whose cache holds its scratch arrays.
     thread: ThreadId,
 }
@@ -73,7 +74,7 @@ impl Library {
         let library = Self { image: Image::new(&bundle)?, budget, idle, auditor };
         let first = library.another(environment)?;
         if let Some(drivers) = &bundle.platform {
-            library.image.platform(&bundle.compared).check_against(drivers)?;
+            library.image.platform().check_against(drivers)?;
         }
         library.idle.lock().push(first);
         Ok(library)
@@ -96,20 +97,25 @@ impl Library {
     /// Runs one task.
     pub fn run(&self, kernel: &Callable, task: &mut Task<'_>) -> Result<(), KernelError> {
         let mut pooled = self.take(kernel)?;
-        let Pooled { statics, instance, schedule, .. } = &mut pooled;
-        let began = Instant::now();
+        let Pooled { statics, instance, schedule, last_ended, .. } = &mut pooled;
+        let mut looking = Duration::ZERO;
+        let has_new_writes = || {
+            let (began, found) = (Instant::now(), statics.has_new_writes());
+            looking = began.elapsed();
+            found
+        };
         let was_audited = kernel.was_audited.load(Relaxed);
-        let is_audited = schedule.begin(kernel.function, was_audited, || statics.has_new_writes());
+        let is_audited = schedule.begin(kernel.function, was_audited, has_new_writes);
         let inputs = is_audited.then(|| (task.writes.to_vec(), task.reductions.to_vec()));
-        let called = Instant::now();
         let mut outcome = kernel.run(instance, task);
-        let (task_time, mut checks_time) = (called.elapsed(), called - began);
+        let (ended, mut auditing) = (Instant::now(), Duration::ZERO);
         if let (Ok(()), Some((mut writes, mut reductions))) = (&outcome, inputs) {
             let mut again = Task { writes: &mut writes, reductions: &mut reductions, ..*task };
             outcome = self.audit(kernel, schedule, task, &mut again);
-            checks_time = began.elapsed() - task_time;
+            auditing = ended.elapsed();
         }
-        schedule.end(task_time.as_secs_f64(), checks_time.as_secs_f64());
+        let passed = ended - std::mem::replace(last_ended, ended);
+        schedule.end(Times { passed, looking, auditing });
         self.idle.lock().push(pooled);
         outcome
     }
@@ -135,6 +141,7 @@ impl Library {
             statics: instance.watch(),
             instance,
             schedule,
+            last_ended: Instant::now(),
             thread: std::thread::current().id(),
         })
     }
@@ -176,16 +183,11 @@ impl Library {
     }
 }
 
-/// What differs between the results of two runs of one task. Margins do not count.
+/// What differs between the results of two runs of one task. Margins and land do not count.
 fn difference(one: &Task<'_>, other: &Task<'_>) -> Option<String> {
     let written = one.launch.writes.iter().zip(one.writes.iter().zip(&*other.writes));
     for (&field, (a, b)) in written {
-        let interior = |stored| {
-            let mut interior = Buffer::default();
-            one.tile(field).map(|tile| tile.read_interior(stored, &mut interior))?;
-            Some(interior)
-        };
-        if a != b && interior(a).is_none_or(|inside| Some(inside) != interior(b)) {
+        if a != b && one.contents(field, a) != one.contents(field, b) {
             return Some(format!("`{}`", one.schema.field(field).name));
         }
     }

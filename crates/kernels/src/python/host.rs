@@ -18,6 +18,10 @@ use crate::signals::{FAULTS, signal_name};
 const THREAD_COUNTS: [&str; 4] =
     ["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"];
 const STARTS_MAX: usize = 3;
+/// How often a host is started again with other variables, before its machine counts as unlike.
+const ADJUSTMENTS_MAX: usize = 3;
+
+type Variables = Vec<(String, String)>;
 
 /// One job's idle hosts, by the thread that each serves. They end with the job.
 #[derive(Default)]
@@ -32,6 +36,9 @@ struct Host {
     mailbox: Mailbox,
     /// As it started.
     oom_kills: Option<u64>,
+    /// The environment variables that hold its libraries to the driver's instructions, as each
+    /// earlier host of this thread asked for them.
+    adjustments: Vec<Variables>,
 }
 
 /// The Python to run: `STENCIL_PYTHON`, or else the `python3` on the path.
@@ -73,17 +80,28 @@ fn ask<T>(
     role: Role,
     accept: impl FnOnce(Reply<'_>) -> Result<T, KernelError>,
 ) -> Result<T, KernelError> {
-    for _ in 0..STARTS_MAX {
+    let (mut starts, mut adjustments) = (0, Vec::new());
+    while starts < STARTS_MAX {
         let is_new = slot.is_none();
         let host = match slot {
             Some(host) => host,
-            None => slot.insert(Host::start()?),
+            None => slot.insert(Host::start(std::mem::take(&mut adjustments))?),
         };
         let broken = |error| format!("cannot talk to its Python process: {error}");
         host.mailbox.post(request).map_err(broken)?;
         let Err(status) = host.wait() else {
-            return accept(host.mailbox.read().map_err(broken)?);
+            match host.mailbox.read().map_err(broken)? {
+                Reply::Unlike { variables, .. }
+                    if !variables.is_empty() && host.adjustments.len() < ADJUSTMENTS_MAX =>
+                {
+                    adjustments = [&host.adjustments[..], &[variables]].concat();
+                }
+                reply => return accept(reply),
+            }
+            *slot = None;
+            continue;
         };
+        starts += 1;
         let (had_begun, memory_ran_out) = (host.mailbox.was_read(), oom::kills() > host.oom_kills);
         *slot = None;
         if had_begun {
@@ -127,15 +145,26 @@ fn cannot_start(why: impl std::fmt::Display) -> KernelError {
 }
 
 impl Host {
-    fn start() -> Result<Self, KernelError> {
+    fn start(adjustments: Vec<Variables>) -> Result<Self, KernelError> {
         let mailbox = Mailbox::create().map_err(cannot_start)?;
         let mut command = Command::new(interpreter());
         command.args(["-P", "-m", "stencil._host", &WIRE_VERSION.to_string()]);
         command.args([mailbox.path(), arena::path()?]);
         command.envs(THREAD_COUNTS.map(|name| (name, "1"))).env("PYTHONHASHSEED", "0");
+        for (name, value) in adjustments.iter().flatten() {
+            match value.is_empty() {
+                true => command.env_remove(name),
+                false => command.env(name, value),
+            };
+        }
         command.stdin(Stdio::piped());
         let oom_kills = oom::kills();
-        Ok(Self { process: command.spawn().map_err(cannot_start)?, mailbox, oom_kills })
+        Ok(Self {
+            process: command.spawn().map_err(cannot_start)?,
+            mailbox,
+            oom_kills,
+            adjustments,
+        })
     }
 
     /// Waits for the reply, or else says how the process ended, if that can be known.

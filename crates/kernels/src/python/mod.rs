@@ -49,6 +49,9 @@ impl PythonKernel {
     ) -> Result<Option<CodeHash>, KernelError> {
         let (reductions, outputs) = match reply {
             Reply::NeedsCode(hash) => return Ok(Some(hash)),
+            Reply::Unlike { difference, .. } => {
+                return Err(KernelError::unlike_machine(difference.to_owned()));
+            }
             Reply::Failed(why) => return Err(why.into()),
             Reply::Done(reductions, outputs) => (reductions, outputs),
         };

@@ -6,7 +6,7 @@ use stencil_model::{
 };
 
 /// Changes with anything in this file or in the mailbox. The host refuses to start on another.
-pub const WIRE_VERSION: u32 = 3;
+pub const WIRE_VERSION: u32 = 4;
 
 /// One task.
 #[derive(Debug, Serialize, Deserialize)]
@@ -78,6 +78,14 @@ pub enum Neighbour {
 pub enum Reply<'a> {
     /// The host needs this piece of the job's code, and then goes on with the same task.
     NeedsCode(CodeHash),
+    /// The task has not begun, because this host would give other bits than the driver's machine.
+    Unlike {
+        /// What differs.
+        difference: &'a str,
+        /// A host that is started with these environment variables may not differ. An empty value
+        /// unsets one.
+        variables: Vec<(String, String)>,
+    },
     /// With this traceback.
     Failed(&'a str),
     /// With these contributions, and these results that could not be written in place.

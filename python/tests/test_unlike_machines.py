@@ -1,0 +1,121 @@
+"""A cluster whose machines are not alike gives what plain NumPy gives on the driver's machine."""
+
+import ctypes
+import importlib
+from pathlib import Path
+
+import numpy as np
+import pytest
+from numpy._core._multiarray_umath import __cpu_dispatch__
+from support import Cluster
+
+import stencil
+from stencil import write
+
+START = np.linspace(0, 9, 1 << 16)
+SOURCE = """#include <math.h>
+#include "stencil.h"
+int apply(stencil_task *task) {
+  stencil_array u = stencil_write(task, 0, STENCIL_F64, 1);
+  for (double *x = u.data; x < (double *)u.data + u.shape[0]; x++) *x = FUNCTION(*x);
+  return STENCIL_OK;
+}
+"""
+
+pytestmark = pytest.mark.skipif(
+    " fma " not in Path("/proc/cpuinfo").read_text(), reason="no older processor can be imitated"
+)
+
+
+def install(folder, gravity):
+    """A package of the laboratory's own, whose version number says nothing."""
+    (folder / "site-packages").mkdir(parents=True)
+    (folder / "site-packages/constants.py").write_text(f"def gravity(): return {gravity}")
+    return str(folder / "site-packages")
+
+
+@pytest.fixture(scope="module")
+def mixed(tmp_path_factory):
+    """Two machines like the driver's, and `m2`, with an older processor and an older package."""
+    folder = tmp_path_factory.mktemp("mixed")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", install(folder / "new", 9.81))
+        with Cluster(folder / "cluster", machines=2, cores=1) as cluster:
+            patch.setenv("PYTHONPATH", install(folder / "old", 10))
+            patch.setenv("NPY_DISABLE_CPU_FEATURES", " ".join(__cpu_dispatch__))
+            patch.setenv("OPENBLAS_CORETYPE", "Nehalem")
+            patch.setenv("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-AVX2,-FMA")
+            cluster.run("up", "--machines", 3, "--cores", 1)
+            patch.undo()
+            patch.syspath_prepend(folder / "new/site-packages")
+            yield cluster
+
+
+def run(cluster, kernel):
+    """The result, and the machines that ended the job."""
+    with stencil.Job(cluster=cluster.folder) as job:
+        u = job.grid(START.shape, (16,)).field("u", START)
+        job.launch(kernel, write(u))
+        result = u.fetch()
+    return result, {each["worker"].partition("/")[0] for each in cluster.job(job.name)["workers"]}
+
+
+def in_c(folder, function):
+    (folder / "k.c").write_text(SOURCE.replace("FUNCTION", function))
+    return stencil.build(folder / "k.c").apply
+
+
+def test_an_exact_native_kernel_runs_everywhere(mixed, tmp_path):
+    result, machines = run(mixed, in_c(tmp_path, "sqrt"))
+    np.testing.assert_array_equal(result, np.sqrt(START))
+    assert machines == {"m0", "m1", "m2"}
+
+
+def test_a_machine_whose_maths_differs_is_left_out(mixed, tmp_path):
+    exp = ctypes.CFUNCTYPE(ctypes.c_double, ctypes.c_double)(("exp", ctypes.CDLL("libm.so.6")))
+    result, machines = run(mixed, in_c(tmp_path, "exp"))
+    assert result.tolist() == [*map(exp, START)]
+    assert machines == {"m0", "m1"}
+
+
+def test_numpy_is_held_to_the_instructions_of_the_driver(mixed):
+    def grow(u):
+        square = np.exp(np.sin(u)).reshape(64, 64)
+        u[...] = (square @ square).ravel()
+
+    result, machines = run(mixed, grow)
+    wanted = START.copy()
+    for tile in wanted.reshape(16, -1):
+        grow(tile)
+    np.testing.assert_array_equal(result, wanted)
+    assert machines == {"m0", "m1", "m2"}
+
+
+def test_a_machine_with_another_package_is_left_out(mixed):
+    constants = importlib.import_module("constants")
+
+    def fall(u):
+        u *= constants.gravity()
+
+    result, machines = run(mixed, fall)
+    np.testing.assert_array_equal(result, START * 9.81)
+    assert machines == {"m0", "m1"}
+
+
+def test_a_job_that_no_machine_suits_is_refused_unless_it_is_exact(mixed, monkeypatch):
+    def grow(u):
+        u[...] = np.exp(u)
+
+    def shrink(u):
+        u[...] = np.sqrt(np.abs(u) + u**2) / 3
+
+    monkeypatch.setattr(np, "__version__", "2.0.0rc0")
+    stencil._platform._measure.cache_clear()
+    try:
+        np.testing.assert_array_equal(run(mixed, shrink)[0], np.sqrt(START + START**2) / 3)
+        with pytest.raises(stencil.JobFailed, match=r"`grow`.*version of numpy.*2.0.0rc0"):
+            run(mixed, grow)
+        monkeypatch.setenv("STENCIL_COMPARE_MACHINES", "0")
+        np.testing.assert_allclose(run(mixed, grow)[0], np.exp(START))
+    finally:
+        stencil._platform._measure.cache_clear()
