@@ -199,6 +199,11 @@ impl Manifest {
         self.drop_unused_cuts();
     }
 
+    /// Gives no later checkpoint an id below `first`, since stores may hold packs with such ids.
+    pub fn skip_ids_below(&mut self, first: CheckpointId) {
+        self.next = self.next.max(first);
+    }
+
     /// Records where repairs put packs, so that a later leader can name the machines it needs.
     /// Packs that are not in use here are ignored.
     pub fn add_holders(&mut self, copies: &[(PackId, MachineName)]) {

@@ -1,16 +1,17 @@
 //! What a member that has just started may conclude from the others' reports. No I/O.
 //!
-//! Any disk may be an old copy, which has forgotten votes and acknowledged entries. Each such
-//! promise was made to another member, which remembers it. So a restarted member stays out of
-//! Raft until *all* the others have reported, or a leader has committed a new entry without it.
-//! Either gives a [`Floor`]. `journal/old-disks.md` has the argument.
+//! Any disk may be an old copy, which has forgotten votes and acknowledged entries. So a restarted
+//! member stays out of Raft until it has a [`Floor`]. That comes from the reports of *all* the
+//! others, from a majority of reports together with the witnesses, or from a leader that commits a
+//! new entry without it. `journal/old-disks.md` and `journal/witnesses.md` have the arguments.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::types::{Lineage, LogId, Membership};
-use crate::{Address, MemberId};
+use crate::witness::{Testimony, WitnessLists};
+use crate::{Address, MemberId, Waiting};
 
 /// A member's account of itself. All of it was durable when sent.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,6 +22,9 @@ pub(crate) struct Report {
     pub raft_term: u64,
     pub last_log_id: Option<LogId>,
     pub membership: Membership,
+    pub witnesses: WitnessLists,
+    /// It has set a damaged log aside, so a cluster has existed even if every member is blank.
+    pub has_damaged_log: bool,
     /// The controllers that it was started with.
     pub listed: BTreeSet<Address>,
     /// It leads, and a quorum has answered it lately.
@@ -28,7 +32,7 @@ pub(crate) struct Report {
 }
 
 /// An upper bound on whatever a member may have forgotten.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Floor {
     /// It may have voted in any Raft term up to this one.
     pub raft_term: u64,
@@ -41,6 +45,12 @@ impl Floor {
     /// without it. No candidate that the member voted for earlier can win any more.
     pub fn at_fence(fence: LogId) -> Self {
         Self { raft_term: fence.leader_id.term, last_log_id: Some(fence) }
+    }
+
+    /// The least floor that bounds both.
+    pub fn merge(self, other: Self) -> Self {
+        let last_log_id = self.last_log_id.max(other.last_log_id);
+        Self { raft_term: self.raft_term.max(other.raft_term), last_log_id }
     }
 }
 
@@ -59,10 +69,15 @@ impl Survey {
         others.chain([&self.own])
     }
 
+    /// The report with the newest log.
+    pub fn newest(&self) -> &Report {
+        self.kin().max_by_key(|report| report.last_log_id).unwrap_or(&self.own)
+    }
+
     /// The other voters according to the newest log, or the other listed controllers if no log
     /// names any.
-    pub fn witnesses(&self) -> BTreeSet<Address> {
-        let newest = self.kin().max_by_key(|report| report.last_log_id).unwrap_or(&self.own);
+    pub fn other_voters(&self) -> BTreeSet<Address> {
+        let newest = self.newest();
         let voters = newest.membership.voter_ids();
         let mut addresses: BTreeSet<Address> =
             voters.filter_map(|id| Some(newest.membership.get_node(&id)?.addr.clone())).collect();
@@ -73,9 +88,9 @@ impl Survey {
         addresses
     }
 
-    /// The witnesses not heard from. One that turns out blank has nothing more to tell.
+    /// The other voters not heard from. One that turns out blank has nothing more to tell.
     pub fn absent(&self) -> Vec<Address> {
-        self.witnesses().into_iter().filter(|address| !self.others.contains_key(address)).collect()
+        self.other_voters().into_iter().filter(|address| !self.others.contains_key(address)).collect()
     }
 
     /// Sound only if nobody is [absent](Self::absent), or if our own disk is intact.
@@ -84,6 +99,31 @@ impl Survey {
             raft_term: self.kin().map(|report| report.raft_term).max().unwrap_or(0),
             last_log_id: self.kin().filter_map(|report| report.last_log_id).max(),
         }
+    }
+
+    /// The floor that holds although some voters are absent, or else what this member must wait for.
+    /// `testimony` is from the witnesses of the [newest](Self::newest) log.
+    ///
+    /// A promise that Raft counted was made by every voter, and then a majority of reports includes
+    /// one that remembers it. Or else the witnesses recorded it.
+    pub fn witnessed_floor(&self, testimony: &Testimony, own_machine: &str) -> Result<Floor, Waiting> {
+        let Report { membership, witnesses, last_log_id, .. } = self.newest();
+        let has_majority = membership.get_joint_config().iter().all(|voters| {
+            2 * voters.iter().filter(|id| self.kin().any(|r| r.id == **id)).count() > voters.len()
+        });
+        if !has_majority || witnesses.current.machines().is_empty() {
+            return Err(Waiting::ForControllers(self.absent()));
+        }
+        let floor = testimony.values().copied().fold(self.floor(), Floor::merge);
+        // The entries that nobody here has may also have changed the witnesses.
+        if floor.last_log_id > *last_log_id {
+            return Err(Waiting::ForLostEntries(self.absent()));
+        }
+        if !witnesses.is_read_quorum(testimony, own_machine) {
+            let machines = witnesses.absent_machines(|id| testimony.contains_key(&id));
+            return Err(Waiting::ForWitnesses { controllers: self.absent(), machines });
+        }
+        Ok(floor)
     }
 
     pub fn leader(&self) -> Option<&Address> {
@@ -110,7 +150,7 @@ impl Survey {
             *address == self.address
                 || self.others.get(address).is_some_and(|report| report.listed == self.own.listed)
         };
-        let blank = self.kin().all(|report| report.lineage.is_none());
+        let blank = self.kin().all(|report| report.lineage.is_none() && !report.has_damaged_log);
         blank.then(|| self.own.listed.iter().filter(|address| !ready(address)).cloned().collect())
     }
 
@@ -118,9 +158,30 @@ impl Survey {
     /// ever does, and only when all are blank: a mere majority might have been wiped.
     pub fn founders(&self) -> Option<BTreeMap<MemberId, Address>> {
         let founder = self.own.listed.first() == Some(&self.address);
-        (founder && self.missing_to_form()?.is_empty()).then(|| {
-            let id_at = |address| self.others.get(address).unwrap_or(&self.own).id;
-            self.own.listed.iter().map(|address| (id_at(address), address.clone())).collect()
-        })
+        (founder && self.missing_to_form()?.is_empty()).then(|| self.listed_members())
+    }
+
+    /// The voters of a cluster founded anew from this member's log, or else the listed controllers
+    /// that are not yet present and blank.
+    pub fn refounders(&self) -> Result<BTreeMap<MemberId, Address>, Vec<Address>> {
+        let is_ready = |report: &Report| report.lineage.is_none() && report.listed == self.own.listed;
+        let others = self.own.listed.iter().filter(|address| **address != self.address);
+        let missing: Vec<_> =
+            others.filter(|address| !self.others.get(*address).is_some_and(is_ready)).cloned().collect();
+        if missing.is_empty() { Ok(self.listed_members()) } else { Err(missing) }
+    }
+
+    fn listed_members(&self) -> BTreeMap<MemberId, Address> {
+        let id_at = |address| self.others.get(address).unwrap_or(&self.own).id;
+        self.own.listed.iter().map(|address| (id_at(address), address.clone())).collect()
+    }
+
+    /// Whether so many controllers have lost their logs that no quorum can ever form.
+    pub fn has_lost_quorum(&self) -> bool {
+        let reports = || self.others.values().chain([&self.own]);
+        let blank = reports().filter(|report| report.lineage.is_none()).count();
+        let has_led = reports().any(|report| report.last_log_id.is_some_and(|id| id.index() > 0));
+        2 * blank > self.own.listed.len()
+            && (has_led || reports().any(|report| report.has_damaged_log))
     }
 }

@@ -15,6 +15,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// Where the others reach this member. The folder is bound to it for good.
     pub address: Address,
+    /// The machine that it runs on. A witness there is assumed to share the fate of its disk.
+    pub machine: String,
     /// All 1, 3 or 5 controllers, this one included. Once a cluster has formed, its log says who
     /// the members are, and this list only helps to find them.
     pub controllers: Vec<Address>,
@@ -30,7 +32,7 @@ impl Config {
     /// Settings with the default timing and compaction.
     pub fn new(dir: PathBuf, address: Address, controllers: Vec<Address>, access: Access) -> Self {
         let (timing, compaction) = Default::default();
-        Self { dir, address, controllers, access, timing, compaction }
+        Self { dir, machine: address.clone(), address, controllers, access, timing, compaction }
     }
 
     pub(crate) fn check(&self) -> Result<(), OpenError> {
@@ -51,11 +53,13 @@ pub struct Timing {
     /// Followers stay loyal to a silent leader for this long, and campaign after 1.4 to 2 times
     /// this. A leader gives up after 1.5 times this without a quorum. At least 40 ms is used.
     pub lease: Duration,
+    /// A witness that is silent for this long is replaced.
+    pub failure: Duration,
 }
 
 impl Default for Timing {
     fn default() -> Self {
-        Self { lease: Duration::from_millis(400) }
+        Self { lease: Duration::from_millis(400), failure: Duration::from_secs(3) }
     }
 }
 
@@ -63,6 +67,11 @@ impl Timing {
     /// The silence after which a leader and its followers count as out of touch.
     pub(crate) fn lapse(&self) -> Duration {
         self.lease * 3 / 2
+    }
+
+    /// How long a commit waits for the last voter before it turns to the witnesses instead.
+    pub(crate) fn straggler(&self) -> Duration {
+        self.lease / 40
     }
 
     pub(crate) fn raft_config(&self) -> openraft::Config {

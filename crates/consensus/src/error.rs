@@ -26,9 +26,11 @@ pub enum OpenError {
          wrote it, or export its jobs with that one and start a new cluster"
     )]
     OtherFormat { dir: PathBuf, found: u32, known: u32 },
+    #[error("{0} holds no log; choose the folder of a controller that was part of the cluster")]
+    NoLog(PathBuf),
     #[error(
-        "{dir} is damaged ({reason}); if the other controllers are well, move it away and start \
-         again, and this one will copy their log"
+        "{dir} is damaged ({reason}); use another controller's log, or if there is none, start on \
+         an empty folder and resume the jobs from their exports"
     )]
     Damaged { dir: PathBuf, reason: String },
     #[error("cannot use {dir}: {source}")]

@@ -4,15 +4,18 @@ use openraft::raft::{SnapshotResponse, StreamAppendResult, VoteResponse};
 use serde::de::DeserializeOwned;
 
 use crate::admission::Report;
-use crate::rpc::{Joined, Request};
+use crate::rpc::{Answer, Joined, Request};
 use crate::store::{Identity, snapshots};
 use crate::types::{Entry, LogId, Types, Vote};
+use crate::witness::{WitnessHello, WitnessQuery};
 
-const DECODERS: [fn(&[u8]); 11] = [
+const DECODERS: [fn(&[u8]); 13] = [
     decode::<Request>,
     decode::<Report>,
     decode::<Joined>,
-    decode::<StreamAppendResult<Types>>,
+    decode::<WitnessHello>,
+    decode::<WitnessQuery>,
+    decode::<Answer<StreamAppendResult<Types>>>,
     decode::<VoteResponse<Types>>,
     decode::<SnapshotResponse<Types>>,
     decode::<Entry>,

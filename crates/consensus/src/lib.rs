@@ -8,18 +8,25 @@
 //! - `machine`, `tenure`, `proposer`: from proposals to updates.
 //! - `admission`, `standing`, `roster`: who may vote, given that any disk may be empty or old
 //!   (`journal/old-disks.md`).
+//! - `certify`, `witness`: the evidence that lets a majority restart without the rest
+//!   (`journal/witnesses.md`).
+//! - `handover`: a leader that others cannot reach steps down.
+//! - `refound`: a new cluster from one surviving log.
 //! - `member`: ties these together.
 
 mod admission;
+mod certify;
 mod compaction;
 mod config;
 mod error;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
+mod handover;
 mod log;
 mod machine;
 mod member;
 mod proposer;
+mod refound;
 mod roster;
 mod rpc;
 mod standing;
@@ -30,11 +37,15 @@ mod tenure;
 mod tests;
 mod types;
 mod update;
+mod witness;
 
 pub use config::{Compaction, Config, Timing};
 pub use error::{OpenError, ProposeError, ReplaceError};
+pub use handover::Callers;
 pub use log::Log;
+pub use refound::refound;
 pub use status::{MemberStatus, Role, Status, Waiting};
 pub use tenure::COMMAND_BYTES_MAX;
 pub use types::{Address, MemberId, Term};
 pub use update::{SnapshotReply, Update};
+pub use witness::{WitnessConfig, serve_witness};

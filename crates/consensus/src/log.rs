@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::ReadPolicy;
-use stencil_net::Connection;
+use stencil_net::{Connection, Service};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
 use crate::admission::Report;
 use crate::member::Member;
 use crate::rpc::{self, Request};
+use crate::store::{LogStore, Snapshots};
 use crate::tenure::{Proposal, Tenure};
-use crate::{Config, OpenError, ProposeError, ReplaceError, Role, Status, Term, Update};
+use crate::{Callers, Config, OpenError, ProposeError, ReplaceError, Role, Status, Term, Update};
 use crate::{roster, store};
 
 const UPDATES_QUEUED: usize = 1024;
@@ -34,15 +35,19 @@ pub struct Log {
 
 impl Log {
     /// Opens the folder and starts the member, without waiting for the others.
+    ///
+    /// A damaged folder is renamed, and the member joins as if it had been wiped. A lone controller
+    /// has nobody to copy from, so it refuses instead.
     pub async fn open(config: Config) -> Result<(Self, mpsc::Receiver<Update>), OpenError> {
         config.check()?;
-        let (dir, address) = (config.dir.clone(), config.address.clone());
-        let cluster = config.access.cluster_id().to_string();
-        let opened = tokio::task::spawn_blocking(move || store::open(&dir, &cluster, &address));
-        let (store, snapshots) = opened.await.map_err(|panic| OpenError::Damaged {
-            dir: config.dir.clone(),
-            reason: panic.to_string(),
-        })??;
+        let (store, snapshots) = match open_folder(&config).await {
+            Err(OpenError::Damaged { dir, reason }) if config.controllers.len() > 1 => {
+                let aside = store::folder::set_aside(&dir)?.display().to_string();
+                tracing::error!(reason, aside, "the log is damaged, and will be copied from the leader");
+                open_folder(&config).await?
+            }
+            opened => opened?,
+        };
         let (updates, receiver) = mpsc::channel(UPDATES_QUEUED);
         let (tenure, proposals) = Tenure::new(updates);
         let member = Arc::new(Member::new(config, store, snapshots, tenure));
@@ -51,16 +56,20 @@ impl Log {
         Ok((Self { member, runtime: Handle::current(), stop, running }, receiver))
     }
 
-    /// Serves another controller's `Service::Raft` connection, in the background.
+    /// Serves a connection of `Service::Raft` or `Service::Witness`, in the background.
     pub fn serve(&self, connection: Connection) {
         let (member, mut running) = (self.member.clone(), self.running.clone());
         self.runtime.spawn(async move {
+            let served = async {
+                match connection.service() {
+                    Service::Witness => member.witnesses.serve(connection).await,
+                    _ => rpc::serve(&member, connection).await,
+                }
+            };
             tokio::select! {
                 biased;
                 _ = running.changed() => {}
-                Err(error) = rpc::serve(&member, connection) => {
-                    tracing::debug!(%error, "a controller's connection ended");
-                }
+                Err(error) = served => tracing::debug!(%error, "a connection to the log ended"),
             }
         });
     }
@@ -96,10 +105,15 @@ impl Log {
         status
     }
 
-    /// Ends [`crate::Waiting::ForWitnesses`] on the operator's word that this disk was never
-    /// restored from a copy. If it was, committed commands can be lost. Holds for this run only.
+    /// Ends the waits for absent controllers and witnesses, on the operator's word that no disk
+    /// is an old copy. If one is, committed commands can be lost. Holds for this run only.
     pub fn trust_disk(&self) {
         self.member.disk_trusted.store(true, Ordering::Relaxed);
+    }
+
+    /// Tells the log who calls on this member, so that an unreachable leader can step down.
+    pub fn set_callers(&self, callers: Callers) {
+        self.member.handover.set_callers(callers);
     }
 
     /// On the leader: gives the seat of the controller at `old` to the one running at `new`, once
@@ -116,6 +130,13 @@ impl Log {
         self.stop.send_replace(());
         let _ = self.running.clone().changed().await;
     }
+}
+
+async fn open_folder(config: &Config) -> Result<(LogStore, Arc<Snapshots>), OpenError> {
+    let (dir, address) = (config.dir.clone(), config.address.clone());
+    let cluster = config.access.cluster_id().to_string();
+    let opened = tokio::task::spawn_blocking(move || store::open(&dir, &cluster, &address)).await;
+    opened.map_err(|panic| OpenError::Damaged { dir: config.dir.clone(), reason: panic.to_string() })?
 }
 
 async fn supervise(

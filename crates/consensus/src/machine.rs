@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::compaction::Compactor;
@@ -15,6 +16,7 @@ use crate::store::Snapshots;
 use crate::tenure::Tenure;
 use crate::types::{Entry, Image, LogId, Membership, Record, Snapshot};
 use crate::types::{SnapshotMeta, Types, entry_weight};
+use crate::witness::WitnessLists;
 use crate::{Compaction, SnapshotReply, Term, Update};
 
 pub(crate) struct Machine {
@@ -22,14 +24,15 @@ pub(crate) struct Machine {
     snapshots: Arc<Snapshots>,
     applied: SnapshotMeta,
     term: Term,
+    witnesses: Arc<Mutex<WitnessLists>>,
     bytes_since_snapshot: Arc<AtomicU64>,
 }
 
 impl Machine {
     /// Starts from the stored snapshot, which it sends to the owner.
-    pub async fn start(tenure: Arc<Tenure>, snapshots: Arc<Snapshots>) -> Self {
+    pub async fn start(tenure: Arc<Tenure>, snapshots: Arc<Snapshots>, witnesses: Arc<Mutex<WitnessLists>>) -> Self {
         let (applied, bytes_since_snapshot) = Default::default();
-        let mut machine = Self { tenure, snapshots, applied, term: 0, bytes_since_snapshot };
+        let mut machine = Self { tenure, snapshots, applied, term: 0, witnesses, bytes_since_snapshot };
         if let Some(snapshot) = machine.snapshots.newest() {
             machine.restore(snapshot).await;
         }
@@ -43,6 +46,7 @@ impl Machine {
 
     async fn restore(&mut self, Snapshot { meta, snapshot }: Snapshot) {
         (self.applied, self.term) = (meta, snapshot.term);
+*self.witnesses.lock() = snapshot.witnesses;
         self.bytes_since_snapshot.store(0, Ordering::Relaxed);
         self.tenure.restore(snapshot.term, snapshot.state).await;
     }
@@ -55,6 +59,13 @@ impl Machine {
             EntryPayload::Blank => {}
             EntryPayload::Membership(new) => {
                 self.applied.last_membership = Membership::new(Some(log_id), new);
+            }
+            EntryPayload::Normal(Record::Witnesses(new)) => {
+                *self.witnesses.lock() = WitnessLists { log_id: Some(log_id), ..*new };
+            }
+            EntryPayload::Normal(Record::Refounded { term_min, command }) => {
+                self.term = self.term.max(term_min);
+                self.tenure.apply(log_id.index(), command, weight).await;
             }
             EntryPayload::Normal(Record::Begin) => {
                 self.term += 1;
@@ -93,8 +104,8 @@ impl RaftStateMachine<Types> for Machine {
         let (reply, state) = oneshot::channel();
         self.bytes_since_snapshot.store(0, Ordering::Relaxed);
         self.tenure.deliver(Update::TakeSnapshot(SnapshotReply(reply))).await;
-        let snapshots = self.snapshots.clone();
-        PendingSnapshot { meta: self.applied.clone(), term: self.term, state, snapshots }
+        let (snapshots, witnesses) = (self.snapshots.clone(), self.witnesses.lock().clone());
+        PendingSnapshot { meta: self.applied.clone(), term: self.term, witnesses, state, snapshots }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
@@ -113,6 +124,7 @@ impl RaftStateMachine<Types> for Machine {
 pub(crate) struct PendingSnapshot {
     meta: SnapshotMeta,
     term: Term,
+    witnesses: WitnessLists,
     state: oneshot::Receiver<Bytes>,
     snapshots: Arc<Snapshots>,
 }
@@ -124,7 +136,7 @@ impl RaftSnapshotBuilder<Types> for PendingSnapshot {
         let state = (&mut self.state).await;
         let state =
             state.map_err(|_| io::Error::other("the request for a snapshot was dropped"))?;
-        let image = Image { term: self.term, state };
+        let image = Image { term: self.term, witnesses: self.witnesses.clone(), state };
         let snapshot = Snapshot { meta: self.meta.clone(), snapshot: image };
         self.snapshots.save(snapshot.clone()).await?;
         Ok(snapshot)

@@ -9,14 +9,17 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use crate::admission::Report;
+use crate::admission::{Floor, Report};
+use crate::certify::Certifier;
+use crate::handover::Handover;
+use crate::witness::{self, WitnessLists, WitnessPool, WitnessQuery};
 use crate::compaction::Compactor;
 use crate::machine::Machine;
 use crate::rpc::{Dialer, Network};
-use crate::store::{Identity, LogStore, Snapshots};
+use crate::store::{self, Identity, LogStore, Snapshots};
 use crate::tenure::{Proposal, Sighting, Tenure};
-use crate::types::{Lineage, LogId, Membership, Metrics, Raft};
-use crate::{Config, MemberId, MemberStatus, Role, Status, Waiting, proposer, standing};
+use crate::types::{Lineage, LogId, Membership, Metrics, Raft, RunId};
+use crate::{Config, MemberId, MemberStatus, Role, Status, Waiting, proposer, refound, standing};
 
 /// How often leadership, catching up and compaction are looked at.
 const TICK: Duration = Duration::from_millis(20);
@@ -30,6 +33,12 @@ pub(crate) struct Member {
     pub snapshots: Arc<Snapshots>,
     pub tenure: Arc<Tenure>,
     pub dialer: Dialer,
+    pub run_id: RunId,
+    pub certifier: Certifier,
+    pub witnesses: WitnessPool,
+    /// The witnesses as of the entries applied, which are committed.
+    pub applied_witnesses: Arc<Mutex<WitnessLists>>,
+    pub handover: Handover,
     /// This member helps to elect nobody, itself included, whose log ends below this.
     pub floor: Mutex<Option<LogId>>,
     pub disk_trusted: AtomicBool,
@@ -39,6 +48,7 @@ pub(crate) struct Member {
     waiting: Mutex<Option<Waiting>>,
     /// Its identity was drawn in this run, so it has no past to forget.
     newborn: bool,
+    has_damaged_log: bool,
 }
 
 pub(crate) fn metrics(raft: &Raft) -> Metrics {
@@ -55,12 +65,18 @@ impl Member {
             lineage: stored.and_then(|identity| identity.lineage).filter(|_| !blank),
         });
         Self {
+            has_damaged_log: store::folder::has_damaged_log(&config.dir),
             dialer: Dialer::new(config.access.clone()),
             config,
             store,
             snapshots,
             tenure: Arc::new(tenure),
-            floor: Mutex::default(),
+run_id: RunId(rand::random()),
+certifier: Certifier::default(),
+witnesses: WitnessPool::default(),
+applied_witnesses: Arc::default(),
+handover: Handover::default(),
+floor: Mutex::default(),
             disk_trusted: AtomicBool::new(false),
             roster_change: tokio::sync::Mutex::default(),
             raft: OnceLock::new(),
@@ -70,21 +86,25 @@ impl Member {
     }
 
     /// Runs until something fails.
-    pub async fn run(&self, proposals: mpsc::UnboundedReceiver<Proposal>) -> Result<(), Fault> {
+    pub async fn run(self: &Arc<Self>, proposals: mpsc::UnboundedReceiver<Proposal>) -> Result<(), Fault> {
         self.store.flush().await?;
-        let machine = Machine::start(self.tenure.clone(), self.snapshots.clone()).await;
+        let witnesses = self.applied_witnesses.clone();
+        let machine = Machine::start(self.tenure.clone(), self.snapshots.clone(), witnesses).await;
         let compactor = machine.compactor(self.config.compaction);
-        if !self.newborn {
+        if !self.newborn && !refound::carry_out(self).await? {
             standing::readmit(self).await?;
         }
         let settings = Arc::new(self.config.timing.raft_config().validate()?);
-        let network = Network { dialer: self.dialer.clone(), store: self.store.clone() };
+        let network = Network(self.clone());
         let raft = Raft::new(self.id(), settings, network, self.store.clone(), machine).await?;
         let raft = self.raft.get_or_init(|| raft);
         tokio::select! {
             outcome = self.watch(raft, compactor) => outcome,
             outcome = standing::maintain(self, raft) => outcome,
             outcome = proposer::run(raft, proposals) => Ok(outcome?),
+            never = self.certifier.keep_recording(self) => match never {},
+            never = witness::selection::run(self) => match never {},
+            never = self.handover.run(self, raft) => match never {},
         }
     }
 
@@ -124,7 +144,7 @@ impl Member {
         Sighting::Other(node.map(|node| node.addr.clone()))
     }
 
-    fn current_sighting(&self) -> Sighting {
+    pub fn current_sighting(&self) -> Sighting {
         self.raft().map_or(Sighting::Other(None), |raft| self.sighting(&metrics(raft)))
     }
 
@@ -140,6 +160,10 @@ impl Member {
         self.identity().id
     }
 
+    pub fn lineage(&self) -> Option<Lineage> {
+        self.identity().lineage
+    }
+
     /// Takes on `lineage` if this member is blank. Returns whether it has that lineage now.
     pub fn adopt(&self, lineage: Lineage) -> bool {
         let mut identity = self.identity();
@@ -152,15 +176,34 @@ impl Member {
         identity.lineage == Some(lineage)
     }
 
-    fn last_log_id(&self) -> Option<LogId> {
+    pub fn last_log_id(&self) -> Option<LogId> {
         self.store.last_log_id().max(self.snapshots.meta().last_log_id)
     }
 
-    fn membership(&self) -> Membership {
+    pub fn membership(&self) -> Membership {
         // In this order, compaction cannot move the newest one out of sight between the reads.
         let logged = self.store.membership().unwrap_or_default();
         let compacted = self.snapshots.meta().last_membership;
         if logged.log_id() > compacted.log_id() { logged } else { compacted }
+    }
+
+    /// The witnesses according to this member's log, committed or not.
+    pub fn witness_lists(&self) -> WitnessLists {
+        let logged = self.store.witness_lists().unwrap_or_default();
+        let compacted = self.snapshots.witness_lists();
+        if logged.log_id > compacted.log_id { logged } else { compacted }
+    }
+
+    /// `None` while this member is blank.
+    pub fn witness_query(&self, mark: Floor) -> Option<WitnessQuery> {
+        let controllers = self.membership().nodes().map(|(_, node)| node.addr.clone()).collect();
+        let silence_max_ms = self.config.timing.failure.as_millis() as u64;
+        Some(WitnessQuery { lineage: self.lineage()?, mark, controllers, silence_max_ms })
+    }
+
+    /// Whether the last election may still be waiting for a disk, and should not be disturbed.
+    pub fn election_unsettled(&self) -> bool {
+        self.store.election_unsettled() || self.certifier.is_recording_election()
     }
 
     fn reached_floor(&self) -> bool {
@@ -186,10 +229,8 @@ impl Member {
         let mut current = self.waiting.lock();
         if *current != waiting {
             match &waiting {
-                Some(reason @ (Waiting::ForWitnesses(_) | Waiting::ToBeAdded)) => {
-                    tracing::warn!("{reason}");
-                }
-                Some(reason) => tracing::info!("{reason}"),
+                Some(reason @ (Waiting::ToForm(_) | Waiting::ToCatchUp)) => tracing::info!("{reason}"),
+                Some(reason) => tracing::warn!("{reason}"),
                 None => tracing::info!("this controller is a full member"),
             }
             *current = waiting;
@@ -204,11 +245,19 @@ impl Member {
             raft_term: self.store.raft_term(),
             last_log_id: self.last_log_id(),
             membership: self.membership(),
+            witnesses: self.witness_lists(),
+            has_damaged_log: self.has_damaged_log,
             listed: self.config.controllers.iter().cloned().collect(),
             leading: matches!(self.current_sighting(), Sighting::Me { has_quorum: true, .. }),
         };
         self.store.flush().await?;
         Ok(report)
+    }
+
+    /// Why this member cannot be elected or commit, although a quorum follows it.
+    fn stall(&self) -> Option<Waiting> {
+        let is_following = matches!(self.current_sighting(), Sighting::Other(Some(_)));
+        self.certifier.stalled_for(self.config.timing.lapse()).filter(|_| !is_following)
     }
 
     pub fn status(&self) -> Status {
@@ -238,9 +287,10 @@ impl Member {
             term,
             leader,
             members: members.collect(),
+            witnesses: self.witness_lists().settled_machines(),
             applied: metrics.and_then(|known| known.last_applied).map_or(0, |id| id.index()),
             // Operators take no remark to mean that the next controller may be stopped.
-            waiting: (role == Role::Joining).then(|| waiting.unwrap_or(Waiting::ToCatchUp)),
+            waiting: (role == Role::Joining).then(|| waiting.unwrap_or(Waiting::ToCatchUp)).or_else(|| self.stall()),
         }
     }
 }

@@ -14,6 +14,7 @@ use crate::admission::{Floor, Survey};
 use crate::member::{Fault, Member};
 use crate::rpc::{Joined, Request};
 use crate::types::{Lineage, Raft, Vote};
+use crate::witness::Testimony;
 use crate::{MemberId, Waiting};
 
 /// Waits until a restarted member may run Raft, and prepares its vote and floor.
@@ -22,9 +23,10 @@ pub(crate) async fn readmit(member: &Member) -> Result<(), Fault> {
     loop {
         let survey = survey(member).await?;
         let absent = survey.absent();
-        if absent.is_empty() {
-            return resume(member, survey.floor()).await;
-        }
+        let waiting = match sound_floor(member, &survey).await {
+            Ok(floor) => return resume(member, floor).await,
+            Err(waiting) => waiting,
+        };
         if let Some(leader) = survey.leader()
             && let Ok(fence) = member.dialer.link(leader).call(&Request::Fence).await
         {
@@ -35,9 +37,23 @@ pub(crate) async fn readmit(member: &Member) -> Result<(), Fault> {
             return resume(member, survey.floor()).await;
         }
         let to_form = survey.missing_to_form().map(Waiting::ToForm);
-        member.set_waiting(to_form.or(Some(Waiting::ForWitnesses(absent))));
+        member.set_waiting(to_form.or(Some(waiting)));
         pace.wait().await;
     }
+}
+
+/// The floor that follows from `survey`, with the witnesses' help if some voters are absent.
+async fn sound_floor(member: &Member, survey: &Survey) -> Result<Floor, Waiting> {
+    if survey.absent().is_empty() {
+        return Ok(survey.floor());
+    }
+    let mut testimony = Testimony::new();
+    if let Some(query) = member.witness_query(Floor::default()) {
+        // Each witness that answers beyond the quorum makes up for one more old disk, so all are awaited.
+        let (ids, patience) = (survey.newest().witnesses.ids(), member.config.timing.failure / 3);
+        testimony = member.witnesses.gather(&ids, query, patience, |_| false).await;
+    }
+    survey.witnessed_floor(&testimony, &member.config.machine)
 }
 
 async fn resume(member: &Member, floor: Floor) -> Result<(), Fault> {
@@ -62,11 +78,12 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
         }
         let survey = survey(member).await?;
         let absent = survey.absent();
-        if absent.is_empty() || member.disk_trusted.load(Ordering::Relaxed) {
+        let trusted = member.disk_trusted.load(Ordering::Relaxed).then(|| survey.floor());
+        if !member.is_full_voter() && let Some(latest) = sound_floor(member, &survey).await.ok().or(trusted) {
             // The entry that set the floor may have been uncommitted, and be gone by now. Any
-            // complete survey is as good as the first.
+            // sound floor is as good as the first.
             let mut floor = member.floor.lock();
-            *floor = survey.floor().last_log_id.min(*floor);
+            *floor = latest.last_log_id.min(*floor);
         }
         let mut waiting = survey.missing_to_form().map(Waiting::ToForm);
         if let Some(founders) = survey.founders() {
@@ -76,9 +93,11 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
             if let Ok(Joined::Stranger) = member.dialer.link(leader).call(&join).await {
                 waiting = Some(Waiting::ToBeAdded);
             }
+        } else if survey.has_lost_quorum() {
+            waiting = Some(Waiting::ForRecovery);
         } else if !absent.is_empty() && survey.floor().last_log_id < *member.floor.lock() {
             // Whoever had the entries that this member waits for is gone.
-            waiting = Some(Waiting::ForWitnesses(absent));
+            waiting = Some(Waiting::ForControllers(absent));
         }
         member.set_waiting(waiting.or((!member.is_full_voter()).then_some(Waiting::ToCatchUp)));
         pace.wait().await;
@@ -100,14 +119,15 @@ async fn found(
 }
 
 /// Asks every listed controller and every voter that the answers reveal.
-async fn survey(member: &Member) -> Result<Survey, Fault> {
+pub(crate) async fn survey(member: &Member) -> Result<Survey, Fault> {
     let address = member.config.address.clone();
     let mut survey = Survey { address, own: member.report().await?, others: BTreeMap::new() };
     let mut asked = std::collections::BTreeSet::from([survey.address.clone()]);
     let mut answers = FuturesUnordered::new();
-    // Once all witnesses have answered, do not wait for a listed controller that has retired.
-    while !survey.absent().is_empty() {
-        for address in survey.witnesses().union(&survey.own.listed) {
+    // Once all voters have answered, do not wait for a listed controller that has retired.
+    // A member that is about to found the cluster anew needs them all.
+    while !survey.absent().is_empty() || survey.others.values().all(|r| r.lineage.is_none()) {
+        for address in survey.other_voters().union(&survey.own.listed) {
             if asked.insert(address.clone()) {
                 let (address, mut link) = (address.clone(), member.dialer.link(address));
                 answers.push(async move { (address, link.call(&Request::Report).await) });
@@ -131,7 +151,7 @@ async fn survey(member: &Member) -> Result<Survey, Fault> {
 }
 
 /// Retries quickly at first, so that clusters start quickly, and then at leisure.
-struct Pace {
+pub(crate) struct Pace {
     began: Instant,
 }
 
@@ -139,11 +159,11 @@ impl Pace {
     const FAST: Duration = Duration::from_millis(20);
     const SLOW: Duration = Duration::from_millis(250);
 
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { began: Instant::now() }
     }
 
-    async fn wait(&mut self) {
+    pub async fn wait(&mut self) {
         tokio::time::sleep((self.began.elapsed() / 8).clamp(Self::FAST, Self::SLOW)).await;
     }
 }

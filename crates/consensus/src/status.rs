@@ -23,6 +23,8 @@ pub struct Status {
     pub members: Vec<MemberStatus>,
     /// The index of the last entry handed to the owner.
     pub applied: u64,
+    /// The machines whose nodes are witnesses, by its own log. Empty during a change of them.
+    pub witnesses: Vec<String>,
     /// What keeps it from taking full part.
     pub waiting: Option<Waiting>,
 }
@@ -59,11 +61,38 @@ pub enum Waiting {
     /// It is blank, and has found no cluster. One forms once these answer and are blank too.
     ToForm(Vec<Address>),
     /// It has restarted, and only these could tell whether its disk is an old copy.
-    ForWitnesses(Vec<Address>),
+    ForControllers(Vec<Address>),
+    /// It has restarted, and too few witnesses answer to stand in for the absent controllers.
+    ForWitnesses {
+        /// The controllers that have not reported.
+        controllers: Vec<Address>,
+        /// The machines of the witnesses that have not answered.
+        machines: Vec<String>,
+    },
+    /// The witnesses know of entries that only these absent controllers can have.
+    ForLostEntries(Vec<Address>),
+    /// A quorum follows it, but too few witnesses can record that the others were left out.
+    ToRecord {
+        /// The controllers that do not answer.
+        controllers: Vec<Address>,
+        /// The machines of the witnesses that do not answer.
+        machines: Vec<String>,
+    },
+    /// Most controllers have lost their logs, and only an operator can say to go on without them.
+    ForRecovery,
+    /// It is to found the cluster anew, once these are running on empty folders.
+    ToRefound(Vec<Address>),
     /// It lacks entries that another member has, or is not yet a voter.
     ToCatchUp,
     /// The leader knows no member at its address.
     ToBeAdded,
+}
+
+fn or_nodes(machines: &[String]) -> String {
+    match machines {
+        [] => String::new(),
+        _ => format!(", or for the nodes on {}", machines.join(", ")),
+    }
 }
 
 impl fmt::Display for Waiting {
@@ -76,11 +105,42 @@ impl fmt::Display for Waiting {
                  only when all are present",
                 absent.join(", ")
             ),
-            Self::ForWitnesses(absent) => write!(
+            Self::ForControllers(absent) => write!(
                 f,
                 "waiting for {}, or for a leader, to show that this disk is not an old copy; if \
-                 that cannot be, and the disk was never restored, tell this controller to trust it",
+                 that cannot be, and the disk was never restored, start this controller once with --trust-disk",
                 absent.join(", ")
+            ),
+            Self::ForWitnesses { controllers, machines } => write!(
+                f,
+                "waiting for {}{} to show that this disk is not an old copy; if that cannot be, and \
+                 the disk was never restored, start this controller once with --trust-disk",
+                controllers.join(", "),
+                or_nodes(machines)
+            ),
+            Self::ForLostEntries(absent) => write!(
+                f,
+                "waiting for {}: the witnesses know of commits that no controller within reach has, \
+                 so a disk is an old copy; if those commits are gone for good, run `stencil recover`",
+                absent.join(", ")
+            ),
+            Self::ToRecord { controllers, machines } => write!(
+                f,
+                "waiting for {}{}: a commit needs either all controllers or a quorum of witnesses; \
+                 if none can return, start the other controllers once with --trust-disk",
+                controllers.join(", "),
+                or_nodes(machines)
+            ),
+            Self::ForRecovery => write!(
+                f,
+                "most controllers have lost their logs; stop one that has not, and run `stencil \
+                 recover` on its folder; if none is left, empty every folder to start afresh"
+            ),
+            Self::ToRefound(missing) => write!(
+                f,
+                "waiting for {} to start on an empty folder, with the same list of controllers, to \
+                 found the cluster anew; to call that off, delete log/refound and restart",
+                missing.join(", ")
             ),
             Self::ToCatchUp => write!(f, "waiting to copy the log from a leader"),
             Self::ToBeAdded => write!(

@@ -131,6 +131,11 @@ impl Tenure {
         Err(refusal)
     }
 
+    /// Queues one of the log's own records.
+    pub fn append(&self, raft_term: u64, record: Record) {
+        let _ = self.proposals.send(Proposal { raft_term, record });
+    }
+
     /// Follows Raft's changes of leadership.
     pub async fn observe(&self, sighting: Sighting) {
         let mut outbox = self.outbox.lock().await;
@@ -156,7 +161,7 @@ impl Tenure {
             State::Claimed { raft_term } if raft_term == now => {}
             _ if has_quorum => {
                 *state = State::Claimed { raft_term: now };
-                let _ = self.proposals.send(Proposal { raft_term: now, record: Record::Begin });
+                self.append(now, Record::Begin);
             }
             _ => *state = State::Following,
         }

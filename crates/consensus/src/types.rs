@@ -6,6 +6,8 @@ use bytes::Bytes;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
+use crate::witness::WitnessLists;
+
 /// Where a controller listens, as `host:port`. Every member must spell it the same way.
 pub type Address = String;
 
@@ -44,6 +46,10 @@ impl fmt::Display for MemberId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lineage(pub u64);
 
+/// Drawn each time that a member starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RunId(pub u64);
+
 /// What we put in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
@@ -51,14 +57,19 @@ pub(crate) enum Record {
     Begin,
     /// The owner's command; void unless `term` is the one begun last.
     Command { term: Term, bytes: Bytes },
+    /// The first of a cluster founded from one surviving log: raises the [`Term`] to at least
+    /// `term_min`, and applies the owner's command.
+    Refounded { term_min: Term, command: Bytes },
+    /// One step in a change of witnesses.
+    Witnesses(Box<WitnessLists>),
 }
 
 impl Record {
     /// Roughly the room it takes in memory.
     pub fn weight(&self) -> usize {
         match self {
-            Self::Begin => OVERHEAD_BYTES,
-            Self::Command { bytes, .. } => OVERHEAD_BYTES + bytes.len(),
+            Self::Begin | Self::Witnesses(_) => OVERHEAD_BYTES,
+            Self::Command { bytes, .. } | Self::Refounded { command: bytes, .. } => OVERHEAD_BYTES + bytes.len(),
         }
     }
 }
@@ -76,6 +87,8 @@ impl fmt::Display for Record {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Begin => write!(f, "begin"),
+            Self::Refounded { .. } => write!(f, "refounded"),
+            Self::Witnesses(_) => write!(f, "witnesses"),
             Self::Command { term, bytes } => write!(f, "{} bytes in term {term}", bytes.len()),
         }
     }
@@ -102,5 +115,6 @@ pub(crate) type Snapshot = alias::SnapshotOf<Types, Image>;
 #[derive(Clone)]
 pub(crate) struct Image {
     pub term: Term,
+    pub witnesses: WitnessLists,
     pub state: Bytes,
 }

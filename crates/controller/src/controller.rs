@@ -172,6 +172,11 @@ impl Controller {
         }
     }
 
+    /// How many nodes are connected to this controller as their leader.
+    pub fn served_nodes(&self) -> usize {
+        self.leader.as_ref().map_or(0, Leader::served_nodes)
+    }
+
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Action> {
         self.actions.pop_front().or_else(|| self.leader.as_mut()?.poll(&self.state))

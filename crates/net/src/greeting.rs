@@ -33,12 +33,14 @@ pub enum Service {
     Store = 5,
     /// A worker to another worker.
     Peer = 7,
+    /// A node to a controller, as a witness for its log.
+    Witness = 8,
 }
 
 impl Service {
     /// Every service.
-    pub const ALL: [Self; 6] =
-        [Self::Raft, Self::Client, Self::Worker, Self::Node, Self::Store, Self::Peer];
+    pub const ALL: [Self; 7] =
+        [Self::Raft, Self::Client, Self::Worker, Self::Node, Self::Store, Self::Peer, Self::Witness];
 }
 
 /// A greeting that may arrive in pieces.

@@ -21,6 +21,8 @@ pub struct ClusterStatus {
     pub excluded: Vec<(MachineName, String)>,
     /// What keeps this controller from voting, if anything does.
     pub waiting: Option<String>,
+    /// The machines whose nodes are witnesses for the controllers' log, unless those are changing.
+    pub witnesses: Vec<MachineName>,
     /// The CPU time that its process has used.
     pub cpu_ms: u64,
 }

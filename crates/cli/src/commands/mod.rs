@@ -9,6 +9,7 @@ mod init;
 mod jobs;
 mod logs;
 mod options;
+mod recover;
 mod replace;
 mod requests;
 mod resume;
@@ -95,6 +96,8 @@ pub(crate) enum Command {
     Node(roles::node::Args),
     /// Give a controller's seat to one at another address
     ReplaceController(replace::Args),
+    /// Found the cluster anew from one controller's log, after most logs were lost for good
+    Recover(recover::Args),
     #[command(hide = true)]
     Worker(roles::worker::Args),
     /// Hold a temporary cluster until standard input closes
@@ -134,6 +137,7 @@ impl Command {
             Self::Controller(args) => roles::controller::run(args),
             Self::Node(args) => roles::node::run(args, context),
             Self::ReplaceController(args) => replace::run(args, context),
+            Self::Recover(args) => recover::run(args, context),
             Self::Worker(args) => roles::worker::run(args, context),
             Self::FreePort => init::free_port(context),
             Self::Keeper(shape) => local::keep(&context.program, &shape),

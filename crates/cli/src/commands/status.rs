@@ -76,6 +76,7 @@ fn to_json(status: &Status, rows: &[Row]) -> Value {
         "processes": rows,
         "jobs": status.jobs.iter().map(jobs::to_json).collect::<Vec<_>>(),
         "excluded": excluded.collect::<Vec<_>>(),
+        "witnesses": status.witnesses,
         "silent": status.silent,
         "waiting": waiting.collect::<Vec<_>>(),
     })
@@ -91,7 +92,7 @@ fn to_text(status: &Status, rows: &[Row]) -> String {
         sections.push(format!("No answer from the controllers at {}.", status.silent.join(", ")));
     }
     for (address, why) in &status.waiting {
-        sections.push(format!("The controller at {address} does not vote yet: {why}."));
+        sections.push(format!("The controller at {address} is held up: {why}."));
     }
     if status.leader.is_none() {
         sections.push("No controller leads, so jobs wait and requests are refused.".to_owned());

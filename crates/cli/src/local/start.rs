@@ -90,7 +90,7 @@ impl Startup<'_> {
                 .filter(|part| !census.has(&part.name))
                 .try_for_each(|part| self.start(part))?;
             self.check_children()?;
-            let absent = absentees(&client, layout, &census);
+            let absent = absentees(&client, layout, &census, self.lifetime);
             if absent == 0 {
                 return Ok(());
             }
@@ -161,14 +161,16 @@ impl Startup<'_> {
     }
 }
 
-/// How many processes do not take full part yet. The lack of a leader counts as one.
-fn absentees(client: &Cluster, layout: &Layout, census: &Census) -> usize {
+/// How many processes do not take full part yet. The lack of a leader counts as one, and so does the
+/// lack of witnesses in a cluster that is to survive a restart.
+fn absentees(client: &Cluster, layout: &Layout, census: &Census, lifetime: Lifetime) -> usize {
     let status = client.status().unwrap_or_default();
     // The leader can list a dead process for a moment.
     let alive: BTreeSet<_> = census.processes.iter().map(|process| process.pid).collect();
     let present = status.processes.iter().filter(|process| alive.contains(&process.pid)).count();
     let expected = layout.controllers.len() + layout.machines.len() + layout.workers() as usize;
-    expected.saturating_sub(present) + status.waiting.len() + usize::from(status.leader.is_none())
+    let needs_witnesses = lifetime == Lifetime::UntilDown && layout.controllers.len() > 1;
+    usize::from(needs_witnesses && status.witnesses.is_empty()) + expected.saturating_sub(present) + status.waiting.len() + usize::from(status.leader.is_none())
 }
 
 /// Takes the child away from the terminal and its signals.

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
+use stencil_consensus::{WitnessConfig, serve_witness};
 use stencil_node::Config;
 
 use super::{Common, runtime};
@@ -71,7 +72,15 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         first_port: args.ports.map(|ports| first_port(ports, listen, args.workers)).transpose()?,
         program: context.program.words().to_vec(),
     };
-    runtime()?.block_on(stencil_node::serve(config)).map_err(Error::bad_input)
+    let witness = WitnessConfig {
+        file: data.path.join("witness"),
+        machine: config.machine.0.clone(),
+        controllers: config.controllers.clone(),
+        access: config.access.clone(),
+    };
+    let runtime = runtime()?;
+    runtime.spawn(serve_witness(witness));
+    runtime.block_on(stencil_node::serve(config)).map_err(Error::bad_input)
 }
 
 /// Checks the ports now, since a worker that cannot listen would only be restarted for ever.

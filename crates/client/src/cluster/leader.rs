@@ -3,7 +3,7 @@
 //! Every controller is dialled at once, so a dead one delays nothing. The request itself goes to
 //! one at a time, and to the next only when that one refuses or is slow to reply.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ const TURN: Duration = Duration::from_millis(300);
 const CONNECT_MIN: Duration = Duration::from_secs(1);
 /// The longest wait for a connection, or for a reply, before starting over.
 const STEP_MAX: Duration = Duration::from_secs(8);
+/// After failing to connect to the leader for this long, the client tells the other controllers.
+const COMPLAINT_DELAY: Duration = Duration::from_secs(3);
 /// How long replies that are on their way are awaited once patience has run out.
 const GRACE: Duration = Duration::from_secs(2);
 
@@ -43,6 +45,8 @@ struct Search {
     /// Held from sending to one controller until it replies or its time is up. Closed at the end.
     turn: Semaphore,
     news: mpsc::Sender<News>,
+    /// The controllers to which every dial has failed, and since when.
+    unreachable: Mutex<BTreeMap<String, Instant>>,
 }
 
 enum News {
@@ -100,7 +104,7 @@ impl Controllers {
         patience: Option<Duration>,
     ) -> Result<Answer> {
         let (news, mut inbox) = mpsc::channel(16);
-        let search = Search { controllers: self.clone(), request, turn: Semaphore::new(1), news };
+        let search = Search { controllers: self.clone(), request, turn: Semaphore::new(1), news, unreachable: Mutex::default() };
         let search = Arc::new(search);
         let doubt = was_sent.then(|| "it was sent before, and no leader answers now".to_owned());
         let mut tally = Tally { doubt, ..Tally::default() };
@@ -142,9 +146,14 @@ impl Search {
     async fn keep_trying(self: Arc<Self>, address: String) {
         let mut limit = CONNECT_MIN;
         while !self.turn.is_closed() {
+            let began = Instant::now();
             match self.controllers.dial(&address, limit).await {
-                Ok(connection) => self.send(connection, &address).await,
+                Ok(connection) => {
+                    self.unreachable.lock().remove(&address);
+                    self.send(connection, &address).await;
+                }
                 Err(error) => {
+                    self.unreachable.lock().entry(address.clone()).or_insert(began);
                     if matches!(error, stencil_net::Error::TimedOut(_)) {
                         limit = STEP_MAX.min(limit * 2);
                     }
@@ -177,7 +186,12 @@ impl Search {
             }
         };
         let news = match reply {
-            Ok(Reply::Refused(Refusal::NotLeader(hint))) => News::NotLeader(hint),
+            Ok(Reply::Refused(Refusal::NotLeader(hint))) => {
+                if let Some(leader) = hint.clone().filter(|leader| self.is_out_of_reach(leader)) {
+                    let _ = timeout(TURN, connection.send(&Request::CannotReach { leader })).await;
+                }
+                News::NotLeader(hint)
+            }
             Ok(reply) => {
                 self.turn.close();
                 News::Answered(Box::new((reply, connection)))
@@ -185,6 +199,10 @@ impl Search {
             Err(error) => News::Lost(format!("{address} did not reply: {error}")),
         };
         self.tell(news).await;
+    }
+
+    fn is_out_of_reach(&self, address: &str) -> bool {
+        self.unreachable.lock().get(address).is_some_and(|since| since.elapsed() >= COMPLAINT_DELAY)
     }
 
     async fn tell(&self, news: News) {
@@ -240,6 +258,6 @@ fn retry_key(request: &Request) -> Option<RetryKey> {
         }
         Export(key, ..) | Resume(key, ..) | Retry(key, ..) => Some(*key),
         Status | Events { .. } | Why(_) | Logs(..) | ReplaceController(..) => None,
-        Survey(..) | Trace(..) => None,
+        Survey(..) | Trace(..) | CannotReach { .. } => None,
     }
 }

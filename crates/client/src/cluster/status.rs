@@ -30,8 +30,10 @@ pub struct Status {
     pub excluded: Vec<(MachineName, String)>,
     /// The addresses of the controllers that did not answer.
     pub silent: Vec<String>,
-    /// The addresses of the controllers that do not vote yet, and why.
+    /// The addresses of the controllers that cannot vote or commit yet, and why.
     pub waiting: Vec<(String, String)>,
+    /// The machines whose nodes are witnesses for the controllers' log, unless those are changing.
+    pub witnesses: Vec<MachineName>,
 }
 
 pub(super) async fn gather(controllers: Arc<Controllers>, patience: Duration) -> Result<Status> {
@@ -113,6 +115,7 @@ fn merge(mut views: Vec<ClusterStatus>, silent: Vec<String>) -> Option<Status> {
         processes,
         jobs: best.jobs.clone(),
         excluded: best.excluded.clone(),
+        witnesses: best.witnesses.clone(),
         silent,
         waiting: views.iter().filter_map(waits).collect(),
     })

@@ -15,7 +15,7 @@ use crate::Address;
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// A member that has just shaken hands is alive, so its first reply, which may have to wait for a
 /// slow disk, gets longer. Votes and reports are always first replies.
-const FIRST_REPLY_PATIENCE: Duration = Duration::from_secs(15);
+pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(15);
 /// Large requests are given time to cross a link or a disk as slow as this.
 const SLOWEST_BYTES_PER_S: f64 = 2e6;
 const CHUNK_BYTES: usize = 1 << 20;
@@ -60,7 +60,7 @@ impl Link {
         request: &Request,
         bytes: usize,
     ) -> io::Result<R> {
-        let patience = if self.idle.is_some() { PATIENCE } else { FIRST_REPLY_PATIENCE };
+        let patience = if self.idle.is_some() { PATIENCE } else { DISK_PATIENCE };
         let connection = self.send(request, bytes).await?;
         self.finish(connection, patience + transfer_time(bytes)).await
     }
@@ -76,7 +76,7 @@ impl Link {
         for chunk in chunks.chain([Bytes::new()]) {
             within(PATIENCE + transfer_time(CHUNK_BYTES), connection.send(&chunk)).await?;
         }
-        self.finish(connection, FIRST_REPLY_PATIENCE + transfer_time(body.len())).await
+        self.finish(connection, DISK_PATIENCE + transfer_time(body.len())).await
     }
 
     async fn send(&mut self, request: &Request, bytes: usize) -> io::Result<Connection> {

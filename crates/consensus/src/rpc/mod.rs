@@ -5,25 +5,30 @@ mod link;
 mod network;
 mod server;
 
-use openraft::raft::{AppendEntriesRequest, VoteRequest};
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use link::Dialer;
+pub(crate) use link::{DISK_PATIENCE, Dialer, Link};
 pub(crate) use network::Network;
 pub(crate) use server::serve;
 
-use crate::types::{Lineage, SnapshotMeta, Types, Vote};
+use crate::handover::Complaint;
+use crate::witness::WitnessLists;
+use crate::types::{Lineage, RunId, SnapshotMeta, Types, Vote};
 use crate::{Address, MemberId, Term};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Answered with a [`crate::admission::Report`].
     Report,
+    /// Answered at once with the [`RunId`].
+    Run,
     /// Asks the leader to commit an empty entry. Answered with its [`crate::types::LogId`].
     Fence,
     /// Asks the leader for the seat at `address`. Answered with [`Joined`].
     Join { id: MemberId, address: Address },
     /// For one identity only: its successor at the same address must not answer for it.
+    /// Answered with an [`Answer`].
     Raft { to: MemberId, lineage: Lineage, message: Box<Message> },
 }
 
@@ -32,12 +37,22 @@ pub(crate) enum Message {
     Append(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
+    TransferLeader(TransferLeaderRequest<Types>),
     /// Followed by frames that hold the state, and then by an empty one.
     Snapshot {
         vote: Vote,
         meta: SnapshotMeta,
         term: Term,
+        witnesses: WitnessLists,
     },
+}
+
+/// The envelope of the reply to a [`Message`].
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Answer<R> {
+    Reply { run: RunId, complaint: Complaint, reply: R },
+    /// The message is for an earlier holder of this address.
+    OtherIdentity,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,54 +1,118 @@
-//! openraft's outgoing calls.
+//! openraft's outgoing calls. Votes and acknowledgements reach it only once they are certified.
 
 use std::io;
+use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{FutureExt, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult};
-use openraft::raft::{VoteRequest, VoteResponse};
+use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
 use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
+use tokio::sync::mpsc;
 
-use super::link::{Dialer, Link};
-use super::{Message, Request};
+use super::link::Link;
+use super::{Answer, Message, Request};
 use crate::MemberId;
-use crate::store::LogStore;
-use crate::types::{Image, Snapshot, Types, Vote, entry_weight};
+use crate::certify::Promise;
+use crate::member::Member;
+use crate::types::{Image, RunId, Snapshot, Types, Vote, entry_weight};
 
-pub(crate) struct Network {
-    pub dialer: Dialer,
-    pub store: LogStore,
-}
+/// Replication to one member runs at most this many messages ahead of their certification.
+const UNCERTIFIED_MAX: usize = 256;
+
+type Failure = RPCError<Types>;
+
+pub(crate) struct Network(pub Arc<Member>);
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Peer;
 
     /// Heartbeats, entries and snapshots each get a connection, so none waits behind another.
     async fn new_client(&mut self, id: MemberId, node: &BasicNode) -> Peer {
-        Peer { id, link: self.dialer.link(&node.addr), store: self.store.clone() }
+        let channel = || Channel { id, link: self.0.dialer.link(&node.addr), member: self.0.clone() };
+        Peer { messages: channel(), certification: channel() }
     }
 }
 
 pub(crate) struct Peer {
-    id: MemberId,
-    link: Link,
-    store: LogStore,
+    messages: Channel,
+    /// Connects only when witnesses are needed.
+    certification: Channel,
 }
 
-impl Peer {
+struct Channel {
+    id: MemberId,
+    link: Link,
+    member: Arc<Member>,
+}
+
+/// A reply, and the promise in it that Raft must not see until it is certified.
+struct Held<R> {
+    reply: R,
+    promise: Option<(RunId, Promise)>,
+}
+
+impl Channel {
     fn address(&self, message: Message) -> Result<Request, Unreachable<Types>> {
-        let lineage = self.store.identity().and_then(|identity| identity.lineage);
+        let lineage = self.member.lineage();
         let lineage = lineage.ok_or_else(|| unreachable(io::Error::other("no cluster yet")))?;
         Ok(Request::Raft { to: self.id, lineage, message: Box::new(message) })
+    }
+
+    /// Takes the reply out of its envelope.
+    fn open<R>(&self, answer: Answer<R>) -> Result<(RunId, R), Unreachable<Types>> {
+        match answer {
+            Answer::Reply { run, complaint, reply } => {
+                self.member.handover.on_complaint(self.id, complaint);
+                Ok((run, reply))
+            }
+            Answer::OtherIdentity => {
+                self.member.certifier.on_wiped(self.id, self.member.store.raft_term());
+                Err(unreachable(io::Error::other("another member has that address now")))
+            }
+        }
     }
 
     async fn call<R: DeserializeOwned>(
         &mut self,
         message: Message,
         bytes: usize,
-    ) -> Result<R, RPCError<Types>> {
+    ) -> Result<(RunId, R), Failure> {
         let request = self.address(message)?;
-        Ok(self.link.call_sized(&request, bytes).await.map_err(unreachable)?)
+        let answer = self.link.call_sized(&request, bytes).await.map_err(unreachable)?;
+        Ok(self.open(answer)?)
+    }
+
+    fn hold<R>(&self, reply: R, run: RunId, promise: Option<Promise>) -> Held<R> {
+        promise.inspect(|promise| self.member.certifier.on_promise(self.id, run, *promise));
+        Held { reply, promise: promise.map(|promise| (run, promise)) }
+    }
+
+    async fn append(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<Held<AppendResult<Types>>, Failure> {
+        let bytes = request.entries.iter().map(entry_weight).sum();
+        let (raft_term, committed) = (request.vote.leader_id.term, request.leader_commit);
+        let (run, reply): (_, StreamAppendResult<Types>) =
+            self.call(Message::Append(request), bytes).await?;
+        // Raft commits only entries of the present term by counting acknowledgements.
+        let acked = reply.as_ref().ok().and_then(|id| id.filter(|id| id.leader_id.term == raft_term));
+        let promise = acked.map(|id| Promise { raft_term, last_log_id: Some(id) });
+        let held = self.hold(reply.map_err(Into::into), run, promise);
+        Ok(Held { promise: held.promise.filter(|_| acked > committed), ..held })
+    }
+
+    async fn release<R>(&mut self, held: Held<R>) -> Result<R, Failure> {
+        if let Some((run, promise)) = held.promise {
+            let Self { id, link, member } = self;
+            member.certifier.certify(member, link, *id, run, promise).await.map_err(unreachable)?;
+        }
+        Ok(held.reply)
     }
 }
 
@@ -63,29 +127,76 @@ impl RaftNetworkV2<Types> for Peer {
         &mut self,
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
-    ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let bytes = request.entries.iter().map(entry_weight).sum();
-        let reply: StreamAppendResult<Types> = self.call(Message::Append(request), bytes).await?;
-        Ok(reply.map_err(Into::into))
+    ) -> Result<AppendResult<Types>, Failure> {
+        self.certification.release(self.messages.append(request).await?).await
+    }
+
+    /// Goes on sending while earlier acknowledgements await certification. Otherwise two followers
+    /// whose batches end at different entries would take turns to wait for each other.
+    fn stream_append<'s, S>(
+        &'s mut self,
+        mut input: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, Failure>>, Failure>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let Self { messages, certification } = self;
+        let (queue, held) = mpsc::channel(UNCERTIFIED_MAX);
+        let send = async move {
+            while let Some(request) = input.next().await {
+                let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
+                let outcome = messages.append(request).await;
+                let took_all = matches!(&outcome, Ok(Held { reply: Ok(acked), .. }) if *acked == last);
+                if queue.send(outcome).await.is_err() || !took_all {
+                    break;
+                }
+            }
+            None
+        };
+        let released = stream::unfold(Some((held, certification)), |state| async move {
+            let (mut held, certification) = state?;
+            let outcome = match held.recv().await? {
+                Ok(reply) => certification.release(reply).await,
+                Err(failure) => Err(failure),
+            };
+            let state = outcome.is_ok().then_some((held, certification));
+            Some((outcome, state))
+        });
+        let sending = send.into_stream().filter_map(std::future::ready);
+        std::future::ready(Ok(stream::select(sending, released).boxed())).boxed()
     }
 
     async fn vote(
         &mut self,
         request: VoteRequest<Types>,
         _: RPCOption,
-    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.call(Message::Vote(request), 0).await
+    ) -> Result<VoteResponse<Types>, Failure> {
+        let promise = Promise { raft_term: request.vote.leader_id.term, last_log_id: None };
+        let (run, reply): (_, VoteResponse<Types>) =
+            self.messages.call(Message::Vote(request), 0).await?;
+        let promise = reply.vote_granted.then_some(promise);
+        let held = self.messages.hold(reply, run, promise);
+        self.messages.release(held).await
     }
 
     async fn pre_vote(
         &mut self,
         request: VoteRequest<Types>,
         _: RPCOption,
-    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        if self.store.election_unsettled() {
+    ) -> Result<VoteResponse<Types>, Failure> {
+        if self.messages.member.election_unsettled() {
             return Err(unreachable(io::Error::other("the last election needs more time")).into());
         }
-        self.call(Message::PreVote(request), 0).await
+        Ok(self.messages.call(Message::PreVote(request), 0).await?.1)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, Failure> {
+        Ok(self.messages.call(Message::TransferLeader(request), 0).await?.1)
     }
 
     async fn full_snapshot(
@@ -95,10 +206,12 @@ impl RaftNetworkV2<Types> for Peer {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let request = self.address(Message::Snapshot { vote, meta, term: snapshot.term })?;
-        tokio::select! {
-            reply = self.link.upload(&request, &snapshot.state) => Ok(reply.map_err(unreachable)?),
-            closed = cancel => Err(closed.into()),
-        }
+        let Image { term, witnesses, state } = snapshot;
+        let request = self.messages.address(Message::Snapshot { vote, meta, term, witnesses })?;
+        let answer = tokio::select! {
+            answer = self.messages.link.upload(&request, &state) => answer.map_err(unreachable)?,
+            closed = cancel => return Err(closed.into()),
+        };
+        Ok(self.messages.open(answer)?.1)
     }
 }

@@ -7,7 +7,7 @@ use openraft::raft::{StreamAppendResult, VoteRequest};
 use stencil_net::Connection;
 
 use super::link::PATIENCE;
-use super::{Joined, Message, Request};
+use super::{Answer, Joined, Message, Request};
 use crate::member::{Fault, Member};
 use crate::types::{Image, Raft, Snapshot, Types};
 use crate::{ReplaceError, roster};
@@ -20,6 +20,7 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
     loop {
         match connection.recv().await? {
             Request::Report => connection.send(&member.report().await?).await?,
+            Request::Run => connection.send(&member.run_id).await?,
             Request::Fence => {
                 let raft = member.raft().ok_or("not admitted yet")?;
                 let written = tokio::time::timeout(PATIENCE * 5, raft.write_blank()).await??;
@@ -35,9 +36,13 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
                 connection.send(&joined).await?;
             }
             Request::Raft { to, lineage, message } => {
-                let raft = member.raft().ok_or("not admitted yet")?;
-                if to != *raft.node_id() || !member.adopt(lineage) {
+                if to != member.id() {
+                    connection.send(&Answer::<()>::OtherIdentity).await?;
                     return Err("the message is for an earlier holder of this address".into());
+                }
+                let raft = member.raft().ok_or("not admitted yet")?;
+                if !member.adopt(lineage) {
+                    return Err("the message is from a cluster with another history".into());
                 }
                 answer(member, raft, *message, &mut connection).await?;
             }
@@ -55,23 +60,36 @@ async fn answer(
         Message::Append(request) => {
             let reply: StreamAppendResult<Types> =
                 raft.append_entries(request).await?.map_err(Into::into);
-            connection.send(&reply).await?;
+            connection.send(&enclose(member, reply)).await?;
         }
         Message::PreVote(request) => {
             let mut reply = raft.pre_vote(above_floor(member, request)?).await?;
-            reply.vote_granted &= !member.store.election_unsettled();
-            connection.send(&reply).await?;
+            reply.vote_granted &= !member.election_unsettled();
+            connection.send(&enclose(member, reply)).await?;
         }
         Message::Vote(request) => {
-            connection.send(&raft.vote(above_floor(member, request)?).await?).await?;
+            let reply = raft.vote(above_floor(member, request)?).await?;
+            connection.send(&enclose(member, reply)).await?;
         }
-        Message::Snapshot { vote, meta, term } => {
-            let snapshot = Image { term, state: download(connection).await? };
+        Message::TransferLeader(request) => {
+            // The successor campaigns at once, which a member below its floor must not do.
+            if *request.to_node_id() == member.id() && !member.is_full_voter() {
+                return Err("this member cannot lead yet".into());
+            }
+            connection.send(&enclose(member, raft.handle_transfer_leader(request).await?)).await?;
+        }
+        Message::Snapshot { vote, meta, term, witnesses } => {
+            let snapshot = Image { term, witnesses, state: download(connection).await? };
             let reply = raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?;
-            connection.send(&reply).await?;
+            connection.send(&enclose(member, reply)).await?;
         }
     }
     Ok(())
+}
+
+fn enclose<R>(member: &Member, reply: R) -> Answer<R> {
+    let complaint = member.handover.complaint(member.witnesses.connected_count());
+    Answer::Reply { run: member.run_id, complaint, reply }
 }
 
 fn above_floor(member: &Member, request: VoteRequest<Types>) -> Result<VoteRequest<Types>, Fault> {

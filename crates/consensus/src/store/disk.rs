@@ -1,18 +1,19 @@
 //! The log as it is on disk, and the thread that writes it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::mpsc::Receiver;
 
+use openraft::EntryPayload;
 use openraft::storage::IOFlushed;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use super::folder::{damaged, io_error};
 use crate::OpenError;
-use crate::types::{Entry, Lineage, LogId, MemberId, Types, Vote};
+use crate::types::{Entry, Lineage, LogId, MemberId, Record, Types, Vote};
 
 pub(super) const FILE: &str = "log.redb";
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -37,6 +38,22 @@ pub(super) struct Contents {
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
+    /// The indices of the entries that change members or witnesses.
+    pub reconfigurations: BTreeSet<u64>,
+}
+
+impl Contents {
+    pub fn insert(&mut self, entry: Entry) {
+        if let EntryPayload::Membership(_) | EntryPayload::Normal(Record::Witnesses(_)) = entry.payload {
+            self.reconfigurations.insert(entry.log_id.index());
+        }
+        self.entries.insert(entry.log_id.index(), entry);
+    }
+
+    /// The entries that change members or witnesses, newest first.
+    pub fn newest_reconfigurations(&self) -> impl Iterator<Item = &Entry> {
+        self.reconfigurations.iter().rev().filter_map(|index| self.entries.get(index))
+    }
 }
 
 pub(super) enum Change {
@@ -71,7 +88,7 @@ impl Disk {
         let database = opened.map_err(|error| match error {
             redb::DatabaseError::DatabaseAlreadyOpen => OpenError::InUse(dir.into()),
             redb::DatabaseError::Storage(redb::StorageError::Io(error))
-                if error.kind() != io::ErrorKind::InvalidData =>
+                if !matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) =>
             {
                 io_error(dir, error)
             }
@@ -97,18 +114,17 @@ impl Disk {
             identity: get(&state, "identity")?,
             vote: get(&state, "vote")?,
             purged: get(&state, "purged")?,
-            entries: BTreeMap::new(),
+            ..Contents::default()
         };
         for row in transaction.open_table(ENTRIES)?.iter()? {
-            let (index, entry) = row?;
-            contents.entries.insert(index.value(), postcard::from_bytes(entry.value())?);
+contents.insert(postcard::from_bytes(row?.1.value())?);
         }
         Ok(contents)
     }
 
     /// Commits whatever has queued up with one sync, again and again. After one failure nothing
     /// is written or confirmed any more, because later changes build on the lost one.
-    pub fn write_until_closed(self, queue: Receiver<Work>) {
+    pub fn write_until_closed(self, queue: Receiver<Work>, durable: watch::Sender<Option<LogId>>) {
         let mut outcome = Ok(());
         let mut closers = Vec::new();
         while closers.is_empty()
@@ -123,7 +139,14 @@ impl Disk {
                 }
             }
             if outcome.is_ok() && !changes.is_empty() {
+                let last = changes.iter().rev().find_map(|change| match change {
+                    Change::Append(batch) => batch.last().map(|entry| entry.log_id),
+                    _ => None,
+                });
                 outcome = self.commit(changes).map_err(|e| format!("cannot write the log: {e}"));
+                if outcome.is_ok() && last.is_some() {
+                    durable.send_replace(last);
+                }
             }
             for waiter in waiters {
                 waiter.io_completed(outcome.clone().map_err(io::Error::other));

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::OpenError;
 
@@ -14,6 +14,7 @@ const HEADING: &str = "stencil controller log, format ";
 pub(super) fn claim(dir: &Path, cluster: &str, address: &str) -> Result<(), OpenError> {
     match fs::read_to_string(dir.join("format")) {
         Ok(text) => check(dir, &text, cluster, address),
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(damaged(dir, error)),
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(io_error(dir, error)),
         Err(_) if dir.join(super::disk::FILE).exists() => Err(damaged(dir, "no format file")),
         Err(_) => {
@@ -23,6 +24,28 @@ pub(super) fn claim(dir: &Path, cluster: &str, address: &str) -> Result<(), Open
     }
 }
 
+/// The address of the controller that the folder belongs to.
+pub(crate) fn address(dir: &Path) -> Result<String, OpenError> {
+    let text = fs::read_to_string(dir.join("format")).unwrap_or_default();
+    text.lines().nth(2).map(str::to_owned).ok_or_else(|| OpenError::NoLog(dir.into()))
+}
+
+/// Renames a damaged folder, and returns its new path.
+pub(crate) fn set_aside(dir: &Path) -> Result<PathBuf, OpenError> {
+    let aside = (1..).map(|n| damaged_path(dir, n)).find(|path| !path.exists());
+    let aside = aside.expect("some number is free");
+    let moved = fs::rename(dir, &aside).and_then(|()| File::open(aside.join(".."))?.sync_all());
+    moved.map(|()| aside).map_err(|error| io_error(dir, error))
+}
+
+pub(crate) fn has_damaged_log(dir: &Path) -> bool {
+    damaged_path(dir, 1).exists()
+}
+
+fn damaged_path(dir: &Path, number: u32) -> PathBuf {
+    dir.with_added_extension(format!("damaged-{number}"))
+}
+
 fn create(dir: &Path, text: &str) -> io::Result<()> {
     fs::create_dir_all(dir)?;
     replace_file(dir, "format", &[text.as_bytes()])?;
@@ -30,7 +53,9 @@ fn create(dir: &Path, text: &str) -> io::Result<()> {
 }
 
 fn check(dir: &Path, text: &str, cluster: &str, address: &str) -> Result<(), OpenError> {
-    let mut lines = text.lines();
+    // A file that was cut short must not pass for one of another format or cluster.
+    let is_whole = text.ends_with('\n') && text.lines().count() >= 3;
+    let mut lines = text.lines().filter(|_| is_whole);
     let found = lines.next().and_then(|line| line.strip_prefix(HEADING)?.parse::<u32>().ok());
     match (found, lines.next(), lines.next()) {
         (Some(found), ..) if found != FORMAT => {
@@ -48,7 +73,7 @@ fn check(dir: &Path, text: &str, cluster: &str, address: &str) -> Result<(), Ope
 }
 
 /// Replaces a file durably and atomically.
-pub(super) fn replace_file(dir: &Path, name: &str, parts: &[&[u8]]) -> io::Result<()> {
+pub(crate) fn replace_file(dir: &Path, name: &str, parts: &[&[u8]]) -> io::Result<()> {
     // The log's syncs queue behind ours, so never leave much for one sync to do.
     const SYNC_BYTES: usize = 4 << 20;
     let draft = dir.join(format!("{name}.new"));
@@ -68,6 +93,6 @@ pub(super) fn damaged(dir: &Path, reason: impl ToString) -> OpenError {
     OpenError::Damaged { dir: dir.into(), reason: reason.to_string() }
 }
 
-pub(super) fn io_error(dir: &Path, source: io::Error) -> OpenError {
+pub(crate) fn io_error(dir: &Path, source: io::Error) -> OpenError {
     OpenError::Io { dir: dir.into(), source }
 }

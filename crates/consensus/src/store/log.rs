@@ -10,10 +10,11 @@ use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use super::disk::{Change, Contents, Disk, Identity, Work};
-use crate::types::{Entry, LogId, Membership, Types, Vote, entry_weight};
+use crate::types::{Entry, LogId, Membership, Record, Types, Vote, entry_weight};
+use crate::witness::WitnessLists;
 
 /// A replication message stops growing at this size.
 const BATCH_BYTES: usize = 4 << 20;
@@ -26,6 +27,7 @@ struct Shared {
     contents: Mutex<Contents>,
     /// Bounded by the leader's backlog limit, and on followers by one message at a time.
     work: mpsc::Sender<Work>,
+    durable: watch::Receiver<Option<LogId>>,
     election_settled_at: Mutex<Instant>,
 }
 
@@ -33,9 +35,10 @@ impl LogStore {
     pub(super) fn start(disk: Disk, contents: Contents) -> io::Result<Self> {
         let (work, queue) = mpsc::channel();
         let writer = std::thread::Builder::new().name("log-writer".into());
-        writer.spawn(move || disk.write_until_closed(queue))?;
+        let (synced, durable) = watch::channel(None);
+        writer.spawn(move || disk.write_until_closed(queue, synced))?;
         let election_settled_at = Mutex::new(Instant::now());
-        Ok(Self(Arc::new(Shared { contents: Mutex::new(contents), work, election_settled_at })))
+        Ok(Self(Arc::new(Shared { contents: Mutex::new(contents), work, durable, election_settled_at })))
     }
 
     pub fn identity(&self) -> Option<Identity> {
@@ -60,10 +63,25 @@ impl LogStore {
         contents.entries.last_key_value().map(|(_, entry)| entry.log_id).or(contents.purged)
     }
 
-    /// The newest membership among the entries. O(entries since then).
+    /// The last entry that has been appended and synced since the log was opened.
+    pub fn durable(&self) -> watch::Receiver<Option<LogId>> {
+        self.0.durable.clone()
+    }
+
+    /// The newest membership among the entries.
     pub fn membership(&self) -> Option<Membership> {
-        self.0.contents.lock().entries.values().rev().find_map(|entry| match &entry.payload {
+        self.0.contents.lock().newest_reconfigurations().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(new) => Some(Membership::new(Some(entry.log_id), new.clone())),
+            _ => None,
+        })
+    }
+
+    /// The newest witnesses among the entries.
+    pub fn witness_lists(&self) -> Option<WitnessLists> {
+        self.0.contents.lock().newest_reconfigurations().find_map(|entry| match &entry.payload {
+            EntryPayload::Normal(Record::Witnesses(new)) => {
+                Some(WitnessLists { log_id: Some(entry.log_id), ..(**new).clone() })
+            }
             _ => None,
         })
     }
@@ -162,7 +180,7 @@ impl RaftLogStorage<Types> for LogStore {
     {
         let batch: Vec<Entry> = entries.into_iter().collect();
         let mut contents = self.0.contents.lock();
-        contents.entries.extend(batch.iter().map(|entry| (entry.log_id.index(), entry.clone())));
+        batch.iter().for_each(|entry| contents.insert(entry.clone()));
         self.queue(Work::Write(Change::Append(batch)));
         self.queue(Work::Notify(flushed));
         Ok(())
@@ -178,6 +196,7 @@ impl RaftLogStorage<Types> for LogStore {
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
         let mut contents = self.0.contents.lock();
         contents.entries = contents.entries.split_off(&(last.index() + 1));
+        contents.reconfigurations.retain(|&index| index > last.index());
         contents.purged = Some(last);
         self.queue(Work::Write(Change::Purge(last)));
         Ok(())

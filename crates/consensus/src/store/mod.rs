@@ -1,8 +1,9 @@
 //! A member's folder: a `format` file that says whose it is, the log, and the newest snapshot.
 
 mod disk;
-mod folder;
+pub(crate) mod folder;
 mod log;
+mod small_file;
 pub(crate) mod snapshots;
 
 use std::path::Path;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 pub(crate) use disk::Identity;
 pub(crate) use log::LogStore;
+pub(crate) use small_file::SmallFile;
 pub(crate) use snapshots::Snapshots;
 
 use crate::OpenError;

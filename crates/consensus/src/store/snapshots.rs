@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::folder::{damaged, io_error, replace_file};
 use crate::OpenError;
 use crate::types::{Image, Snapshot, SnapshotMeta, Term};
+use crate::witness::WitnessLists;
 
 const FILE: &str = "snapshot";
 
@@ -41,6 +42,10 @@ impl Snapshots {
         self.newest.lock().as_ref().map(|newest| newest.meta.clone()).unwrap_or_default()
     }
 
+    pub fn witness_lists(&self) -> WitnessLists {
+        self.newest.lock().as_ref().map(|it| it.snapshot.witnesses.clone()).unwrap_or_default()
+    }
+
     /// Stores `snapshot`, unless a newer one got there first.
     pub async fn save(self: &Arc<Self>, snapshot: Snapshot) -> io::Result<()> {
         let this = self.clone();
@@ -59,8 +64,8 @@ impl Snapshots {
         if snapshot.meta.last_log_id < self.meta().last_log_id {
             return Ok(());
         }
-        let Image { term, state } = &snapshot.snapshot;
-        let header = postcard::to_stdvec(&(&snapshot.meta, term)).map_err(io::Error::other)?;
+        let Image { term, witnesses, state } = &snapshot.snapshot;
+        let header = postcard::to_stdvec(&(&snapshot.meta, term, witnesses)).map_err(io::Error::other)?;
         replace_file(dir, FILE, &[&header, state, &checksum(&[&header, state])])?;
         let _freed_outside_the_lock = self.newest.lock().replace(snapshot);
         Ok(())
@@ -78,6 +83,6 @@ pub(crate) fn decode(file: Bytes) -> Option<Snapshot> {
     if *sum != checksum(&[body]) {
         return None;
     }
-    let ((meta, term), state) = postcard::take_from_bytes::<(SnapshotMeta, Term)>(body).ok()?;
-    Some(Snapshot { meta, snapshot: Image { term, state: file.slice_ref(state) } })
+    let ((meta, term, witnesses), state) = postcard::take_from_bytes::<(SnapshotMeta, Term, WitnessLists)>(body).ok()?;
+    Some(Snapshot { meta, snapshot: Image { term, witnesses, state: file.slice_ref(state) } })
 }

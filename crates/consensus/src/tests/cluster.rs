@@ -9,8 +9,9 @@ use stencil_net::{Access, Listener};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
+use super::node::Node;
 use super::owner::{self, Command, History, Owner};
-use crate::{Compaction, Config, Log, Role, Status, Term};
+use crate::{Compaction, Config, Log, Role, Status, Term, WitnessConfig};
 
 /// Long enough for several elections, were they possible.
 pub const A_WHILE: Duration = Duration::from_secs(3);
@@ -24,6 +25,7 @@ pub struct Seat {
 
 pub struct Cluster {
     pub seats: Vec<Seat>,
+    pub witnesses: Vec<Node>,
     pub history: Arc<Mutex<History>>,
     cuts: Vec<(usize, usize)>,
     access: Access,
@@ -37,7 +39,7 @@ impl Cluster {
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let (access, root) = (Access::generate().unwrap().0, TempDir::new().unwrap());
         let mut cluster =
-            Self { seats: vec![], history: Arc::default(), cuts: vec![], access, root };
+            Self { seats: vec![], witnesses: vec![], history: Arc::default(), cuts: vec![], access, root };
         for _ in 0..size {
             cluster.add_seat().await;
         }
@@ -72,6 +74,20 @@ impl Cluster {
             }
         });
         self.seats.len() - 1
+    }
+
+    /// Starts more witnesses, and waits until the running members list exactly those that there are.
+    pub async fn add_witnesses(&mut self, count: usize) {
+        for _ in 0..count {
+            let machine = format!("node-{:x}", rand::random::<u64>());
+            let (file, access) = (self.root.path().join(&machine), self.access.clone());
+            let controllers = self.seats[0].config.controllers.clone();
+            self.witnesses.push(Node::running(WitnessConfig { file, machine, controllers, access }));
+        }
+        let mut all: Vec<_> = self.witnesses.iter().map(|w| w.config.machine.clone()).collect();
+        all.sort();
+        let are_listed = || self.up().into_iter().all(|i| self.status(i).witnesses == all);
+        self.until("the witnesses to be listed", are_listed).await;
     }
 
     pub async fn start(&mut self, i: usize) {
@@ -128,6 +144,12 @@ impl Cluster {
 
     pub fn cut(&mut self, a: usize, b: usize) {
         self.cuts.extend([(a, b), (b, a)]);
+        self.apply_cuts();
+    }
+
+    /// Keeps `from` from opening connections to `to`, and from using those that it has opened.
+    pub fn cut_one_way(&mut self, from: usize, to: usize) {
+        self.cuts.push((from, to));
         self.apply_cuts();
     }
 

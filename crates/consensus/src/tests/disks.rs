@@ -4,7 +4,7 @@ use super::cluster::Cluster;
 use super::owner::Command;
 use crate::{Compaction, ReplaceError, Role, Waiting};
 
-async fn wait_until_waiting(cluster: &Cluster, i: usize, reason: Waiting) {
+pub async fn wait_until_waiting(cluster: &Cluster, i: usize, reason: Waiting) {
     let what = reason.to_string();
     cluster.until(&what, || cluster.status(i).waiting.as_ref() == Some(&reason)).await;
 }
@@ -51,7 +51,7 @@ async fn a_wiped_majority_does_not_start_afresh() {
 
 /// Returns A, B, C and x, where A and B committed x, C never saw it, and B's disk is then put
 /// back to before it. A is cut off and B is stopped.
-async fn forget_a_commit(cluster: &mut Cluster) -> (usize, usize, usize, Command) {
+pub async fn forget_a_commit(cluster: &mut Cluster) -> (usize, usize, usize, Command) {
     let b = cluster.others(cluster.leader().await)[0];
     let copy = cluster.back_up(b).await;
     cluster.start(b).await;
@@ -73,7 +73,7 @@ async fn an_old_disk_elects_nobody_while_its_witness_is_cut_off() {
     let mut cluster = Cluster::running(3).await;
     let (a, b, c, x) = forget_a_commit(&mut cluster).await;
     cluster.start(b).await;
-    wait_until_waiting(&cluster, b, Waiting::ForWitnesses(vec![cluster.address(a)])).await;
+    wait_until_waiting(&cluster, b, Waiting::ForControllers(vec![cluster.address(a)])).await;
     cluster.assert_no_leader_among(&[b, c]).await;
     cluster.heal();
     cluster.converge().await;
@@ -89,7 +89,7 @@ async fn an_old_disk_elects_nobody_who_lacks_what_its_witness_reported() {
     cluster.log(b).member.dialer.cut.lock().clear();
     wait_until_waiting(&cluster, b, Waiting::ToCatchUp).await;
     cluster.stop(a).await;
-    wait_until_waiting(&cluster, b, Waiting::ForWitnesses(vec![cluster.address(a)])).await;
+    wait_until_waiting(&cluster, b, Waiting::ForControllers(vec![cluster.address(a)])).await;
     cluster.assert_no_leader_among(&[b, c]).await;
     cluster.heal();
     cluster.start(a).await;
@@ -168,7 +168,7 @@ async fn with_one_of_three_dead_a_restart_waits_for_the_operator() {
     let last = cluster.commit(1, 0).await;
     cluster.stop(1).await;
     cluster.start(1).await;
-    wait_until_waiting(&cluster, 1, Waiting::ForWitnesses(vec![cluster.address(0)])).await;
+    wait_until_waiting(&cluster, 1, Waiting::ForControllers(vec![cluster.address(0)])).await;
     assert_eq!(cluster.status(1).role, Role::Joining);
     cluster.log(1).trust_disk();
     cluster.converge().await;

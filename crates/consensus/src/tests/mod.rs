@@ -4,9 +4,11 @@ mod admission;
 mod chaos;
 mod cluster;
 mod disks;
+mod node;
 mod owner;
 mod replication;
 mod storage;
+mod witnesses;
 
 /// A member whose folder has this file syncs slowly.
 const SLOW_DISK: &str = "slow";

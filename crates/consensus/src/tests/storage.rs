@@ -14,7 +14,7 @@ use crate::machine::Machine;
 use crate::store::{self, LogStore};
 use crate::tenure::Tenure;
 use crate::types::Types;
-use crate::{Compaction, Config, Log, OpenError, Update};
+use crate::{Compaction, Config, Log, OpenError, Update, Waiting};
 
 struct Builder;
 
@@ -30,7 +30,7 @@ impl StoreBuilder<Types, LogStore, Machine, TempDir> for Builder {
                 }
             }
         });
-        Ok((dir, log, Machine::start(Arc::new(Tenure::new(updates).0), snapshots).await))
+        Ok((dir, log, Machine::start(Arc::new(Tenure::new(updates).0), snapshots, Arc::default()).await))
     }
 }
 
@@ -88,4 +88,35 @@ async fn a_flipped_bit_is_noticed() {
         assert!(matches!(refusal(&config).await, OpenError::Damaged { .. }), "{path:?}");
         std::fs::write(&path, intact).unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_truncated_file_is_set_aside_and_the_log_is_copied() {
+    let mut cluster = Cluster::plan(3, Compaction { entries: 10, bytes: u64::MAX }).await;
+    cluster.start_all().await;
+    let dir = cluster.seats[0].config.dir.clone();
+    let damages = [("log.redb", 2), ("log.redb", 100), ("log.redb", 100_000), ("snapshot", 2), ("format", 2)];
+    for (round, (name, divisor)) in damages.into_iter().enumerate() {
+        let last = cluster.commit(20, 4000).await;
+        cluster.until("a snapshot", || dir.join("snapshot").exists()).await;
+        cluster.stop(0).await;
+        let file = std::fs::File::options().write(true).open(dir.join(name)).unwrap();
+        file.set_len(file.metadata().unwrap().len() / divisor).unwrap();
+        cluster.start(0).await;
+        cluster.converge().await;
+        assert!(cluster.has(0, last));
+        assert!(dir.with_added_extension(format!("damaged-{}", round + 1)).exists(), "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_whose_logs_are_all_damaged_does_not_start_afresh() {
+    let mut cluster = Cluster::running(3).await;
+    cluster.stop_all().await;
+    for seat in &cluster.seats {
+        std::fs::write(seat.config.dir.join("log.redb"), "rubbish").unwrap();
+    }
+    cluster.start_all().await;
+    super::disks::wait_until_waiting(&cluster, 0, Waiting::ForRecovery).await;
+    cluster.assert_no_leader_among(&[0, 1, 2]).await;
 }

@@ -18,7 +18,7 @@ pub(super) fn check(request: &Request) -> Result<(), Refusal> {
         Drain(_, machine, _) => (&machine.0, ""),
         Cancel(_, name) | Retry(_, name) | Move(_, name, _) => (name, ""),
         Status | Events { .. } | Why(_) | Logs(..) | Survey(..) | Trace(..) => return Ok(()),
-        ReplaceController(..) => return Ok(()),
+        ReplaceController(..) | CannotReach { .. } => return Ok(()),
     };
     if first.len().max(second.len()) > NAME_BYTES_MAX {
         return Err(Refusal::Invalid(format!(

@@ -123,6 +123,10 @@ impl Leader {
         self.out.term
     }
 
+    pub fn served_nodes(&self) -> usize {
+        self.roster.node_conns().len()
+    }
+
     pub fn on_tick(&mut self, now: Now) {
         self.awake_us += now.monotonic_us.saturating_sub(self.last_tick_us).min(STEP_MAX_US);
         (self.last_tick_us, self.out.wall_ms, self.unsettled) =

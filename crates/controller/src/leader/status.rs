@@ -29,6 +29,7 @@ pub(crate) fn bare_status(
         jobs,
         excluded: excluded.collect(),
         waiting: None,
+        witnesses: Vec::new(),
         cpu_ms: 0,
     }
 }

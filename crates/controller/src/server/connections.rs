@@ -133,6 +133,7 @@ async fn read(
                         Request::ReplaceController(old, new) if role == Role::Cluster => {
                             Input::Replace(conn, old, new)
                         }
+                        Request::CannotReach { leader } => Input::CannotReach { leader },
                         request => Input::Request(conn, Box::new(request), held),
                     },
                 }

@@ -3,13 +3,15 @@
 //! Connections are served by the caller's runtime. The log has threads of its own, and the
 //! controller runs beside them a batch of inputs at a time, so that none can hold up a heartbeat.
 
+mod callers;
 mod connections;
 mod replace;
 mod turn;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
+use callers::StrandedCallers;
 use connections::Connections;
 use stencil_consensus::{Log, Update};
 use stencil_net::{Access, Connection, Listener, Service};
@@ -19,8 +21,13 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use turn::{Chore, Input};
 
-use crate::{Controller, Now, TICK_MS};
+use crate::state::Op;
+use crate::{Command, Controller, Now, TICK_MS};
 
+/// The log's folder, within the controller's.
+const LOG_FOLDER: &str = "log";
+/// A log that fails again within this time of being opened is not opened once more.
+const REOPEN_GAP: Duration = Duration::from_secs(30);
 /// Readers wait while this many inputs do.
 const INPUTS_MAX: usize = 4096;
 
@@ -72,11 +79,19 @@ pub async fn serve(config: Config) -> Result<(), ServeError> {
     serve_on(listener, config).await
 }
 
-pub(crate) async fn serve_on(listener: Listener, config: Config) -> Result<(), ServeError> {
+/// Marks the stopped controller in `dir` as the one from whose log the cluster is founded anew,
+/// and returns its address.
+pub async fn refound(dir: &Path, access: &Access) -> Result<String, ServeError> {
+    let command = Command { time_ms: now(Instant::now()).wall_ms, op: Op::Refounded };
+    let (log, command) = (dir.join(LOG_FOLDER), postcard::to_stdvec(&command)?);
+    Ok(stencil_consensus::refound(&log, access.cluster_id(), &command).await?)
+}
+
+pub(crate) async fn serve_on(mut listener: Listener, config: Config) -> Result<(), ServeError> {
     let Config { dir, machine, advertise, controllers, access, timeouts, trust_disk, .. } = config;
     let process = Process {
         role: Role::Controller,
-        machine,
+        machine: machine.clone(),
         pid: std::process::id(),
         data_dir: dir.display().to_string(),
         leader: false,
@@ -87,19 +102,34 @@ pub(crate) async fn serve_on(listener: Listener, config: Config) -> Result<(), S
     };
     let threads = LogThreads::start()?;
     let mut config =
-        stencil_consensus::Config::new(dir.join("log"), advertise, controllers, access);
+        stencil_consensus::Config::new(dir.join(LOG_FOLDER), advertise, controllers, access);
     config.timing.lease = Duration::from_millis(timeouts.leader_lease_ms());
-    let (log, updates) = threads.handle.spawn(Log::open(config)).await??;
-    if trust_disk {
-        log.trust_disk();
+    config.timing.failure = Duration::from_millis(timeouts.failure_ms());
+    config.machine = machine.0;
+    let mut reopened: Option<Instant> = None;
+    loop {
+        let (log, updates) = threads.handle.spawn(Log::open(config.clone())).await??;
+        if trust_disk && reopened.is_none() {
+            log.trust_disk();
+        }
+        let controller = Controller::new(process.clone()).with_timeouts(timeouts);
+        let stranded = StrandedCallers::new(timeouts);
+        match run(controller, stranded, &mut listener, &log, updates).await {
+            // The log's file may have been damaged while in use, which opening it finds and fixes.
+            Err(ServeError::Log(_)) if reopened.is_none_or(|at| at.elapsed() > REOPEN_GAP) => {
+                log.shutdown().await;
+                reopened = Some(Instant::now());
+            }
+            outcome => return outcome,
+        }
     }
-    run(Controller::new(process).with_timeouts(timeouts), listener, log, updates).await
 }
 
 async fn run(
     mut controller: Controller,
-    mut listener: Listener,
-    log: Log,
+    mut stranded: StrandedCallers,
+    listener: &mut Listener,
+    log: &Log,
     mut updates: mpsc::Receiver<Update>,
 ) -> Result<(), ServeError> {
     let (sender, mut inputs) = mpsc::channel(INPUTS_MAX);
@@ -111,7 +141,7 @@ async fn run(
         let mut batch = Vec::new();
         tokio::select! {
             connection = listener.accept() => {
-                admit(connection, &log, &mut connections);
+                admit(connection, log, &mut connections);
                 continue;
             }
             update = updates.recv() => {
@@ -122,7 +152,7 @@ async fn run(
         }
         // All of them: after a failover every worker dials at once, and each has 3 s to be heard.
         while let Some(connection) = listener.try_accept() {
-            admit(connection, &log, &mut connections);
+            admit(connection, log, &mut connections);
         }
         batch.extend(
             std::iter::from_fn(|| updates.try_recv().ok()).map(Input::Log).take(INPUTS_MAX),
@@ -132,10 +162,11 @@ async fn run(
 
         let (log_handle, now) = (log.clone(), now(started));
         let turn = tokio::task::spawn_blocking(move || {
-            turn::take(&mut controller, now, batch, &log_handle).map(|tasks| (controller, tasks))
+            let tasks = turn::take(&mut controller, &mut stranded, now, batch, &log_handle);
+tasks.map(|tasks| (controller, stranded, tasks))
         });
         let tasks;
-        (controller, tasks) = turn.await??;
+        (controller, stranded, tasks) = turn.await??;
         for task in tasks {
             match task {
                 Chore::Confirm(term, ticket) => {
@@ -160,7 +191,7 @@ async fn run(
 
 fn admit(connection: Connection, log: &Log, connections: &mut Connections) {
     match connection.service() {
-        Service::Raft => log.serve(connection),
+        Service::Raft | Service::Witness => log.serve(connection),
         _ => connections.add(connection),
     }
 }

@@ -1,14 +1,15 @@
 //! One turn of the controller: a batch of inputs in, and encoded frames out.
 
-use stencil_consensus::{Log, Update};
+use stencil_consensus::{Callers, Log, Update};
 use stencil_net::Frame;
-use stencil_protocol::Term;
+use stencil_protocol::{MachineName, Term};
 use stencil_protocol::client::{FromDriver, Reply, Request, ToDriver};
 use stencil_protocol::node::FromNode;
 use stencil_protocol::worker::FromWorker;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::ServeError;
+use super::callers::StrandedCallers;
 use super::connections::Instruction;
 use crate::{Action, ConnId, Controller, Now, Outgoing, Ticket};
 
@@ -21,6 +22,7 @@ pub(super) enum Input {
     Worker(ConnId, FromWorker),
     Node(ConnId, FromNode),
     Closed(ConnId),
+    CannotReach { leader: String },
     Replace(ConnId, String, String),
     Replaced(ConnId, Instruction),
 }
@@ -34,13 +36,21 @@ pub(super) enum Chore {
 
 pub(super) fn take(
     controller: &mut Controller,
+    stranded: &mut StrandedCallers,
     now: Now,
     inputs: Vec<Input>,
     log: &Log,
 ) -> Result<Vec<Chore>, ServeError> {
     controller.on_tick(now);
     let mut chores = Vec::new();
+    let now_ms = now.monotonic_us / 1000;
     for input in inputs {
+        match &input {
+            Input::Log(Update::Leading { .. }) => stranded.on_following(None),
+            Input::Log(Update::Following { leader }) => stranded.on_following(leader.clone()),
+            Input::Node(conn, FromNode::Hello(_)) => stranded.on_node_greeting(*conn, now_ms),
+            _ => {}
+        }
         match input {
             Input::Log(update) => apply(controller, update)?,
             Input::Confirmed(term, ticket, held) => controller.on_confirmed(term, ticket, held),
@@ -49,10 +59,14 @@ pub(super) fn take(
             Input::Worker(conn, message) => controller.on_worker(conn, message),
             Input::Node(conn, message) => controller.on_node(conn, message),
             Input::Closed(conn) => controller.on_closed(conn),
+            Input::CannotReach { leader } => stranded.on_client_complaint(&leader, now_ms),
             Input::Replace(conn, old, new) => chores.push(Chore::Replace(conn, old, new)),
             Input::Replaced(conn, answer) => chores.push(Chore::Connection(conn, answer)),
         }
     }
+    let (stranded_nodes, has_stranded_client) = stranded.count(now_ms);
+    let served_nodes = controller.served_nodes();
+    log.set_callers(Callers { served_nodes, stranded_nodes, has_stranded_client });
     while let Some(action) = controller.poll() {
         match action {
             Action::Propose(term, command) => {
@@ -64,7 +78,9 @@ pub(super) fn take(
             Action::Confirm(term, ticket) => chores.push(Chore::Confirm(term, ticket)),
             Action::Send(conn, mut message) => {
                 if let Outgoing::Reply(Reply::Status(status)) = &mut message {
-                    status.waiting = log.status().waiting.map(|waiting| waiting.to_string());
+                    let known = log.status();
+                    status.waiting = known.waiting.map(|waiting| waiting.to_string());
+                    status.witnesses = known.witnesses.into_iter().map(MachineName).collect();
                     status.cpu_ms = cpu_ms();
                 }
                 if let Outgoing::Driver(ToDriver::Traffic(traffic)) = &mut message {

@@ -30,6 +30,8 @@ pub struct Command {
 pub enum Op {
     /// Another leader has taken over.
     Lead(Term),
+    /// The cluster was founded anew from one log, which may lack the last commits.
+    Refounded,
     /// A client's request, applied once for each key.
     Ask(RetryKey, Box<Ask>),
     /// Keep work off a machine.

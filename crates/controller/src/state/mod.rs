@@ -16,6 +16,7 @@ mod local_recovery;
 mod membership;
 mod orders;
 mod patches;
+mod refounding;
 mod requests;
 mod retry;
 mod rope;
@@ -74,6 +75,7 @@ impl State {
             Op::Lead(term) => {
                 self.live.values_mut().for_each(|j| j.note(EventKind::LeaderChanged { term }, cx));
             }
+            Op::Refounded => self.refound(cx),
             Op::Ask(key, ask) => self.ask(key, *ask, cx),
             Op::Quarantine(machine, quarantine) => {
                 self.excluded.entry(machine).or_insert(Exclusion::Quarantined(quarantine));

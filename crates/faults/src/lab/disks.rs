@@ -42,6 +42,13 @@ impl Lab {
         fs::create_dir(self.data(host)).unwrap();
     }
 
+    /// Cuts off the second half of a controller's log file.
+    pub fn truncate_log(&self, host: &str) {
+        self.note(&format!("damage {host} by truncating its log"));
+        let file = File::options().write(true).open(self.data(host).join("log/log.redb")).unwrap();
+        file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    }
+
     /// Copies the disk of a host that is down or paused.
     pub fn back_up(&self, host: &str) {
         let disk = self.disk(host);

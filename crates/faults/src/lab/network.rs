@@ -30,6 +30,10 @@ pub enum Loss {
     WorkersOneWay,
     /// Each side's connections to the other's stores.
     Stores,
+    /// The connections that the first side has made or makes to the second's controllers.
+    ToControllers,
+    /// The first side's attempts to connect to the second. Open connections go on working.
+    NewConnections,
 }
 
 /// A cut in the network.
@@ -113,6 +117,8 @@ impl Network {
         let ports = match loss {
             Loss::All | Loss::OneWay => String::new(),
             Loss::Workers | Loss::WorkersOneWay => format!("tcp dport {WORKER_PORTS}"),
+            Loss::ToControllers => format!("tcp dport {CONTROLLER_PORT}"),
+            Loss::NewConnections => "tcp flags syn / syn,ack".to_owned(),
             Loss::Stores => format!("tcp dport {STORE_PORT}"),
         };
         let (mut cut, mut heal) = (String::new(), String::new());

@@ -1,6 +1,6 @@
 //! Controllers that die, pause or forget.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use stencil_checker::{Answers, JobFact, digest};
@@ -134,6 +134,91 @@ pub fn disks_are_wiped_after_the_log_was_compacted() {
     hosts.iter().for_each(|host| audit.restart(host));
     audit.about(BULKY, JobFact::Data("forcing".into(), digest(&job.fetch(field).unwrap())));
     job.finish().unwrap();
+    audit.await_checkpoint();
+    audit.conclude();
+}
+
+/// Waits for a commit of work that was issued after now, and prints how long that took.
+fn await_commits(audit: &Audit) {
+    let began = Instant::now();
+    audit.await_progress();
+    audit.note(&format!("commits resumed after {:.1} s", began.elapsed().as_secs_f64()));
+}
+
+/// The leader never returns, and nor does one machine.
+pub fn the_power_fails_and_one_never_returns() {
+    let audit = Audit::usual();
+    let (leader, hosts) = (audit.leader(), audit.hosts().collect::<Vec<_>>());
+    audit.kill(&hosts);
+    hosts.iter().filter(|host| **host != leader && **host != "m4").for_each(|h| audit.restart(h));
+    await_commits(&audit);
+    audit.await_checkpoint();
+    audit.conclude();
+}
+
+/// The last of the restarts is on an old disk, together with a witness on an old disk.
+pub fn one_is_dead_and_the_others_restart() {
+    let audit = Audit::usual();
+    audit.kill(&["c1", "m0"]);
+    ["c1", "m0"].into_iter().for_each(|host| audit.back_up(host));
+    ["c1", "m0"].into_iter().for_each(|host| audit.restart(host));
+    audit.await_whole();
+    audit.kill(&["c0"]);
+    for host in ["c1", "c2"] {
+        audit.await_progress();
+        audit.kill(&[host]);
+        audit.restart(host);
+        await_commits(&audit);
+    }
+    audit.kill(&["c1", "m0"]);
+    ["c1", "m0"].into_iter().for_each(|host| audit.restore(host));
+    ["c1", "m0"].into_iter().for_each(|host| audit.restart(host));
+    await_commits(&audit);
+    audit.await_checkpoint();
+    audit.conclude();
+}
+
+/// One log is truncated while its controller is down, and one while it runs. Those two then have
+/// to form the quorum.
+pub fn truncated_logs_are_replaced() {
+    let audit = Audit::usual();
+    let is_set_aside = |host| audit.data(host).join("log.damaged-1").exists().then_some(());
+    audit.kill(&["c0"]);
+    audit.truncate_log("c0");
+    audit.restart("c0");
+    eventually("c0 sets its log aside", || is_set_aside("c0"));
+    audit.await_whole();
+    audit.truncate_log("c1");
+    audit.await_checkpoint();
+    assert_eq!(audit.dead(), [""; 0]);
+    audit.kill(&["c1"]);
+    audit.restart("c1");
+    audit.await_whole();
+    audit.kill(&["c2"]);
+    await_commits(&audit);
+    audit.conclude();
+}
+
+pub fn the_cluster_is_recovered_from_one_log() {
+    let audit = Audit::usual();
+    let leader = audit.leader();
+    let lost = audit.followers_of(&leader);
+    audit.kill(&[&leader, lost[0], lost[1]]);
+    lost.iter().for_each(|host| audit.wipe(host));
+    audit.controllers.iter().for_each(|host| audit.restart(host));
+    eventually("the status names the command", || {
+        let waiting = audit.cluster.status().ok()?.waiting;
+        waiting.iter().any(|(_, why)| why.contains("stencil recover")).then_some(())
+    });
+    let recover = || audit.command("recover --data").arg(audit.data(&leader)).output().unwrap();
+    assert_eq!(recover().status.code(), Some(2), "it must refuse while the controller runs");
+    audit.kill(&[&leader]);
+    assert!(recover().status.success());
+    audit.restart(&leader);
+    await_commits(&audit);
+    audit.await_whole();
+    audit.kill(&[&leader]);
+    audit.lose_member(0);
     audit.await_checkpoint();
     audit.conclude();
 }

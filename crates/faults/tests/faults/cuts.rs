@@ -1,10 +1,10 @@
 //! Networks that lose packets without a word.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use stencil_checker::{Fact, JobFact};
 use stencil_client::protocol::status::JobState;
-use stencil_faults::lab::{Loss, Shape, eventually, on_host};
+use stencil_faults::lab::{CLIENTS, Loss, Shape, eventually, on_host};
 use stencil_faults::record::Recording;
 
 use crate::audit::{Audit, LONG_JOB_ONLY, load};
@@ -180,5 +180,27 @@ pub fn a_worker_cannot_reach_the_stores_that_it_must_restore_from() {
     });
     audit.await_checkpoint();
     audit.heal(cut);
+    audit.conclude();
+}
+
+/// It can open connections to the other controllers throughout, so Raft alone would keep it.
+pub fn a_leader_that_cannot_be_reached_steps_down() {
+    let audit = Audit::usual();
+    let machines: Vec<_> = audit.machines.iter().map(String::as_str).collect();
+    for round in 0..4 {
+        let leader = audit.leader();
+        let cut = match round {
+            0 => audit.cut(&audit.others(&[&leader]), &[&leader], Loss::ToControllers),
+            1 => audit.cut(&audit.others(&[&leader]), &[&leader], Loss::NewConnections),
+            2 => audit.cut(&machines, &[&leader], Loss::All),
+            _ => audit.cut(&[CLIENTS], &[&leader], Loss::All),
+        };
+        let began = Instant::now();
+        eventually("another controller leads", || (audit.leader() != leader).then_some(()));
+        audit.note(&format!("another led after {:.1} s", began.elapsed().as_secs_f64()));
+        audit.await_checkpoint();
+        audit.heal(cut);
+        audit.await_whole();
+    }
     audit.conclude();
 }

@@ -81,6 +81,11 @@ pub enum Request {
     /// Give the seat of the controller at the first address to the one at the second. It needs the
     /// cluster's own credentials. Answered by `Accepted`.
     ReplaceController(String, String),
+    /// To a follower, and not answered: the client keeps failing to connect to this leader.
+    CannotReach {
+        /// The address that the follower named.
+        leader: String,
+    },
     /// The named job in detail, less what is known. Answered by `Survey`.
     Survey(String, Option<Known>),
     /// Record the named job's tasks, on these workers or else on all. Answered by `Tracing`, and

@@ -1,0 +1,36 @@
+//! `stencil recover`.
+
+use std::path::PathBuf;
+
+use serde_json::json;
+use stencil_net::{Access, Role};
+
+use crate::data_folder::DataFolder;
+use crate::roles::runtime;
+use crate::{ClusterArg, Context, Error, Result};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// The data folder of the surviving controller, which must be stopped
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+}
+
+pub(crate) fn run(Args { cluster, data }: Args, context: &Context) -> Result<()> {
+    let access = Access::load_from(&cluster.folder, Role::Cluster)?;
+    if !DataFolder::is_claimed(&data) {
+        return Err(Error::bad_input(format!("no controller has run in {}", data.display())));
+    }
+    let marked = runtime()?.block_on(stencil_controller::refound(&data, &access));
+    let address = marked.map_err(Error::bad_input)?;
+    context.emit(&json!({ "data": data.display().to_string(), "controller": address }), || {
+        format!(
+            "The cluster will be founded anew from the log of {address}. Now start that controller, \
+             and start every other one in `controllers` on an empty folder.\n\
+             Running jobs go back to their checkpoints. Whatever only the lost logs had is undone."
+        )
+    });
+    Ok(())
+}

@@ -1,0 +1,182 @@
+//! Holds back each vote and acknowledgement from Raft until forgetting it could be detected.
+//!
+//! A promise is *certified* in one of two ways. Either every voter has made it, so that any
+//! majority of them includes one that remembers. Or a quorum of witnesses has recorded it, and the
+//! member that made it has afterwards shown that it has not restarted in between. To Raft, a promise
+//! that is never certified is a lost message. `journal/witnesses.md` has the argument.
+
+mod tally;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+pub(crate) use self::tally::Promise;
+use self::tally::{Electorate, Tally};
+use crate::member::Member;
+use crate::rpc::{DISK_PATIENCE, Link, Request};
+use crate::types::RunId;
+use crate::{MemberId, Waiting};
+
+const RETRY: Duration = Duration::from_millis(20);
+
+/// The promises that this member has received as a candidate or as the leader.
+#[derive(Default)]
+pub(crate) struct Certifier {
+    tally: watch::Sender<Tally>,
+    is_recording_election: AtomicBool,
+    /// Since when too few witnesses have answered, and whom this member waits for.
+    stall: Mutex<Option<(Instant, Waiting)>>,
+}
+
+impl Certifier {
+    pub fn on_promise(&self, from: MemberId, run: RunId, promise: Promise) {
+        self.tally.send_if_modified(|tally| {
+            let is_news = tally.received_in(from, run) < Some(promise);
+            tally.on_promise(from, run, promise);
+            is_news
+        });
+    }
+
+    /// Another identity has answered at the address of `member`.
+    pub fn on_wiped(&self, member: MemberId, raft_term: u64) {
+        self.tally.send_modify(|tally| tally.on_wiped(member, raft_term));
+    }
+
+    /// Whether this member has the votes, and only waits for the witnesses' disks. Another election
+    /// would have to wait as long, so starting one could go on for ever.
+    pub fn is_recording_election(&self) -> bool {
+        self.is_recording_election.load(Ordering::Relaxed)
+    }
+
+    /// Why nothing has been certified for at least this long, if so.
+    pub fn stalled_for(&self, time: Duration) -> Option<Waiting> {
+        let stall = self.stall.lock().clone();
+        stall.filter(|(since, _)| since.elapsed() >= time).map(|(_, waiting)| waiting)
+    }
+
+    /// Returns once Raft may count `promise`, which was made by this `run` of the member `from` at
+    /// the other end of `link`. Fails if that run has ended, or the term has.
+    pub async fn certify(
+        &self,
+        member: &Member,
+        link: &mut Link,
+        from: MemberId,
+        run: RunId,
+        promise: Promise,
+    ) -> io::Result<()> {
+        if self.tally.borrow().is_certified(from, promise) || member.witness_lists().is_empty() {
+            return Ok(());
+        }
+        // The outcome is the greatest promise that can be certified, and whether that is by witnesses.
+        let outcome = self.wait_for(member, |tally, electorate| {
+            let Some(made) = tally.received_in(from, run).filter(|made| *made >= promise) else {
+                return Some(None);
+            };
+            let by = |bound: Option<Promise>| bound.filter(|b| *b >= promise).map(|b| b.min(made));
+            let by_all = by(tally.unanimous(electorate)).map(|reach| (reach, false));
+            by_all.or_else(|| by(tally.recorded()).map(|reach| (reach, true))).map(Some)
+        });
+        let outcome = timeout(2 * DISK_PATIENCE, outcome).await?;
+        let (reach, by_witnesses) = outcome
+            .filter(|(reach, _)| reach.raft_term == promise.raft_term)
+            .ok_or_else(|| io::Error::other("the term is over, or the member has restarted"))?;
+        // Had it restarted before the mark was recorded, it could have missed the mark.
+        if by_witnesses && link.call::<RunId>(&Request::Run).await? != run {
+            return Err(io::Error::other("the member has restarted"));
+        }
+        self.tally.send_if_modified(|tally| {
+            tally.on_certified(from, reach);
+            false
+        });
+        Ok(())
+    }
+
+    /// Has the witnesses record every promise that a quorum has made, and some voter has not.
+    pub async fn keep_recording(&self, member: &Member) -> Infallible {
+        loop {
+            let (promise, was_lagging) = self.wait_for(member, unrecorded).await;
+            if !was_lagging {
+                // Usually the last voter is only a moment behind, and witnesses are not needed.
+                let caught_up = self.wait_for(member, |tally, electorate| {
+                    (tally.unanimous(electorate) >= Some(promise)).then_some(())
+                });
+                if timeout(member.config.timing.straggler(), caught_up).await.is_ok() {
+                    continue;
+                }
+            }
+            while let Some((promise, _)) = self.look(member, unrecorded) {
+                if self.record(member, promise).await {
+                    self.tally.send_modify(|tally| tally.on_recorded(promise));
+                    break;
+                }
+                sleep(RETRY).await;
+            }
+            *self.stall.lock() = None;
+        }
+    }
+
+    async fn record(&self, member: &Member, promise: Promise) -> bool {
+        let (lists, pool) = (member.witness_lists(), &member.witnesses);
+        let Some(query) = member.witness_query(promise) else { return false };
+        let is_vote = promise.last_log_id.is_none();
+        let can_record = lists.is_write_quorum(|id| pool.is_connected(id));
+        self.is_recording_election.store(is_vote && can_record, Ordering::Relaxed);
+        let is_recorded = pool.record(&lists, query).await;
+        self.is_recording_election.store(false, Ordering::Relaxed);
+        if is_recorded {
+            return true;
+        }
+        // A voter that has lost its disk is the one that may forget, so no other can until it is replaced.
+        let lagging = self.look(member, |tally, electorate| tally.lagging(promise, electorate));
+        if lagging.is_empty() || member.disk_trusted.load(Ordering::Relaxed) {
+            return true;
+        }
+        let membership = member.membership();
+        let addresses = lagging.iter().filter_map(|id| Some(membership.get_node(id)?.addr.clone()));
+        let machines = lists.absent_machines(|id| pool.is_connected(id));
+        let waiting = Waiting::ToRecord { controllers: addresses.collect(), machines };
+        let mut stall = self.stall.lock();
+        if stall.as_ref().is_none_or(|(_, known)| *known != waiting) {
+            tracing::warn!("{waiting}");
+        }
+        *stall = Some((stall.take().map_or_else(Instant::now, |(since, _)| since), waiting));
+        false
+    }
+
+    fn look<T>(&self, member: &Member, look: impl Fn(&Tally, &Electorate) -> T) -> T {
+        let (membership, own_id) = (member.membership(), member.id());
+        let tally = self.tally.borrow();
+        let raft_term = tally.raft_term();
+        let last_log_id = member.store.durable().borrow().filter(|id| id.leader_id.term == raft_term);
+        look(&tally, &Electorate { membership, own_id, own_promise: Promise { raft_term, last_log_id } })
+    }
+
+    async fn wait_for<T>(&self, member: &Member, find: impl Fn(&Tally, &Electorate) -> Option<T>) -> T {
+        let (mut tally, mut durable) = (self.tally.subscribe(), member.store.durable());
+        loop {
+            if let Some(found) = self.look(member, &find) {
+                return found;
+            }
+            // Only the leader's own syncs can change the outcome, so a follower's do not wake it.
+            let is_current = tally.borrow().raft_term() == member.store.raft_term();
+            tokio::select! {
+                _ = tally.changed() => {}
+                Ok(()) = durable.changed(), if is_current => {}
+            }
+        }
+    }
+}
+
+/// The promise that the witnesses should record next, and whether some voter has not even made
+/// the one that they recorded last.
+fn unrecorded(tally: &Tally, electorate: &Electorate) -> Option<(Promise, bool)> {
+    let (unanimous, recorded) = (tally.unanimous(electorate), tally.recorded());
+    let promise = tally.of_quorum(electorate).filter(|p| Some(*p) > unanimous.max(recorded))?;
+    Some((promise, unanimous < recorded))
+}

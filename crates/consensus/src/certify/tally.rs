@@ -1,0 +1,114 @@
+//! The votes and acknowledgements that a candidate or leader has received in one Raft term. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::MemberId;
+use crate::admission::Floor;
+use crate::types::{Membership, RunId};
+
+/// A vote in a term, if it has no log position, or else an acknowledgement of entries up to that
+/// position. Within a term, a greater promise includes all lesser ones.
+pub(crate) type Promise = Floor;
+
+#[derive(Default)]
+pub(super) struct Tally {
+    raft_term: u64,
+    /// The greatest promise of each other member, and which run of that member made it.
+    received: BTreeMap<MemberId, (RunId, Promise)>,
+    /// The greatest promise of each that Raft may count.
+    certified: BTreeMap<MemberId, Promise>,
+    /// Members at whose address another identity has answered.
+    wiped: BTreeSet<MemberId>,
+    /// The greatest promise that a quorum of witnesses has recorded.
+    recorded: Option<Promise>,
+}
+
+/// Who votes, and what the candidate or leader itself has on its disk.
+pub(super) struct Electorate {
+    pub membership: Membership,
+    pub own_id: MemberId,
+    pub own_promise: Promise,
+}
+
+impl Tally {
+    pub fn raft_term(&self) -> u64 {
+        self.raft_term
+    }
+
+    pub fn recorded(&self) -> Option<Promise> {
+        self.recorded
+    }
+
+    /// Moves on to `raft_term` if that is later. Returns whether it is the present one now.
+    fn enter(&mut self, raft_term: u64) -> bool {
+        if raft_term > self.raft_term {
+            *self = Self { raft_term, ..Self::default() };
+        }
+        raft_term == self.raft_term
+    }
+
+    pub fn on_promise(&mut self, from: MemberId, run: RunId, promise: Promise) {
+        if self.enter(promise.raft_term) {
+            self.wiped.remove(&from);
+            let earlier = self.received_in(from, run).unwrap_or(promise);
+            self.received.insert(from, (run, promise.max(earlier)));
+        }
+    }
+
+    pub fn on_wiped(&mut self, member: MemberId, raft_term: u64) {
+        if self.enter(raft_term) {
+            self.wiped.insert(member);
+        }
+    }
+
+    pub fn on_recorded(&mut self, promise: Promise) {
+        if self.enter(promise.raft_term) {
+            self.recorded = self.recorded.max(Some(promise));
+        }
+    }
+
+    pub fn on_certified(&mut self, member: MemberId, promise: Promise) {
+        if self.enter(promise.raft_term) {
+            let certified = self.certified.entry(member).or_insert(promise);
+            *certified = promise.max(*certified);
+        }
+    }
+
+    pub fn is_certified(&self, member: MemberId, promise: Promise) -> bool {
+        promise.raft_term == self.raft_term && self.certified.get(&member) >= Some(&promise)
+    }
+
+    /// The greatest promise from this very run of `member`.
+    pub fn received_in(&self, member: MemberId, run: RunId) -> Option<Promise> {
+        self.received.get(&member).filter(|(made_in, _)| *made_in == run).map(|(_, made)| *made)
+    }
+
+    fn promise_of(&self, member: MemberId, electorate: &Electorate) -> Option<Promise> {
+        match member == electorate.own_id {
+            true => Some(electorate.own_promise),
+            false => self.received.get(&member).map(|(_, promise)| *promise),
+        }
+    }
+
+    /// The greatest promise that every voter has made.
+    pub fn unanimous(&self, electorate: &Electorate) -> Option<Promise> {
+        electorate.membership.voter_ids().map(|id| self.promise_of(id, electorate)).min()?
+    }
+
+    /// The greatest promise that a quorum of voters has made.
+    pub fn of_quorum(&self, electorate: &Electorate) -> Option<Promise> {
+        let of_majority = |voters: &BTreeSet<MemberId>| {
+            let mut promises: Vec<_> =
+                voters.iter().map(|&id| self.promise_of(id, electorate)).collect();
+            promises.sort_by(|a, b| b.cmp(a));
+            *promises.get(voters.len() / 2)?
+        };
+        electorate.membership.get_joint_config().iter().map(of_majority).min()?
+    }
+
+    /// The voters that have not made `promise`, except those known to have lost their disks.
+    pub fn lagging(&self, promise: Promise, electorate: &Electorate) -> Vec<MemberId> {
+        let lags = |id: &MemberId| self.promise_of(*id, electorate) < Some(promise);
+        electorate.membership.voter_ids().filter(lags).filter(|id| !self.wiped.contains(id)).collect()
+    }
+}

@@ -1,0 +1,154 @@
+//! Moves leadership away from a leader that reaches its followers, but that others cannot reach.
+//!
+//! Raft only needs the leader to open connections. So each follower attaches a [`Complaint`] to its
+//! answers, and the leader hands over to a follower that would serve the cluster better.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::MemberId;
+use crate::member::Member;
+use crate::rpc::Request;
+use crate::tenure::Sighting;
+use crate::types::{Raft, RunId};
+
+/// One failed dial may be chance.
+const FAILED_DIALS_TO_COMPLAIN: u32 = 2;
+/// For this many failure timeouts after handing over, a member does not ask to lead again. This
+/// bounds how often leadership moves when no member is reachable by everyone.
+const RESERVE_IN_FAILURE_TIMEOUTS: u32 = 10;
+
+/// What the owner knows of the nodes and clients that call on this member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Callers {
+    /// On the leader: the nodes that it serves.
+    pub served_nodes: usize,
+    /// On a follower: the nodes that it has sent to the leader, and that keep coming back.
+    pub stranded_nodes: usize,
+    /// On a follower: whether a client has just said that it cannot reach the leader.
+    pub has_stranded_client: bool,
+}
+
+/// A follower's evidence that the leader is hard to reach.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Complaint {
+    /// The leader does not accept this follower's connections.
+    pub cannot_dial: bool,
+    pub callers: Callers,
+    /// The nodes that reach this follower.
+    pub connected_nodes: usize,
+}
+
+/// Whom to hand over to and why, given the latest complaints of the other voters that are up.
+pub(crate) fn successor(
+    complaints: &BTreeMap<MemberId, Complaint>,
+    voters: usize,
+    served_nodes: usize,
+) -> Option<(MemberId, &'static str)> {
+    let is_refusing = 2 * complaints.values().filter(|c| c.cannot_dial).count() > voters;
+    let reason = |complaint: &Complaint| match complaint.callers {
+        _ if is_refusing => Some("most controllers cannot connect to this one"),
+        Callers { stranded_nodes, .. } if stranded_nodes > served_nodes => {
+            Some("most nodes cannot reach this controller")
+        }
+        Callers { has_stranded_client: true, .. } if complaint.connected_nodes >= served_nodes => {
+            Some("a client cannot reach this controller")
+        }
+        _ => None,
+    };
+    let bids = complaints.iter().filter_map(|(id, c)| Some((c.connected_nodes, *id, reason(c)?)));
+    bids.max().map(|(_, id, reason)| (id, reason))
+}
+
+#[derive(Default)]
+pub(crate) struct Handover {
+    state: Mutex<Evidence>,
+}
+
+#[derive(Default)]
+struct Evidence {
+    callers: Callers,
+    failed_dials: u32,
+    /// Until then this member reports no stranded callers.
+    reserved_until: Option<Instant>,
+    /// On the leader: each follower's latest complaint, and when it came.
+    received: BTreeMap<MemberId, (Complaint, Instant)>,
+}
+
+impl Handover {
+    pub fn set_callers(&self, callers: Callers) {
+        self.state.lock().callers = callers;
+    }
+
+    /// What this member has to say to the leader.
+    pub fn complaint(&self, connected_nodes: usize) -> Complaint {
+        let state = self.state.lock();
+        let is_reserved = state.reserved_until.is_some_and(|until| Instant::now() < until);
+        let callers = if is_reserved { Callers::default() } else { state.callers };
+        let cannot_dial = state.failed_dials >= FAILED_DIALS_TO_COMPLAIN;
+        Complaint { cannot_dial, callers, connected_nodes }
+    }
+
+    pub fn on_complaint(&self, from: MemberId, complaint: Complaint) {
+        self.state.lock().received.insert(from, (complaint, Instant::now()));
+    }
+
+    /// As a follower, dials the leader from time to time. As the leader, weighs the complaints.
+    pub async fn run(&self, member: &Member, raft: &Raft) -> Infallible {
+        let timing = member.config.timing;
+        let (mut dialled, mut led_since) = (None, None);
+        loop {
+            match member.current_sighting() {
+                Sighting::Other(Some(leader)) => {
+                    led_since = None;
+                    if dialled.replace(leader.clone()).as_ref() != Some(&leader) {
+                        self.state.lock().failed_dials = 0;
+                    }
+                    self.dial(member, &leader).await;
+                }
+                Sighting::Me { has_quorum: true, .. } => {
+                    (dialled, self.state.lock().failed_dials) = (None, 0);
+                    // A new leader is busy, and its nodes are still on their way.
+                    if led_since.get_or_insert_with(Instant::now).elapsed() >= timing.failure
+                        && self.hand_over(member, raft).await
+                    {
+                        led_since = None;
+                    }
+                }
+                _ => led_since = None,
+            }
+            sleep(timing.lease).await;
+        }
+    }
+
+    async fn dial(&self, member: &Member, leader: &str) {
+        let answered = member.dialer.link(leader).call::<RunId>(&Request::Run).await.is_ok();
+        let is_same = matches!(member.current_sighting(), Sighting::Other(Some(now)) if now == leader);
+        let failed_dials = &mut self.state.lock().failed_dials;
+        *failed_dials = if answered || !is_same { 0 } else { failed_dials.saturating_add(1) };
+    }
+
+    async fn hand_over(&self, member: &Member, raft: &Raft) -> bool {
+        let (timing, membership) = (member.config.timing, member.membership());
+        let chosen = {
+            let mut state = self.state.lock();
+            state.received.retain(|id, (_, at)| {
+                at.elapsed() < timing.lapse() && membership.voter_ids().any(|voter| voter == *id)
+            });
+            let complaints = state.received.iter().map(|(id, (complaint, _))| (*id, *complaint));
+            let voters = membership.voter_ids().count();
+            successor(&complaints.collect(), voters, state.callers.served_nodes)
+        };
+        let Some((successor, reason)) = chosen else { return false };
+        let address = membership.get_node(&successor).map(|node| node.addr.as_str());
+        tracing::warn!(to = address, reason, "handing over leadership");
+        let reserve = RESERVE_IN_FAILURE_TIMEOUTS * timing.failure;
+        self.state.lock().reserved_until = Some(Instant::now() + reserve);
+        raft.trigger().transfer_leader(successor).await.is_ok()
+    }
+}

@@ -1,0 +1,92 @@
+//! Founds a cluster anew from one member's log, after most logs have been lost for good.
+//!
+//! [`refound`] only leaves a note in the folder. The member acts on it when it next starts, once
+//! every other listed controller is blank, so no part of the old cluster can be running beside it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io;
+use std::path::Path;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{BasicNode, EntryPayload, LogIdOptionExt};
+
+use crate::member::{Fault, Member};
+use crate::standing::{Pace, survey};
+use crate::store::{self, Identity};
+use crate::types::{Entry, Lineage, LogId, Record, Vote};
+use crate::{Address, MemberId, OpenError, Waiting};
+
+/// The note's file, which holds the owner's command.
+const NOTE: &str = "refound";
+
+/// Marks the log in `dir` as the one from which the cluster with this id starts again, and returns
+/// its controller's address. Commits that only other logs had are lost. `command` is applied after
+/// everything in the log, so that the owner can allow for them.
+pub async fn refound(dir: &Path, cluster: &str, command: &[u8]) -> Result<Address, OpenError> {
+    let address = store::folder::address(dir)?;
+    let (log, _) = store::open(dir, cluster, &address)?;
+    let outcome = match log.last_log_id() {
+        None => Err(OpenError::NoLog(dir.into())),
+        Some(_) => store::folder::replace_file(dir, NOTE, &[command])
+            .map_err(|error| store::folder::io_error(dir, error)),
+    };
+    log.close().await;
+    outcome.map(|()| address)
+}
+
+/// Acts on the note, if there is one, and returns whether there was. This can safely be repeated
+/// after a crash, since the others stay blank until the note is gone.
+pub(crate) async fn carry_out(member: &Member) -> Result<bool, Fault> {
+    let note = member.config.dir.join(NOTE);
+    let command = match fs::read(&note) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+        command => Bytes::from(command?),
+    };
+    let mut pace = Pace::new();
+    let founders = loop {
+        match survey(member).await?.refounders() {
+            Ok(founders) => break founders,
+            Err(missing) => member.set_waiting(Some(Waiting::ToRefound(missing))),
+        }
+        pace.wait().await;
+    };
+    tracing::warn!(?founders, "founding the cluster anew from this log");
+    rewrite(member, founders, command).await?;
+    fs::remove_file(note)?;
+    fs::File::open(&member.config.dir)?.sync_all()?;
+    Ok(true)
+}
+
+async fn rewrite(
+    member: &Member,
+    founders: BTreeMap<MemberId, Address>,
+    command: Bytes,
+) -> Result<(), Fault> {
+    let (mut store, id) = (member.store.clone(), member.id());
+    // The new lineage shuts out the old cluster's disks, and voids what the witnesses have recorded.
+    store.update_identity(|_| Identity { id, lineage: Some(Lineage(rand::random())) });
+    let raft_term = store.raft_term() + 1;
+    store.save_vote(&Vote::new(raft_term, id)).await?;
+    let voters = founders.into_iter().map(|(id, address)| (id, BasicNode::new(address)));
+    // Nodes refuse a term below one that they have seen, and this log may not know the last.
+    let term_min = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
+    let payloads = [
+        EntryPayload::Membership(voters.collect::<BTreeMap<_, _>>().into()),
+        EntryPayload::Normal(Record::Witnesses(Box::default())),
+        EntryPayload::Normal(Record::Refounded { term_min, command }),
+    ];
+    // A crash can leave the snapshot ahead of the log, and the new entries must follow both.
+    let last = member.last_log_id();
+    if let Some(covered) = last.filter(|_| store.last_log_id() < last) {
+        store.purge(covered).await?;
+    }
+    let entries = payloads.into_iter().zip(last.next_index()..).map(|(payload, index)| Entry {
+        log_id: LogId::new_term_index(raft_term, index),
+        payload,
+    });
+    store.append(entries, IOFlushed::noop()).await?;
+    Ok(store.flush().await?)
+}

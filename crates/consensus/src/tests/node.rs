@@ -1,0 +1,37 @@
+//! A witness that can be stopped, wiped and given an old disk.
+
+use tokio::task::JoinHandle;
+
+use crate::{WitnessConfig, serve_witness};
+
+pub struct Node {
+    pub config: WitnessConfig,
+    task: Option<JoinHandle<std::convert::Infallible>>,
+}
+
+impl Node {
+    pub fn running(config: WitnessConfig) -> Self {
+        Self { task: Some(tokio::spawn(serve_witness(config.clone()))), config }
+    }
+
+    pub fn start(&mut self) {
+        self.task.get_or_insert_with(|| tokio::spawn(serve_witness(self.config.clone())));
+    }
+
+    pub fn stop(&mut self) {
+        self.task.take().inspect(|task| task.abort());
+    }
+
+    pub fn back_up(&self) -> Vec<u8> {
+        std::fs::read(&self.config.file).unwrap_or_default()
+    }
+
+    /// Restarts it on this copy of its file, or on none.
+    pub fn restore(&mut self, copy: Option<&[u8]>) {
+        self.stop();
+        // A write that is still under way goes to the file that is removed here.
+        let _ = std::fs::remove_file(&self.config.file);
+        copy.inspect(|copy| std::fs::write(&self.config.file, copy).unwrap());
+        self.start();
+    }
+}

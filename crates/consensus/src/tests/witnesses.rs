@@ -1,0 +1,124 @@
+//! Majorities that restart without the rest, with nodes as witnesses.
+
+use super::cluster::Cluster;
+use super::disks::{forget_a_commit, wait_until_waiting};
+use crate::Waiting;
+
+async fn witnessed(members: usize, witnesses: usize) -> Cluster {
+    let mut cluster = Cluster::running(members).await;
+    cluster.add_witnesses(witnesses).await;
+    cluster
+}
+
+async fn wait_for_reason(cluster: &Cluster, members: &[usize], is: impl Fn(&Waiting) -> bool) {
+    let holds = || members.iter().any(|&i| cluster.status(i).waiting.is_some_and(|it| is(&it)));
+    cluster.until("the reason for waiting", holds).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_majority_comes_back_after_a_power_cut() {
+    for (size, witnesses) in [(3, 1), (3, 4), (5, 7)] {
+        let mut cluster = witnessed(size, witnesses).await;
+        let last = cluster.commit(10, 0).await;
+        let leader = cluster.leader().await;
+        cluster.stop_all().await;
+        (0..witnesses).for_each(|w| cluster.witnesses[w].stop());
+        (usize::from(witnesses > 1)..witnesses).for_each(|w| cluster.witnesses[w].start());
+        for i in cluster.others(leader).into_iter().take(size / 2 + 1) {
+            cluster.start(i).await;
+        }
+        cluster.converge().await;
+        assert!(cluster.up().into_iter().all(|i| cluster.has(i, last)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_one_dead_the_others_restart_and_the_witnesses_are_replaced() {
+    let mut cluster = witnessed(3, 3).await;
+    cluster.stop(0).await;
+    for i in [1, 2, 1] {
+        let last = cluster.commit(5, 0).await;
+        cluster.witnesses.remove(0).stop();
+        cluster.add_witnesses(1).await;
+        cluster.stop(i).await;
+        cluster.start(i).await;
+        cluster.converge().await;
+        assert!(cluster.has(i, last));
+    }
+    // The one that was dead knows none of the present witnesses, and takes the place of another.
+    let last = cluster.commit(5, 0).await;
+    cluster.stop_all().await;
+    cluster.start(0).await;
+    cluster.start(1).await;
+    cluster.converge().await;
+    assert!(cluster.has(0, last));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn witnesses_expose_an_old_disk_although_one_of_them_is_old_and_one_is_wiped() {
+    let mut cluster = witnessed(3, 5).await;
+    let copy = cluster.witnesses[0].back_up();
+    let (a, b, c, x) = forget_a_commit(&mut cluster).await;
+    cluster.witnesses[0].restore(Some(&copy));
+    cluster.witnesses[1].restore(None);
+    cluster.start(b).await;
+    wait_until_waiting(&cluster, b, Waiting::ForLostEntries(vec![cluster.address(a)])).await;
+    cluster.assert_no_leader_among(&[b, c]).await;
+    cluster.heal();
+    cluster.converge().await;
+    assert!((0..3).all(|i| cluster.has(i, x)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn witnesses_that_missed_a_commit_do_not_vouch_for_an_old_disk() {
+    let mut cluster = witnessed(3, 5).await;
+    let copies: Vec<_> = cluster.witnesses.iter().map(|witness| witness.back_up()).collect();
+    let (a, b, c, _) = forget_a_commit(&mut cluster).await;
+    cluster.stop(a).await;
+    // Two may rightly have missed it, and one has an old disk.
+    (0..3).for_each(|w| cluster.witnesses[w].restore(Some(&copies[w])));
+    (3..5).for_each(|w| cluster.witnesses[w].stop());
+    cluster.start(b).await;
+    wait_for_reason(&cluster, &[b], |it| matches!(it, Waiting::ForWitnesses { .. })).await;
+    cluster.assert_no_leader_among(&[b, c]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_disk_catches_up_from_the_other_survivor() {
+    let mut cluster = witnessed(3, 3).await;
+    let copy = cluster.back_up(1).await;
+    cluster.start(1).await;
+    cluster.converge().await;
+    cluster.stop(0).await;
+    let x = cluster.commit(5, 0).await;
+    cluster.stop_all().await;
+    cluster.restore(1, &copy).await;
+    cluster.start(1).await;
+    cluster.start(2).await;
+    cluster.converge().await;
+    assert!(cluster.has(1, x));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn without_its_witnesses_a_commit_needs_every_member() {
+    let mut cluster = witnessed(3, 3).await;
+    cluster.wipe(0).await;
+    cluster.witnesses.iter_mut().for_each(|witness| witness.stop());
+    // The leader's next proposal, or an election, is held up.
+    cluster.up().into_iter().for_each(|i| _ = cluster.propose(i, 0));
+    wait_for_reason(&cluster, &[1, 2], |it| matches!(it, Waiting::ToRecord { .. })).await;
+    // An empty folder will do.
+    cluster.start(0).await;
+    cluster.converge().await;
+    cluster.until("no witnesses", || cluster.status(0).witnesses.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_accepts_no_connections_hands_over() {
+    let mut cluster = witnessed(3, 3).await;
+    let deaf = cluster.leader().await;
+    cluster.others(deaf).into_iter().for_each(|other| cluster.cut_one_way(other, deaf));
+    let has_successor = || cluster.others(deaf).iter().any(|&i| cluster.term_led_by(i).is_some());
+    cluster.until("another leader", has_successor).await;
+    cluster.commit(1, 0).await;
+}

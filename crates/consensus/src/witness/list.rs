@@ -1,0 +1,109 @@
+//! Which nodes are witnesses, and how many of them make a quorum. No I/O.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::WitnessId;
+use crate::admission::Floor;
+use crate::types::LogId;
+
+/// The records that witnesses have given in answer to one query.
+pub(crate) type Testimony = BTreeMap<WitnessId, Floor>;
+
+/// Some witnesses, with their machines' names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WitnessList {
+    machines: BTreeMap<WitnessId, String>,
+    write_quorum: usize,
+}
+
+impl WitnessList {
+    /// More would make no quorum easier to reach.
+    pub const SIZE_MAX: usize = 7;
+    /// A list of this size can afford to assume that any one witness has an old disk.
+    const SIZE_TO_DISTRUST_ONE: usize = 5;
+
+    /// The quorum for writes is chosen for availability alone, since that for reads follows from it.
+    /// `own_machine` is the leader's. If that runs a node, the other controllers' machines probably
+    /// do too, and a reader must be able to do without both its own node and a dead controller's.
+    pub fn new(machines: BTreeMap<WitnessId, String>, own_machine: &str) -> Self {
+        let shares_machines = machines.values().any(|machine| machine == own_machine);
+        let write_quorum = match machines.len() {
+            4 if shares_machines => 3,
+            size => size.div_ceil(2).min(3),
+        };
+        Self { machines, write_quorum }
+    }
+
+    pub fn machines(&self) -> &BTreeMap<WitnessId, String> {
+&self.machines
+}
+
+    pub fn ids(&self) -> impl Iterator<Item = WitnessId> {
+        self.machines.keys().copied()
+    }
+
+    /// Whether a mark is recorded once those for whom `has_it` holds have it.
+    pub fn is_write_quorum(&self, has_it: impl Fn(WitnessId) -> bool) -> bool {
+        self.ids().filter(|&id| has_it(id)).count() >= self.write_quorum
+    }
+
+    /// Whether every recorded mark must show in `testimony`. The witness on `own_machine` may have
+    /// been restored together with the reader's disk. In a large list, so may any other one.
+    pub fn is_read_quorum(&self, testimony: &Testimony, own_machine: &str) -> bool {
+        let answered = self.machines.iter().filter(|(id, _)| testimony.contains_key(id));
+        let elsewhere = answered.clone().filter(|(_, machine)| *machine != own_machine).count();
+        let distrusted = usize::from(self.machines.len() >= Self::SIZE_TO_DISTRUST_ONE);
+        let trusted = elsewhere.min(answered.count().saturating_sub(distrusted));
+        trusted + self.write_quorum > self.machines.len()
+    }
+}
+
+/// The witnesses according to one log. Like Raft's membership, an entry takes effect as soon as it
+/// is appended, and a change takes two entries, the first of which names both lists.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WitnessLists {
+    /// The entry that set them, once it has been appended.
+    pub log_id: Option<LogId>,
+    pub current: WitnessList,
+    pub next: Option<WitnessList>,
+}
+
+impl WitnessLists {
+    fn lists(&self) -> impl Iterator<Item = &WitnessList> {
+        [&self.current].into_iter().chain(&self.next)
+    }
+
+    pub fn ids(&self) -> Vec<WitnessId> {
+        self.lists().flat_map(WitnessList::ids).collect()
+    }
+
+    /// With no witnesses, nothing is recorded, and a restarted member needs all the others' reports.
+    pub fn is_empty(&self) -> bool {
+        self.lists().all(|list| list.machines.is_empty())
+    }
+
+    pub fn is_write_quorum(&self, has_it: impl Fn(WitnessId) -> bool) -> bool {
+        self.lists().all(|list| list.is_write_quorum(&has_it))
+    }
+
+    pub fn is_read_quorum(&self, testimony: &Testimony, own_machine: &str) -> bool {
+        self.lists().all(|list| list.is_read_quorum(testimony, own_machine))
+    }
+
+    /// The witnesses' machines, unless a change is under way.
+    pub fn settled_machines(&self) -> Vec<String> {
+        self.absent_machines(|_| self.next.is_some())
+    }
+
+    /// The machines of the witnesses for whom `is_present` does not hold, in order.
+    pub fn absent_machines(&self, is_present: impl Fn(WitnessId) -> bool) -> Vec<String> {
+        let all = self.lists().flat_map(|list| &list.machines);
+        let mut absent: Vec<_> =
+            all.filter(|(id, _)| !is_present(**id)).map(|(_, name)| name.clone()).collect();
+        absent.sort();
+        absent.dedup();
+        absent
+    }
+}

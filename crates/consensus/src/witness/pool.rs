@@ -1,0 +1,157 @@
+//! A controller's connections to the nodes that are, or could become, witnesses.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use stencil_net::Connection;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+
+use super::{Testimony, WitnessHello, WitnessId, WitnessLists, WitnessQuery};
+use crate::admission::Floor;
+use crate::member::Fault;
+use crate::rpc::DISK_PATIENCE;
+
+/// Nodes dial every controller, because a node's own address changes when it restarts. Only the
+/// connections of listed witnesses carry any traffic.
+#[derive(Default)]
+pub(crate) struct WitnessPool {
+    state: watch::Sender<Connected>,
+}
+
+#[derive(Default)]
+struct Connected {
+    nodes: BTreeMap<WitnessId, Node>,
+    /// The latest query. Marks only rise, so it can stand in for any earlier one.
+    query: Option<WitnessQuery>,
+    /// The number of that query.
+    round: u64,
+}
+
+struct Node {
+    machine: String,
+    /// Wakes the task that owns the connection.
+    asked: Arc<Notify>,
+    answer: Option<Answer>,
+}
+
+#[derive(Clone, Copy)]
+struct Answer {
+    round: u64,
+    record: Floor,
+    at: Instant,
+}
+
+impl Connected {
+    fn testimony(&self, ids: &[WitnessId], round: u64) -> Testimony {
+        let answers = ids.iter().filter_map(|id| Some((*id, self.nodes.get(id)?.answer?)));
+        answers.filter(|(_, answer)| answer.round >= round).map(|(id, a)| (id, a.record)).collect()
+    }
+}
+
+impl WitnessPool {
+    /// Serves one node's connection until it fails, or the node makes another.
+    pub async fn serve(&self, mut connection: Connection) -> Result<(), Fault> {
+        let WitnessHello { id, machine } = timeout(DISK_PATIENCE, connection.recv()).await??;
+        let asked = Arc::new(Notify::new());
+        self.state.send_modify(|state| {
+            let node = Node { machine, asked: asked.clone(), answer: None };
+            state.nodes.insert(id, node).inspect(|earlier| earlier.asked.notify_one());
+        });
+        let outcome = self.relay(id, &asked, connection).await;
+        self.state.send_modify(|state| {
+            if state.nodes.get(&id).is_some_and(|node| Arc::ptr_eq(&node.asked, &asked)) {
+                state.nodes.remove(&id);
+            }
+        });
+        outcome
+    }
+
+    async fn relay(
+        &self,
+        id: WitnessId,
+        asked: &Arc<Notify>,
+        mut connection: Connection,
+    ) -> Result<(), Fault> {
+        loop {
+            tokio::select! {
+                () = asked.notified() => {}
+                _ = connection.recv_bytes() => return Err("the node hung up".into()),
+            }
+            let (query, round) = {
+                let state = self.state.borrow();
+                let node = state.nodes.get(&id).filter(|node| Arc::ptr_eq(&node.asked, asked));
+                (node.and(state.query.clone()).ok_or("the node has dialled again")?, state.round)
+            };
+            timeout(DISK_PATIENCE, connection.send(&query)).await??;
+            let record = timeout(DISK_PATIENCE, connection.recv()).await??;
+            self.state.send_modify(|state| {
+                let answer = Some(Answer { round, record, at: Instant::now() });
+                state.nodes.entry(id).and_modify(|node| node.answer = answer);
+            });
+        }
+    }
+
+    /// Sends `query` to those of `ids` that are connected, and returns its round.
+    pub fn ask(&self, ids: &[WitnessId], mut query: WitnessQuery) -> u64 {
+        let mut round = 0;
+        self.state.send_if_modified(|state| {
+            query.mark = query.mark.merge(state.query.take().map_or(query.mark, |q| q.mark));
+            (state.query, round) = (Some(query), state.round + 1);
+            state.round = round;
+            ids.iter().filter_map(|id| state.nodes.get(id)).for_each(|n| n.asked.notify_one());
+            false
+        });
+        round
+    }
+
+    /// Records the mark of `query` on a quorum. Gives up at once if too few are connected.
+    pub async fn record(&self, lists: &WitnessLists, query: WitnessQuery) -> bool {
+        let is_enough = |testimony: &Testimony| lists.is_write_quorum(|id| testimony.contains_key(&id));
+        lists.is_write_quorum(|id| self.is_connected(id))
+            && is_enough(&self.gather(&lists.ids(), query, DISK_PATIENCE, is_enough).await)
+    }
+
+    /// Collects answers until they are enough, all who were asked have answered, or time is up.
+    pub async fn gather(
+        &self,
+        ids: &[WitnessId],
+        query: WitnessQuery,
+        patience: Duration,
+        is_enough: impl Fn(&Testimony) -> bool,
+    ) -> Testimony {
+        let asked: Vec<_> = ids.iter().copied().filter(|&id| self.is_connected(id)).collect();
+        let round = self.ask(&asked, query);
+        let is_over = |state: &Connected| {
+            let testimony = state.testimony(ids, round);
+            let is_done = |id| testimony.contains_key(id) || !state.nodes.contains_key(id);
+            is_enough(&testimony) || asked.iter().all(is_done)
+        };
+        let mut changes = self.state.subscribe();
+        let _ = timeout(patience, changes.wait_for(is_over)).await.map(drop);
+        self.state.borrow().testimony(ids, round)
+    }
+
+    pub fn is_connected(&self, id: WitnessId) -> bool {
+        self.state.borrow().nodes.contains_key(&id)
+    }
+
+    /// How many nodes reach this controller.
+    pub fn connected_count(&self) -> usize {
+        self.state.borrow().nodes.len()
+    }
+
+    /// Up to `count` connected nodes that are not among `except`. Their ids, and so this choice, are random.
+    pub fn candidates(&self, except: &[WitnessId], count: usize) -> Vec<WitnessId> {
+        let state = self.state.borrow();
+        state.nodes.keys().copied().filter(|id| !except.contains(id)).take(count).collect()
+    }
+
+    /// The machine of `id`, and when it last answered on its present connection.
+    pub fn last_answer(&self, id: WitnessId) -> Option<(String, Instant)> {
+        let state = self.state.borrow();
+        let node = state.nodes.get(&id)?;
+        Some((node.machine.clone(), node.answer?.at))
+    }
+}

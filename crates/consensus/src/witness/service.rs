@@ -1,0 +1,160 @@
+//! The witness that runs on every node: one small durable record, and a connection to each controller.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stencil_net::{Access, Service, connect_within};
+use tokio::sync::mpsc;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{sleep, timeout};
+
+use super::{WitnessHello, WitnessId, WitnessQuery};
+use crate::Address;
+use crate::admission::Floor;
+use crate::member::Fault;
+use crate::store::SmallFile;
+use crate::types::Lineage;
+
+const DIAL_PATIENCE: Duration = Duration::from_secs(3);
+const REDIAL_MIN: Duration = Duration::from_millis(20);
+const REDIAL_MAX: Duration = Duration::from_secs(1);
+/// After its disk has failed, a node is no witness for this long.
+const REST_AFTER_DISK_FAULT: Duration = Duration::from_secs(10);
+/// A cluster changes its lineage only when it is founded anew.
+const LINEAGES_MAX: usize = 8;
+
+/// What a node needs to act as a witness for the controllers.
+#[derive(Clone)]
+pub struct WitnessConfig {
+    /// The file that holds its record; made if missing.
+    pub file: PathBuf,
+    /// The machine that it runs on.
+    pub machine: String,
+    /// The controllers' addresses.
+    pub controllers: Vec<Address>,
+    /// The cluster's credentials.
+    pub access: Access,
+}
+
+/// Offers this node as a witness to every controller, until the future is dropped.
+///
+/// It writes to its disk only while some controller lags or is down, and only if the leader has
+/// chosen it as one of a few witnesses.
+pub async fn serve_witness(config: WitnessConfig) -> Infallible {
+    loop {
+        let Err(error) = serve_until_disk_fault(&config).await;
+        tracing::warn!(%error, file = %config.file.display(), "this node cannot be a witness");
+        sleep(REST_AFTER_DISK_FAULT).await;
+    }
+}
+
+async fn serve_until_disk_fault(config: &WitnessConfig) -> Result<Infallible, Fault> {
+    let path = config.file.clone();
+    let records = spawn_blocking(move || Records::open(&path)).await??;
+    let (learnt, mut addresses) = mpsc::unbounded_channel();
+    let (id, records) = (records.stored.id, Arc::new(Mutex::new(records)));
+    let witness = Arc::new(Witness { config: config.clone(), id, records, learnt });
+    config.controllers.iter().for_each(|address| witness.learn(address.clone()));
+    let (mut dialled, mut sessions) = (BTreeSet::new(), JoinSet::new());
+    loop {
+        tokio::select! {
+            Some(address) = addresses.recv() => if dialled.insert(address.clone()) {
+                sessions.spawn(witness.clone().stay_connected(address));
+            },
+            Some(disk_fault) = sessions.join_next() => return Err(disk_fault?.into()),
+        }
+    }
+}
+
+struct Witness {
+    config: WitnessConfig,
+    id: WitnessId,
+    records: Arc<Mutex<Records>>,
+    learnt: mpsc::UnboundedSender<Address>,
+}
+
+impl Witness {
+    fn learn(&self, controller: Address) {
+        let _ = self.learnt.send(controller);
+    }
+
+    /// Returns only when the disk fails.
+    async fn stay_connected(self: Arc<Self>, address: Address) -> io::Error {
+        let mut delay = REDIAL_MIN;
+        loop {
+            match self.answer_queries(&address, &mut delay).await {
+                Ok(disk_fault) => return disk_fault,
+                Err(error) => tracing::trace!(address, %error, "a witness's connection ended"),
+            }
+            sleep(delay).await;
+            delay = REDIAL_MAX.min(delay * 3 / 2);
+        }
+    }
+
+    async fn answer_queries(&self, address: &str, delay: &mut Duration) -> Result<io::Error, Fault> {
+        let WitnessConfig { access, machine, .. } = &self.config;
+        let mut connection = connect_within(address, access, Service::Witness, DIAL_PATIENCE).await?;
+        connection.send(&WitnessHello { id: self.id, machine: machine.clone() }).await?;
+        // A node that has not been chosen hears nothing at all.
+        let mut query: WitnessQuery = connection.recv().await?;
+        *delay = REDIAL_MIN;
+        loop {
+            let WitnessQuery { lineage, mark, controllers, silence_max_ms } = query;
+            controllers.into_iter().for_each(|address| self.learn(address));
+            let records = self.records.clone();
+            match spawn_blocking(move || records.lock().raise(lineage, mark)).await? {
+                Ok(record) => connection.send(&record).await?,
+                Err(disk_fault) => return Ok(disk_fault),
+            }
+            query = timeout(Duration::from_millis(silence_max_ms), connection.recv()).await??;
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct WitnessFile {
+    id: WitnessId,
+    /// Oldest first.
+    marks: Vec<(Lineage, Floor)>,
+}
+
+struct Records {
+    file: SmallFile,
+    /// Always durable.
+    stored: WitnessFile,
+}
+
+impl Records {
+    /// A file that is missing or damaged is replaced by that of a new witness.
+    fn open(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(path.parent().unwrap_or(path))?;
+        let (mut file, found) = SmallFile::open(path)?;
+        let new = || WitnessFile { id: WitnessId(rand::random()), marks: Vec::new() };
+        let stored = found.unwrap_or_else(new);
+        // What was read may be a write that the last run never synced.
+        file.write(&stored)?;
+        Ok(Self { file, stored })
+    }
+
+    fn raise(&mut self, lineage: Lineage, mark: Floor) -> io::Result<Floor> {
+        let known = self.stored.marks.iter().find(|(of, _)| *of == lineage);
+        let known = known.map_or_else(Floor::default, |(_, record)| *record);
+        let raised = known.merge(mark);
+        if raised != known {
+            let mut new = self.stored.clone();
+            new.marks.retain(|(of, _)| *of != lineage);
+            new.marks.drain(..new.marks.len().saturating_sub(LINEAGES_MAX - 1));
+            new.marks.push((lineage, raised));
+            self.file.write(&new)?;
+            self.stored = new;
+        }
+        Ok(raised)
+    }
+}
