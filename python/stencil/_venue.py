@@ -23,6 +23,7 @@ class Spec:
     iterations: int | None
     checkpoint_every_ms: int | None
     work_lost_max_ms: int | None
+    driver_grace_ms: int | None
 
 
 def job_name(asked: str | None) -> str:

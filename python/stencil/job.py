@@ -47,6 +47,8 @@ class Job:
         checkpoint_every: Seconds between checkpoints; by default chosen from their measured cost.
         work_lost_max: The most seconds of work that a failure may undo, whatever that costs.
             By default Stencil aims for a minute, as far as that takes about 3% of the job's time.
+        driver_grace: If this script is gone for so many seconds, the job saves a checkpoint and
+            releases its workers until the script is run again under its name; 60 by default.
     """
 
     def __init__(
@@ -60,9 +62,10 @@ class Job:
         iterations: int | None = None,
         checkpoint_every: float | None = None,
         work_lost_max: float | None = None,
+        driver_grace: float | None = None,
     ) -> None:
-        if min(work_lost_max or 0, checkpoint_every or 0) < 0:
-            raise BadInput("`work_lost_max` and `checkpoint_every` cannot be negative")
+        if min(work_lost_max or 0, checkpoint_every or 0, driver_grace or 0) < 0:
+            raise BadInput("`work_lost_max`, `checkpoint_every` and `driver_grace` cannot be negative")
         self.name = _venue.job_name(name)
         """What the cluster calls it."""
         every_ms = None if checkpoint_every is None else round(checkpoint_every * 1000)
@@ -71,7 +74,8 @@ class Job:
             self._native = _native.Job.reference(self.name)
         else:
             lost_ms = None if work_lost_max is None else round(work_lost_max * 1000)
-            spec = _venue.Spec(self.name, workers, spares, iterations, every_ms, lost_ms)
+            grace_ms = None if driver_grace is None else round(driver_grace * 1000)
+            spec = _venue.Spec(self.name, workers, spares, iterations, every_ms, lost_ms, grace_ms)
             self._native = self._cluster.open(spec)
         self._launcher = Launcher(self._native)
         self._outputs: builtins.list[Output] = []

@@ -32,12 +32,23 @@ pub(crate) fn state_bytes_each(workers: u32) -> u64 {
 
 fn control_group_memory() -> Option<u64> {
     let groups = std::fs::read_to_string("/proc/self/cgroup").ok()?;
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::/"))?;
-    let limit = |group: &Path| {
-        let path = Path::new("/sys/fs/cgroup").join(group).join("memory.max");
-        std::fs::read_to_string(path).ok()?.trim().parse().ok()
-    };
-    Path::new(group).ancestors().filter_map(limit).min()
+    memory_limit(&groups, Path::new("/sys/fs/cgroup"))
+}
+
+/// The tightest limit on these control groups or their ancestors, in either version of the interface.
+fn memory_limit(groups: &str, mount: &Path) -> Option<u64> {
+    let limits = groups.lines().filter_map(|line| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let (root, files): (_, &[&str]) = match controllers {
+            "" => (mount.to_owned(), &["memory.max", "memory.high"]),
+            "memory" => (mount.join("memory"), &["memory.limit_in_bytes"]),
+            _ => return None,
+        };
+        let folders = Path::new(group).ancestors().map(|group| root.join(group));
+        let paths = folders.flat_map(|folder| files.iter().map(move |file| folder.join(file)));
+        paths.filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok()).min()
+    });
+    limits.min()
 }
 
 /// Raises the limit on open files, and checks that it allows `needed`.
@@ -67,6 +78,23 @@ pub(crate) fn parse_bytes(text: &str) -> std::result::Result<u64, &'static str> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_tightest_control_group_limit_counts_in_either_version() {
+        let mount = tempfile::TempDir::new().unwrap();
+        for (file, limit) in [
+            ("job/memory.max", "800\n"),
+            ("job/step/memory.max", "max\n"),
+            ("memory/slurm/memory.limit_in_bytes", "500\n"),
+        ] {
+            let path = mount.path().join(file);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, limit).unwrap();
+        }
+        assert_eq!(memory_limit("0::/job/step\n", mount.path()), Some(800));
+        assert_eq!(memory_limit("5:cpu:/job\n4:memory:/slurm/7\n", mount.path()), Some(500));
+        assert_eq!(memory_limit("0::/\n", mount.path()), None);
+    }
 
     #[test]
     fn sizes_take_the_usual_spellings() {

@@ -86,6 +86,7 @@ impl Error {
     /// What a command that ends with this error exits with.
     pub fn exit(&self) -> Exit {
         match self {
+            Self::Failed(Failure::DoesNotFit(_)) => Exit::Refused,
             Self::Failed(_) | Self::Cancelled | Self::Protocol(_) | Self::Thread(_) => Exit::Failed,
             Self::Invalid(_) | Self::Misuse(_) => Exit::BadInput,
             Self::Access(_) | Self::Folder { .. } | Self::Misconfigured(_) => Exit::BadInput,

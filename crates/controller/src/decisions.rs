@@ -105,6 +105,7 @@ fn log_event(job: &Job, Event { iteration, kind, .. }: &Event) {
             text = format!("rolled back to iteration {iteration}, since {reason}");
             "rollback"
         }
+        EventKind::Suspended { .. } => "allocation",
         EventKind::Patched { .. } => "patch",
         EventKind::CheckpointSaved { .. } | EventKind::CheckpointFailed { .. } => "checkpoint",
         _ => "job",

@@ -85,7 +85,7 @@ export function showFigures(job) {
   say("goodput", sum(job.total) ? percent(share(job.total, "tasks")) : "–");
   const lately = sum(job.recent) && !isOver(job) ? `${percent(share(job.recent, "tasks"))} now; ` : "";
   say("held", `${lately}${rounded(sum(job.total) / 3.6e9)} core-hours held`);
-  say("age", isOver(job) || job.state === "queued" ? "–" : duration(job.now - job.unsaved_since));
+  say("age", isOver(job) || ["queued", "suspended"].includes(job.state) ? "–" : duration(job.now - job.unsaved_since));
   say("saved", job.checkpoint === null ? "none saved yet" : `iteration ${number(job.checkpoint)}`);
   say("policy", job.policy);
 }

@@ -104,6 +104,8 @@ pub enum Failure {
     Invalid(String),
     #[error("the driver failed: {0}")]
     Driver(String),
+    #[error("the job does not fit in memory: {0}")]
+    DoesNotFit(String),
     #[error("the job cannot be recovered: {0}")]
     Unrecoverable(String),
     #[error(

@@ -128,6 +128,8 @@ impl JobStatus {
 pub enum JobState {
     /// It waits for workers.
     Queued,
+    /// It has released its workers, and goes on when its driver is run again.
+    Suspended,
     /// It has them.
     Running,
     /// It needs one of these machines for a copy of its checkpoint.
@@ -211,6 +213,8 @@ pub enum EventKind {
     Failed { reason: String },
     /// Every worker is alive and waits for something that is not coming. A rollback follows.
     Hung { reason: String },
+    /// The job gave up its workers, or its place in the queue, until a driver comes for it.
+    Suspended { reason: String },
 }
 
 /// Lines that a job's kernels or submitted driver printed.

@@ -23,6 +23,7 @@ pub fn event(kind: &EventKind) -> String {
         EventKind::ExportFailed { reason, .. } => format!("no export: {reason}"),
         EventKind::Imported { folder } => format!("read from {folder}"),
         EventKind::Hung { reason } => format!("hung: {reason}"),
+        EventKind::Suspended { reason } => format!("suspended: {reason}"),
         EventKind::Finished => "finished".to_owned(),
         EventKind::Failed { reason } => format!("failed: {reason}"),
     }
@@ -38,6 +39,7 @@ pub fn needs(machines: &[MachineName]) -> String {
 pub fn state(state: &JobState) -> &'static str {
     match state {
         JobState::Queued => "queued",
+        JobState::Suspended => "suspended",
         JobState::Running => "running",
         JobState::WaitingForMachines(_) => "waiting",
         JobState::Ended(Outcome::Finished) => "finished",
@@ -53,7 +55,7 @@ pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
 }
 
 /// Such as "512 B" or "1.50 MiB".
-fn size(bytes: u64) -> String {
+pub fn size(bytes: u64) -> String {
     const UNITS: [&str; 7] = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
     let power = bytes.max(1).ilog(1024);
     let decimals = if power == 0 { 0 } else { 2 };

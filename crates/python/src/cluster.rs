@@ -21,6 +21,7 @@ pub struct Spec {
     iterations: Option<u64>,
     checkpoint_every_ms: Option<u64>,
     work_lost_max_ms: Option<u64>,
+    driver_grace_ms: Option<u64>,
 }
 
 #[pyclass]
@@ -58,6 +59,7 @@ impl Cluster {
         spec.iterations = asked.iterations.map(Iteration);
         spec.checkpoint_every_ms = asked.checkpoint_every_ms;
         spec.work_lost_max_ms = asked.work_lost_max_ms;
+        spec.driver_grace_ms = asked.driver_grace_ms;
         Ok(Job::new(&asked.name, blocking(py, || self.cluster.open(spec))?))
     }
 

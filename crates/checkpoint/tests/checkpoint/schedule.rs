@@ -17,6 +17,7 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
         templates: true,
         balance: false,
         recovery: None,
+        driver_grace_ms: None,
         submission: None,
     }
 }

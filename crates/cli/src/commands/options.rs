@@ -23,6 +23,26 @@ pub(crate) struct RecoveryArg {
     pub recovery: Option<Recovery>,
 }
 
+#[derive(clap::Args)]
+pub(crate) struct DriverGraceArg {
+    /// If the driver is gone for this long, the job saves a checkpoint and releases its workers until
+    /// the driver is run again [default: $STENCIL_DRIVER_GRACE, or else 60]
+    #[arg(long, value_name = "SECONDS", value_parser = amount)]
+    pub driver_grace: Option<f64>,
+}
+
+impl DriverGraceArg {
+    pub fn ms(&self) -> Option<u64> {
+        self.driver_grace.map(|seconds| (seconds * 1e3).ceil() as u64)
+    }
+}
+
+/// Parses a number that is neither negative nor absurd.
+pub(crate) fn amount(text: &str) -> Result<f64, &'static str> {
+    let amount = text.parse().ok().filter(|amount| (0.0..=1e9).contains(amount));
+    amount.ok_or("it must be a number from 0 to 1e9")
+}
+
 /// A machine alone means its first worker.
 pub(super) fn worker_name(text: &str) -> Result<WorkerName, &'static str> {
     let (machine, index) = text.split_once('/').unwrap_or((text, "0"));

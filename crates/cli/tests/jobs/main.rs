@@ -1,11 +1,13 @@
 //! Jobs on real processes, driven through the Rust client and held against the reference run.
 
 mod drivers;
+mod memory;
 mod patches;
 mod programs;
 mod sharing;
 #[path = "../support/mod.rs"]
 mod support;
+mod suspension;
 mod templates;
 mod tiling;
 

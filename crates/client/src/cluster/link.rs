@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use stencil_net::{Connection, Receiver, Sender};
-use stencil_protocol::client::{Refusal, Reply, Request, ToDriver};
+use stencil_protocol::client::{FromDriver, Refusal, Reply, Request, ToDriver};
 use stencil_protocol::{JobId, Timeouts};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
 use super::leader::{Controllers, RETRY};
 use crate::{End, Error, Monitor, Session};
@@ -62,7 +62,7 @@ impl Link {
             let leader = connection.peer_addr();
             let (sender, receiver) = connection.split();
             tokio::select! {
-                () = self.write(sender) => {}
+                () = self.write(sender, overdue) => {}
                 () = self.read(receiver, overdue, &mut silence) => {}
             }
             self.session.lock().on_closed();
@@ -81,7 +81,9 @@ impl Link {
         }
     }
 
-    async fn write(&self, mut sender: Sender) {
+    async fn write(&self, mut sender: Sender, period: Duration) {
+        let mut heartbeats = interval_at(Instant::now() + period, period);
+        heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let messages: Vec<_> = {
                 let mut session = self.session.lock();
@@ -93,7 +95,12 @@ impl Link {
                     return std::future::pending().await;
                 }
             }
-            self.due.notified().await;
+            loop {
+                tokio::select! {
+                    () = self.due.notified() => break,
+                    _ = heartbeats.tick() => drop(sender.send(&FromDriver::Heartbeat).await),
+                }
+            }
             let _ = timeout(LINGER, self.urgent.notified()).await;
         }
     }

@@ -16,6 +16,7 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         templates: true,
         balance: true,
         recovery: None,
+        driver_grace_ms: None,
         submission: None,
     }
 }
@@ -24,7 +25,9 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
 pub(super) fn with_environment(spec: JobSpec) -> JobSpec {
     let submission = spec.submission.clone().or_else(|| submission(&spec.name));
     let recovery = spec.recovery.or_else(|| std::env::var("STENCIL_RECOVERY").ok()?.parse().ok());
-    JobSpec { submission, recovery, ..spec }
+    let grace_s = || std::env::var("STENCIL_DRIVER_GRACE").ok()?.parse::<f64>().ok();
+    let driver_grace_ms = spec.driver_grace_ms.or_else(|| Some((grace_s()? * 1e3) as u64));
+    JobSpec { submission, recovery, driver_grace_ms, ..spec }
 }
 
 /// The job that a node started this process for, and that node's machine, if the job has this name.

@@ -75,6 +75,7 @@ pub(crate) fn spec(name: &str) -> JobSpec {
         templates: true,
         balance: true,
         recovery: None,
+        driver_grace_ms: None,
         submission: None,
     }
 }

@@ -194,6 +194,7 @@ impl Conductor {
             || (checkpoints.is_lost && schedule.may_retry(now))
             || self.view.exposure.is_held
             || job.export_needs_checkpoint()
+            || (self.driver_absence.wants_checkpoint(job) && checkpoints.failures < FAILURES_MAX)
             || (bulky && now >= checkpoints.began_ms + EARLY_GAP_MS);
         let has_news =
             job.run.placed && (job.run.sequenced != job.history.base || checkpoints.is_lost);

@@ -10,6 +10,8 @@ use super::cap::Exposure;
 use super::checkpoints::Checkpoints;
 use super::commit::Watermark;
 use super::driver::Session;
+use super::driver_absence::DriverAbsence;
+use super::memory_admission::MemoryAdmission;
 use super::grants::Seats;
 use super::health::Health;
 use super::hosting::Hosting;
@@ -47,6 +49,8 @@ pub(super) struct Conductor {
     /// Whether the job began under another leader.
     pub inherited: bool,
     pub driver: Option<Session>,
+    pub driver_absence: DriverAbsence,
+    pub memory_admission: MemoryAdmission,
     pub notices: Notices,
     pub transcript: Transcript,
     pub hosting: Hosting,
@@ -133,6 +137,9 @@ impl Conductor {
     /// What may wait for the next tick.
     pub fn review(&mut self, scene: &mut Scene) {
         self.host_driver(scene);
+        let can_save = self.can_save(scene) && !self.is_stalled() && scene.job.waiting.is_empty();
+        self.driver_absence.review(scene, self.driver.is_some(), can_save);
+        self.memory_admission.review(scene);
         if self.view.attempt.is_some() {
             self.review_checkpoints(scene);
             self.watch_for_hang(scene);

@@ -112,6 +112,10 @@ impl Conductor {
             || head.bytes - job.committed.bytes > UNCOMMITTED_BYTES_MAX
             || head.statement.0 - job.committed.statement.0 > 2 * RUN_AHEAD_MAX;
         let full = full && job.outcome.is_none();
+        if full {
+            // Its heartbeats are not being read.
+            self.driver_absence.on_heard(scene.now_ms);
+        }
         if std::mem::replace(&mut session.throttled, full) != full {
             scene.out.actions.push_back(Action::Throttle(session.conn, full));
         }
@@ -172,7 +176,9 @@ impl Conductor {
         let Some(session) = self.driver.as_mut().filter(|session| session.conn == conn) else {
             return false;
         };
+        self.driver_absence.on_heard(scene.now_ms);
         match message {
+            FromDriver::Heartbeat => {}
             FromDriver::Watch(value) => (session.watch, session.told) = (Some(value), None),
             FromDriver::Issue(first, mut statements) => {
                 let (start, waiting) = &mut session.issued;

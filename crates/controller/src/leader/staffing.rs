@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{MemberId, WorkerName};
 
+use super::memory_admission::arrange;
 use super::notices::Topic;
 use super::{Conductor, Leader, Proposal, Scene, list};
 use crate::State;
@@ -70,13 +71,13 @@ impl Leader {
             return Queue::Blocked;
         }
         let mut queue = Queue::Empty;
-        let mut total = None;
-        let is_ready = |job: &&Job| job.driver.is_some() && !job.exports.is_importing;
+        let mut all = None;
+        let is_ready = |job: &&Job| job.driver.is_some() && !job.is_suspended && !job.exports.is_importing;
         for job in state.live.values().filter(|job| !job.started).filter(is_ready) {
             let spares = job.spec.spares as usize;
             let wanted =
                 job.spec.workers.map_or(idle.len().saturating_sub(spares).max(1), |n| n as usize);
-            if wanted + spares <= idle.len() && matches!(queue, Queue::Empty) {
+            if wanted + spares <= idle.len() && matches!(queue, Queue::Empty) && let Some(idle) = arrange(job, idle, wanted) {
                 let start =
                     JobOp::Start(idle[..wanted].to_vec(), idle[idle.len() - spares..].to_vec());
                 let proposal = self.out.propose_for_job(job, start);
@@ -87,13 +88,19 @@ impl Leader {
                 return Queue::Admitted(proposal);
             }
             let fit = |worker: &&WorkerInfo| !state.is_drained(&worker.name.machine);
-            let total = *total.get_or_insert_with(|| self.roster.all_usable().filter(fit).count());
+            let all = all.get_or_insert_with(|| Vec::from_iter(self.roster.all_usable().filter(fit).cloned()));
+            let total = all.len();
+            let most = job.spec.workers.map_or(total.saturating_sub(spares), |n| n as usize);
+            let is_too_large = arrange(job, all, most).is_none();
             let asked = wanted + spares;
             let text = match asked > total {
                 true => format!(
                     "the job needs {asked} workers and the cluster has {total}, so it waits until \
                      more join; add machines, or cancel it and ask for fewer"
                 ),
+                false if is_too_large => {
+                    "the job waits for workers with enough memory; add machines".into()
+                }
                 false => "the job is queued until other jobs free the workers that it needs".into(),
             };
             let known = self.conduct(state, job.id, |job, scene| {
@@ -101,7 +108,7 @@ impl Leader {
                 job.notices.set(Topic::Workers, known.then_some(&text));
                 known
             });
-            if asked <= total || known != Some(true) {
+            if (asked <= total && !is_too_large) || known != Some(true) {
                 queue = Queue::Blocked;
             }
         }

@@ -96,8 +96,17 @@ impl Conductor {
             Some(Outcome::Cancelled) => "the job was cancelled".into(),
             Some(Outcome::Failed(failure)) => format!("the job failed: {failure}"),
             None if job.driver.is_none() => "the job waits for its driver to start".into(),
+            None if job.is_suspended => {
+                "the job is suspended, since its driver is gone; run that again under the same \
+                 name to carry on, or cancel the job to free its checkpoint"
+                    .into()
+            }
+            None if let Some(why) = self.driver_absence.explain(job) => why.into(),
             None if notice.is_some() => notice?.into(),
             None if !job.started => "the job is queued for workers".into(),
+            None if job.unadmitted().is_some() => {
+                "the job has declared more state than its workers may hold, and waits for more".into()
+            }
             None if !absent.is_empty() => {
                 let names = list(absent.keys().map(|&id| name_of(job, id)));
                 format!("the job waits for {names} to reconnect, and otherwise will roll back")

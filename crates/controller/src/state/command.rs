@@ -116,6 +116,13 @@ pub enum JobOp {
     Start(Vec<WorkerInfo>, Vec<WorkerInfo>),
     /// Hold these spares in place of the others.
     Reserve(Vec<WorkerInfo>),
+    /// Release the job's workers, and keep it out of the queue.
+    Suspend {
+        /// Why.
+        reason: String,
+    },
+    /// Put a suspended job back in the queue.
+    Wake,
     /// End the job.
     Fail(Failure),
     /// A worker ended in this way while it ran these tasks.

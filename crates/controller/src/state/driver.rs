@@ -34,6 +34,7 @@ impl Job {
                 templates: asked.templates && spec.templates,
                 balance: asked.balance && spec.balance,
                 recovery: asked.recovery.or(spec.recovery),
+                driver_grace_ms: asked.driver_grace_ms.or(spec.driver_grace_ms),
                 name: spec.name,
                 submission: None,
             };

@@ -111,6 +111,7 @@ impl Job {
     /// Whether an export waits for a checkpoint newer than the saved one.
     pub fn export_needs_checkpoint(&self) -> bool {
         let from = self.exports.request.as_ref().and_then(|request| request.from);
+        let from = from.filter(|_| !self.is_suspended);
         from.is_some_and(|from| {
             self.is_saved_with_history()
                 || self.saved.as_ref().is_none_or(|cut| cut.mark.statement < from)

@@ -20,7 +20,7 @@ use super::events::Events;
 use super::exports::Exports;
 use super::history::{History, Mark};
 use super::orders::Run;
-use super::{Applying, AttemptOp, Effect, JobOp};
+use super::{Applying, AttemptOp, Effect, Footprint, JobOp};
 
 /// A job. Its methods are spread over this module's siblings, by topic.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +37,10 @@ pub(crate) struct Job {
     pub started: bool,
     /// When it did.
     pub started_ms: u64,
+    /// Whether it holds no workers and asks for none, until it is woken.
+    pub is_suspended: bool,
+    /// What it had declared when its workers were last found to have room.
+    pub(super) admitted: Footprint,
     pub crew: Crew,
     pub placement: Placement,
     pub attempt: Attempt,
@@ -87,6 +91,8 @@ impl Job {
             events: Events::default(),
             started: false,
             started_ms: time_ms,
+            is_suspended: false,
+            admitted: Footprint::default(),
             crew: Crew::default(),
             placement: Placement::default(),
             attempt: Attempt::default(),
@@ -123,6 +129,7 @@ impl Job {
         }
         let state = match &self.outcome {
             Some(outcome) => JobState::Ended(outcome.clone()),
+            None if self.is_suspended => JobState::Suspended,
             None if !self.started => JobState::Queued,
             None if self.waiting.is_empty() => JobState::Running,
             None => JobState::WaitingForMachines(self.waiting.clone()),
@@ -157,6 +164,8 @@ impl Job {
             JobOp::Issue(key, first, statements) => self.issue(key, first, statements, cx),
             JobOp::Start(workers, spares) => self.start(workers, spares, cx),
             JobOp::Reserve(spares) => self.crew.reserve(spares),
+            JobOp::Suspend { reason } => self.suspend(reason, cx),
+            JobOp::Wake => self.is_suspended = false,
             JobOp::Fail(failure) => self.fail(failure, cx),
             JobOp::Crashed(places, how) => self.count_crash(places, how, cx),
             JobOp::AvoidMachine { machine, failure } => drop(self.unlike.insert(machine, failure)),

@@ -21,7 +21,7 @@ impl Job {
         spares: Vec<WorkerInfo>,
         cx: &Applying,
     ) {
-        if self.started || workers.is_empty() {
+        if self.started || self.is_suspended || workers.is_empty() {
             return;
         }
         (self.started, self.started_ms, self.crew.strength) = (true, cx.time_ms, workers.len());
@@ -58,7 +58,7 @@ impl Job {
             return;
         }
         let base = self.history.base;
-        if base != self.saved.as_ref().map(|cut| cut.mark).unwrap_or_default() {
+        if !self.can_replay() {
             let why = format!(
                 "{reason}, no checkpoint was saved, and the job has run too long to be replayed \
                  from its start; run it on three machines or more"

@@ -9,6 +9,7 @@ mod dead_fields;
 mod driver;
 mod events;
 mod exports;
+mod footprint;
 mod history;
 mod job;
 mod keys;
@@ -22,6 +23,7 @@ mod retry;
 mod rope;
 mod sequencer;
 mod setbacks;
+mod suspension;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -34,6 +36,7 @@ pub use command::{
 };
 pub(crate) use command::{Applying, Effect};
 pub use exports::Exported;
+pub(crate) use footprint::Footprint;
 pub(crate) use job::Job;
 pub(crate) use keys::Answer;
 pub(crate) use local_recovery::{Known, Replaying};

@@ -137,3 +137,23 @@ fn conclude_submitted(audit: Audit) {
     });
     conclude(audit, &printed);
 }
+
+/// While the job is suspended, everything restarts, and one machine comes back empty.
+pub fn a_job_without_a_driver_is_suspended_and_resumed() {
+    let audit = audit(false);
+    let mut command = audit.command(&format!("{OCEAN} {OPTIONS} --driver-grace 1"));
+    let mut killed = command.stdout(Stdio::piped()).spawn().unwrap();
+    await_steps(&audit, 50);
+    let machine = audit.await_job(JOB, "runs", |_| true).workers[0].0.machine.0.clone();
+    audit.signal("a driver", &[killed.id()], Signal::KILL);
+    killed.wait().unwrap();
+    let job = audit.await_job(JOB, "is suspended", |job| job.state == JobState::Suspended);
+    assert_eq!((job.workers.len(), job.checkpoint), (0, Some(job.iteration)));
+    let hosts: Vec<_> = audit.hosts().collect();
+    audit.kill(&hosts);
+    audit.wipe(&machine);
+    hosts.iter().for_each(|host| audit.restart(host));
+    audit.await_checkpoint();
+    let output = command.output().unwrap();
+    conclude(audit, &String::from_utf8_lossy(&output.stdout));
+}

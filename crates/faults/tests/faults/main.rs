@@ -69,6 +69,7 @@ const OTHERS: &[Scenario] = scenarios![
     disks::corrupt_copies_are_never_loaded,
     disks::two_copies_are_not_acknowledged_while_the_third_is_late,
     disks::two_holders_are_destroyed_at_the_acknowledgement,
+    drivers::a_job_without_a_driver_is_suspended_and_resumed,
     drivers::a_driver_is_killed_and_paused,
     drivers::a_submitted_driver_and_its_machine_are_killed,
     kernels::one_that_crashes_fails_only_its_own_job,

@@ -50,6 +50,8 @@ pub enum FromDriver {
     AskTraffic,
     /// This many more parts of a fetch have come, not counting its last. That makes room for others.
     Taken(u32),
+    /// The driver is alive, even if it has nothing to say. A job whose driver is silent is suspended.
+    Heartbeat,
 }
 
 /// To a job's driver.

@@ -20,7 +20,7 @@ pub use driver::{
     FromDriver, Opened, Outcome, PIECE_BYTES_MAX, Progress, RECORDED_BYTES_MAX, RUN_AHEAD_MAX,
     Resources, ToDriver,
 };
-pub use spec::{JobSpec, Recovery};
+pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec, Recovery};
 
 /// Makes a request safe to repeat: it is applied once, and a repeat gets the first reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -5,6 +5,9 @@ use stencil_model::Iteration;
 
 use crate::*;
 
+/// How long a job keeps its workers without a driver, unless it asks for another time.
+pub const DRIVER_GRACE_DEFAULT_MS: u64 = 60_000;
+
 /// What a job asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobSpec {
@@ -27,6 +30,9 @@ pub struct JobSpec {
     pub balance: bool,
     /// How the loss of a worker is mended. If `None`, by a rollback.
     pub recovery: Option<Recovery>,
+    /// How long the driver may be gone or frozen before the job saves a checkpoint and releases its
+    /// workers. If `None`, [`DRIVER_GRACE_DEFAULT_MS`].
+    pub driver_grace_ms: Option<u64>,
     /// For a driver that the cluster runs, the job that it was started for, and where. It can open
     /// no other job, and that one only while its machine is the job's host.
     pub submission: Option<(JobId, MachineName)>,

@@ -18,6 +18,8 @@ use crate::network::{ConnectionId, Incoming, decode};
 use crate::{MS, Micros, Pid, Role, World};
 
 const TICK: Micros = 50 * MS;
+/// Far rarer than a real driver's, and still well within the default grace period.
+const HEARTBEAT: Micros = 20_000 * MS;
 const SILENCE_MAX: Micros = 700 * MS;
 
 /// A job as its user sees it.
@@ -42,6 +44,7 @@ pub(crate) struct Driver {
     next_call: usize,
     is_fetching: bool,
     thinks_until: Micros,
+    heartbeat_due: Micros,
 }
 
 impl World {
@@ -94,6 +97,7 @@ impl World {
             next_call: 0,
             is_fetching: false,
             thinks_until: 0,
+            heartbeat_due: self.now + HEARTBEAT,
         };
         self.drivers.insert(pid, driver);
         self.every(pid, TICK, |world, pid| {
@@ -101,6 +105,10 @@ impl World {
                 if driver.asker.tick(world, pid) {
                     driver.is_attached = false;
                     driver.session.on_closed();
+                }
+                if let Some(id) = driver.asker.connection.filter(|_| driver.is_attached) && world.now >= driver.heartbeat_due {
+                    driver.heartbeat_due = world.now + HEARTBEAT;
+                    world.send(pid, id, &FromDriver::Heartbeat);
                 }
             });
         });

@@ -7,7 +7,7 @@ use std::time::Duration;
 use stencil_client::{Cluster, Interrupt, job_spec};
 use stencil_protocol::client::JobSpec;
 
-use crate::commands::options::RecoveryArg;
+use crate::commands::options::{DriverGraceArg, RecoveryArg, amount};
 use crate::{Context, Exit, Result, Target, Venue};
 
 /// How long after Ctrl-C the program may spend on ending its job.
@@ -39,6 +39,8 @@ pub(crate) struct JobArgs {
     spares: u32,
     #[command(flatten)]
     recovery: RecoveryArg,
+    #[command(flatten)]
+    grace: DriverGraceArg,
     #[command(flatten)]
     target: Target,
 }
@@ -72,6 +74,7 @@ impl JobArgs {
             templates: !self.no_templates,
             balance: !self.no_balance,
             recovery: self.recovery.recovery,
+            driver_grace_ms: self.grace.ms(),
             ..job_spec(self.name.clone().unwrap_or_else(unique))
         }
     }
@@ -84,12 +87,6 @@ struct Limit(Option<f64>);
 fn limit(text: &str) -> std::result::Result<Limit, String> {
     let seconds = (text != "none").then(|| amount(text)).transpose();
     seconds.map(Limit).map_err(|why| why.to_string())
-}
-
-/// Parses a number that is neither negative nor absurd.
-pub(crate) fn amount(text: &str) -> std::result::Result<f64, &'static str> {
-    let amount = text.parse().ok().filter(|amount| (0.0..=1e9).contains(amount));
-    amount.ok_or("it must be a number from 0 to 1e9")
 }
 
 /// Makes Ctrl-C interrupt the client's waits, and end the program a little later at worst.

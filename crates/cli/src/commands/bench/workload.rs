@@ -2,7 +2,8 @@
 
 use stencil_workloads::{Bench, Burn, Ocean, Pace, Ring, Size, Steering, Tiles, Workload};
 
-use super::job::{JobArgs, amount};
+use super::job::JobArgs;
+use crate::commands::options::amount;
 use crate::commands::resume::ResumeArg;
 use crate::{Context, Error, Result};
 

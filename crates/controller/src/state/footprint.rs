@@ -1,0 +1,71 @@
+//! How much memory a job's declared fields take, and whether some workers can hold them.
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{FieldId, Layout, PartitionId, Structure, Topology};
+
+use super::Job;
+
+/// The state that a job has declared. Lists and messages are left out, since only kernels know
+/// their size. Tiles of one field count as equal, although they may differ by a row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Footprint {
+    pub bytes: u64,
+    pub partitions: u64,
+    fields: usize,
+}
+
+impl Footprint {
+    /// Takes time in proportion to the fields, whatever the number of partitions.
+    pub fn of(structure: &Structure) -> Self {
+        let (schema, partitions) = (structure.schema(), structure.partitions().len() as u64);
+        let bytes_of = |id: FieldId| {
+            let bytes_in = |partition| schema.stored_bytes(id, partition).unwrap_or(0) as u64;
+            if let Layout::Tiled { grid, .. } = schema.field(id).layout
+                && let Topology::Grid(grid) = schema.topology(grid)
+            {
+                let last = PartitionId(grid.count().saturating_sub(1) as u32);
+                let smallest = bytes_in(PartitionId(0)).min(bytes_in(last));
+                return smallest.saturating_mul(partitions.min(grid.count()));
+            }
+            bytes_in(PartitionId(0)).saturating_mul(partitions)
+        };
+        let fields = schema.fields.len();
+        let bytes = (0..fields as u32).map(FieldId).map(bytes_of).fold(0, u64::saturating_add);
+        Self { bytes, partitions, fields }
+    }
+
+    pub fn partition_bytes(self) -> u64 {
+        self.bytes / self.partitions.max(1)
+    }
+
+    /// Whether workers that may hold this much each have room for every partition, whole. As in
+    /// placement, zero means no limit.
+    pub fn fits(self, memories: impl IntoIterator<Item = u64>) -> bool {
+        let room = |memory: u64| match memory {
+            0 => u64::MAX,
+            _ => memory.checked_div(self.partition_bytes()).unwrap_or(u64::MAX),
+        };
+        memories.into_iter().map(room).fold(0, u64::saturating_add) >= self.partitions
+    }
+}
+
+impl Job {
+    /// What the driver has declared, unless the job has been given room for all of that. Nothing is
+    /// sequenced until it has, so no worker ever tries to allocate it.
+    pub fn unadmitted(&self) -> Option<Footprint> {
+        let structure = &self.history.head_structure;
+        let size = (structure.schema().fields.len(), structure.partitions().len() as u64);
+        (size != (self.admitted.fields, self.admitted.partitions)).then(|| Footprint::of(structure))
+    }
+
+    /// Returns whether the job's workers have room for all that it has declared.
+    pub(super) fn admit_declarations(&mut self) -> bool {
+        let Some(declared) = self.unadmitted() else { return true };
+        let memories = self.crew.staying().map(|(_, worker)| worker.memory_bytes);
+        let fits = declared.bytes <= self.admitted.bytes || declared.fits(memories);
+        if fits {
+            self.admitted = declared;
+        }
+        fits
+    }
+}

@@ -1,0 +1,39 @@
+//! Takes a job off its workers without ending it.
+//!
+//! A suspended job is rolled back to its saved checkpoint and holds no workers. It returns to the
+//! queue when it is woken, and starts again like a job that is retried.
+
+use stencil_protocol::status::EventKind;
+
+use super::orders::Run;
+use super::{Applying, Effect, Job};
+
+impl Job {
+    /// Whether the history reaches back to the saved checkpoint, or else to the job's start.
+    pub fn can_replay(&self) -> bool {
+        self.history.base == self.saved.as_ref().map(|cut| cut.mark).unwrap_or_default()
+    }
+
+    pub(super) fn suspend(&mut self, reason: String, cx: &mut Applying) {
+        if self.is_suspended || !self.can_replay() {
+            return;
+        }
+        self.is_suspended = true;
+        self.note(EventKind::Suspended { reason }, cx);
+        if !std::mem::take(&mut self.started) {
+            return;
+        }
+        for rank in self.crew.iter().map(|(id, _)| id).collect::<Vec<_>>() {
+            let assignment = self.seat(rank);
+            cx.effects.extend(self.crew.remove(rank).map(|w| Effect::Released(w, assignment)));
+        }
+        self.crew.reserve(Vec::new());
+        self.attempt = self.attempt.next();
+        self.run = Run::starting_at(self.history.base, self.history.base_structure.clone());
+        self.manifest.roll_back();
+        self.waiting.clear();
+        let reason = "it was suspended, and goes on from here when it has workers again".into();
+        let resumed = EventKind::Resumed { attempt: self.attempt, local: false, reason };
+        self.events.push(cx.time_ms, self.history.base.iteration, resumed);
+    }
+}
