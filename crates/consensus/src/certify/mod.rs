@@ -16,8 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::tally::Promise;
-use self::tally::{Electorate, Tally};
+pub(crate) use self::tally::{Certificate, Electorate, Promise, Tally};
 use crate::member::Member;
 use crate::rpc::{DISK_PATIENCE, Link, Request};
 use crate::types::RunId;
@@ -73,23 +72,13 @@ impl Certifier {
         if self.tally.borrow().is_certified(from, promise) || member.witness_lists().is_empty() {
             return Ok(());
         }
-        // The outcome is the greatest promise that can be certified, and whether that is by witnesses.
-        let outcome = self.wait_for(member, |tally, electorate| {
-            let Some(made) = tally.received_in(from, run).filter(|made| *made >= promise) else {
-                return Some(None);
-            };
-            let by = |bound: Option<Promise>| bound.filter(|b| *b >= promise).map(|b| b.min(made));
-            let by_all = by(tally.unanimous(electorate)).map(|reach| (reach, false));
-            by_all.or_else(|| by(tally.recorded()).map(|reach| (reach, true))).map(Some)
-        });
-        let outcome = timeout(2 * DISK_PATIENCE, outcome).await?;
-        let (reach, by_witnesses) = outcome
-            .filter(|(reach, _)| reach.raft_term == promise.raft_term)
-            .ok_or_else(|| io::Error::other("the term is over, or the member has restarted"))?;
-        // Had it restarted before the mark was recorded, it could have missed the mark.
-        if by_witnesses && link.call::<RunId>(&Request::Run).await? != run {
-            return Err(io::Error::other("the member has restarted"));
-        }
+        let certificate = self.wait_for(member, |tally, electorate| tally.certificate(from, run, promise, electorate));
+        let reach = match timeout(2 * DISK_PATIENCE, certificate).await? {
+            Certificate::Unanimous(reach) => reach,
+            // Had it restarted before the mark was recorded, it could have missed the mark.
+            Certificate::Witnessed(reach) if link.call::<RunId>(&Request::Run).await? == run => reach,
+            _ => return Err(io::Error::other("the term is over, or the member has restarted")),
+        };
         self.tally.send_if_modified(|tally| {
             tally.on_certified(from, reach);
             false
@@ -100,7 +89,7 @@ impl Certifier {
     /// Has the witnesses record every promise that a quorum has made, and some voter has not.
     pub async fn keep_recording(&self, member: &Member) -> Infallible {
         loop {
-            let (promise, was_lagging) = self.wait_for(member, unrecorded).await;
+            let (promise, was_lagging) = self.wait_for(member, Tally::unrecorded).await;
             if !was_lagging {
                 // Usually the last voter is only a moment behind, and witnesses are not needed.
                 let caught_up = self.wait_for(member, |tally, electorate| {
@@ -110,7 +99,7 @@ impl Certifier {
                     continue;
                 }
             }
-            while let Some((promise, _)) = self.look(member, unrecorded) {
+            while let Some((promise, _)) = self.look(member, Tally::unrecorded) {
                 if self.record(member, promise).await {
                     self.tally.send_modify(|tally| tally.on_recorded(promise));
                     break;
@@ -150,11 +139,9 @@ impl Certifier {
     }
 
     fn look<T>(&self, member: &Member, look: impl Fn(&Tally, &Electorate) -> T) -> T {
-        let (membership, own_id) = (member.membership(), member.id());
-        let tally = self.tally.borrow();
-        let raft_term = tally.raft_term();
-        let last_log_id = member.store.durable().borrow().filter(|id| id.leader_id.term == raft_term);
-        look(&tally, &Electorate { membership, own_id, own_promise: Promise { raft_term, last_log_id } })
+        let (membership, durable) = (member.membership(), *member.store.durable().borrow());
+        let (own_id, tally) = (member.id(), self.tally.borrow());
+        look(&tally, &tally.electorate(membership, own_id, durable))
     }
 
     async fn wait_for<T>(&self, member: &Member, find: impl Fn(&Tally, &Electorate) -> Option<T>) -> T {
@@ -171,12 +158,4 @@ impl Certifier {
             }
         }
     }
-}
-
-/// The promise that the witnesses should record next, and whether some voter has not even made
-/// the one that they recorded last.
-fn unrecorded(tally: &Tally, electorate: &Electorate) -> Option<(Promise, bool)> {
-    let (unanimous, recorded) = (tally.unanimous(electorate), tally.recorded());
-    let promise = tally.of_quorum(electorate).filter(|p| Some(*p) > unanimous.max(recorded))?;
-    Some((promise, unanimous < recorded))
 }

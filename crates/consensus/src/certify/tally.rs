@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::MemberId;
 use crate::admission::Floor;
-use crate::types::{Membership, RunId};
+use crate::types::{LogId, Membership, RunId};
 
 /// A vote in a term, if it has no log position, or else an acknowledgement of entries up to that
 /// position. Within a term, a greater promise includes all lesser ones.
 pub(crate) type Promise = Floor;
 
 #[derive(Default)]
-pub(super) struct Tally {
+pub(crate) struct Tally {
     raft_term: u64,
     /// The greatest promise of each other member, and which run of that member made it.
     received: BTreeMap<MemberId, (RunId, Promise)>,
@@ -24,10 +24,19 @@ pub(super) struct Tally {
 }
 
 /// Who votes, and what the candidate or leader itself has on its disk.
-pub(super) struct Electorate {
+pub(crate) struct Electorate {
     pub membership: Membership,
-    pub own_id: MemberId,
-    pub own_promise: Promise,
+    own_id: MemberId,
+    own_promise: Promise,
+}
+
+/// The grounds on which Raft may count a member's promises, up to the one named.
+pub(crate) enum Certificate {
+    Unanimous(Promise),
+    /// It holds only if that member turns out, from now on, to be still in the same run.
+    Witnessed(Promise),
+    /// The term is over, or the member has restarted.
+    Void,
 }
 
 impl Tally {
@@ -35,8 +44,10 @@ impl Tally {
         self.raft_term
     }
 
-    pub fn recorded(&self) -> Option<Promise> {
-        self.recorded
+    /// `durable` is the last entry on the disk of the member `own_id`, which keeps this tally.
+    pub fn electorate(&self, membership: Membership, own_id: MemberId, durable: Option<LogId>) -> Electorate {
+        let last_log_id = durable.filter(|id| id.leader_id.term == self.raft_term);
+        Electorate { membership, own_id, own_promise: Promise { raft_term: self.raft_term, last_log_id } }
     }
 
     /// Moves on to `raft_term` if that is later. Returns whether it is the present one now.
@@ -96,7 +107,7 @@ impl Tally {
     }
 
     /// The greatest promise that a quorum of voters has made.
-    pub fn of_quorum(&self, electorate: &Electorate) -> Option<Promise> {
+    fn of_quorum(&self, electorate: &Electorate) -> Option<Promise> {
         let of_majority = |voters: &BTreeSet<MemberId>| {
             let mut promises: Vec<_> =
                 voters.iter().map(|&id| self.promise_of(id, electorate)).collect();
@@ -104,6 +115,26 @@ impl Tally {
             *promises.get(voters.len() / 2)?
         };
         electorate.membership.get_joint_config().iter().map(of_majority).min()?
+    }
+
+    /// The promise that the witnesses should record next, and whether some voter has not even made
+    /// the one that they recorded last. Only what a quorum holds is recorded, so that any majority
+    /// of intact disks can satisfy the record.
+    pub fn unrecorded(&self, electorate: &Electorate) -> Option<(Promise, bool)> {
+        let unanimous = self.unanimous(electorate);
+        let promise = self.of_quorum(electorate).filter(|p| Some(*p) > unanimous.max(self.recorded))?;
+        Some((promise, unanimous < self.recorded))
+    }
+
+    /// `None` while `promise`, from this `run` of `member`, must still be held back.
+    pub fn certificate(&self, member: MemberId, run: RunId, promise: Promise, electorate: &Electorate) -> Option<Certificate> {
+        let is_standing = |made: &Promise| made.raft_term == promise.raft_term && *made >= promise;
+        let Some(made) = self.received_in(member, run).filter(is_standing) else {
+            return Some(Certificate::Void);
+        };
+        let reach = |bound: Option<Promise>| bound.filter(|it| *it >= promise).map(|it| it.min(made));
+        let unanimous = reach(self.unanimous(electorate)).map(Certificate::Unanimous);
+        unanimous.or_else(|| reach(self.recorded).map(Certificate::Witnessed))
     }
 
     /// The voters that have not made `promise`, except those known to have lost their disks.

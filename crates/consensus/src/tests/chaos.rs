@@ -61,6 +61,61 @@ async fn run(size: usize, seed: u64) {
     println!("{} commands in {} terms", history.committed.len(), history.terms.len());
 }
 
+/// Like [`run`], with witnesses that stop and forget too. Each round ends with a power cut, after
+/// which one member stays down.
+async fn run_with_witnesses(size: usize, seed: u64) {
+    const WITNESSES: usize = 5;
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut cluster = Cluster::plan(size, Compaction { entries: 300, bytes: 1 << 20 }).await;
+    cluster.start_all().await;
+    cluster.add_witnesses(WITNESSES).await;
+    for _ in 0..4 {
+        let (frail, frail_witness) = (random.random_range(0..size), random.random_range(0..WITNESSES));
+        let (mut copy, witness_copy) = (cluster.back_up(frail).await, cluster.witnesses[frail_witness].back_up());
+        cluster.start(frail).await;
+        for _ in 0..8 {
+            let (i, w) = (random.random_range(0..size), random.random_range(0..WITNESSES));
+            match random.random_range(0..9) {
+                0..=2 => {
+                    cluster.heal();
+                    cluster.isolate(i);
+                }
+                3 => cluster.stop_all().await,
+                4 => copy = cluster.back_up(frail).await,
+                5 | 6 => {
+                    cluster.restore(frail, &copy).await;
+                    cluster.heal();
+                    cluster.isolate(i);
+                }
+                // Briefly, so that the list never shrinks to a size that trusts every witness.
+                7 => cluster.witnesses[w].stop(),
+                _ => cluster.witnesses[frail_witness].restore(Some(&witness_copy)),
+            }
+            cluster.start_all().await;
+            load(&cluster, &mut random).await;
+            cluster.witnesses[w].start();
+        }
+        cluster.heal();
+        cluster.converge().await;
+        cluster.add_witnesses(0).await;
+        load(&cluster, &mut random).await;
+        cluster.stop_all().await;
+        for i in cluster.others(random.random_range(0..size)) {
+            cluster.start(i).await;
+        }
+        cluster.converge().await;
+        cluster.start_all().await;
+        cluster.converge().await;
+    }
+    let history = cluster.history.lock();
+    println!("{} commands in {} terms", history.committed.len(), history.terms.len());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_with_witnesses_keep_one_history() {
+    tokio::join!(run_with_witnesses(3, seed()), run_with_witnesses(5, seed()));
+}
+
 /// `CHAOS_SEED` chooses other faults.
 fn seed() -> u64 {
     std::env::var("CHAOS_SEED").map_or(1, |seed| seed.parse().unwrap())

@@ -4,6 +4,7 @@ mod admission;
 mod chaos;
 mod cluster;
 mod disks;
+mod model;
 mod node;
 mod owner;
 mod replication;

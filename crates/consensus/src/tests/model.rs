@@ -1,0 +1,435 @@
+//! A randomised model check of the witnesses' safety argument (`journal/witnesses.md`).
+//!
+//! A small Raft runs on one thread, over messages that are lost, repeated and delayed without bound.
+//! Its members use the production rules: [`Tally`], [`Survey`] and [`WitnessLists`]. Members and
+//! witnesses come back on old disks, and the witnesses keep changing. Each [`Flaw`] takes one rule
+//! out, and the check must then find a violation.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use openraft::BasicNode;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::MemberId;
+use crate::admission::{Floor, Report, Survey};
+use crate::certify::{Certificate, Electorate, Promise, Tally};
+use crate::types::{Lineage, LogId, Membership, RunId};
+use crate::witness::{Testimony, WitnessId, WitnessList, WitnessLists};
+
+const WITNESSES: usize = 9;
+const STEPS: usize = 4000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Flaw {
+    VotesAreNotCertified,
+    AcknowledgementsAreNotCertified,
+    RestartsAreNotCheckedFor,
+    EveryWitnessMayBeOld,
+    ListsChangeInOneStep,
+}
+
+#[derive(Clone, PartialEq)]
+struct Entry {
+    raft_term: u64,
+    value: u64,
+    /// The witnesses from this entry on.
+    lists: WitnessLists,
+}
+
+#[derive(Clone)]
+struct Disk {
+    raft_term: u64,
+    voted_for: Option<usize>,
+    log: Vec<Entry>,
+}
+
+impl Disk {
+    fn last(&self) -> Option<LogId> {
+        last_id(&self.log)
+    }
+
+    fn lists(&self) -> &WitnessLists {
+        &self.log[self.log.len() - 1].lists
+    }
+}
+
+fn last_id(log: &[Entry]) -> Option<LogId> {
+    log.last().map(|entry| LogId::new_term_index(entry.raft_term, log.len() as u64))
+}
+
+/// All that a restart loses.
+#[derive(Default)]
+struct Memory {
+    run: u64,
+    /// `None` until it is admitted.
+    floor: Option<Floor>,
+    reports: BTreeMap<String, Report>,
+    testimony: Testimony,
+    is_campaigning: bool,
+    is_leading: bool,
+    tally: Tally,
+    /// The promises that its Raft has been shown.
+    counted: BTreeMap<usize, Promise>,
+    /// The mark that is being recorded, on which lists, and who has it so far.
+    recording: Option<(Promise, WitnessLists, BTreeSet<WitnessId>)>,
+    committed: usize,
+}
+
+#[derive(Clone)]
+enum Message {
+    Vote { raft_term: u64, last: Option<LogId> },
+    Append { raft_term: u64, log: Vec<Entry> },
+    /// It stays on its way until it is certified or void.
+    Promised { run: u64, promise: Promise },
+    Certified { promise: Promise },
+    Mark { witness: usize, mark: Promise },
+}
+
+#[derive(Clone)]
+struct Envelope {
+    from: usize,
+    to: usize,
+    /// The run of the member that began the exchange. Answers to an earlier run are lost.
+    caller_run: u64,
+    message: Message,
+}
+
+struct Model {
+    random: StdRng,
+    flaw: Option<Flaw>,
+    membership: Membership,
+    disks: Vec<Disk>,
+    backups: Vec<Disk>,
+    memories: Vec<Memory>,
+    witnesses: [Floor; WITNESSES],
+    witness_backups: [Floor; WITNESSES],
+    /// Whether witness 0 shares the machine of member 0. Then lists of any size are safe.
+    shares_machine: bool,
+    /// The members, and then the witnesses, that are out of reach for now.
+    is_cut_off: Vec<bool>,
+    network: Vec<Envelope>,
+    leaders: BTreeMap<u64, (usize, u64)>,
+    committed: Vec<Entry>,
+    witnessed_restarts: usize,
+}
+
+impl Model {
+    fn new(seed: u64, flaw: Option<Flaw>) -> Self {
+        let size = if seed % 4 == 3 { 5 } else { 3 };
+        let nodes = (0..size).map(|i| (MemberId::from(i as u64), BasicNode::new(format!("c{i}"))));
+        let mut model = Self {
+            random: StdRng::seed_from_u64(seed),
+            flaw,
+            membership: Membership::new(None, nodes.collect::<BTreeMap<_, _>>().into()),
+            disks: Vec::new(),
+            backups: Vec::new(),
+            memories: (0..size).map(|_| Memory::default()).collect(),
+            witnesses: Default::default(),
+            witness_backups: Default::default(),
+            shares_machine: seed.is_multiple_of(2),
+            is_cut_off: vec![false; size + WITNESSES],
+            network: Vec::new(),
+            leaders: BTreeMap::new(),
+            committed: Vec::new(),
+            witnessed_restarts: 0,
+        };
+        let lists = WitnessLists { log_id: None, current: model.random_list(), next: None };
+        let log = vec![Entry { raft_term: 0, value: 0, lists }];
+        model.disks = vec![Disk { raft_term: 0, voted_for: None, log }; size];
+        model.backups = model.disks.clone();
+        model
+    }
+
+    fn random_list(&mut self) -> WitnessList {
+        let size = self.random.random_range(if self.shares_machine { 0 } else { 5 }..=7);
+        let mut machines = BTreeMap::new();
+        while machines.len() < size {
+            let w = self.random.random_range(0..WITNESSES);
+            let machine = if w == 0 && self.shares_machine { "c0".into() } else { format!("m{w}") };
+            machines.insert(WitnessId(w as u64), machine);
+        }
+        WitnessList::new(machines, "c0")
+    }
+
+    fn step(&mut self) -> Result<(), String> {
+        let size = self.disks.len();
+        let (i, w) = (self.random.random_range(0..size), self.random.random_range(0..WITNESSES));
+        // Only a minority of members may forget, and one witness.
+        let frail = i % (size / 2);
+        let frail_witness = if self.flaw == Some(Flaw::EveryWitnessMayBeOld) { w } else { 0 };
+        match self.random.random_range(0..200) {
+            0 => self.backups[frail] = self.disks[frail].clone(),
+            1..=3 => {
+                self.disks[frail] = self.backups[frail].clone();
+                self.restart(frail);
+            }
+            4 => self.restart(i),
+            5 if w == 0 => self.witness_backups = self.witnesses,
+            5..=10 => self.witnesses[frail_witness] = self.witness_backups[frail_witness],
+            11..=13 => (0..size).for_each(|other| self.is_cut_off[other] = other == i),
+            14..=16 => self.is_cut_off[size + w] = self.random.random_bool(0.3),
+            17..=19 => self.campaign(i),
+            20..=31 => self.lead(i),
+            32..=61 => self.seek_admission(i, w),
+            62..=71 => self.begin_recording(i),
+            _ => return self.deliver(),
+        }
+        Ok(())
+    }
+
+    fn restart(&mut self, i: usize) {
+        self.memories[i] = Memory { run: self.memories[i].run + 1, ..Memory::default() };
+    }
+
+    fn report(&self, i: usize) -> Report {
+        let disk = &self.disks[i];
+        Report {
+            id: MemberId::from(i as u64),
+            lineage: Some(Lineage(1)),
+            raft_term: disk.raft_term,
+            last_log_id: disk.last(),
+            membership: self.membership.clone(),
+            witnesses: disk.lists().clone(),
+            ..Report::default()
+        }
+    }
+
+    /// Hears one more member and some more witnesses, and is admitted if that is enough.
+    fn seek_admission(&mut self, i: usize, w: usize) {
+        let size = self.disks.len();
+        if self.memories[i].floor.is_some() || self.is_cut_off[i] {
+            return;
+        }
+        let other = (i + 1 + w % (size - 1)) % size;
+        let (own, report) = (self.report(i), self.report(other));
+        let memory = &mut self.memories[i];
+        if !self.is_cut_off[other] {
+            memory.reports.insert(format!("c{other}"), report);
+        }
+        for w in (0..WITNESSES).filter(|w| !self.is_cut_off[size + w] && self.random.random_bool(0.6)) {
+            memory.testimony.entry(WitnessId(w as u64)).or_insert(self.witnesses[w]);
+        }
+        let survey = Survey { address: format!("c{i}"), own, others: memory.reports.clone() };
+        let (mut testimony, asked) = (memory.testimony.clone(), survey.newest().witnesses.ids());
+        testimony.retain(|id, _| asked.contains(id));
+        memory.floor = match survey.absent().is_empty() {
+            true => Some(survey.floor()),
+            false => survey.witnessed_floor(&testimony, &survey.address).ok(),
+        };
+        if let Some(floor) = memory.floor {
+            self.witnessed_restarts += usize::from(!survey.absent().is_empty());
+            let disk = &mut self.disks[i];
+            if floor.raft_term > disk.raft_term {
+                (disk.raft_term, disk.voted_for) = (floor.raft_term, Some(i));
+            } else if disk.voted_for.is_none() {
+                // openraft stores a term only together with a vote.
+                disk.voted_for = Some(i);
+            }
+        }
+    }
+
+    fn broadcast(&mut self, from: usize, message: &Message) {
+        let caller_run = self.memories[from].run;
+        for to in (0..self.disks.len()).filter(|&to| to != from) {
+            self.network.push(Envelope { from, to, caller_run, message: message.clone() });
+        }
+    }
+
+    fn campaign(&mut self, i: usize) {
+        let (disk, memory) = (&mut self.disks[i], &mut self.memories[i]);
+        if memory.floor.is_some_and(|floor| disk.last() >= floor.last_log_id) && !memory.is_leading {
+            (disk.raft_term, disk.voted_for) = (disk.raft_term + 1, Some(i));
+            (memory.is_campaigning, memory.counted) = (true, BTreeMap::new());
+            let vote = Message::Vote { raft_term: disk.raft_term, last: disk.last() };
+            self.broadcast(i, &vote);
+        }
+    }
+
+    /// Appends an entry, which takes the next step in a change of witnesses if the last is committed.
+    fn lead(&mut self, i: usize) {
+        if !self.memories[i].is_leading {
+            return;
+        }
+        let mut lists = self.disks[i].lists().clone();
+        let committed = &self.disks[i].log[..self.memories[i].committed];
+        let has_committed = |it: &Entry| it.raft_term == self.disks[i].raft_term && it.lists == lists;
+        if committed.last().is_some_and(has_committed) {
+            match lists.next.take() {
+                Some(next) => lists.current = next,
+                None if self.flaw == Some(Flaw::ListsChangeInOneStep) => lists.current = self.random_list(),
+                None => lists.next = Some(self.random_list()),
+            }
+        }
+        let disk = &mut self.disks[i];
+        disk.log.push(Entry { raft_term: disk.raft_term, value: self.random.random(), lists });
+        let append = Message::Append { raft_term: disk.raft_term, log: disk.log.clone() };
+        self.broadcast(i, &append);
+    }
+
+    fn electorate(&self, i: usize) -> Electorate {
+        let own_id = MemberId::from(i as u64);
+        self.memories[i].tally.electorate(self.membership.clone(), own_id, self.disks[i].last())
+    }
+
+    fn begin_recording(&mut self, i: usize) {
+        let Some((mark, _)) = self.memories[i].tally.unrecorded(&self.electorate(i)) else { return };
+        let (lists, memory) = (self.disks[i].lists().clone(), &mut self.memories[i]);
+        if memory.recording.is_some() && self.random.random_bool(0.8) {
+            return;
+        }
+        for id in lists.ids() {
+            let message = Message::Mark { witness: id.0 as usize, mark };
+            self.network.push(Envelope { from: i, to: i, caller_run: memory.run, message });
+        }
+        memory.recording = Some((mark, lists, BTreeSet::new()));
+    }
+
+    fn deliver(&mut self) -> Result<(), String> {
+        if self.network.is_empty() {
+            return Ok(());
+        }
+        // Most messages are quick, and a few are very late.
+        let oldest = if self.random.random_bool(0.9) { self.network.len().saturating_sub(12) } else { 0 };
+        let envelope = self.network.remove(self.random.random_range(oldest..self.network.len()));
+        if self.random.random_bool(0.05) {
+            self.network.insert(0, envelope.clone());
+        }
+        let Envelope { from, to, caller_run, ref message } = envelope;
+        let is_answerable = self.memories[to].run == caller_run;
+        let is_lost = self.is_cut_off[from] || self.is_cut_off[to];
+        match *message {
+            Message::Mark { witness, mark } if !self.is_cut_off[self.disks.len() + witness] => {
+                self.witnesses[witness] = self.witnesses[witness].merge(mark);
+                let Memory { recording, tally, .. } = &mut self.memories[to];
+                if let Some((awaited, lists, holders)) = recording
+                    && is_answerable
+                    && *awaited == mark
+                {
+                    holders.insert(WitnessId(witness as u64));
+                    if lists.is_write_quorum(|id| holders.contains(&id)) {
+                        tally.on_recorded(mark);
+                        *recording = None;
+                    }
+                }
+            }
+            Message::Vote { .. } | Message::Append { .. } if !is_lost => {
+                if let Some(promise) = self.promise(from, to, message) {
+                    let message = Message::Promised { run: self.memories[to].run, promise };
+                    self.network.push(Envelope { from: to, to: from, caller_run, message });
+                }
+            }
+            Message::Promised { run, promise } if is_answerable => self.certify(envelope, run, promise),
+            Message::Certified { promise } if is_answerable => return self.count(from, to, promise),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Raft's rules for a voter or a follower, with the floor.
+    fn promise(&mut self, from: usize, i: usize, request: &Message) -> Option<Promise> {
+        let (disk, memory) = (&mut self.disks[i], &mut self.memories[i]);
+        let floor = memory.floor?;
+        let promise = match request {
+            &Message::Vote { raft_term, last } => {
+                let is_free = raft_term > disk.raft_term
+                    || (raft_term == disk.raft_term && disk.voted_for == Some(from));
+                (is_free && last >= disk.last().max(floor.last_log_id))
+                    .then_some(Promise { raft_term, last_log_id: None })?
+            }
+            Message::Append { raft_term, log } if *raft_term >= disk.raft_term => {
+                let same = disk.log.iter().zip(log).take_while(|(a, b)| a.raft_term == b.raft_term).count();
+                if same < log.len() {
+                    disk.log.truncate(same);
+                    disk.log.extend_from_slice(&log[same..]);
+                }
+                Promise { raft_term: *raft_term, last_log_id: last_id(log) }
+            }
+            _ => return None,
+        };
+        (disk.raft_term, disk.voted_for) = (promise.raft_term, Some(from));
+        (memory.is_campaigning, memory.is_leading) = (false, false);
+        Some(promise)
+    }
+
+    fn certify(&mut self, envelope: Envelope, run: u64, promise: Promise) {
+        let Envelope { from, to, .. } = envelope;
+        let (id, run_id) = (MemberId::from(from as u64), RunId(run));
+        self.memories[to].tally.on_promise(id, run_id, promise);
+        let unchecked = match promise.last_log_id {
+            None => Flaw::VotesAreNotCertified,
+            Some(_) => Flaw::AcknowledgementsAreNotCertified,
+        };
+        let is_same_run = self.memories[from].run == run || self.flaw == Some(Flaw::RestartsAreNotCheckedFor);
+        let promise = match self.memories[to].tally.certificate(id, run_id, promise, &self.electorate(to)) {
+            _ if self.disks[to].lists().is_empty() || self.flaw == Some(unchecked) => promise,
+            Some(Certificate::Unanimous(reach)) => reach,
+            Some(Certificate::Witnessed(reach)) if is_same_run => reach,
+            Some(_) => return,
+            None => return self.network.push(envelope),
+        };
+        self.network.push(Envelope { message: Message::Certified { promise }, ..envelope });
+    }
+
+    /// Raft's rules for a candidate or a leader, and the invariants.
+    fn count(&mut self, from: usize, i: usize, promise: Promise) -> Result<(), String> {
+        let (others_needed, disk, memory) = (self.disks.len() / 2, &self.disks[i], &mut self.memories[i]);
+        if promise.raft_term != disk.raft_term || !(memory.is_campaigning || memory.is_leading) {
+            return Ok(());
+        }
+        memory.counted.entry(from).and_modify(|it| *it = promise.max(*it)).or_insert(promise);
+        let mut promises: Vec<_> = memory.counted.values().copied().collect();
+        promises.sort_by(|a, b| b.cmp(a));
+        let Some(of_quorum) = promises.get(others_needed - 1) else { return Ok(()) };
+        (memory.is_campaigning, memory.is_leading) = (false, true);
+        if *self.leaders.entry(disk.raft_term).or_insert((i, memory.run)) != (i, memory.run) {
+            return Err(format!("term {} has two leaders", disk.raft_term));
+        }
+        memory.committed = of_quorum.last_log_id.map_or(0, |id| id.index() as usize);
+        let committed = &disk.log[..memory.committed];
+        if committed.starts_with(&self.committed) {
+            self.committed = committed.to_vec();
+        } else if !self.committed.starts_with(committed) {
+            return Err(format!("a commit was undone in term {}", disk.raft_term));
+        }
+        Ok(())
+    }
+}
+
+/// `MODEL_RUNS` asks for a longer check.
+fn runs() -> u64 {
+    std::env::var("MODEL_RUNS").map_or(2000, |runs| runs.parse().unwrap())
+}
+
+#[test]
+fn no_old_disk_undoes_a_commit() {
+    let (mut commits, mut terms, mut restarts) = (0, 0, 0);
+    for seed in 0..runs() {
+        let mut model = Model::new(seed, None);
+        assert_eq!((0..STEPS).try_for_each(|_| model.step()), Ok(()), "seed {seed}");
+        commits += model.committed.len();
+        terms += model.leaders.len();
+        restarts += model.witnessed_restarts;
+    }
+    println!("{commits} commits, {terms} leaders, {restarts} restarts admitted by witnesses");
+    assert!([commits, terms, restarts].iter().all(|&count| count as u64 > runs()));
+}
+
+#[test]
+fn the_check_fails_without_any_one_rule() {
+    use Flaw::*;
+    for flaw in [
+        VotesAreNotCertified,
+        AcknowledgementsAreNotCertified,
+        RestartsAreNotCheckedFor,
+        EveryWitnessMayBeOld,
+        ListsChangeInOneStep,
+    ] {
+        let violation = (0..100_000).find_map(|seed| {
+            let mut model = Model::new(seed, Some(flaw));
+            Some((seed, (0..STEPS).try_for_each(|_| model.step()).err()?))
+        });
+        println!("{flaw:?}: {violation:?}");
+        assert!(violation.is_some(), "{flaw:?} went unnoticed");
+    }
+}
