@@ -45,7 +45,10 @@ One file for each key design decision: the problem, the options with their numbe
 - [local-recovery.md](local-recovery.md): replaying only the lost partitions saves a quarter to a half of the loss; its log is why it is not the default.
 - [hangs.md](hangs.md): a watchdog for jobs whose workers are all alive and idle, which tests count as a failure.
 - [reconnecting-links.md](reconnecting-links.md): a link resends what its socket says is unacknowledged, so a lost connection costs no rollback.
-- [old-disks.md](old-disks.md): why every restarted controller is treated as an old copy, and when that makes a cluster wait.
+- [old-disks.md](old-disks.md): why every restarted controller is treated as an old copy, and how it is admitted again.
+- [witnesses.md](witnesses.md): a majority of controllers can restart alone only if every commit has a third durable record; what that costs, and what must still wait.
+- [unreachable-leaders.md](unreachable-leaders.md): followers collect the complaints, and the leader hands over; damaged logs, and founding a cluster from one log.
+- [idle-jobs.md](idle-jobs.md): suspending a job whose driver is gone, and refusing one that cannot fit in memory.
 
 ## Kernels and output
 

@@ -38,23 +38,16 @@ floor to that of any later complete round of reports.
 
 ## What it costs
 
-**With three controllers, if one is down and another restarts, the cluster waits**, although plain
-Raft would go on. So does a full restart with one machine missing. This cannot be helped: to B and C
-it is the very same situation as the dangerous one above. The status and the log name the addresses
-that are awaited. Any one of these ends the wait:
-
-- The missing controller returns, even with an empty folder.
-- The operator states that the disk was never restored (`Log::trust_disk`). If that is untrue,
-  committed commands can be lost. Do not make it a permanent setting.
-
-To avoid it, replace a dead controller promptly (`Log::replace`), or run five.
+With these two ways alone, three controllers must wait if one is down and another restarts: to B and C that is
+the very same situation as the dangerous one above. The first version did wait. [Witnesses](witnesses.md)
+have since added a third way to get a floor, from a majority of reports and the records of a few nodes.
 
 ## Limits
 
 - At most a minority of disks may forget before they have caught up again. If every holder of an
   entry forgets it, it is gone, and nothing notices.
-- If most folders are empty, the survivor waits for ever. There is no command yet to found a new
-  cluster from one member's log.
+- If most folders are empty, the survivor waits until an operator
+  [founds the cluster anew](unreachable-leaders.md#founding-a-cluster-from-one-log) from its log.
 - A virtual machine resumed from a snapshot of its *memory* has not restarted, and is not caught.
 - A replacement at a new address that is abandoned halfway stays listed as a learner.
 

@@ -65,7 +65,9 @@ class Job:
         driver_grace: float | None = None,
     ) -> None:
         if min(work_lost_max or 0, checkpoint_every or 0, driver_grace or 0) < 0:
-            raise BadInput("`work_lost_max`, `checkpoint_every` and `driver_grace` cannot be negative")
+            raise BadInput(
+                "`work_lost_max`, `checkpoint_every` and `driver_grace` cannot be negative"
+            )
         self.name = _venue.job_name(name)
         """What the cluster calls it."""
         every_ms = None if checkpoint_every is None else round(checkpoint_every * 1000)

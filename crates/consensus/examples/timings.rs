@@ -1,6 +1,8 @@
 //! Times three members, each a process on loopback: forming, commits, failover, large data.
 //!
-//!     cargo run --release -p stencil-consensus --example timings -- EMPTY_FOLDER
+//!     cargo run --release -p stencil-consensus --example timings -- EMPTY_FOLDER [WITNESSES]
+//!
+//! Given a number of witnesses, it times only commits: with all three members, and with one dead.
 
 use std::error::Error;
 use std::io::{BufRead, BufReader, Write};
@@ -10,7 +12,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use stencil_consensus::{Config, Log, Role, Term, Update};
+use stencil_consensus::{Config, Log, Role, Term, Update, WitnessConfig, serve_witness};
 use stencil_net::{Access, Listener};
 
 type Outcome = Result<(), Box<dyn Error>>;
@@ -21,7 +23,8 @@ const SNAPSHOT_BYTES: usize = 300 << 20;
 
 fn main() -> Outcome {
     match &std::env::args().skip(1).collect::<Vec<_>>()[..] {
-        [folder] => conduct(folder.into()),
+        [folder] => conduct(folder.into(), None),
+        [folder, witnesses] => conduct(folder.into(), Some(witnesses.parse()?)),
         [folder, address, all @ ..] => member(folder.as_ref(), address, all),
         [] => Err("name an empty folder".into()),
     }
@@ -148,6 +151,13 @@ impl Cluster {
         self.order(i, "wait").map(drop)
     }
 
+    fn time_commits(&mut self) -> Outcome {
+        for order in ["1000 200 1", "30000 200 256"] {
+            println!("commits ({order}) {}", self.order(self.leader, order)?);
+        }
+        Ok(())
+    }
+
     fn time_failovers(&mut self, signal: &str) -> Outcome {
         let mut times = Vec::new();
         for _ in 0..30 {
@@ -171,8 +181,8 @@ impl Drop for Cluster {
     }
 }
 
-fn conduct(folder: PathBuf) -> Outcome {
-    Access::create(&folder)?;
+fn conduct(folder: PathBuf, witnesses: Option<usize>) -> Outcome {
+    let (access, _) = Access::create(&folder)?;
     let free_port = |_| Ok(std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string());
     let addresses = (0..3).map(free_port).collect::<std::io::Result<_>>()?;
     let mut cluster =
@@ -181,8 +191,18 @@ fn conduct(folder: PathBuf) -> Outcome {
     cluster.children = (0..3).map(|i| cluster.spawn(i)).collect::<Result<_, _>>()?;
     cluster.expect("leading")?;
     println!("first leader: {:.0?}", began.elapsed());
-    for order in ["1000 200 1", "30000 200 256"] {
-        println!("commits ({order}) {}", cluster.order(cluster.leader, order)?);
+    let runtime = tokio::runtime::Runtime::new()?;
+    for machine in (0..witnesses.unwrap_or(0)).map(|n| format!("witness-{n}")) {
+        let (file, controllers) = (cluster.folder.join(&machine), cluster.addresses.clone());
+        let access = access.clone();
+        runtime.spawn(serve_witness(WitnessConfig { file, machine, controllers, access }));
+    }
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.time_commits()?;
+    if witnesses.is_some() {
+        cluster.kill((cluster.leader + 1) % 3)?;
+        println!("with one member dead:");
+        return cluster.time_commits();
     }
     cluster.time_failovers("KILL")?;
     cluster.time_failovers("STOP")?;

@@ -90,7 +90,10 @@ impl Survey {
 
     /// The other voters not heard from. One that turns out blank has nothing more to tell.
     pub fn absent(&self) -> Vec<Address> {
-        self.other_voters().into_iter().filter(|address| !self.others.contains_key(address)).collect()
+        self.other_voters()
+            .into_iter()
+            .filter(|address| !self.others.contains_key(address))
+            .collect()
     }
 
     /// Sound only if nobody is [absent](Self::absent), or if our own disk is intact.
@@ -106,7 +109,11 @@ impl Survey {
     ///
     /// A promise that Raft counted was made by every voter, and then a majority of reports includes
     /// one that remembers it. Or else the witnesses recorded it.
-    pub fn witnessed_floor(&self, testimony: &Testimony, own_machine: &str) -> Result<Floor, Waiting> {
+    pub fn witnessed_floor(
+        &self,
+        testimony: &Testimony,
+        own_machine: &str,
+    ) -> Result<Floor, Waiting> {
         let Report { membership, witnesses, last_log_id, .. } = self.newest();
         let has_majority = membership.get_joint_config().iter().all(|voters| {
             2 * voters.iter().filter(|id| self.kin().any(|r| r.id == **id)).count() > voters.len()
@@ -164,10 +171,13 @@ impl Survey {
     /// The voters of a cluster founded anew from this member's log, or else the listed controllers
     /// that are not yet present and blank.
     pub fn refounders(&self) -> Result<BTreeMap<MemberId, Address>, Vec<Address>> {
-        let is_ready = |report: &Report| report.lineage.is_none() && report.listed == self.own.listed;
+        let is_ready =
+            |report: &Report| report.lineage.is_none() && report.listed == self.own.listed;
         let others = self.own.listed.iter().filter(|address| **address != self.address);
-        let missing: Vec<_> =
-            others.filter(|address| !self.others.get(*address).is_some_and(is_ready)).cloned().collect();
+        let missing: Vec<_> = others
+            .filter(|address| !self.others.get(*address).is_some_and(is_ready))
+            .cloned()
+            .collect();
         if missing.is_empty() { Ok(self.listed_members()) } else { Err(missing) }
     }
 

@@ -128,7 +128,8 @@ impl Handover {
 
     async fn dial(&self, member: &Member, leader: &str) {
         let answered = member.dialer.link(leader).call::<RunId>(&Request::Run).await.is_ok();
-        let is_same = matches!(member.current_sighting(), Sighting::Other(Some(now)) if now == leader);
+        let is_same =
+            matches!(member.current_sighting(), Sighting::Other(Some(now)) if now == leader);
         let failed_dials = &mut self.state.lock().failed_dials;
         *failed_dials = if answered || !is_same { 0 } else { failed_dials.saturating_add(1) };
     }

@@ -43,7 +43,11 @@ impl Log {
         let (store, snapshots) = match open_folder(&config).await {
             Err(OpenError::Damaged { dir, reason }) if config.controllers.len() > 1 => {
                 let aside = store::folder::set_aside(&dir)?.display().to_string();
-                tracing::error!(reason, aside, "the log is damaged, and will be copied from the leader");
+                tracing::error!(
+                    reason,
+                    aside,
+                    "the log is damaged, and will be copied from the leader"
+                );
                 open_folder(&config).await?
             }
             opened => opened?,
@@ -136,7 +140,10 @@ async fn open_folder(config: &Config) -> Result<(LogStore, Arc<Snapshots>), Open
     let (dir, address) = (config.dir.clone(), config.address.clone());
     let cluster = config.access.cluster_id().to_string();
     let opened = tokio::task::spawn_blocking(move || store::open(&dir, &cluster, &address)).await;
-    opened.map_err(|panic| OpenError::Damaged { dir: config.dir.clone(), reason: panic.to_string() })?
+    opened.map_err(|panic| OpenError::Damaged {
+        dir: config.dir.clone(),
+        reason: panic.to_string(),
+    })?
 }
 
 async fn supervise(

@@ -30,9 +30,14 @@ pub(crate) struct Machine {
 
 impl Machine {
     /// Starts from the stored snapshot, which it sends to the owner.
-    pub async fn start(tenure: Arc<Tenure>, snapshots: Arc<Snapshots>, witnesses: Arc<Mutex<WitnessLists>>) -> Self {
+    pub async fn start(
+        tenure: Arc<Tenure>,
+        snapshots: Arc<Snapshots>,
+        witnesses: Arc<Mutex<WitnessLists>>,
+    ) -> Self {
         let (applied, bytes_since_snapshot) = Default::default();
-        let mut machine = Self { tenure, snapshots, applied, term: 0, witnesses, bytes_since_snapshot };
+        let mut machine =
+            Self { tenure, snapshots, applied, term: 0, witnesses, bytes_since_snapshot };
         if let Some(snapshot) = machine.snapshots.newest() {
             machine.restore(snapshot).await;
         }
@@ -46,7 +51,7 @@ impl Machine {
 
     async fn restore(&mut self, Snapshot { meta, snapshot }: Snapshot) {
         (self.applied, self.term) = (meta, snapshot.term);
-*self.witnesses.lock() = snapshot.witnesses;
+        *self.witnesses.lock() = snapshot.witnesses;
         self.bytes_since_snapshot.store(0, Ordering::Relaxed);
         self.tenure.restore(snapshot.term, snapshot.state).await;
     }

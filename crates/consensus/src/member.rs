@@ -11,14 +11,14 @@ use tokio::sync::mpsc;
 
 use crate::admission::{Floor, Report};
 use crate::certify::Certifier;
-use crate::handover::Handover;
-use crate::witness::{self, WitnessLists, WitnessPool, WitnessQuery};
 use crate::compaction::Compactor;
+use crate::handover::Handover;
 use crate::machine::Machine;
 use crate::rpc::{Dialer, Network};
 use crate::store::{self, Identity, LogStore, Snapshots};
 use crate::tenure::{Proposal, Sighting, Tenure};
 use crate::types::{Lineage, LogId, Membership, Metrics, Raft, RunId};
+use crate::witness::{self, WitnessLists, WitnessPool, WitnessQuery};
 use crate::{Config, MemberId, MemberStatus, Role, Status, Waiting, proposer, refound, standing};
 
 /// How often leadership, catching up and compaction are looked at.
@@ -71,12 +71,12 @@ impl Member {
             store,
             snapshots,
             tenure: Arc::new(tenure),
-run_id: RunId(rand::random()),
-certifier: Certifier::default(),
-witnesses: WitnessPool::default(),
-applied_witnesses: Arc::default(),
-handover: Handover::default(),
-floor: Mutex::default(),
+            run_id: RunId(rand::random()),
+            certifier: Certifier::default(),
+            witnesses: WitnessPool::default(),
+            applied_witnesses: Arc::default(),
+            handover: Handover::default(),
+            floor: Mutex::default(),
             disk_trusted: AtomicBool::new(false),
             roster_change: tokio::sync::Mutex::default(),
             raft: OnceLock::new(),
@@ -86,7 +86,10 @@ floor: Mutex::default(),
     }
 
     /// Runs until something fails.
-    pub async fn run(self: &Arc<Self>, proposals: mpsc::UnboundedReceiver<Proposal>) -> Result<(), Fault> {
+    pub async fn run(
+        self: &Arc<Self>,
+        proposals: mpsc::UnboundedReceiver<Proposal>,
+    ) -> Result<(), Fault> {
         self.store.flush().await?;
         let witnesses = self.applied_witnesses.clone();
         let machine = Machine::start(self.tenure.clone(), self.snapshots.clone(), witnesses).await;
@@ -229,7 +232,9 @@ floor: Mutex::default(),
         let mut current = self.waiting.lock();
         if *current != waiting {
             match &waiting {
-                Some(reason @ (Waiting::ToForm(_) | Waiting::ToCatchUp)) => tracing::info!("{reason}"),
+                Some(reason @ (Waiting::ToForm(_) | Waiting::ToCatchUp)) => {
+                    tracing::info!("{reason}")
+                }
                 Some(reason) => tracing::warn!("{reason}"),
                 None => tracing::info!("this controller is a full member"),
             }
@@ -290,7 +295,9 @@ floor: Mutex::default(),
             witnesses: self.witness_lists().settled_machines(),
             applied: metrics.and_then(|known| known.last_applied).map_or(0, |id| id.index()),
             // Operators take no remark to mean that the next controller may be stopped.
-            waiting: (role == Role::Joining).then(|| waiting.unwrap_or(Waiting::ToCatchUp)).or_else(|| self.stall()),
+            waiting: (role == Role::Joining)
+                .then(|| waiting.unwrap_or(Waiting::ToCatchUp))
+                .or_else(|| self.stall()),
         }
     }
 }

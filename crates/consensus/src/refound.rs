@@ -83,10 +83,10 @@ async fn rewrite(
     if let Some(covered) = last.filter(|_| store.last_log_id() < last) {
         store.purge(covered).await?;
     }
-    let entries = payloads.into_iter().zip(last.next_index()..).map(|(payload, index)| Entry {
-        log_id: LogId::new_term_index(raft_term, index),
-        payload,
-    });
+    let entries = payloads
+        .into_iter()
+        .zip(last.next_index()..)
+        .map(|(payload, index)| Entry { log_id: LogId::new_term_index(raft_term, index), payload });
     store.append(entries, IOFlushed::noop()).await?;
     Ok(store.flush().await?)
 }

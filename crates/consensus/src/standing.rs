@@ -79,7 +79,9 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
         let survey = survey(member).await?;
         let absent = survey.absent();
         let trusted = member.disk_trusted.load(Ordering::Relaxed).then(|| survey.floor());
-        if !member.is_full_voter() && let Some(latest) = sound_floor(member, &survey).await.ok().or(trusted) {
+        if !member.is_full_voter()
+            && let Some(latest) = sound_floor(member, &survey).await.ok().or(trusted)
+        {
             // The entry that set the floor may have been uncommitted, and be gone by now. Any
             // sound floor is as good as the first.
             let mut floor = member.floor.lock();

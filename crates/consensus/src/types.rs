@@ -69,7 +69,9 @@ impl Record {
     pub fn weight(&self) -> usize {
         match self {
             Self::Begin | Self::Witnesses(_) => OVERHEAD_BYTES,
-            Self::Command { bytes, .. } | Self::Refounded { command: bytes, .. } => OVERHEAD_BYTES + bytes.len(),
+            Self::Command { bytes, .. } | Self::Refounded { command: bytes, .. } => {
+                OVERHEAD_BYTES + bytes.len()
+            }
         }
     }
 }

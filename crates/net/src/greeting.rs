@@ -39,8 +39,15 @@ pub enum Service {
 
 impl Service {
     /// Every service.
-    pub const ALL: [Self; 7] =
-        [Self::Raft, Self::Client, Self::Worker, Self::Node, Self::Store, Self::Peer, Self::Witness];
+    pub const ALL: [Self; 7] = [
+        Self::Raft,
+        Self::Client,
+        Self::Worker,
+        Self::Node,
+        Self::Store,
+        Self::Peer,
+        Self::Witness,
+    ];
 }
 
 /// A greeting that may arrive in pieces.

@@ -57,7 +57,8 @@ pub(crate) fn run(mut args: Args) -> Result<()> {
     python.envs(args.name.map(|name| ("STENCIL_JOB", name)));
     python.envs(args.submitted_from.map(|folder| ("STENCIL_SUBMITTED_FROM", folder)));
     python.envs(args.recovery.recovery.map(|way| ("STENCIL_RECOVERY", way.to_string())));
-    python.envs(args.grace.driver_grace.map(|seconds| ("STENCIL_DRIVER_GRACE", seconds.to_string())));
+    python
+        .envs(args.grace.driver_grace.map(|seconds| ("STENCIL_DRIVER_GRACE", seconds.to_string())));
     let Target { cluster, reference, shape } = args.target;
     match cluster {
         _ if reference => python.env("STENCIL_REFERENCE", "1"),

@@ -170,7 +170,10 @@ fn absentees(client: &Cluster, layout: &Layout, census: &Census, lifetime: Lifet
     let present = status.processes.iter().filter(|process| alive.contains(&process.pid)).count();
     let expected = layout.controllers.len() + layout.machines.len() + layout.workers() as usize;
     let needs_witnesses = lifetime == Lifetime::UntilDown && layout.controllers.len() > 1;
-    usize::from(needs_witnesses && status.witnesses.is_empty()) + expected.saturating_sub(present) + status.waiting.len() + usize::from(status.leader.is_none())
+    usize::from(needs_witnesses && status.witnesses.is_empty())
+        + expected.saturating_sub(present)
+        + status.waiting.len()
+        + usize::from(status.leader.is_none())
 }
 
 /// Takes the child away from the terminal and its signals.

@@ -104,7 +104,13 @@ impl Controllers {
         patience: Option<Duration>,
     ) -> Result<Answer> {
         let (news, mut inbox) = mpsc::channel(16);
-        let search = Search { controllers: self.clone(), request, turn: Semaphore::new(1), news, unreachable: Mutex::default() };
+        let search = Search {
+            controllers: self.clone(),
+            request,
+            turn: Semaphore::new(1),
+            news,
+            unreachable: Mutex::default(),
+        };
         let search = Arc::new(search);
         let doubt = was_sent.then(|| "it was sent before, and no leader answers now".to_owned());
         let mut tally = Tally { doubt, ..Tally::default() };

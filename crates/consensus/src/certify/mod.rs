@@ -72,11 +72,15 @@ impl Certifier {
         if self.tally.borrow().is_certified(from, promise) || member.witness_lists().is_empty() {
             return Ok(());
         }
-        let certificate = self.wait_for(member, |tally, electorate| tally.certificate(from, run, promise, electorate));
+        let certificate = self.wait_for(member, |tally, electorate| {
+            tally.certificate(from, run, promise, electorate)
+        });
         let reach = match timeout(2 * DISK_PATIENCE, certificate).await? {
             Certificate::Unanimous(reach) => reach,
             // Had it restarted before the mark was recorded, it could have missed the mark.
-            Certificate::Witnessed(reach) if link.call::<RunId>(&Request::Run).await? == run => reach,
+            Certificate::Witnessed(reach) if link.call::<RunId>(&Request::Run).await? == run => {
+                reach
+            }
             _ => return Err(io::Error::other("the term is over, or the member has restarted")),
         };
         self.tally.send_if_modified(|tally| {
@@ -144,7 +148,11 @@ impl Certifier {
         look(&tally, &tally.electorate(membership, own_id, durable))
     }
 
-    async fn wait_for<T>(&self, member: &Member, find: impl Fn(&Tally, &Electorate) -> Option<T>) -> T {
+    async fn wait_for<T>(
+        &self,
+        member: &Member,
+        find: impl Fn(&Tally, &Electorate) -> Option<T>,
+    ) -> T {
         let (mut tally, mut durable) = (self.tally.subscribe(), member.store.durable());
         loop {
             if let Some(found) = self.look(member, &find) {

@@ -45,9 +45,18 @@ impl Tally {
     }
 
     /// `durable` is the last entry on the disk of the member `own_id`, which keeps this tally.
-    pub fn electorate(&self, membership: Membership, own_id: MemberId, durable: Option<LogId>) -> Electorate {
+    pub fn electorate(
+        &self,
+        membership: Membership,
+        own_id: MemberId,
+        durable: Option<LogId>,
+    ) -> Electorate {
         let last_log_id = durable.filter(|id| id.leader_id.term == self.raft_term);
-        Electorate { membership, own_id, own_promise: Promise { raft_term: self.raft_term, last_log_id } }
+        Electorate {
+            membership,
+            own_id,
+            own_promise: Promise { raft_term: self.raft_term, last_log_id },
+        }
     }
 
     /// Moves on to `raft_term` if that is later. Returns whether it is the present one now.
@@ -122,17 +131,25 @@ impl Tally {
     /// of intact disks can satisfy the record.
     pub fn unrecorded(&self, electorate: &Electorate) -> Option<(Promise, bool)> {
         let unanimous = self.unanimous(electorate);
-        let promise = self.of_quorum(electorate).filter(|p| Some(*p) > unanimous.max(self.recorded))?;
+        let promise =
+            self.of_quorum(electorate).filter(|p| Some(*p) > unanimous.max(self.recorded))?;
         Some((promise, unanimous < self.recorded))
     }
 
     /// `None` while `promise`, from this `run` of `member`, must still be held back.
-    pub fn certificate(&self, member: MemberId, run: RunId, promise: Promise, electorate: &Electorate) -> Option<Certificate> {
+    pub fn certificate(
+        &self,
+        member: MemberId,
+        run: RunId,
+        promise: Promise,
+        electorate: &Electorate,
+    ) -> Option<Certificate> {
         let is_standing = |made: &Promise| made.raft_term == promise.raft_term && *made >= promise;
         let Some(made) = self.received_in(member, run).filter(is_standing) else {
             return Some(Certificate::Void);
         };
-        let reach = |bound: Option<Promise>| bound.filter(|it| *it >= promise).map(|it| it.min(made));
+        let reach =
+            |bound: Option<Promise>| bound.filter(|it| *it >= promise).map(|it| it.min(made));
         let unanimous = reach(self.unanimous(electorate)).map(Certificate::Unanimous);
         unanimous.or_else(|| reach(self.recorded).map(Certificate::Witnessed))
     }
@@ -140,6 +157,11 @@ impl Tally {
     /// The voters that have not made `promise`, except those known to have lost their disks.
     pub fn lagging(&self, promise: Promise, electorate: &Electorate) -> Vec<MemberId> {
         let lags = |id: &MemberId| self.promise_of(*id, electorate) < Some(promise);
-        electorate.membership.voter_ids().filter(lags).filter(|id| !self.wiped.contains(id)).collect()
+        electorate
+            .membership
+            .voter_ids()
+            .filter(lags)
+            .filter(|id| !self.wiped.contains(id))
+            .collect()
     }
 }

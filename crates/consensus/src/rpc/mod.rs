@@ -13,8 +13,8 @@ pub(crate) use network::Network;
 pub(crate) use server::serve;
 
 use crate::handover::Complaint;
-use crate::witness::WitnessLists;
 use crate::types::{Lineage, RunId, SnapshotMeta, Types, Vote};
+use crate::witness::WitnessLists;
 use crate::{Address, MemberId, Term};
 
 #[derive(Serialize, Deserialize)]
@@ -50,7 +50,11 @@ pub(crate) enum Message {
 /// The envelope of the reply to a [`Message`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Answer<R> {
-    Reply { run: RunId, complaint: Complaint, reply: R },
+    Reply {
+        run: RunId,
+        complaint: Complaint,
+        reply: R,
+    },
     /// The message is for an earlier holder of this address.
     OtherIdentity,
 }

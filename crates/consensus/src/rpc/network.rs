@@ -33,7 +33,8 @@ impl RaftNetworkFactory<Types> for Network {
 
     /// Heartbeats, entries and snapshots each get a connection, so none waits behind another.
     async fn new_client(&mut self, id: MemberId, node: &BasicNode) -> Peer {
-        let channel = || Channel { id, link: self.0.dialer.link(&node.addr), member: self.0.clone() };
+        let channel =
+            || Channel { id, link: self.0.dialer.link(&node.addr), member: self.0.clone() };
         Peer { messages: channel(), certification: channel() }
     }
 }
@@ -101,7 +102,8 @@ impl Channel {
         let (run, reply): (_, StreamAppendResult<Types>) =
             self.call(Message::Append(request), bytes).await?;
         // Raft commits only entries of the present term by counting acknowledgements.
-        let acked = reply.as_ref().ok().and_then(|id| id.filter(|id| id.leader_id.term == raft_term));
+        let acked =
+            reply.as_ref().ok().and_then(|id| id.filter(|id| id.leader_id.term == raft_term));
         let promise = acked.map(|id| Promise { raft_term, last_log_id: Some(id) });
         let held = self.hold(reply.map_err(Into::into), run, promise);
         Ok(Held { promise: held.promise.filter(|_| acked > committed), ..held })
@@ -147,7 +149,8 @@ impl RaftNetworkV2<Types> for Peer {
             while let Some(request) = input.next().await {
                 let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
                 let outcome = messages.append(request).await;
-                let took_all = matches!(&outcome, Ok(Held { reply: Ok(acked), .. }) if *acked == last);
+                let took_all =
+                    matches!(&outcome, Ok(Held { reply: Ok(acked), .. }) if *acked == last);
                 if queue.send(outcome).await.is_err() || !took_all {
                     break;
                 }

@@ -44,7 +44,9 @@ pub(super) struct Contents {
 
 impl Contents {
     pub fn insert(&mut self, entry: Entry) {
-        if let EntryPayload::Membership(_) | EntryPayload::Normal(Record::Witnesses(_)) = entry.payload {
+        if let EntryPayload::Membership(_) | EntryPayload::Normal(Record::Witnesses(_)) =
+            entry.payload
+        {
             self.reconfigurations.insert(entry.log_id.index());
         }
         self.entries.insert(entry.log_id.index(), entry);
@@ -88,7 +90,10 @@ impl Disk {
         let database = opened.map_err(|error| match error {
             redb::DatabaseError::DatabaseAlreadyOpen => OpenError::InUse(dir.into()),
             redb::DatabaseError::Storage(redb::StorageError::Io(error))
-                if !matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) =>
+                if !matches!(
+                    error.kind(),
+                    io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof
+                ) =>
             {
                 io_error(dir, error)
             }
@@ -117,7 +122,7 @@ impl Disk {
             ..Contents::default()
         };
         for row in transaction.open_table(ENTRIES)?.iter()? {
-contents.insert(postcard::from_bytes(row?.1.value())?);
+            contents.insert(postcard::from_bytes(row?.1.value())?);
         }
         Ok(contents)
     }

@@ -38,7 +38,12 @@ impl LogStore {
         let (synced, durable) = watch::channel(None);
         writer.spawn(move || disk.write_until_closed(queue, synced))?;
         let election_settled_at = Mutex::new(Instant::now());
-        Ok(Self(Arc::new(Shared { contents: Mutex::new(contents), work, durable, election_settled_at })))
+        Ok(Self(Arc::new(Shared {
+            contents: Mutex::new(contents),
+            work,
+            durable,
+            election_settled_at,
+        })))
     }
 
     pub fn identity(&self) -> Option<Identity> {

@@ -19,7 +19,8 @@ pub(crate) struct SmallFile(File);
 impl SmallFile {
     /// Opens or makes the file. Returns its value too, unless that is missing or damaged.
     pub fn open<T: DeserializeOwned>(path: &Path) -> io::Result<(Self, Option<T>)> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         File::open(path.parent().unwrap_or(path))?.sync_all()?;
         let mut sector = [0; SECTOR_BYTES];
         let is_whole = file.read_exact_at(&mut sector, 0).is_ok();

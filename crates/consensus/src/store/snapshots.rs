@@ -65,7 +65,8 @@ impl Snapshots {
             return Ok(());
         }
         let Image { term, witnesses, state } = &snapshot.snapshot;
-        let header = postcard::to_stdvec(&(&snapshot.meta, term, witnesses)).map_err(io::Error::other)?;
+        let header =
+            postcard::to_stdvec(&(&snapshot.meta, term, witnesses)).map_err(io::Error::other)?;
         replace_file(dir, FILE, &[&header, state, &checksum(&[&header, state])])?;
         let _freed_outside_the_lock = self.newest.lock().replace(snapshot);
         Ok(())
@@ -83,6 +84,7 @@ pub(crate) fn decode(file: Bytes) -> Option<Snapshot> {
     if *sum != checksum(&[body]) {
         return None;
     }
-    let ((meta, term, witnesses), state) = postcard::take_from_bytes::<(SnapshotMeta, Term, WitnessLists)>(body).ok()?;
+    let ((meta, term, witnesses), state) =
+        postcard::take_from_bytes::<(SnapshotMeta, Term, WitnessLists)>(body).ok()?;
     Some(Snapshot { meta, snapshot: Image { term, witnesses, state: file.slice_ref(state) } })
 }

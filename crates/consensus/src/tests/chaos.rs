@@ -70,8 +70,10 @@ async fn run_with_witnesses(size: usize, seed: u64) {
     cluster.start_all().await;
     cluster.add_witnesses(WITNESSES).await;
     for _ in 0..4 {
-        let (frail, frail_witness) = (random.random_range(0..size), random.random_range(0..WITNESSES));
-        let (mut copy, witness_copy) = (cluster.back_up(frail).await, cluster.witnesses[frail_witness].back_up());
+        let (frail, frail_witness) =
+            (random.random_range(0..size), random.random_range(0..WITNESSES));
+        let (mut copy, witness_copy) =
+            (cluster.back_up(frail).await, cluster.witnesses[frail_witness].back_up());
         cluster.start(frail).await;
         for _ in 0..8 {
             let (i, w) = (random.random_range(0..size), random.random_range(0..WITNESSES));

@@ -38,8 +38,14 @@ impl Cluster {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let (access, root) = (Access::generate().unwrap().0, TempDir::new().unwrap());
-        let mut cluster =
-            Self { seats: vec![], witnesses: vec![], history: Arc::default(), cuts: vec![], access, root };
+        let mut cluster = Self {
+            seats: vec![],
+            witnesses: vec![],
+            history: Arc::default(),
+            cuts: vec![],
+            access,
+            root,
+        };
         for _ in 0..size {
             cluster.add_seat().await;
         }
@@ -82,7 +88,12 @@ impl Cluster {
             let machine = format!("node-{:x}", rand::random::<u64>());
             let (file, access) = (self.root.path().join(&machine), self.access.clone());
             let controllers = self.seats[0].config.controllers.clone();
-            self.witnesses.push(Node::running(WitnessConfig { file, machine, controllers, access }));
+            self.witnesses.push(Node::running(WitnessConfig {
+                file,
+                machine,
+                controllers,
+                access,
+            }));
         }
         let mut all: Vec<_> = self.witnesses.iter().map(|w| w.config.machine.clone()).collect();
         all.sort();

@@ -30,7 +30,11 @@ impl StoreBuilder<Types, LogStore, Machine, TempDir> for Builder {
                 }
             }
         });
-        Ok((dir, log, Machine::start(Arc::new(Tenure::new(updates).0), snapshots, Arc::default()).await))
+        Ok((
+            dir,
+            log,
+            Machine::start(Arc::new(Tenure::new(updates).0), snapshots, Arc::default()).await,
+        ))
     }
 }
 
@@ -95,7 +99,8 @@ async fn a_truncated_file_is_set_aside_and_the_log_is_copied() {
     let mut cluster = Cluster::plan(3, Compaction { entries: 10, bytes: u64::MAX }).await;
     cluster.start_all().await;
     let dir = cluster.seats[0].config.dir.clone();
-    let damages = [("log.redb", 2), ("log.redb", 100), ("log.redb", 100_000), ("snapshot", 2), ("format", 2)];
+    let damages =
+        [("log.redb", 2), ("log.redb", 100), ("log.redb", 100_000), ("snapshot", 2), ("format", 2)];
     for (round, (name, divisor)) in damages.into_iter().enumerate() {
         let last = cluster.commit(20, 4000).await;
         cluster.until("a snapshot", || dir.join("snapshot").exists()).await;

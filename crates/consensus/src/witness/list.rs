@@ -37,8 +37,8 @@ impl WitnessList {
     }
 
     pub fn machines(&self) -> &BTreeMap<WitnessId, String> {
-&self.machines
-}
+        &self.machines
+    }
 
     pub fn ids(&self) -> impl Iterator<Item = WitnessId> {
         self.machines.keys().copied()

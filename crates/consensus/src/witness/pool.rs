@@ -108,7 +108,8 @@ impl WitnessPool {
 
     /// Records the mark of `query` on a quorum. Gives up at once if too few are connected.
     pub async fn record(&self, lists: &WitnessLists, query: WitnessQuery) -> bool {
-        let is_enough = |testimony: &Testimony| lists.is_write_quorum(|id| testimony.contains_key(&id));
+        let is_enough =
+            |testimony: &Testimony| lists.is_write_quorum(|id| testimony.contains_key(&id));
         lists.is_write_quorum(|id| self.is_connected(id))
             && is_enough(&self.gather(&lists.ids(), query, DISK_PATIENCE, is_enough).await)
     }

@@ -98,9 +98,14 @@ impl Witness {
         }
     }
 
-    async fn answer_queries(&self, address: &str, delay: &mut Duration) -> Result<io::Error, Fault> {
+    async fn answer_queries(
+        &self,
+        address: &str,
+        delay: &mut Duration,
+    ) -> Result<io::Error, Fault> {
         let WitnessConfig { access, machine, .. } = &self.config;
-        let mut connection = connect_within(address, access, Service::Witness, DIAL_PATIENCE).await?;
+        let mut connection =
+            connect_within(address, access, Service::Witness, DIAL_PATIENCE).await?;
         connection.send(&WitnessHello { id: self.id, machine: machine.clone() }).await?;
         // A node that has not been chosen hears nothing at all.
         let mut query: WitnessQuery = connection.recv().await?;

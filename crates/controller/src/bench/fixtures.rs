@@ -75,7 +75,8 @@ pub(crate) fn spec(name: &str) -> JobSpec {
         templates: true,
         balance: true,
         recovery: None,
-        driver_grace_ms: None,
+        // Stand-in drivers send no heartbeats.
+        driver_grace_ms: Some(u64::MAX),
         submission: None,
     }
 }

@@ -77,14 +77,15 @@ impl DriverAbsence {
         }
         // Workers that hold the only copy of a partition are never released.
         let is_readable = scene.inventory.needed(&job.manifest).is_empty();
-        if !job.can_replay() || !(is_readable || !job.waiting.is_empty()) {
+        if !job.can_replay() || (!is_readable && job.waiting.is_empty()) {
             return None;
         }
         if !self.wants_checkpoint(job) {
             return Some(format!("iteration {iteration} is saved"));
         }
         // Unsaved work can be done again, but that is worth it only if the workers are wanted.
-        let is_queued = |other: &Job| !other.started && !other.is_suspended && other.driver.is_some();
+        let is_queued =
+            |other: &Job| !other.started && !other.is_suspended && other.driver.is_some();
         (!can_save && scene.state.live.values().any(is_queued)).then(|| {
             format!(
                 "no checkpoint could be saved and another job needs its workers, so it will repeat \

@@ -41,7 +41,8 @@ impl MemoryAdmission {
         } else if !job.started {
             return;
         } else if job.can_replay() {
-            let reason = format!("its workers cannot hold the {} that it declares", size(declared.bytes));
+            let reason =
+                format!("its workers cannot hold the {} that it declares", size(declared.bytes));
             JobOp::Suspend { reason }
         } else {
             let held: Vec<_> = job.crew.staying().map(|(_, worker)| worker.clone()).collect();
@@ -77,7 +78,10 @@ fn refusal(declared: Footprint, workers: &[WorkerInfo]) -> Failure {
     let (each, largest) = (declared.partition_bytes(), memories(workers).max().unwrap_or(0));
     let fix = match largest / each.max(1) {
         0 => "use more and smaller partitions".to_owned(),
-        held => format!("use at least {} of that size", count(declared.partitions.div_ceil(held), "worker")),
+        held => format!(
+            "use at least {} of that size",
+            count(declared.partitions.div_ceil(held), "worker")
+        ),
     };
     Failure::DoesNotFit(format!(
         "its fields take {} in {} of {} each, and its {} may hold {}, at most {} each; {fix}, or \

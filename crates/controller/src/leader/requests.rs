@@ -137,7 +137,7 @@ impl Leader {
                 Ok(job) => self.trace(conn, job, window, &only),
                 Err(refusal) => self.answer(conn, Reply::Refused(refusal)),
             },
-            Request::CannotReach { .. } => return,
+            Request::CannotReach { .. } => {}
             Request::ReplaceController(..) => {
                 let why = "replacing a controller takes the file cluster.access".into();
                 self.answer(conn, Reply::Refused(Refusal::Invalid(why)));
@@ -210,7 +210,9 @@ impl Leader {
                 Request::Move(_, name, moves) => self.plan_move(state, &name, moves),
                 Request::Drain(_, machine, drained) => self.judge_drain(state, machine, drained),
                 Request::Status | Request::Events { .. } | Request::Why(_) => return,
-                Request::Logs(..) | Request::ReplaceController(..) | Request::CannotReach { .. } => return,
+                Request::Logs(..)
+                | Request::ReplaceController(..)
+                | Request::CannotReach { .. } => return,
                 Request::Survey(..) | Request::Trace(..) => return,
             };
             let hasty =

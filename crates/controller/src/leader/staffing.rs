@@ -72,12 +72,16 @@ impl Leader {
         }
         let mut queue = Queue::Empty;
         let mut all = None;
-        let is_ready = |job: &&Job| job.driver.is_some() && !job.is_suspended && !job.exports.is_importing;
+        let is_ready =
+            |job: &&Job| job.driver.is_some() && !job.is_suspended && !job.exports.is_importing;
         for job in state.live.values().filter(|job| !job.started).filter(is_ready) {
             let spares = job.spec.spares as usize;
             let wanted =
                 job.spec.workers.map_or(idle.len().saturating_sub(spares).max(1), |n| n as usize);
-            if wanted + spares <= idle.len() && matches!(queue, Queue::Empty) && let Some(idle) = arrange(job, idle, wanted) {
+            if wanted + spares <= idle.len()
+                && matches!(queue, Queue::Empty)
+                && let Some(idle) = arrange(job, idle, wanted)
+            {
                 let start =
                     JobOp::Start(idle[..wanted].to_vec(), idle[idle.len() - spares..].to_vec());
                 let proposal = self.out.propose_for_job(job, start);
@@ -88,7 +92,9 @@ impl Leader {
                 return Queue::Admitted(proposal);
             }
             let fit = |worker: &&WorkerInfo| !state.is_drained(&worker.name.machine);
-            let all = all.get_or_insert_with(|| Vec::from_iter(self.roster.all_usable().filter(fit).cloned()));
+            let all = all.get_or_insert_with(|| {
+                Vec::from_iter(self.roster.all_usable().filter(fit).cloned())
+            });
             let total = all.len();
             let most = job.spec.workers.map_or(total.saturating_sub(spares), |n| n as usize);
             let is_too_large = arrange(job, all, most).is_none();

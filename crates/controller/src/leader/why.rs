@@ -105,7 +105,8 @@ impl Conductor {
             None if notice.is_some() => notice?.into(),
             None if !job.started => "the job is queued for workers".into(),
             None if job.unadmitted().is_some() => {
-                "the job has declared more state than its workers may hold, and waits for more".into()
+                "the job has declared more state than its workers may hold, and waits for more"
+                    .into()
             }
             None if !absent.is_empty() => {
                 let names = list(absent.keys().map(|&id| name_of(job, id)));

@@ -49,7 +49,8 @@ impl StrandedCallers {
     pub fn count(&mut self, now_ms: u64) -> (usize, bool) {
         let memory_ms = 2 * self.timeouts.election_ms();
         self.greetings.retain(|_, node| now_ms < node.last_ms + memory_ms);
-        let has_tried = |node: &&Greetings| node.last_ms - node.first_ms >= self.timeouts.request_ms();
+        let has_tried =
+            |node: &&Greetings| node.last_ms - node.first_ms >= self.timeouts.request_ms();
         let nodes = self.greetings.values().filter(has_tried).count();
         (nodes, self.client_complained_ms.is_some_and(|then_ms| now_ms < then_ms + memory_ms))
     }

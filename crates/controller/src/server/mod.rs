@@ -163,7 +163,7 @@ async fn run(
         let (log_handle, now) = (log.clone(), now(started));
         let turn = tokio::task::spawn_blocking(move || {
             let tasks = turn::take(&mut controller, &mut stranded, now, batch, &log_handle);
-tasks.map(|tasks| (controller, stranded, tasks))
+            tasks.map(|tasks| (controller, stranded, tasks))
         });
         let tasks;
         (controller, stranded, tasks) = turn.await??;

@@ -2,10 +2,10 @@
 
 use stencil_consensus::{Callers, Log, Update};
 use stencil_net::Frame;
-use stencil_protocol::{MachineName, Term};
 use stencil_protocol::client::{FromDriver, Reply, Request, ToDriver};
 use stencil_protocol::node::FromNode;
 use stencil_protocol::worker::FromWorker;
+use stencil_protocol::{MachineName, Term};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::ServeError;
@@ -22,7 +22,9 @@ pub(super) enum Input {
     Worker(ConnId, FromWorker),
     Node(ConnId, FromNode),
     Closed(ConnId),
-    CannotReach { leader: String },
+    CannotReach {
+        leader: String,
+    },
     Replace(ConnId, String, String),
     Replaced(ConnId, Instruction),
 }

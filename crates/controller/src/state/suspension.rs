@@ -6,7 +6,7 @@
 use stencil_protocol::status::EventKind;
 
 use super::orders::Run;
-use super::{Applying, Effect, Job};
+use super::{Applying, Job};
 
 impl Job {
     /// Whether the history reaches back to the saved checkpoint, or else to the job's start.
@@ -25,7 +25,8 @@ impl Job {
         }
         for rank in self.crew.iter().map(|(id, _)| id).collect::<Vec<_>>() {
             let assignment = self.seat(rank);
-            cx.effects.extend(self.crew.remove(rank).map(|w| Effect::Released(w, assignment)));
+            cx.effects
+                .extend(self.crew.remove(rank).map(|worker| self.release(worker, assignment)));
         }
         self.crew.reserve(Vec::new());
         self.attempt = self.attempt.next();

@@ -106,7 +106,9 @@ impl World {
                     driver.is_attached = false;
                     driver.session.on_closed();
                 }
-                if let Some(id) = driver.asker.connection.filter(|_| driver.is_attached) && world.now >= driver.heartbeat_due {
+                if let Some(id) = driver.asker.connection.filter(|_| driver.is_attached)
+                    && world.now >= driver.heartbeat_due
+                {
                     driver.heartbeat_due = world.now + HEARTBEAT;
                     world.send(pid, id, &FromDriver::Heartbeat);
                 }
