@@ -55,6 +55,21 @@ def disruptions(events):
         yield {**kept, "lost_s": round(lost_ms / 1000, 2)}
 
 
+def unsaved_s_max(events):
+    """The most wall time from a saved checkpoint's iteration to a commit that relied on it."""
+    most, since = 0, events[0]["time_ms"]
+    committed = commits(events)
+    for event in events:
+        if event["event"] == "committed":
+            most = max(most, event["time_ms"] - since)
+        elif event["event"] == "resumed":
+            since = event["time_ms"]
+        elif event["event"] == "checkpoint_saved":
+            reached = (at for at, iteration in committed if iteration >= event["iteration"])
+            since = max(since, next(reached, event["time_ms"]))
+    return round(most / 1000, 1)
+
+
 def run(args, seed):
     name = f"{args.figure}-{seed}-{int(time.time())}"
     cluster = Stencil(args.stencil, args.cluster)
@@ -70,9 +85,11 @@ def run(args, seed):
         "figure": args.figure,
         "note": args.note,
         "workers": args.workers,
+        "state_mib_each": args.state_mib,
         "workload": options,
         "options": args.options,
         "checkpoints_saved": sum(event["event"] == "checkpoint_saved" for event in events),
+        "unsaved_s_max": unsaved_s_max(events),
         "disruptions": list(disruptions(events)),
     }
     print(json.dumps(result), flush=True)

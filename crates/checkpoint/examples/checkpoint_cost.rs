@@ -37,14 +37,20 @@ async fn main() -> Result<(), Box<dyn Error>> {
     for checkpoint in (0..number(5, 3)?.into()).map(CheckpointId) {
         let (fields, holders) = (vec![field], holders.clone());
         let write = ShardWrite { checkpoint, shard, fields, holders, deadline_ms: number(4, 0)? };
-        measure("save", gib, write_shard(&access, job, &write, vec![(field, state.clone())]))
-            .await?;
+        measure(
+            "save",
+            gib,
+            write_shard(&access, Default::default(), job, &write, vec![(field, state.clone())]),
+        )
+        .await?;
         let old = saved.replace(PackId { job, checkpoint, shard, field });
         stores.iter().for_each(|store| store.delete(old.into_iter().collect()));
     }
     let partitions = (0..count).map(PartitionId).collect();
     let read = [PackRead { pack: saved.ok_or("no rounds")?, partitions, holders }];
-    measure("restore", gib, read_packs(&access, &read)).await.map_err(|_| "unreadable")?;
+    measure("restore", gib, read_packs(&access, Default::default(), &read))
+        .await
+        .map_err(|_| "unreadable")?;
     Ok(())
 }
 

@@ -144,6 +144,23 @@ impl Timeouts {
         4 * self.failure_timeout_ms
     }
 
+    /// How long a missing copy of a checkpoint may take to turn up before another is made. It covers
+    /// a node's restart, and the nodes' search for a new leader.
+    pub fn repair_grace_ms(self) -> u64 {
+        5 * self.failure_timeout_ms / 3
+    }
+
+    /// How long one holder of a checkpoint may keep a worker from writing to the others.
+    pub fn store_stall_ms(self) -> u64 {
+        8 * self.failure_timeout_ms / 3
+    }
+
+    /// How long a holder may be silent during a read: briefly while others are untried, and then
+    /// for longer.
+    pub fn store_read_ms(self) -> [u64; 2] {
+        [self.request_ms(), 5 * self.failure_timeout_ms]
+    }
+
     /// The silence after which a node suspects its connection to the leader, and makes a new one.
     pub fn reconnect_ms(self) -> u64 {
         5 * self.failure_timeout_ms / 3

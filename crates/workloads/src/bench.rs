@@ -20,6 +20,9 @@ pub trait Workload {
     /// mean for each of them, whatever tiles it runs on.
     fn partitions(&self) -> u64;
 
+    /// The deep state of each of those partitions, in MiB.
+    fn state_mib(&self) -> f64;
+
     /// How many launches declare time in the first `steps` steps.
     fn launches(&self, steps: u64) -> u64;
 
@@ -88,18 +91,17 @@ impl<W: Workload> Bench<W> {
         let mut run = self.observe(job, &name, self.pace, submitted)?;
         let (mut counted_from, ended) = (run.warm, SystemTime::now());
         let has_failed_over = run.warm.traffic.term != run.done.traffic.term;
-        if resumed || has_failed_over {
-            let events: Vec<Event> = cluster.events(&name, false).collect::<Result<_>>()?;
-            if resumed && let Some(first) = events.first() {
-                let began = SystemTime::UNIX_EPOCH + Duration::from_millis(first.time_ms);
-                run.wall = run.wall.max(ended.duration_since(began).unwrap_or_default());
-            }
-            let took_over = EventKind::LeaderChanged { term: run.done.traffic.term };
-            if has_failed_over {
-                let event = events.iter().find(|event| event.kind == took_over);
-                counted_from.steps = event.map_or(run.warm.steps, |event| event.iteration.0);
-                counted_from.traffic = Traffic::default();
-            }
+        let events: Vec<Event> = cluster.events(&name, false).collect::<Result<_>>()?;
+        let is_save = |event: &&Event| matches!(event.kind, EventKind::CheckpointSaved { .. });
+        if resumed && let Some(first) = events.first() {
+            let began = SystemTime::UNIX_EPOCH + Duration::from_millis(first.time_ms);
+            run.wall = run.wall.max(ended.duration_since(began).unwrap_or_default());
+        }
+        let took_over = EventKind::LeaderChanged { term: run.done.traffic.term };
+        if has_failed_over {
+            let event = events.iter().find(|event| event.kind == took_over);
+            counted_from.steps = event.map_or(run.warm.steps, |event| event.iteration.0);
+            counted_from.traffic = Traffic::default();
         }
         let (from, to) = (counted_from.traffic, run.done.traffic);
         let counted_steps = self.steps.saturating_sub(counted_from.steps) as f64;
@@ -107,6 +109,7 @@ impl<W: Workload> Bench<W> {
         Ok(Report {
             name: Some(name),
             resumed,
+            checkpoints_saved: events.iter().filter(is_save).count(),
             leader_cpu_s: to.leader_cpu_ms.saturating_sub(from.leader_cpu_ms) as f64 / 1e3,
             controller_messages_per_iteration: per_step(to.messages - from.messages),
             controller_bytes_per_iteration: per_step(to.bytes - from.bytes),
@@ -162,6 +165,8 @@ impl<W: Workload> Bench<W> {
             label,
             resumed: false,
             partitions,
+            state_mib: self.workload.state_mib() * self.workload.partitions() as f64,
+            checkpoints_saved: 0,
             steps: self.steps,
             timed_steps: done.steps - warm.steps,
             task_us,

@@ -23,6 +23,10 @@ pub struct Report {
     pub resumed: bool,
     /// How many partitions the job has.
     pub partitions: u64,
+    /// The deep state of all partitions together, which is nearly all that a checkpoint holds.
+    pub state_mib: f64,
+    /// How many checkpoints it saved.
+    pub checkpoints_saved: usize,
     /// How many steps it ran, warm-up included.
     pub steps: u64,
     /// How many of them were timed.
@@ -75,7 +79,9 @@ impl std::fmt::Display for Report {
                 f,
                 "  efficiency      {efficiency:.3} of {cores} cores, {task_us:.0} us {kernel}"
             )?;
-            writeln!(f, "  goodput         {:.3}", self.goodput)?;
+            let Self { goodput, state_mib, checkpoints_saved: saved, .. } = self;
+            let size = format!("{state_mib:.0} MiB of state, checkpoints saved: {saved}");
+            writeln!(f, "  goodput         {goodput:.3} ({size})")?;
             writeln!(f, "  lost time       {}", self.lost_time)?;
             let Self { iteration_p50_ms: p50, iteration_p99_ms: p99, .. } = self;
             let worst = self.iteration_worst_ms;

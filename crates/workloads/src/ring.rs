@@ -33,6 +33,10 @@ impl Workload for Ring {
         self.size.tiles()
     }
 
+    fn state_mib(&self) -> f64 {
+        self.state_mib
+    }
+
     fn launches(&self, steps: u64) -> u64 {
         STAGES * steps
     }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use stencil_protocol::node::{FromNode, Hello};
-use stencil_protocol::{MachineName, PackId, RollCallId};
+use stencil_protocol::{MachineName, PackId, RollCallId, Timeouts};
 
 use self::copies::{Copies, GroupId};
 pub use self::roll_call::{Attendance, RollCall};
@@ -19,9 +19,6 @@ use self::tend::Repair;
 use self::verify::Verification;
 use crate::{COPIES, Copysets, Manifest};
 
-/// How long a missing copy may take to turn up before another is made. It covers a node's restart,
-/// the nodes' finding a new leader, and one holder's disk being slower than the others'.
-const GRACE_MS: u64 = 5_000;
 /// The grace for a copy that is still being written grows by a millisecond for this many bytes.
 const SYNC_BYTES_PER_MS: u64 = 100_000;
 /// How long a machine that failed to store a pack is passed over.
@@ -35,6 +32,8 @@ const SHUN_MS: u64 = 120_000;
 pub struct Inventory {
     /// The latest time heard.
     now_ms: u64,
+    /// How long a missing copy may take to turn up before another is made.
+    grace_ms: u64,
     /// The connected machines.
     machines: BTreeMap<MachineName, Machine>,
     /// When each machine last failed to store a pack.
@@ -72,9 +71,10 @@ pub struct Safety {
 
 impl Inventory {
     /// An inventory of nothing, for a leader elected at this time.
-    pub fn new(now_ms: u64) -> Self {
+    pub fn new(now_ms: u64, timeouts: Timeouts) -> Self {
         Self {
             now_ms,
+            grace_ms: timeouts.repair_grace_ms(),
             machines: BTreeMap::new(),
             failed_at_ms: BTreeMap::new(),
             drained: BTreeSet::new(),
@@ -92,7 +92,7 @@ impl Inventory {
         let name = &hello.machine;
         self.disconnect(name, self.now_ms);
         for &(pack, bytes) in &hello.packs {
-            self.copies.add(pack, bytes, name, self.now_ms + GRACE_MS);
+            self.copies.add(pack, bytes, name, self.now_ms + self.grace_ms);
         }
         self.copies.forget_away(name);
         let packs = hello.packs.iter().map(|&(pack, _)| pack).collect();
@@ -106,7 +106,7 @@ impl Inventory {
     pub fn disconnect(&mut self, name: &MachineName, now_ms: u64) {
         self.now_ms = now_ms;
         let Some(machine) = self.machines.remove(name) else { return };
-        self.copies.set_away(name, machine.packs, now_ms + GRACE_MS);
+        self.copies.set_away(name, machine.packs, now_ms + self.grace_ms);
         self.repairs.retain(|_, repair| repair.target.as_ref() != Some(name));
     }
 
@@ -118,7 +118,8 @@ impl Inventory {
             FromNode::Stored(pack, bytes) => {
                 machine.packs.insert(pack);
                 let was_repair = self.finish_repair(pack, name);
-                let grace_ms = if was_repair { 0 } else { GRACE_MS + bytes / SYNC_BYTES_PER_MS };
+                let grace_ms =
+                    if was_repair { 0 } else { self.grace_ms + bytes / SYNC_BYTES_PER_MS };
                 self.copies.add(pack, bytes, name, now_ms + grace_ms);
             }
             FromNode::Lost(pack) => {

@@ -8,8 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_net::{Access, Connection};
-use stencil_protocol::PackId;
 use stencil_protocol::worker::PackRead;
+use stencil_protocol::{PackId, Timeouts};
 use tokio::task::JoinSet;
 
 use super::{Request, ask, hear_verdict, within};
@@ -17,14 +17,13 @@ use crate::StoreError;
 use crate::pack::{Decoder, file_name};
 
 const READS_AT_ONCE: usize = 8;
-/// How long a holder may be silent: briefly while others are untried, and then for longer.
-const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(15)];
 
 /// Reads partitions from several stores at once, or names a pack of which no holder gave a sound
 /// copy. Every byte returned has matched the checksum that its writer made. Each read is a task of its
 /// own, so a runtime with several threads decrypts and checks them side by side.
 pub async fn read_packs(
     access: &Access,
+    timeouts: Timeouts,
     reads: &[PackRead],
 ) -> Result<Vec<(PartitionId, FieldId, Buffer)>, PackId> {
     let suspects = Arc::new(Mutex::new(BTreeSet::new()));
@@ -32,7 +31,7 @@ pub async fn read_packs(
     loop {
         for read in waiting.by_ref().take(READS_AT_ONCE - running.len()) {
             let (access, read, suspects) = (access.clone(), read.clone(), suspects.clone());
-            running.spawn(async move { read_pack(&access, &read, &suspects).await });
+            running.spawn(async move { read_pack(&access, timeouts, &read, &suspects).await });
         }
         match running.join_next().await {
             None => return Ok(partitions),
@@ -45,13 +44,14 @@ pub async fn read_packs(
 /// `suspects` are holders that have failed another read, and are tried last.
 async fn read_pack(
     access: &Access,
+    timeouts: Timeouts,
     read: &PackRead,
     suspects: &Mutex<BTreeSet<SocketAddr>>,
 ) -> Result<Vec<(PartitionId, FieldId, Buffer)>, PackId> {
     let mut holders = read.holders.clone();
     let known = suspects.lock().clone();
     holders.sort_by_key(|holder| known.contains(holder));
-    for (store, patience) in attempts(&holders) {
+    for (store, patience) in attempts(&holders, timeouts) {
         match read_from(access, store, patience, read).await {
             Ok(partitions) => {
                 let with_field = |(partition, data)| (partition, read.pack.field, data);
@@ -86,8 +86,9 @@ async fn read_from(
 }
 
 /// The stores to try in turn, and how long each may be silent.
-pub(super) fn attempts(stores: &[SocketAddr]) -> Vec<(SocketAddr, Duration)> {
-    PATIENCE.iter().flat_map(|&patience| stores.iter().map(move |&s| (s, patience))).collect()
+pub(super) fn attempts(stores: &[SocketAddr], timeouts: Timeouts) -> Vec<(SocketAddr, Duration)> {
+    let patience = timeouts.store_read_ms().map(Duration::from_millis);
+    patience.iter().flat_map(|&patience| stores.iter().map(move |&s| (s, patience))).collect()
 }
 
 /// A pack coming from a store. Nothing has checked its bytes yet.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stencil_model::PartitionId;
 use stencil_net::{Access, Connection};
-use stencil_protocol::PackId;
+use stencil_protocol::{PackId, Timeouts};
 use tokio::time::{Instant, sleep};
 
 use super::read::{Download, attempts};
@@ -89,7 +89,8 @@ async fn give_verdict(to: &mut Connection, failure: Option<&StoreError>) -> Resu
 /// Copies a pack from the first of `sources` that gives a sound one, and reports how that went.
 pub async fn copy(store: &Store<Folder>, access: &Access, pack: PackId, sources: &[SocketAddr]) {
     let mut failure = StoreError::Missing;
-    for (source, patience) in attempts(sources) {
+    // The leader orders a copy again if it fails, so this need not be as patient as the cluster.
+    for (source, patience) in attempts(sources, Timeouts::default()) {
         if store.announce(pack) {
             return;
         }

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use stencil_model::FieldId;
 use stencil_net::{Access, CONNECT_TIMEOUT, Connection};
 use stencil_protocol::worker::ShardWrite;
-use stencil_protocol::{JobId, PackId};
+use stencil_protocol::{JobId, PackId, Timeouts};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -15,8 +15,6 @@ use super::{Pace, Request, ask, hear_verdict, silent_for, within};
 use crate::StoreError;
 use crate::pack::{self, Encoder};
 
-/// How long one holder may hold up the others.
-const STALL_MAX: Duration = Duration::from_secs(8);
 /// How long to wait while no holder answers. Then it is probably this process that is slow.
 const SILENCE_MAX: Duration = CONNECT_TIMEOUT;
 /// How long holders may take to sync. Nothing else waits for this.
@@ -34,15 +32,17 @@ pub struct WriteError(Vec<String>);
 /// it is sent. Dropping the future abandons the write.
 pub async fn write_shard(
     access: &Access,
+    timeouts: Timeouts,
     job: JobId,
     write: &ShardWrite,
     fields: Vec<(FieldId, pack::Partitions)>,
 ) -> Result<(), WriteError> {
     let id = |field| PackId { job, checkpoint: write.checkpoint, shard: write.shard, field };
     let request = Request::Put(fields.iter().map(|&(field, _)| id(field)).collect());
+    let stall_max = Duration::from_millis(timeouts.store_stall_ms());
     let mut holders = Holders::default();
     let dials = write.holders.iter().map(|&store| ask(access, store, &request, SILENCE_MAX));
-    for (&store, dialled) in write.holders.iter().zip(together(dials).await) {
+    for (&store, dialled) in write.holders.iter().zip(together(dials, stall_max).await) {
         match dialled {
             Ok(connection) => holders.open.push((store, connection)),
             Err(why) => holders.failures.push(failure(store, &why)),
@@ -55,7 +55,7 @@ pub async fn write_shard(
         while let Some(chunk) = encoder.next_chunk() {
             let sends =
                 holders.open.iter_mut().map(|(_, to)| within(SILENCE_MAX, to.send_bytes(chunk)));
-            let outcomes = together(sends).await;
+            let outcomes = together(sends, stall_max).await;
             holders.keep_successful(outcomes)?;
             pace.rest_after(chunk.len(), holders.open.iter().map(|(_, to)| to)).await;
         }
@@ -68,17 +68,18 @@ pub async fn write_shard(
 /// Takes a step with each holder, and fails those that fall too far behind the first to succeed.
 async fn together<T>(
     steps: impl Iterator<Item = impl Future<Output = Result<T, StoreError>>>,
+    stall_max: Duration,
 ) -> Vec<Result<T, StoreError>> {
     let has_succeeded = &watch::Sender::new(false);
     join_all(steps.map(|step| async move {
         let left_behind = async {
             drop(has_succeeded.subscribe().wait_for(|&any| any).await);
-            sleep(STALL_MAX).await;
+            sleep(stall_max).await;
         };
         tokio::select! {
             biased;
             outcome = step => outcome.inspect(|_| _ = has_succeeded.send_replace(true)),
-            () = left_behind => Err(silent_for(STALL_MAX)),
+            () = left_behind => Err(silent_for(stall_max)),
         }
     }))
     .await

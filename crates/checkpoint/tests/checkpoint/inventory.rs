@@ -145,7 +145,7 @@ fn a_new_leader_names_the_machines_that_it_needs_repairs_included() {
     world.manifest.add_holders(&world.inventory.take_repaired());
     let holders = world.holders(world.first_pack());
     assert_eq!(holders.len(), 4);
-    world.inventory = Inventory::new(0);
+    world.inventory = Inventory::new(0, Default::default());
     (0..8).filter(|m| !holders.contains(m)).for_each(|m| world.connect(m));
     let plan = world.inventory.plan_restore(&world.manifest, &machine(99), &owned_by(0));
     assert_eq!(plan, Err(holders.iter().copied().map(machine).collect()));
@@ -172,7 +172,7 @@ fn a_machine_that_got_another_pack_of_the_shard_is_not_named() {
     world.save(&[0]);
     let other = PackId { field: FieldId(1), ..world.first_pack() };
     world.manifest.add_holders(&[(other, machine(99))]);
-    let needed = Inventory::new(0).needed(&world.manifest);
+    let needed = Inventory::new(0, Default::default()).needed(&world.manifest);
     assert!(!needed.is_empty() && !needed.contains(&machine(99)));
 }
 

@@ -64,7 +64,7 @@ async fn write(
     let PackId { checkpoint, shard, .. } = pack_id(0);
     let (ids, holders) = (fields.iter().map(|field| field.0).collect(), holders.to_vec());
     let write = ShardWrite { checkpoint, shard, fields: ids, holders, deadline_ms };
-    write_shard(access, JOB, &write, fields).await
+    write_shard(access, Default::default(), JOB, &write, fields).await
 }
 
 fn read_all(field: u32, data: &Partitions, holders: &[SocketAddr]) -> PackRead {
@@ -104,7 +104,8 @@ async fn a_shard_of_many_shapes_comes_back_from_any_holder() {
     assert!(fields[1].iter().all(|(_, data)| Arc::strong_count(data) == 1));
     assert!(nodes.iter().all(|node| node.server.packs().len() == 40));
     let reads = (0..).zip(&fields).map(|(f, data)| read_all(f, data, &[holders[f as usize % 3]]));
-    let mut restored = read_packs(&access, &reads.collect::<Vec<_>>()).await.unwrap();
+    let mut restored =
+        read_packs(&access, Default::default(), &reads.collect::<Vec<_>>()).await.unwrap();
     restored.sort_by_key(|&(partition, field, _)| (field, partition));
     let with_field =
         |(f, data)| owned(data).into_iter().map(move |(id, data)| (id, FieldId(f), data));
@@ -122,10 +123,13 @@ async fn a_read_passes_over_silent_empty_and_corrupt_holders() {
     let holders = [silent.local_addr().unwrap(), empty.addr(), corrupt.addr(), sound.addr()];
     let read = PackRead { partitions: vec![PartitionId(1)], ..read_all(0, &data, &holders) };
     let expected = vec![(PartitionId(1), FieldId(0), owned(&data).remove(1).1)];
-    assert_eq!(read_packs(&access, &[read]).await, Ok(expected));
+    assert_eq!(read_packs(&access, Default::default(), &[read]).await, Ok(expected));
     assert_eq!(corrupt.event().await, FromNode::Lost(pack_id(0)));
     sound.corrupt();
-    assert_eq!(read_packs(&access, &[read_all(0, &data, &holders[1..])]).await, Err(pack_id(0)));
+    assert_eq!(
+        read_packs(&access, Default::default(), &[read_all(0, &data, &holders[1..])]).await,
+        Err(pack_id(0))
+    );
 }
 
 #[tokio::test]

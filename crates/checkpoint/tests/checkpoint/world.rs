@@ -30,7 +30,7 @@ pub fn owned_by(owner: u16) -> Vec<PartitionId> {
 
 impl World {
     pub fn new(machines: u16) -> Self {
-        let (manifest, inventory) = (Manifest::new(JOB, 0), Inventory::new(0));
+        let (manifest, inventory) = (Manifest::new(JOB, 0), Inventory::new(0, Default::default()));
         let disks = vec![BTreeSet::new(); machines.into()];
         let mut world = Self { now_ms: 0, manifest, inventory, disks, unsent: Vec::new() };
         (0..machines).for_each(|number| world.connect(number));

@@ -103,7 +103,7 @@ impl Leader {
             next_heartbeat_ms: 0,
             out: Output::new(term, now.wall_ms),
             roster: roster::Roster::new(timeouts),
-            inventory: Inventory::new(0),
+            inventory: Inventory::new(0, timeouts),
             health: health::Health::new(tolerances::Tolerances::new(timeouts)),
             staffing: Default::default(),
             requests: Default::default(),

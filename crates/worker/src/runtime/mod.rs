@@ -109,7 +109,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         Engine::new(info, config.loader),
         cores as usize,
         mesh,
-        Transfers::new(access.clone(), cores as usize)?,
+        Transfers::new(access.clone(), config.timeouts, cores as usize)?,
     );
     let observer = Arc::new(overstay::Cores::new(cores, observer));
     let tracer = Arc::new(tracer::Tracer::new(observer.clone()));

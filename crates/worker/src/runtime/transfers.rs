@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use stencil_net::Access;
-use stencil_protocol::Seat;
 use stencil_protocol::worker::{PackRead, ShardWrite};
+use stencil_protocol::{Seat, Timeouts};
 use tokio::runtime::{Builder, Handle};
 use tokio::task::AbortHandle;
 
@@ -15,6 +15,7 @@ const RESTORE_THREADS_MAX: usize = 4;
 
 pub struct Transfers {
     access: Access,
+    timeouts: Timeouts,
     saving: Handle,
     /// Tasks wait for a restore, so its threads are several, and keep their priority.
     restoring: Handle,
@@ -23,7 +24,7 @@ pub struct Transfers {
 }
 
 impl Transfers {
-    pub fn new(access: Access, cores: usize) -> std::io::Result<Self> {
+    pub fn new(access: Access, timeouts: Timeouts, cores: usize) -> std::io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let saving = runtime.handle().clone();
         let readers = Builder::new_multi_thread()
@@ -37,16 +38,16 @@ impl Transfers {
             stencil_checkpoint::lower_priority();
             runtime.block_on(std::future::pending())
         })?;
-        Ok(Self { access, saving, restoring, save: None, restore: None })
+        Ok(Self { access, timeouts, saving, restoring, save: None, restore: None })
     }
 
     pub fn save(&mut self, shared: &Arc<Shared>, seat: Seat, write: ShardWrite, data: ShardData) {
-        let (shared, access) = (shared.clone(), self.access.clone());
+        let (shared, access, timeouts) = (shared.clone(), self.access.clone(), self.timeouts);
         // The controller orders a checkpoint only when the one before is saved or given up.
         self.cancel(false);
         let save = self.saving.spawn(async move {
             if let Err(error) =
-                stencil_checkpoint::write_shard(&access, seat.job, &write, data).await
+                stencil_checkpoint::write_shard(&access, timeouts, seat.job, &write, data).await
             {
                 shared.with(|state| {
                     state.engine.on_not_saved(seat, write.checkpoint, error.to_string())
@@ -57,9 +58,9 @@ impl Transfers {
     }
 
     pub fn restore(&mut self, shared: &Arc<Shared>, seat: Seat, reads: Vec<PackRead>) {
-        let (shared, access) = (shared.clone(), self.access.clone());
+        let (shared, access, timeouts) = (shared.clone(), self.access.clone(), self.timeouts);
         let restore = self.restoring.spawn(async move {
-            let read = stencil_checkpoint::read_packs(&access, &reads).await;
+            let read = stencil_checkpoint::read_packs(&access, timeouts, &reads).await;
             shared.with(|state| state.engine.on_restored(seat, read));
         });
         self.restore = Some(restore.abort_handle());

@@ -178,6 +178,10 @@ impl Workload for Ocean {
         self.sea.iter().filter(|&&is_sea| is_sea).count() as u64
     }
 
+    fn state_mib(&self) -> f64 {
+        self.state_mib
+    }
+
     fn launches(&self, steps: u64) -> u64 {
         STAGES * steps + steps.div_ceil(FORCING_EVERY) + steps / DIAGNOSTICS_EVERY
     }
