@@ -46,8 +46,8 @@ A `with` block cannot be run twice, so its body is recorded once. That equals a 
 We note what it can reach, following the names in its bytecode, and compare at the end. Names that are assigned before they are read do not count.
 
 We wanted to carry `new, old = old, new` by exchanging contents. But after an even number of rounds Python has `old` and any other name for the
-first buffer as one object, and the driver does not know the number of rounds. So it is refused, and `job.swap` is the fix. The check does not look inside
-objects of installed libraries, sets, or arrays over 1 MiB.
+first buffer as one object, and the driver does not know the number of rounds. So it is refused, and `job.swap` is the fix. The check does not see
+changes to sets or to arrays over 1 MiB, nor those that an installed library makes to its own objects.
 
 ## Named axes and tilings
 

@@ -13,6 +13,7 @@ import operator
 import random
 import sys
 import sysconfig
+from argparse import Namespace
 from collections import deque
 from collections.abc import Callable, Iterator
 from functools import lru_cache, partial
@@ -57,10 +58,16 @@ class Bindings:
         self._pending: list[tuple[str, Any]] = []
         self._unnamed: dict[str, list[tuple[str, Any]]] = {}
         """Attributes that no code has named so far, with their owners."""
+        self._foreign: list[tuple[str, Any]] = []
+        """Objects and modules of libraries. Only what the driver assigns to them is watched."""
         for each in _driver_frames(frame):
             self._add_block(each)
         while self._pending:
             self._visit(*self._pending.pop())
+        for name in self._names.assigned:
+            for label, owner in self._foreign if name[0] == "." else ():
+                if name[1:] in vars(owner):
+                    self._add_place(label + name, name, partial(vars(owner).get, name[1:], _ABSENT))
 
     def rebound(self) -> str | None:
         """Describes a change that the next round would have seen, and how to do without it."""
@@ -159,7 +166,9 @@ class Bindings:
     def _visit_module(self, label: str, module: ModuleType) -> None:
         if _is_own(module.__name__, self._package):
             self._add_attributes(label, module)
-        elif module is random:
+        else:
+            self._foreign.append((label, module))
+        if module is random:
             self._add_place(label, None, random.getstate)
         elif module is np:
             self._add_place(f"{label}.random", ".random", lambda: np.random)
@@ -167,9 +176,15 @@ class Bindings:
             self._add_place(label, None, lambda: _flattened(np.random.get_state(legacy=False)))
 
     def _visit_object(self, label: str, thing: Any) -> None:
-        if isinstance(thing, SimpleNamespace) or _is_own(type(thing).__module__, self._package):
+        if isinstance(thing, SimpleNamespace | Namespace) or _is_own(
+            type(thing).__module__, self._package
+        ):
             self._add_attributes(label, thing)
             self._pending.append((type(thing).__name__, type(thing)))
+        elif hasattr(thing, "__dict__"):
+            self._foreign.append((label, thing))
+            # A Numba function keeps its Python function here.
+            self._pending.append((label, vars(thing).get("py_func")))
         if _state(thing) is not None:
             self._add_place(label, None, partial(_state, thing))
         self._pending += [(label, part) for part in _parts(thing) if type(part) not in _IMMUTABLE]

@@ -38,7 +38,7 @@ def write(field: Field | Use) -> Use:
     use = _use(field, "write")
     if use.through is not None and not isinstance(use.field, TiledField):
         raise BadInput(f"halos of `{use.field.name}` are read-only; pass it to write() by itself")
-    return use._replace(writes=True)
+    return Use(use.field, True, use.through, use.is_output)
 
 
 def out(field: Field) -> Use:

@@ -1,9 +1,11 @@
 """A `repeat` loop gives what a Python loop would, or is refused."""
 
 import itertools
+import logging
 from contextlib import ExitStack, contextmanager
 from types import SimpleNamespace
 
+import numba
 import numpy as np
 import pytest
 
@@ -60,6 +62,8 @@ BODIES = {
     "model.accumulate()": "`model.total`",
     "model.remember()": "`model.previous`",
     "setattr(options, 'rate', options.rate / 2)": "`options.rate`",
+    "foreign.level += 1": "`foreign.level`",
+    "job.launch(compiled, reduce='sum'); globals()['STEPS'] += 1": "`STEPS`",
     "pair.reverse()": "job.swap",
     "nested['fields'][:] = nested['fields'][::-1]": "job.swap",
     "nested['k'] += 1": "`nested`",
@@ -84,6 +88,7 @@ a, b, rounds = grid.field("a"), grid.field("b"), job.variable(0)
 k, first, total, model, options = 0, True, a.sum(), Model(job, a, b), SimpleNamespace(rate=1.0)
 pair, history, weights = [a, b], [], np.ones(2)
 nested = {"fields": [a, b], "k": 0, "error": a.sum()}
+foreign, compiled = logging.Logger("of a library"), numba.njit(lambda: STEPS)
 chance, counter, rates = np.random.default_rng(0), itertools.count(), iter([1, 2])
 with job.repeat(2) as loop:
     BODY
@@ -100,15 +105,10 @@ def test_state_that_the_workers_cannot_carry_is_refused(body, in_function):
     with stencil.Job(reference=True) as job, ExitStack() as stack:
         if BODIES[body]:
             stack.enter_context(pytest.raises(stencil.BadInput, match=BODIES[body]))
+        modules = {each.__name__: each for each in (itertools, logging, numba)}
         exec(
             source,
-            {
-                **globals(),
-                "job": job,
-                "itertools": itertools,
-                "SimpleNamespace": SimpleNamespace,
-                "np": np,
-            },
+            {**globals(), **modules, "job": job, "SimpleNamespace": SimpleNamespace, "np": np},
         )
 
 

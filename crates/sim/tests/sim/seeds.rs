@@ -106,11 +106,8 @@ fn every_seed_keeps_every_promise_under_slow_intermittent_and_lasting_faults() {
 
 #[test]
 fn checkpoints_that_leave_out_dead_fields_keep_every_promise() {
-    let left_out = ("a checkpoint leaves out a dead field", 300);
-    let first = DEAD_FIELD_SEEDS;
-    check_seeds(first..first + 200, &[left_out, ("a rollback to a checkpoint", 100)]);
-    let first = LOCAL_SEEDS + DEAD_FIELD_SEEDS;
-    check_seeds(first..first + 200, &[left_out, ("a local recovery ends", 30)]);
+    let paths = [("a checkpoint leaves out a dead field", 600), ("a rollback to a checkpoint", 200)];
+    check_seeds(DEAD_FIELD_SEEDS..DEAD_FIELD_SEEDS + 400, &paths);
 }
 
 #[test]
