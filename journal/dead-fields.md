@@ -34,10 +34,25 @@ cases needed care.
 - **Just after a rollback the workers lack the field too.** A checkpoint there would look complete, and hold zeros. It inherits the dependence.
 - **A field that was left out stays marked as written,** and its old packs are let go. Keeping them would have been safe, but every restore would have read them.
 
+## What it saves
+
+The ocean example at half a degree, real, on one host, with a checkpoint every second. All three runs gave the same digest. Five of its fourteen fields
+are constant, and are written only once.
+
+| Declared | Checkpoints | Size | Fields written each time |
+|---|---|---|---|
+| Nothing | 14, after one during set-up | 23.8 MB | 9 (15.3 MB) |
+| `out()` alone | 10 | 13.6 MB | 3 (5.1 MB) |
+| | 3, that found no overwrite ahead of them | 23.8 MB | 9 |
+| Scratch fields too | 14 | 13.6 MB | 3 (5.1 MB) |
+
+The example's driver waits for the clock once in ten steps, which leaves some checkpoints with nothing to look ahead to. Scratch fields do not need that.
+
 ## Checks
 
 The simulator has a range of seeds whose random programs have scratch fields and outputs, some in only some iterations. Its witness compares
-the inputs of every task with the reference run's. `controller/src/tests/dead_fields.rs` stops a worker between the checkpoint and the launch.
+the inputs of every task with the reference run's. When we made the look-ahead forget that `write()` and halos read a field, 6 of its 400 seeds failed.
+`controller/src/tests/dead_fields.rs` stops a worker between the checkpoint and the launch.
 
 ## What it misses
 

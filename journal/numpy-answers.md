@@ -10,6 +10,17 @@ Nobody can tell whether a kernel reads a corner, so margins now always get them,
 zero, so a broken promise shows. Diagonal tiles still do not count as neighbours for messages, since `sum(inbox.values())` would have changed;
 those go through a second topology, declared on first use. We did not build the two-phase exchange (rows, then columns with their ends), which sends four messages but waits for the network twice.
 
+The price of the default, real, from `bench/python/corners.py`: 64 tiles on 3 workers of 2 cores, in turn, three times. The host had a load of 90, so these are rough.
+
+| Five-point kernel | Microseconds a step, with corners | With `star=True` |
+|---|---|---|
+| C, 32 x 32 cells a tile | 419, 416, 376 | 318, 321, 392 |
+| C, 256 x 256 | 3627, 2781, 2094 | 2063, 2153, 2062 |
+| NumPy, 128 x 128 | 3812, 3701, 3199 | 3510, 3374, 4165 |
+
+So corners cost about 30% in the median for C kernels here, and about 5% for NumPy; the best runs of the larger tiles are level. The Rust benchmarks
+never had corners, and their graphs and digests are unchanged.
+
 ## Land
 
 A tile that is left out reads as zero, adds no terms and cannot be fetched. So land cells in the other tiles must do the same.
@@ -44,6 +55,7 @@ at each sending launch would have passed the first script, but lost messages whe
 
 A `with` block cannot be run twice, so its body is recorded once. That equals a Python loop exactly when the body leaves unchanged all that it reads.
 We note what it can reach, following the names in its bytecode, and compare at the end. Names that are assigned before they are read do not count.
+For the ocean example's solver that costs the driver 0.23 ms each time the loop is entered, and the workers nothing.
 
 We wanted to carry `new, old = old, new` by exchanging contents. But after an even number of rounds Python has `old` and any other name for the
 first buffer as one object, and the driver does not know the number of rounds. So it is refused, and `job.swap` is the fix. The check does not see

@@ -106,7 +106,8 @@ fn every_seed_keeps_every_promise_under_slow_intermittent_and_lasting_faults() {
 
 #[test]
 fn checkpoints_that_leave_out_dead_fields_keep_every_promise() {
-    let paths = [("a checkpoint leaves out a dead field", 600), ("a rollback to a checkpoint", 200)];
+    let paths =
+        [("a checkpoint leaves out a dead field", 600), ("a rollback to a checkpoint", 200)];
     check_seeds(DEAD_FIELD_SEEDS..DEAD_FIELD_SEEDS + 400, &paths);
 }
 
