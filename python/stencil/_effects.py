@@ -17,7 +17,7 @@ from typing import Any, NoReturn
 import numpy as np
 from numpy.random import SeedSequence
 
-from stencil._guards import Guards, class_scope, is_flat, is_plain, root, slots
+from stencil._guards import Guards, class_scope, is_cache, is_flat, is_plain, root, slots
 from stencil._origin import SHIPPED, is_users_class
 from stencil._restoring import Withheld
 from stencil._shipping import IMMUTABLE, is_compiled
@@ -73,6 +73,15 @@ class Watch:
         self._containers: list[tuple[Any, Any]] = []
         self.changed: list[Any] = []
         """The objects that have been seen to change."""
+        # Reading a library's object, such as a DataFrame, may fill its caches.
+        library = (each for each in objects if not _has_variables(type(each)))
+        states = [
+            each if type(each) is dict else vars(each)
+            for each in library
+            if type(each) is dict or (is_plain(type(each)) and type(each).__dictoffset__)
+        ]
+        caches = {id(state[key]) for state in states for key in state if is_cache(key)}
+        objects = [each for each in objects if id(each) not in caches]
         for thing in (*objects, vars(np.random)["get_bit_generator"](), vars(random)["_inst"]):
             self._watch(thing)
 
@@ -143,7 +152,7 @@ class Watch:
         # A NumPy generator's state is in its bit generator, which is watched by itself.
         if not isinstance(thing, np.random.Generator | np.random.RandomState | SeedSequence):
             with suppress(TypeError):
-                self._slow_guards().reduced(thing, may_gain_attributes=True)
+                self._slow_guards().reduced(thing, may_fill_caches=True)
         if is_users_class(type(thing)) and type(thing).__dictoffset__:
             self._scope(vars(thing))
 

@@ -86,10 +86,10 @@ class Guards:
             for name in names:
                 self.entry(vars(thing), name)
 
-    def reduced(self, thing: object, *, may_gain_attributes: bool = False) -> Any:
+    def reduced(self, thing: object, reducer: Any = None, *, may_fill_caches: bool = False) -> Any:
         """Guards what `thing` pickles as, and returns that."""
-        before = _reduce(thing)
-        self.returns(thing, lambda: _same(before, _reduce(thing), may_gain_attributes), True)
+        before = _reduce(thing, reducer)
+        self.returns(thing, lambda: _same(before, _reduce(thing, reducer), may_fill_caches), True)
         if isinstance(before, str):
             return before
         return (
@@ -110,6 +110,11 @@ def is_flat(array: np.ndarray[Any, Any]) -> bool:
     """Whether an array is one run of bytes that holds no references."""
     is_contiguous = array.flags.c_contiguous or array.flags.f_contiguous
     return is_contiguous and array.nbytes > 0 and not array.dtype.hasobject
+
+
+def is_cache(attribute: object) -> bool:
+    """Whether a library's attribute of this name holds only what it can compute again."""
+    return isinstance(attribute, str) and attribute.startswith("_") and "cache" in attribute
 
 
 def class_scope(kind: type) -> dict[str, Any]:
@@ -135,8 +140,8 @@ def is_plain(kind: type) -> bool:
     return bool(bases) and kind.__basicsize__ == object.__basicsize__ + 8 * pointers
 
 
-def _reduce(thing: Any) -> Any:
-    reducer = copyreg.dispatch_table.get(type(thing))
+def _reduce(thing: Any, reducer: Any = None) -> Any:
+    reducer = reducer or copyreg.dispatch_table.get(type(thing))
     parts = reducer(thing) if reducer else thing.__reduce_ex__(5)
     if isinstance(parts, str):
         return parts
@@ -157,8 +162,10 @@ def _same(old: Any, new: Any, lenient: bool) -> bool:
     if kind is tuple or kind is list:
         return len(old) == len(new) and all(map(_same, old, new, [lenient] * len(old)))
     if kind is dict:
-        kept = {key: new.get(key) for key in old} if lenient else new
-        return _same([*old.items()], [*kept.items()], lenient)
+        if lenient:
+            old = {key: old[key] for key in old if old[key] is not None and not is_cache(key)}
+            new = {key: new.get(key) for key in old}
+        return _same([*old.items()], [*new.items()], lenient)
     if kind is np.ndarray and not old.dtype.hasobject:
         if old.__array_interface__ == new.__array_interface__:
             return True

@@ -160,6 +160,13 @@ def cached(wrapped: Callable[..., Any], size: int | None, typed: bool) -> Any:
     return functools.lru_cache(size, typed)(wrapped)
 
 
+def single_dispatch(registry: Any) -> Any:
+    made = functools.singledispatch(registry[object])
+    for kind, implementation in registry.items():
+        made.register(kind, implementation)
+    return made
+
+
 def cached_property(getter: Callable[..., Any], name: str) -> Any:
     made = functools.cached_property(getter)
     made.attrname = name

@@ -11,6 +11,7 @@ import importlib
 import os
 import re
 import sys
+import time
 import warnings
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
@@ -165,6 +166,11 @@ def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
     guards.returns(sys, sys.getrecursionlimit, sys.getrecursionlimit())
     # NumPy keeps its settings in context variables, and replaces their values to change them.
     guards.returns(np, contextvars.copy_context, contextvars.copy_context())
+    guards.attributes(time, "tzname")
+    if words & {"argv", "parse_args", "parse_known_args"}:
+        libraries.append(("sys.argv", (os.path.basename(sys.argv[0]), *sys.argv[1:])))
+        guards.attributes(sys, "argv")
+        guards.items(sys.argv)
     may_use_any = bool(packages - _KNOWN)
     for name, library in _LIBRARIES.items():
         if may_use_any or name.partition(".")[0] in packages:
@@ -328,12 +334,16 @@ class Process:
                 os.environ.pop(name, None)
             elif os.environ.get(name) != wanted[name]:
                 os.environ[name] = wanted[name]
+        time.tzset()
         try:
             os.chdir(settings.folder)
         except OSError:
             os.chdir(_NO_FILES)
         for name, value in settings.libraries:
-            (_ALWAYS | _LIBRARIES)[name].write(importlib.import_module(name), value)
+            if name == "sys.argv":
+                sys.argv = list(value)
+            else:
+                (_ALWAYS | _LIBRARIES)[name].write(importlib.import_module(name), value)
         _platform.check(settings.machine)
         self._adopted = digest
 

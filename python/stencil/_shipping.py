@@ -23,6 +23,8 @@ import re
 import sys
 import types
 import typing
+import weakref
+from collections import OrderedDict
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -59,6 +61,11 @@ IMMUTABLE = (
     *(types.MethodDescriptorType, types.WrapperDescriptorType, types.MemberDescriptorType),
     type(np.sum),
 )
+_VIEWS = {types.MappingProxyType, memoryview, weakref.WeakSet} | {
+    type(getattr(kind(), view)())
+    for kind in (dict, OrderedDict)
+    for view in ("keys", "values", "items")
+}
 _CACHED = type(functools.cache(print))
 
 Ship = Callable[[_native.Memory], bytes]
@@ -103,11 +110,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Each function that Numba or JAX compiles, with a digest of all that it reaches."""
         self.modules: dict[str, ModuleType] = {}
         self.globals: list[dict[str, Any]] = []
+        self.is_complete = False
+        """Whether the kernel has been pickled, and only facts about it follow."""
         self.has_classes = self.has_hidden_state = False
-        self.array_bytes = 0
         self._reach, self._ship, self._is_nested = reach, ship, guards is not None
         self._left_out: set[str] = set()
-        self._is_sliced = False
+        self._is_sliced = self._is_trial = False
         self._copied: set[int] = set()
         self._views: dict[int, int] = {}
         self._strings: dict[str | bytes, str | bytes] = {}
@@ -126,6 +134,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         kind = type(obj)
         if kind in _ATOMS:
             return None
+        if kind is str and "{" in obj and obj not in self._strings and not self.is_complete:
+            # A format string may name attributes.
+            self._reach.words.update(re.findall(r"(?<=\w\.)\w+", obj))
         if kind is str or kind is bytes:
             return self._strings.setdefault(obj, obj)
         if kind is tuple:
@@ -214,6 +225,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if is_compiled(obj):
             self.numerics.add("jax")
             return self._compiled(obj, (_restoring.jax_jit, (kind, obj.__getstate__())))
+        if kind in _VIEWS:
+            return self.guards.reduced(obj, self._dispatch_table[kind])
         if kind in self._dispatch_table:
             return NotImplemented
         if is_plain(kind):
@@ -250,7 +263,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 offset = _address(array) - _address(base)
                 return _restoring.view, (base, offset, array.dtype, array.shape, array.strides)
             self._copied.add(id(base))
-        self.array_bytes += array.nbytes
         if is_flat(array):
             memory, strides = self.guards.memory(array), array.strides
         else:
@@ -263,6 +275,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _function(self, function: FunctionType) -> Any:
         code, scope = function.__code__, function.__globals__
         self.guards.function(function)
+        if code.co_qualname == "singledispatch.<locals>.wrapper":
+            return _restoring.single_dispatch, (vars(function)["registry"],)
         names = _names.names(code)
         self._reach.words |= names.words
         if names.reads_any_variable:
@@ -365,6 +379,11 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         named = dict(self._select(members, is_whole=not _is_all_users(kind)))
         for name in (name for name in named if type(named[name]) is not _Call):
             self.guards.entry(scope, name)
+        self._left_out.update({"__subclasses__"} - self._reach.words)
+        if "__subclasses__" in self._reach.words:
+            subclasses = functools.partial(type.__subclasses__, kind)
+            self.guards.returns(kind, subclasses, subclasses())
+            extra = {"subclasses": subclasses()}
         return make, arguments, (named, extra), *rest
 
     def _instance(self, thing: Any) -> Any:
@@ -412,8 +431,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _can_pickle(self, value: Any) -> bool:
         if type(value) in _ATOMS or isinstance(value, str | ModuleType | np.ndarray):
             return True
+        if self._is_trial:
+            return False
+        trial = Pickler(Reach(), lambda _: b"", Guards())
+        trial._is_trial = True
         try:
-            Pickler(Reach(), lambda _: b"", Guards()).dump(value)
+            trial.dump(value)
         except Exception:
             return False
         return True

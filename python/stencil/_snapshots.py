@@ -10,7 +10,6 @@ import functools
 import pickle
 import warnings
 import weakref
-from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from types import CodeType
@@ -29,18 +28,23 @@ _PIECE_BYTES = 1 << 20
 _WORDS_MAX = 600
 """How many words of an image may travel as parameters. Any array that is inline fits."""
 _CALLERS_LEVEL = 6
-_BYTES_BEFORE_WARNING = 256 << 20
+_SPARE_BYTES = 16 << 20
+"""How much may be shipped between two sweeps for superseded pieces."""
+_HELD_BYTES_MAX = 224 << 20
+"""A worker that joins a job is sent all its pieces in one message, which holds 256 MiB."""
 
 
 class Snapshot(NamedTuple):
     """A kernel as it was at one launch."""
 
+    name: str
     manifest: bytes
     """The Python version, the pieces of a base image, and the offsets of the words that differ."""
     words: list[int]
     """What this image has at those offsets."""
+    pieces: frozenset[bytes]
+    """The hashes of all the pieces that it needs."""
     is_current: Callable[[], bool]
-    array_bytes: int
 
 
 @dataclass
@@ -48,7 +52,7 @@ class _Family:
     """Images of one length, of one kernel."""
 
     base: Any
-    pieces: bytes
+    pieces: list[bytes]
     offsets: Any = field(default_factory=lambda: np.zeros(0, np.intp))
 
 
@@ -59,17 +63,24 @@ class Shipper:
         self._job = job
         self._families: dict[tuple[str, int], _Family] = {}
         self._words: dict[Any, set[str]] = {}
-        self._pieces: weakref.WeakKeyDictionary[_native.Memory, bytes] = weakref.WeakKeyDictionary()
+        self._arrays: weakref.WeakKeyDictionary[_native.Memory, list[bytes]]
+        self._arrays = weakref.WeakKeyDictionary()
         self._compiled: weakref.WeakKeyDictionary[Any, bytes] = weakref.WeakKeyDictionary()
-        self._shipped: set[bytes] = set()
-        self._shipped_bytes: Counter[str] = Counter()
+        # The size of each piece that the job holds, by its hash.
+        self._held: dict[bytes, int] = {}
+        self._held_bytes = self._swept_bytes = 0
+        self._allowance = _SPARE_BYTES
+        self._discarded: set[bytes] = set()
 
     def take(self, name: str, kernel: Callable[..., Any], code: CodeType | None) -> Snapshot:
         """Takes a snapshot of `kernel`, whose own code is `code` if it is a function."""
         # The last snapshot's words save the passes that would find them again.
         reach = Reach(set(self._words[code])) if code in self._words else Reach()
+        used: set[bytes] = set()
         try:
-            image, pickler = image_of(kernel, reach, functools.partial(self._ship_array, name))
+            image, pickler = image_of(
+                kernel, reach, functools.partial(self._ship_array, name, used)
+            )
         except BadInput:
             raise
         except (pickle.PickleError, TypeError, ValueError, AttributeError, RecursionError) as error:
@@ -79,11 +90,10 @@ class Shipper:
         self._warn_of_recompiling(pickler.compiled)
         words = np.frombuffer(image + bytes(-len(image) % 8), np.int64)
         family = self._family(name, words)
-        manifest = (PYTHON, family.pieces, tuple(family.offsets.tolist()))
+        manifest = (PYTHON, b"".join(family.pieces), tuple(family.offsets.tolist()))
         changed = words[family.offsets].tolist()
-        return Snapshot(
-            pickle.dumps(manifest, 5), changed, pickler.guards.hold, pickler.array_bytes
-        )
+        pieces = frozenset(used.union(family.pieces))
+        return Snapshot(name, pickle.dumps(manifest, 5), changed, pieces, pickler.guards.hold)
 
     def _family(self, name: str, words: Any) -> _Family:
         family = self._families.get((name, len(words)))
@@ -97,25 +107,57 @@ class Shipper:
         )
         return family
 
-    def _ship_array(self, name: str, memory: _native.Memory) -> bytes:
-        if memory not in self._pieces:
-            self._pieces[memory] = self._ship(name, memory.copy)
-        return self._pieces[memory]
+    def _ship_array(self, name: str, used: set[bytes], memory: _native.Memory) -> bytes:
+        if memory not in self._arrays:
+            self._arrays[memory] = self._ship(name, memory.copy)
+        used.update(self._arrays[memory])
+        return b"".join(self._arrays[memory])
 
-    def _ship(self, name: str, data: bytes) -> bytes:
-        before, hashes = self._shipped_bytes[name], []
+    def _ship(self, name: str, data: bytes) -> list[bytes]:
+        hashes = []
         for start in range(0, len(data), _PIECE_BYTES):
             piece = data[start : start + _PIECE_BYTES]
-            hashes.append(self._job.ship(piece))
-            self._shipped_bytes[name] += 0 if hashes[-1] in self._shipped else len(piece)
-            self._shipped.add(hashes[-1])
-        if before <= _BYTES_BEFORE_WARNING < self._shipped_bytes[name]:
-            warnings.warn(
-                f"the kernel `{name}` has captured over {_BYTES_BEFORE_WARNING >> 20} MiB, "
-                "counting every version, which is slow; put large data that changes in a field",
-                stacklevel=1,
-            )
-        return b"".join(hashes)
+            if self._held_bytes + len(piece) > _HELD_BYTES_MAX:
+                raise BadInput(
+                    f"with `{name}`, the job's kernels capture over {_HELD_BYTES_MAX >> 20} MiB, "
+                    "which every machine would have to hold; put the data in a field, or in a "
+                    "shared file that the kernel opens with np.load(path, mmap_mode='r')"
+                )
+            hashes.append(key := self._job.ship(piece))
+            if key not in self._held:
+                self._held[key] = len(piece)
+                self._held_bytes += len(piece)
+                if key in self._discarded:
+                    # It was in use after all.
+                    self._allowance = min(self._allowance + len(piece), _HELD_BYTES_MAX // 2)
+        return hashes
+
+    def is_due_for_sweep(self) -> bool:
+        """Whether enough has been shipped since the last sweep, and the job can take one now."""
+        return self._held_bytes > self._swept_bytes + _SPARE_BYTES and not self._job.is_in_loop()
+
+    def sweep(self, snapshots: list[Snapshot]) -> list[bool]:
+        """Discards superseded pieces, and says which of `snapshots`, newest first, remain usable.
+
+        Those are each kernel's newest, and as many others as fit in an allowance.
+        """
+        kept: set[bytes] = set()
+        names, room = set(), self._allowance
+        for snapshot in snapshots:
+            size = sum(self._held[key] for key in snapshot.pieces - kept)
+            if snapshot.name not in names or size <= room:
+                room -= size if snapshot.name in names else 0
+                kept |= snapshot.pieces
+                names.add(snapshot.name)
+        if gone := sorted(self._held.keys() - kept):
+            self._job.discard(gone)
+            self._discarded = set(gone)
+        self._held = {key: size for key, size in self._held.items() if key in kept}
+        self._held_bytes = self._swept_bytes = sum(self._held.values())
+        self._families = {k: f for k, f in self._families.items() if kept.issuperset(f.pieces)}
+        for memory in [each for each, keys in self._arrays.items() if not kept.issuperset(keys)]:
+            del self._arrays[memory]
+        return [kept.issuperset(snapshot.pieces) for snapshot in snapshots]
 
     def _warn_of_recompiling(self, compiled: list[tuple[Any, bytes]]) -> None:
         for function, digest in compiled:
@@ -143,6 +185,7 @@ def image_of(
         if pickler.is_final():
             break
     exposed, arguments = driver.reads(pickler)
+    pickler.is_complete = True
     source = tuple((file, *sorted(lines.items())) for file, lines in pickler.source.items())
     has_hidden_state = pickler.has_hidden_state
     has_hidden_state |= bool(pickler.compiled) and "random" in reach.words

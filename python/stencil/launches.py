@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import itertools
+import operator
 from collections.abc import Callable
 from functools import lru_cache, partial
 from numbers import Integral, Real
@@ -26,8 +28,7 @@ Kernel: TypeAlias = Callable[..., Any] | NativeKernel
 """A Python function, a Numba function, or a function in a `Library`."""
 
 _PREPARED_MAX = 4096
-_KERNELS_MAX, _KERNELS_MIN, _BYTES_MAX = 1024, 32, 256 << 20
-"""How many snapshots to keep: the smaller number once their arrays come to this many bytes."""
+_KERNELS_MAX = 256
 
 
 Argument: TypeAlias = Field | Use | Value | float | np.number[Any] | TaskMark | Draws
@@ -99,7 +100,6 @@ class Launcher:
         self._job = job
         self._shipper = Shipper(job)
         self._known: dict[Any, _Known] = {}
-        self._array_bytes = 0
 
     def launch(
         self, kernel: Kernel, arguments: tuple[Any, ...], reduce: Any, over: Subset | None
@@ -146,16 +146,18 @@ class Launcher:
             name = str(getattr(named, "__name__", type(named).__name__))
             snapshot = self._shipper.take(name, kernel, getattr(named, "__code__", None))
             known = _Known(kernel, name, snapshot)
-            self._array_bytes += snapshot.array_bytes
-        self._forget(identity)
+        self._known.pop(identity, None)
         self._known[identity] = known
-        while len(self._known) > (_KERNELS_MAX if self._array_bytes < _BYTES_MAX else _KERNELS_MIN):
-            self._forget(next(iter(self._known)))
+        if len(self._known) > _KERNELS_MAX:
+            del self._known[next(iter(self._known))]
+        if self._shipper.is_due_for_sweep():
+            held = [(key, each.snapshot) for key, each in self._known.items() if each.snapshot][
+                ::-1
+            ]
+            usable = self._shipper.sweep([snapshot for _, snapshot in held])
+            for key, _ in itertools.compress(held, map(operator.not_, usable)):
+                del self._known[key]
         return known
-
-    def _forget(self, identity: Any) -> None:
-        if (known := self._known.pop(identity, None)) and known.snapshot:
-            self._array_bytes -= known.snapshot.array_bytes
 
     def _prepare(
         self, known: _Known, reduce: Any, over: Subset | None, *kinds: Any

@@ -9,6 +9,7 @@ import os
 import random
 import sys
 import threading
+import time
 import warnings
 from dataclasses import asdict, dataclass
 from types import SimpleNamespace
@@ -22,7 +23,7 @@ import xarray as xr
 from support import is_running, run, wait_for
 
 import stencil
-from stencil import TASK, write
+from stencil import TASK, _snapshots, write
 
 CASES = []
 
@@ -422,6 +423,29 @@ def test_a_captured_number_that_changes_keeps_the_template(cluster):
             force(wanted)
         assert np.array_equal(u.fetch(), wanted)
     assert cluster.job(job.name)["traffic"]["blocks_replayed"] > 180
+
+
+def test_a_large_array_that_keeps_changing_is_not_kept_for_ever(job, monkeypatch):
+    monkeypatch.setattr(_snapshots, "_SPARE_BYTES", 1 << 20)
+    monkeypatch.setattr(_snapshots, "_HELD_BYTES_MAX", 20 << 20)
+    job._launcher._shipper._allowance = 1 << 20
+    forcing, fixed, wanted = np.zeros(1 << 16), np.arange(1 << 16), np.zeros(4)
+
+    def force(u):
+        time.sleep(0.002)
+        u += forcing[7] * fixed[3]
+
+    u = job.grid((4,), tiles=(4,)).field("u")
+    for step in job.steps(100):
+        # Every version comes back after it has been discarded.
+        forcing[...] = step % 50
+        for kernel in (force, lambda u, now=forcing + 0.5: np.add(u, now[0], out=u).fill):
+            job.launch(lambda u, kernel=kernel: kernel(u) and None, write(u))
+            kernel(wanted)
+    assert np.array_equal(u.fetch(), wanted)
+    too_large = np.random.default_rng(0).random(3 << 20)
+    with pytest.raises(stencil.BadInput, match="put the data in a field"):
+        job.launch(lambda: too_large[0], reduce="sum")
 
 
 def stateful_kernels():

@@ -52,6 +52,13 @@ impl Structure {
                     require(shipped, || ModelError::MissingCode(spec.name.clone()))
                 }
             },
+            Change::Declare(Declaration::Discard(hashes)) => {
+                let is_needed = self.schema().kernels.iter().any(|spec| match &spec.source {
+                    KernelSource::Builtin => false,
+                    KernelSource::Native(hash) | KernelSource::Python(hash) => hashes.contains(hash),
+                });
+                require(!is_needed, || ModelError::Malformed("a kernel's source is discarded"))
+            }
             Change::Edit(edit) => self.check_edit(edit),
             Change::Declare(_) | Change::Set(_) => Ok(()),
         }

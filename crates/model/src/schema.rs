@@ -141,7 +141,7 @@ impl KernelSpec {
     }
 }
 
-/// An addition to the [`Schema`].
+/// A change to the [`Schema`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Declaration {
     /// The next field.
@@ -152,6 +152,8 @@ pub enum Declaration {
     Kernel(KernelSpec),
     /// Code for later kernels. It stays with the job, so every worker runs the same bytes.
     Code(Bytes),
+    /// Drops pieces of code that no later launch needs. None may be a kernel's own source.
+    Discard(Vec<CodeHash>),
 }
 
 /// Everything declared so far. Looking up an id that was never declared panics.
@@ -175,6 +177,7 @@ impl Schema {
             Declaration::Topology(topology) => self.topologies.push(topology),
             Declaration::Kernel(kernel) => self.kernels.push(kernel),
             Declaration::Code(code) => drop(self.code.insert(CodeHash::of(&code), code)),
+            Declaration::Discard(hashes) => hashes.iter().for_each(|h| drop(self.code.remove(h))),
         }
     }
 

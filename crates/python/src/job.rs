@@ -211,6 +211,10 @@ impl Job {
         Ok(PyBytes::new(py, &hash.0))
     }
 
+    fn discard(&self, py: Python<'_>, hashes: Vec<[u8; 32]>) -> PyResult<()> {
+        self.call(py, |job| job.discard(hashes.into_iter().map(CodeHash).collect()))
+    }
+
     /// Gives `launch` its kernel, which is shipped and declared unless it has been.
     fn declare(
         &self,

@@ -110,6 +110,11 @@ impl Job {
         Ok(hash)
     }
 
+    /// Drops shipped data that only earlier launches read. It cannot be a kernel's own source.
+    pub fn discard(&mut self, hashes: Vec<CodeHash>) -> Result<()> {
+        self.declare(Declaration::Discard(hashes))
+    }
+
     /// Declares a kernel from any source.
     pub fn kernel(&mut self, spec: KernelSpec) -> Result<KernelRef> {
         if spec.source == KernelSource::Builtin

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
-use stencil_model::{Declaration, Kernel, KernelError, KernelId, KernelLoader, Schema};
-use stencil_protocol::{MemberId, Seat};
+use stencil_model::{CodeHash, Declaration, Kernel, KernelError, KernelId, KernelLoader, Schema};
+use stencil_protocol::{MemberId, Position, Seat};
 
 type Loaded = OnceLock<Result<Arc<dyn Kernel>, KernelError>>;
 
-/// It only grows, so the latest serves every earlier step too. A change makes a copy if a core has it.
+/// The latest serves every unfinished step: code is discarded only once earlier steps are done.
+/// A change makes a copy if a core has it.
 #[derive(Clone)]
 pub struct Context {
     pub seat: Seat,
@@ -20,6 +21,8 @@ pub struct Context {
     pub schema: Arc<Schema>,
     pub addresses: BTreeMap<MemberId, SocketAddr>,
     kernels: Vec<Arc<Loaded>>,
+    /// Code to drop once every order up to this position is done.
+    discarded: BTreeMap<CodeHash, Position>,
     loader: Arc<dyn KernelLoader>,
 }
 
@@ -39,13 +42,34 @@ impl Context {
             schema: Arc::new(schema),
             addresses: BTreeMap::new(),
             kernels,
+            discarded: BTreeMap::new(),
             loader,
         }
     }
 
-    pub fn declare(&mut self, declaration: Declaration) {
+    /// Takes the declaration that is the order at `position`.
+    pub fn declare(&mut self, declaration: Declaration, position: Position) {
+        match &declaration {
+            Declaration::Discard(hashes) => {
+                return self.discarded.extend(hashes.iter().map(|&hash| (hash, position)));
+            }
+            Declaration::Code(code) if !self.discarded.is_empty() => {
+                self.discarded.remove(&CodeHash::of(code));
+            }
+            _ => {}
+        }
         Arc::make_mut(&mut self.schema).declare(declaration);
         self.kernels.resize_with(self.schema.kernels.len(), Arc::default);
+    }
+
+    /// Drops the code that was discarded before `done`, up to which every partition has come.
+    pub fn drop_discarded(self: &mut Arc<Self>, done: Position) {
+        if self.discarded.values().any(|&position| position < done) {
+            let context = Arc::make_mut(self);
+            let due = context.discarded.extract_if(.., |_, position| *position < done);
+            let hashes = due.map(|(hash, _)| hash).collect();
+            Arc::make_mut(&mut context.schema).declare(Declaration::Discard(hashes));
+        }
     }
 
     /// Loads the kernel on first use, which may be slow: call it from a core.

@@ -68,6 +68,7 @@ impl Run {
                 let values = std::mem::take(&mut self.watermark.unreported);
                 self.watermark.unlogged.extend(&values);
                 self.watermark.done = until;
+                self.context.drop_discarded(until);
                 self.report(values);
             }
             Work::Fetch(fetch) => self.answer_fetch(step.stamp.tick.position, *fetch),
