@@ -8,6 +8,7 @@ reads it, that it is no counter or flag, and that a task gives the same results 
 import functools
 import gc
 import random
+import sys
 import time
 from collections.abc import Iterator, Sized
 from contextlib import suppress
@@ -71,6 +72,7 @@ class Watch:
         # Each variable's name, its dictionary or cell or object, and its first value.
         self._variables: list[tuple[str, Any, Any]] = []
         self._containers: list[tuple[Any, Any]] = []
+        self._labels: dict[int, Any] = {}
         self.changed: list[Any] = []
         """The objects that have been seen to change."""
         # Reading a library's object, such as a DataFrame, may fill its caches.
@@ -153,8 +155,11 @@ class Watch:
         if not isinstance(thing, np.random.Generator | np.random.RandomState | SeedSequence):
             with suppress(TypeError):
                 self._slow_guards().reduced(thing, may_fill_caches=True)
-        if is_users_class(type(thing)) and type(thing).__dictoffset__:
-            self._scope(vars(thing))
+        if is_users_class(type(thing)):
+            if type(thing).__dictoffset__:
+                self._scope(vars(thing))
+        elif type(thing).__module__.partition(".")[0] not in {"numpy", *sys.stdlib_module_names}:
+            self._labels[id(thing)] = _labels(thing)
 
     def refuse_state(self) -> None:
         """Refuses a change that is state whatever a second run would show."""
@@ -179,7 +184,7 @@ class Watch:
                     if isinstance(before[key], _NUMBERS) and _differs(before[key], now):
                         _refuse(f"changed an item of {self._describe([container])}")
         for thing in self.changed:
-            if not self._is_attributes(thing):
+            if not self._is_attributes(thing) and not self._is_rearranged(thing):
                 read = self._names(thing) & self._exposed
                 read |= {name for name, given in self._shared if _holds(given, thing)}
                 if read and isinstance(thing, _GENERATORS):
@@ -202,6 +207,13 @@ class Watch:
         names |= {name for name, owner, was in self._variables if _value(owner, name) is not was}
         return ", ".join(f"`{name}`" for name in sorted(names)[:3]) or nameless
 
+    def _is_rearranged(self, thing: Any) -> bool:
+        """Whether `thing` is a library's object with the same labels as before.
+
+        Such objects rearrange themselves as they are read. Their arrays are watched apart.
+        """
+        return id(thing) in self._labels and self._labels[id(thing)] == _labels(thing)
+
     def _is_attributes(self, thing: Any) -> bool:
         """Whether `thing` holds attributes, which are judged by their own names."""
         return any(thing is owner for _, owner, _ in self._variables) or any(
@@ -211,6 +223,13 @@ class Watch:
 
     def _names(self, thing: Any) -> set[str]:
         return {name for name, _, value in self._variables if _holds(value, thing)}
+
+
+def _labels(thing: Any) -> Any:
+    """The shape and the column names of an array or table, as far as it has them."""
+    with suppress(Exception):
+        return getattr(thing, "shape", None), [*getattr(thing, "columns", ())]
+    return None
 
 
 def _has_variables(kind: type) -> bool:

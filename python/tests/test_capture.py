@@ -12,7 +12,7 @@ import threading
 import time
 import warnings
 from dataclasses import asdict, dataclass
-from types import SimpleNamespace
+from types import MappingProxyType, SimpleNamespace
 
 import numba
 import numpy as np
@@ -139,6 +139,25 @@ def pandas_and_xarray():
     ):
         change()
         yield kernel
+
+
+@case
+def a_time_axis():
+    wind = xr.DataArray(np.ones(3), {"time": pd.date_range("2000", periods=3)})
+    yield (kernel := lambda: wind.sel(time="2000-01-02").item())
+    wind[1] = 4
+    yield kernel
+
+
+@case
+def views_of_containers():
+    rates, raw = {"a": 1}, bytearray(1)
+    fixed, values, window = MappingProxyType(rates), rates.values(), memoryview(raw)
+    yield (kernel := lambda: fixed["a"] + 10 * sum(values) + 100 * window[0])
+    rates["a"] = 2
+    yield kernel
+    raw[0] = 3
+    yield kernel
 
 
 @case
@@ -480,6 +499,11 @@ def stateful_kernels():
     def generator():
         return np.random.default_rng(1)
 
+    def extends(u, task):
+        table["total"] = u.sum()
+
+    table = pd.DataFrame({"rate": [1.0]})
+    yield extends, "`table`, which other code reads"
     yield counts, "changed `count` from 0 to 1"
     yield tracks, "changed `peak`"
     yield tallies, "`ticks`"
@@ -493,7 +517,7 @@ def stateful_kernels():
     yield (lambda u, task: u.fill(np.random.rand())), "stencil.random"
     yield (lambda u, task: u.fill(random.random())), "stencil.random"
     yield (lambda u, task: u.fill(generator().random())), "stencil.random"
-    assert not log and not found
+    assert not log and not found and len(table.columns) == 1
 
 
 def test_a_kernel_that_carries_state_is_refused(subtests):
