@@ -59,8 +59,6 @@ export, running a driver again and `retry` gave right fields, values and output,
 
 ## What remains
 
-- The watch follows names, so it misses a computed key in a dict whose other keys are spelled out, dicts of over 64 keys,
-  what large containers hold, objects of installed classes such as a DataFrame, and a late change to a large array.
-- A kernel's process outlives its job, with its globals and settings such as `np.seterr`. Keeping it saves starting Python and compiling with Numba.
+- The watch over what kernels capture, and processes that outlived their jobs, [have been replaced](snapshots.md).
 - A kernel's own assignments follow NumPy's casts. Loops, integers, corners and masks [were fixed later](numpy-answers.md).
 - Each search found more, so there are likely to be others.

@@ -140,6 +140,11 @@ def is_plain(kind: type) -> bool:
     return bool(bases) and kind.__basicsize__ == object.__basicsize__ + 8 * pointers
 
 
+def are_equal(first: Any, second: Any) -> bool:
+    """Whether two objects would pickle alike."""
+    return _same(first, second, lenient=False)
+
+
 def _reduce(thing: Any, reducer: Any = None) -> Any:
     reducer = reducer or copyreg.dispatch_table.get(type(thing))
     parts = reducer(thing) if reducer else thing.__reduce_ex__(5)
@@ -172,6 +177,8 @@ def _same(old: Any, new: Any, lenient: bool) -> bool:
         return (old.dtype, old.shape, old.tobytes()) == (new.dtype, new.shape, new.tobytes())
     if kind is pickle.PickleBuffer:
         return bool(old.raw() == new.raw())
+    if isinstance(old, type | FunctionType):
+        return False
     try:
         return _same(_reduce(old), _reduce(new), lenient)
     except (TypeError, RecursionError):

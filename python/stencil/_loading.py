@@ -98,6 +98,8 @@ class Kernels:
         if loaded.watch.sees_new_change():
             loaded.watch.refuse_state()
             loaded.is_suspect = True
+        elif loaded.assignments and not self.process.assigned.hold():
+            loaded.is_suspect = True
         if not (loaded.is_suspect and declared.rerun_budget.allows()):
             return result
         # The result may be a view of an argument, or of a scratch buffer.
@@ -121,7 +123,8 @@ class Kernels:
 
     def _outcome(self, loaded: Loaded, count: int) -> list[Any]:
         """All that the task would produce from its arguments as they are now, which it restores."""
-        self._activate(loaded)
+        if loaded is not self.active:
+            self._activate(loaded)
         arguments = self._host.arguments()[:count]
         arrays = [each.items if isinstance(each, List) else each for each in arguments]
         arrays = [

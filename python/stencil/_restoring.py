@@ -180,6 +180,10 @@ def numba_jit(body: Any, options: _Members, types: _Members, signatures: tuple[A
     return numba.jit(list(signatures) or None, locals=dict(types), **chosen)(body)
 
 
+def numba_class(kind: type, spec: _Members) -> Any:
+    return importlib.import_module("numba.experimental").jitclass(kind, list(spec))
+
+
 def jax_jit(kind: Any, state: Any) -> Any:
     made = kind.__new__(kind)
     made.__setstate__(state)

@@ -6,9 +6,13 @@ kernel's process adopts them before it loads or calls that kernel.
 """
 
 import contextvars
+import copy
+import datetime
+import enum
 import functools
 import importlib
 import os
+import pathlib
 import re
 import sys
 import time
@@ -21,9 +25,9 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stencil import _names, _platform, _venue
-from stencil._guards import Guards, class_scope, is_plain
-from stencil._origin import is_users, is_users_file
-from stencil._restoring import ANY_VARIABLE
+from stencil._guards import Guards, are_equal, class_scope, is_plain, slots
+from stencil._origin import is_users, is_users_class, is_users_file
+from stencil._restoring import ANY_VARIABLE, fill_instance
 
 _OF_THE_HOST = re.compile(
     r"STENCIL_.*|PYTHON.*|PYTEST_.*|LD_.*|\w+_NUM_THREADS|NPY_\w+_CPU_FEATURES|OPENBLAS_CORETYPE"
@@ -293,7 +297,7 @@ def _members(
                 continue
             if isinstance(value, type):
                 yield from _members(class_scope(value), named, (*path, name), guards)
-            elif is_plain(kind) and kind.__dictoffset__:
+            elif _is_record(value) and kind.__dictoffset__:
                 guards.keys(vars(value))
                 yield from _members(vars(value), named, (*path, name), guards)
 
@@ -302,14 +306,31 @@ def _is_data(value: Any, depth: int) -> bool:
     """Whether `value` is plain data, or a function of the user's that replaces a package's own."""
     if isinstance(value, _SIMPLE) or (type(value) is np.ndarray and not value.dtype.hasobject):
         return True
-    if isinstance(value, type) and issubclass(value, _SIMPLE):
+    if isinstance(value, type):
+        return issubclass(value, _SIMPLE) or is_users_class(value)
+    if isinstance(value, enum.Enum | pathlib.PurePath | datetime.date | datetime.timedelta):
         return True
     if type(value) is FunctionType:
         return is_users_file(value.__code__.co_filename) and value.__code__.co_filename[0] != "<"
     if depth and type(value) in (tuple, list, set, frozenset, dict):
         items = (*value, *value.values()) if type(value) is dict else value
         return all(_is_data(item, depth - 1) for item in items)
+    if depth and _is_record(value):
+        fields = _fields(value).values()
+        is_more_than_a_marker = bool(fields) or is_users_class(type(value))
+        return is_more_than_a_marker and all(_is_data(each, depth - 1) for each in fields)
     return False
+
+
+def _is_record(value: Any) -> bool:
+    """Whether `value` is a plain object, such as a package keeps its settings in."""
+    package = type(value).__module__.partition(".")[0]
+    return package not in _KNOWN - {"types", "argparse"} and is_plain(type(value))
+
+
+def _fields(record: Any) -> dict[str, Any]:
+    found = dict(vars(record)) if type(record).__dictoffset__ else {}
+    return found | {n: getattr(record, n) for n in slots(type(record)) if hasattr(record, n)}
 
 
 class Process:
@@ -319,6 +340,8 @@ class Process:
         self._adopted: bytes | None = None
         self._environment = dict(os.environ)
         self._undo: list[tuple[Any, str, Any]] = []
+        self.assigned = Guards()
+        """Guards on the variables of installed packages that the current kernel was sent."""
 
     def adopt(self, settings: Settings, digest: bytes) -> None:
         """Takes on `settings`, unless it has those with this digest already."""
@@ -351,6 +374,7 @@ class Process:
         """Sets variables of installed packages, and restores those that the last kernel set."""
         while self._undo:
             _set(*self._undo.pop())
+        self.assigned = Guards()
         for module, (*path, name), value in assignments:
             owner: Any = importlib.import_module(module)
             for step in path:
@@ -358,18 +382,25 @@ class Process:
             if not hasattr(owner, "__dict__"):
                 # The package makes this object on demand, and has not done so here.
                 continue
-            present: Any = vars(owner).get(name, value)
-            if type(present) is type(value) and type(value) in (dict, list, set):
-                # Other modules may have imported this very container.
-                self._undo.append((present, "", present.copy()))
-                _set(present, "", value)
+            present: Any = vars(owner).get(name)
+            is_mutable = type(value) in (dict, list, set) or _is_record(value)
+            if type(present) is type(value) and is_mutable:
+                # Other modules may have imported this very object.
+                if not are_equal(present, value):
+                    self._undo.append((present, "", copy.copy(present)))
+                    _set(present, "", value)
             else:
                 self._undo.append((owner, name, present))
-                _set(owner, name, value)
+                if not are_equal(present, value) or name not in vars(owner):
+                    _set(owner, name, value)
+                self.assigned.attributes(owner, name)
 
 
 def _set(owner: Any, name: str, value: Any) -> None:
-    if not name:
+    """Sets an attribute of `owner`, or with no name, all its contents."""
+    if not name and _is_record(owner):
+        fill_instance(owner, tuple(_fields(value).items()))
+    elif not name:
         contents = value.copy()
         owner.clear()
         (owner.extend if type(owner) is list else owner.update)(contents)

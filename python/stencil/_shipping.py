@@ -358,6 +358,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return sorted(found)
 
     def _class(self, kind: type) -> Any:
+        if type(kind).__name__ == "JitClassType" and not is_importable(kind):
+            self.has_classes = True
+            spec = tuple(vars(kind)["class_type"].struct.items())
+            return _restoring.numba_class, (kind.__bases__[0], spec)
         if not is_users_class(kind):
             self.packages.add(kind.__module__.partition(".")[0])
             reduced = super().reducer_override(kind)
@@ -376,7 +380,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(kind, enum.EnumType):
             for member in kind:  # type: ignore[var-annotated]
                 self.guards.items(vars(member))
-        named = dict(self._select(members, is_whole=not _is_all_users(kind)))
+        # Numba compiles every method of a class that it has subclassed.
+        children: list[type] = type.__subclasses__(kind)
+        is_jitted = any(type(each).__name__ == "JitClassType" for each in children)
+        named = dict(self._select(members, is_whole=is_jitted or not _is_all_users(kind)))
         for name in (name for name in named if type(named[name]) is not _Call):
             self.guards.entry(scope, name)
         self._left_out.update({"__subclasses__"} - self._reach.words)

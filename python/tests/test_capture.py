@@ -344,12 +344,20 @@ def test_a_package_that_only_the_driver_has(job, folder, monkeypatch):
 
 INSTALLED = """
 import types
-DT, options, settings, _scheme = 1.0, {"gain": 1.0}, types.SimpleNamespace(depth=1.0), 1.0
-def choose(scheme):
+DT, options, settings, _scheme = 1.0, {"gain": 1.0}, types.SimpleNamespace(depth=1.0), None
+class Scheme:
+    __slots__ = ("order",)
+def choose(order):
     global _scheme
-    _scheme = scheme
+    _scheme = Scheme()
+    _scheme.order = order
 def step():
-    return DT * options["gain"] * settings.depth * _scheme
+    return DT * options["gain"] * settings.depth * (_scheme.order if _scheme else 1)
+calls = 0
+def count():
+    global calls
+    calls += 1
+    return calls
 """
 
 
@@ -370,10 +378,16 @@ def test_settings_in_an_installed_package(folder, monkeypatch):
         yield seamodel.step
         seamodel.choose(7.0)
         yield seamodel.step
+        seamodel.choose(11.0)
+        yield seamodel.step
 
     with stencil.Job(reference=True) as job:
         job.graph(1)
         assert_like_plain_python(job, kernels())
+    refusal = pytest.raises(stencil.JobFailed, match="called again")
+    with refusal, stencil.Job(reference=True) as job:
+        job.graph(1)
+        job.launch(seamodel.count, reduce="max")
 
 
 JAX = """

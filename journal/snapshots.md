@@ -1,0 +1,69 @@
+# Snapshots: what a Python kernel sees
+
+**The problem.** A kernel runs later, and in other processes, than the line that launches it. The first version pickled
+it once and then watched the names in its bytecode. An outside review got silent wrong answers from that with a computed
+dictionary key, a DataFrame, an 80 KB array changed in place, a constant in an editable package, an environment variable and
+a global random generator. The watch was a second, weaker description of what the pickler sends, so it would always miss something.
+
+## One description of what is captured
+
+The pickler now sets a *guard* on every object that it visits, so what is checked is what was sent. A guard covers one
+object's own state and the identity of its children. Dictionaries, lists, closures, plain objects and arrays have guards in Rust.
+Any other type is asked for its pickled form again, which is slow but needs no knowledge of the type.
+
+Of the user's own modules, classes and objects, only attributes that some reachable code names are sent, unless that code uses
+reflection. Sending everything was the first plan. It fails for the common model class whose driver appends to `self.history` at
+every step, and it makes a rerun differ through `self.started = time.time()`. An attribute that is left out refuses any use.
+
+## Large arrays
+
+Microseconds to prove an array unchanged (real; `bench/python/unchanged_arrays.py`, [raw](../bench/results/unchanged-arrays.jsonl); busy host):
+
+| Array | SHA-1 | CRC-32 | Comparing with a copy | Asking which pages were written |
+|---|---|---|---|---|
+| 80 KB | 82 | 34 | **1.9** | not used |
+| 1 MB | 1,226 | 425 | 29 | **0.9** |
+| 8 MB | 9,067 | 3,828 | 544 | **1.3** |
+| 128 MB | 156,587 | 59,429 | 20,415 | **3.4** |
+
+Comparing with a copy beats both hashes, and the copy is needed anyway. Linux 6.7 can report written pages (userfaultfd's
+asynchronous write protection), which sees writes from C and from system calls too. It is used for private arrays from 128 KiB.
+Elsewhere, and for mapped files, every byte is compared at each launch, so both ways remain in the code. Read-only flags would cost
+nothing, and were not built: they reject reasonable scripts, and a view made earlier stays writable.
+
+## Sending changes
+
+Declaring a new kernel for each change cuts the block, misses the template cache and grows the schema for ever. Instead a new
+image is compared with the kernel's earlier one of the same length, and the differing 8-byte words become parameters of the launch.
+That needs no knowledge of what changed: a float, a small array and a new closure are all alike. Arrays over 4 KiB travel as
+content-addressed pieces of 1 MiB. After every 16 MiB, superseded pieces are discarded. A worker drops them only when all its
+partitions have passed that order, since it reads orders ahead of its tasks.
+
+## What it costs
+
+COSTS
+
+## Kernels that change what they captured
+
+A kernel's process uses the same guards after each task. A change is refused if other code can read that object, or if a number was
+rebound. Otherwise the task is run again on the used copy and on a fresh one, and must give the same results. Making captures
+read-only would have been simpler, but scratch buffers and caches are ordinary NumPy style. One wrong guess: that reading changes
+nothing. pandas and xarray rearrange their objects on `sel`, so for libraries' objects only arrays and labels count as visible changes.
+
+## Settings
+
+Environment variables and the working directory differ when a driver is run again, and statements must not. So a variable is sent if
+the kernel names it, the script changed it, or it has the prefix of a package that the kernel uses. If the kernel computes names, all
+are sent but those of the login session. The working directory is sent if the code seems to use files. Otherwise the kernel runs in
+`/proc`, where a relative path fails. Of an installed package, the variables that the script or the functions it calls can name are sent.
+
+## What remains
+
+- Reruns, and checks that take over 20 us, happen on a kernel's first 8 tasks in each process and then for 5% of the time. State in an
+  array or cache that only the kernel reads, and that rarely affects a result, can be missed.
+- Settings that an installed package keeps in compiled code, or deeper than three attributes, are sent only for the libraries
+  listed in `_settings.py`. An inherited environment variable that only compiled code reads is not sent.
+- A setting that one kernel makes, such as `np.seterr`, is not carried to other kernels, and is not refused.
+- A job's kernels can capture 224 MiB at once, because a joining worker gets the schema in one message.
+- A captured container that keeps growing declares a small kernel for each length, and those are never dropped.
+- A changed Numba or JAX constant gives the new value and a warning, as scripts have relied on. Plain Python would keep the old one.
