@@ -187,8 +187,10 @@ def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
     if may_use_any or "pathlib" in packages or _uses_files(words):
         folder = _venue.working_directory()
         guards.returns(os, os.getcwd, os.getcwd())
-    guards.items(os.environ._data)  # type: ignore[attr-defined]
-    return Settings(_environment(words, packages), ANY_VARIABLE in words, folder, tuple(libraries))
+    variables = vars(os.environ)["_data"]
+    guards.items(variables)
+    environment = _environment(frozenset(words), frozenset(packages), tuple(variables.items()))
+    return Settings(environment, ANY_VARIABLE in words, folder, tuple(libraries))
 
 
 def _uses_files(words: set[str]) -> bool:
@@ -207,7 +209,8 @@ def is_sent_unasked(name: str) -> bool:
     return not (_OF_THE_HOST.fullmatch(name) or _OF_THE_SESSION.fullmatch(name))
 
 
-def _environment(words: set[str], packages: set[str]) -> tuple[tuple[str, str | None], ...]:
+@functools.lru_cache(maxsize=256)
+def _environment(words: frozenset[str], packages: frozenset[str], _present: object) -> tuple[tuple[str, str | None], ...]:
     """The variables that the kernel names, that the script has changed, or that a package owns."""
     prefixes = tuple(
         f"{name.upper()}_" for name in packages | ({"xla"} if "jax" in packages else set())
