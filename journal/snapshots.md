@@ -41,7 +41,23 @@ partitions have passed that order, since it reads orders ahead of its tasks.
 
 ## What it costs
 
-COSTS
+Microseconds for a launch of four tiny tasks on two cores: the driver's processor time, and the wall time of the whole system.
+Release wheels of 80b0278 and of this design ran in turn, three times each, on eight reserved cores of a busy host
+(real; `bench/python/capture.py`, [raw](../bench/results/python-capture.jsonl)). The target was at most 5 us more for a kernel that captures nothing.
+
+| The kernel captures | Driver, before | Driver, now | Whole launch, before | Whole launch, now |
+|---|---|---|---|---|
+| Nothing | 1.4-1.8 | 2.3-3.9 | 25-39 | 31-42 |
+| An object, a dict | 2.2-3.5 | 10.0-16.6 | 33-63 | 48-57 |
+| An array of 80 KB | 1.7-2.0 | 4.8-7.3 | 28-60 | 47-53 |
+| An array of 8 MB | 5.7-6.5 | 4.1-6.7 | 34-45 | 46-52 |
+| An array of 32 MB | 17.7-18.5 | 4.8-8.1 | 39-42 | 36-47 |
+| A DataFrame | 1.3-2.0 | 101-154 | 27-32 | 151-194 |
+| A number that changes | 296-342 | 588-675 | 340-491 | 734-1,144 |
+
+The old figures for arrays and the DataFrame are for checks that missed changes. A captured number that changes at every launch is slower than
+before, because the driver takes a whole snapshot and each process loads one, but it no longer grows the job. Patching only that number's bytes
+in the image would avoid the driver's share, and has not been built.
 
 ## Kernels that change what they captured
 

@@ -1,4 +1,4 @@
-"""Microseconds to prove that an array has not changed, in each of several ways. Prints JSON lines."""
+"""Microseconds to prove that an array has not changed, in several ways. Prints JSON lines."""
 
 import hashlib
 import json

@@ -210,7 +210,9 @@ def is_sent_unasked(name: str) -> bool:
 
 
 @functools.lru_cache(maxsize=256)
-def _environment(words: frozenset[str], packages: frozenset[str], _present: object) -> tuple[tuple[str, str | None], ...]:
+def _environment(
+    words: frozenset[str], packages: frozenset[str], _present: object
+) -> tuple[tuple[str, str | None], ...]:
     """The variables that the kernel names, that the script has changed, or that a package owns."""
     prefixes = tuple(
         f"{name.upper()}_" for name in packages | ({"xla"} if "jax" in packages else set())

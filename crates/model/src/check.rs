@@ -55,7 +55,9 @@ impl Structure {
             Change::Declare(Declaration::Discard(hashes)) => {
                 let is_needed = self.schema().kernels.iter().any(|spec| match &spec.source {
                     KernelSource::Builtin => false,
-                    KernelSource::Native(hash) | KernelSource::Python(hash) => hashes.contains(hash),
+                    KernelSource::Native(hash) | KernelSource::Python(hash) => {
+                        hashes.contains(hash)
+                    }
                 });
                 require(!is_needed, || ModelError::Malformed("a kernel's source is discarded"))
             }

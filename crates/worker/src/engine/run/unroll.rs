@@ -173,7 +173,9 @@ impl Run {
         self.unroller.stamp =
             Stamp { attempt: self.seat().attempt, epoch, tick: Tick { position, step: 0 } };
         match order {
-            Order::Declare(declaration) => Arc::make_mut(&mut self.context).declare(declaration, position),
+            Order::Declare(declaration) => {
+                Arc::make_mut(&mut self.context).declare(declaration, position)
+            }
             Order::Install(id, template) => {
                 let templates = &mut self.unroller.templates;
                 templates.resize_with(templates.len().max(id.index() + 1), Arc::default);
