@@ -62,7 +62,7 @@ def main():
     parser.add_argument("kernel", choices=["c", "numpy"])
     parser.add_argument("cells", type=int, help="on each side of the grid")
     parser.add_argument("--grains", default="1,1e,3,3e,9,24,auto")
-    parser.add_argument("--steps", type=int, default=160)
+    parser.add_argument("--steps", type=int, default=120)
     parser.add_argument("--rounds", type=int, default=3)
     args = parser.parse_args()
     kernel, extra = diffuse, ()

@@ -49,6 +49,10 @@ impl Part {
         let written = launch.writes.iter().zip(&*whole.writes).zip(&mut self.writes);
         for ((&field, stored), copy) in read.chain(written) {
             let tile = whole.tile(field).expect("only launches on tiled fields have parts");
+            let bytes = tile.narrowed(cells).stored_bytes();
+            if copy.capacity() < bytes && !copy.is_shared() {
+                *copy = Buffer::reserved(bytes);
+            }
             copy.clear();
             tile.visit_rows(cells, tile.width, |row| copy.append(&stored[row]));
         }
