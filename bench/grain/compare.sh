@@ -18,7 +18,9 @@ print(sys.argv[1], run["partitions"], "%.3f %.3f" % (run["efficiency"], run["goo
 kernel() { # CPUS DELAY KERNEL CELLS
   local network=("$here/delayed.sh" "$2")
   [[ $2 == 0 ]] && network=()
-  taskset -c "$1" "${network[@]}" "$stencil" run --machines 4 --workers 1 --cores 2 \
+  local workers=(--machines 4 --workers 1 --cores 2)
+  [[ $3 == hot ]] && workers=(--machines 1 --workers 1 --cores 8)
+  taskset -c "$1" "${network[@]}" "$stencil" run "${workers[@]}" \
     "$here/kernels.py" -- "$3" "$4" --rounds 1 2>/dev/null | python3 -c '
 import json, sys
 runs = [json.loads(line) for line in sys.stdin]
@@ -35,11 +37,11 @@ delayed) # Emulated: 28 workers of 8 cores.
     ocean "$tiles" "$here/delayed.sh" $median_us "$stencil" bench ocean --grid 35x23 --steps 400 --warmup 200 \
       --kernel wait --machines 28 --workers 1 --cores 8
   done ;;
-kernels) # Real: 4 workers of 2 cores, on ten CPUs with the control plane. Milliseconds a stage.
+kernels) # Real: 8 cores, on ten CPUs with the control plane. Milliseconds a stage.
   for delay in 0 $median_us; do
     kernel 0-9 $delay c 512 &
     kernel 10-19 $delay numpy 2048 &
-    { kernel 20-29 $delay c 192; kernel 20-29 $delay numpy 512; } &
+    { kernel 20-29 $delay c 192; kernel 20-29 $delay numpy 512; ((delay)) || kernel 20-29 0 hot 192; } &
     wait
   done ;;
 esac

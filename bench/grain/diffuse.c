@@ -16,3 +16,16 @@ int diffuse(stencil_task *task) {
     }
   return STENCIL_OK;
 }
+
+// The same, with a reaction that makes the first 64 rows and columns about 20 times as costly.
+int react(stencil_task *task) {
+  diffuse(task);
+  stencil_array out = stencil_write(task, 0, STENCIL_F64, 3);
+  for (int64_t i = 0; i < out.shape[0] && out.origin[0] + i < 64; i++)
+    for (int64_t j = 0; j < out.shape[1] && out.origin[1] + j < 64; j++) {
+      double *column = &STENCIL_AT3(double, out, i, j, 0);
+      for (int round = 0; round < 40; round++)
+        for (int64_t k = 0; k < out.shape[2]; k++) column[k] /= 1 + column[k] / 1024;
+    }
+  return STENCIL_OK;
+}

@@ -4,7 +4,7 @@
 
 Without `delayed.sh` the network is the loopback. It prints a line of JSON for each run. A grain is
 a number of tiles for each of eight cores: `3` has fixed tiles, and `3e` the same tiles declared as
-automatic, so that workers may compute edges first.
+automatic, so that workers may compute edges first, and share a costly tile among cores.
 """
 
 import argparse
@@ -59,15 +59,16 @@ def measure(kernel, extra, cells, grain, steps):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("kernel", choices=["c", "numpy"])
+    parser.add_argument("kernel", choices=["c", "hot", "numpy"])
     parser.add_argument("cells", type=int, help="on each side of the grid")
     parser.add_argument("--grains", default="1,1e,3,3e,9,24,auto")
     parser.add_argument("--steps", type=int, default=120)
     parser.add_argument("--rounds", type=int, default=3)
     args = parser.parse_args()
     kernel, extra = diffuse, ()
-    if args.kernel == "c":
-        kernel, extra = stencil.build(Path(__file__).with_name("diffuse.c")).diffuse, (LEVELS,)
+    if args.kernel != "numpy":
+        library = stencil.build(Path(__file__).with_name("diffuse.c"))
+        kernel, extra = library.diffuse if args.kernel == "c" else library.react, (LEVELS,)
     digests = set()
     for grain in args.grains.split(",") * args.rounds:
         result = measure(kernel, extra, args.cells, grain, args.steps)

@@ -102,6 +102,11 @@ impl Task<'_> {
         }
     }
 
+    /// Its fields as they are stored: the reads, and then the writes.
+    pub fn stored(&self) -> impl Iterator<Item = &Buffer> {
+        self.reads.iter().map(Arc::as_ref).chain(self.writes.iter())
+    }
+
     /// Runs `kernel`. A panic, a bad contribution or a resized array is an error like any other.
     pub fn run(&mut self, kernel: &dyn Kernel) -> Result<(), KernelError> {
         if self.params.iter().any(|param| param.has_overflowed()) {

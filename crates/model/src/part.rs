@@ -1,73 +1,76 @@
 //! Runs a kernel on a part of its tile.
 //!
 //! A job with [automatic tiles](crate::Grid::auto) promises that its kernels work on any rectangle
-//! of cells. Stencil uses that to compute a tile's edges ahead of the rest, and checks it by
-//! comparing a task with the same task done in parts. A part always runs on a copy of its cells,
-//! so the tile itself is only ever changed by a run over all of it.
+//! of cells. Stencil uses that to compute a tile's edges ahead of the rest and to share a tile among
+//! cores, and checks it by comparing a task with the same task done in parts. A part always runs on
+//! a copy of its cells, laid out like any tile, so a kernel that writes in place is safe.
 
 use std::sync::Arc;
 
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
-    Accumulator, Buffer, Kernel, KernelError, KernelId, PartitionId, Rectangle, Scalar, Task,
+    Accumulator, Buffer, Kernel, KernelError, KernelId, Launch, PartitionId, Rectangle, Scalar,
+    Task,
 };
 
 /// A task on a part of a tile: copies of its inputs, and then its results. Reusing one for parts
 /// of the same launch does not allocate.
 #[derive(Default)]
 pub struct Part {
+    cells: Rectangle,
     reads: Vec<Arc<Buffer>>,
     writes: Vec<Buffer>,
     reductions: Vec<Accumulator>,
 }
 
 impl Part {
-    /// Runs `kernel` on copies of the `cells` of `whole`, which is left as it is.
-    pub fn run(
+    /// Copies `cells` from the fields of `whole`, which are `stored`: its reads, and then its writes.
+    pub fn copy_from<'a>(
         &mut self,
         whole: &Task<'_>,
-        kernel: &dyn Kernel,
-        cells: &Rectangle,
-    ) -> Result<(), KernelError> {
-        self.run_as(whole.partition, whole, kernel, cells)
-    }
-
-    fn run_as(
-        &mut self,
-        partition: PartitionId,
-        whole: &Task<'_>,
-        kernel: &dyn Kernel,
-        cells: &Rectangle,
-    ) -> Result<(), KernelError> {
-        let Task { launch, .. } = whole;
-        let (reads, writes) = (launch.reads.len(), launch.writes.len());
-        self.reads.resize_with(self.reads.len().max(reads), Arc::default);
-        self.writes.resize_with(self.writes.len().max(writes), Buffer::default);
-        let read_copies = self.reads.iter_mut().map(Arc::make_mut);
-        let read = launch.reads.iter().zip(whole.reads.iter().map(Arc::as_ref)).zip(read_copies);
-        let written = launch.writes.iter().zip(&*whole.writes).zip(&mut self.writes);
-        for ((&field, stored), copy) in read.chain(written) {
+        stored: impl Iterator<Item = &'a Buffer>,
+        cells: Rectangle,
+    ) {
+        let Launch { reads, writes, .. } = whole.launch;
+        self.reads.resize_with(self.reads.len().max(reads.len()), Arc::default);
+        self.writes.resize_with(self.writes.len().max(writes.len()), Buffer::default);
+        let copies =
+            self.reads[..reads.len()].iter_mut().map(Arc::make_mut).chain(&mut self.writes);
+        for ((&field, stored), copy) in reads.iter().chain(writes).zip(stored).zip(copies) {
             let tile = whole.tile(field).expect("only launches on tiled fields have parts");
-            let bytes = tile.narrowed(cells).stored_bytes();
+            let bytes = tile.narrowed(&cells).stored_bytes();
             if copy.capacity() < bytes && !copy.is_shared() {
                 *copy = Buffer::reserved(bytes);
             }
             copy.clear();
-            tile.visit_rows(cells, tile.width, |row| copy.append(&stored[row]));
+            tile.visit_rows(&cells, tile.width, |row| copy.append(&stored[row]));
         }
+        self.cells = cells;
+    }
+
+    /// Runs `kernel` on the copies, with the launch and parameters of `whole`.
+    pub fn run(&mut self, whole: &Task<'_>, kernel: &dyn Kernel) -> Result<(), KernelError> {
+        let launch = whole.launch;
         self.reductions.clear();
         self.reductions.extend(launch.reductions.iter().map(|r| Accumulator::new(r.0)));
         Task {
-            partition,
-            part: Some(cells),
-            reads: &self.reads[..reads],
-            writes: &mut self.writes[..writes],
+            part: Some(&self.cells),
+            reads: &self.reads[..launch.reads.len()],
+            writes: &mut self.writes[..launch.writes.len()],
             reductions: &mut self.reductions,
             ..*whole
         }
         .run(kernel)
-        .map_err(|error| depends_on_tiles(&format!("it fails on a part of its tile ({error})")))
+    }
+
+    /// Gives `whole` the cells that the part has written, and its terms.
+    pub fn copy_back(&self, whole: &mut Task<'_>) {
+        for (index, &field) in whole.launch.writes.iter().enumerate() {
+            let tile = whole.tile(field).expect("only launches on tiled fields have parts");
+            tile.write_part(&self.cells, &mut whole.writes[index], &self.writes[index]);
+        }
+        merge(whole.reductions, &self.reductions);
     }
 
     /// The part's copy of the field at `index` in the launch's writes, stored like a tile.
@@ -105,19 +108,23 @@ impl RectangleChecks {
         let first_field = launch.writes.iter().chain(&launch.reads).next();
         match first_field.filter(|&&field| !launch.whole_tiles && schema.auto_grid(field).is_some())
         {
-            Some(&field) if self.is_due(launch.kernel) => {
+            Some(&field) if !self.skip(launch.kernel) => {
+                self.runs[launch.kernel.index()] += 1;
                 run_twice(task, kernel, &task.tile(field).expect("it is tiled").parts())
             }
             _ => task.run(kernel),
         }
     }
 
-    fn is_due(&mut self, kernel: KernelId) -> bool {
+    /// Counts a task that does not go through [`Self::run`], unless its turn to be checked has
+    /// come. Returns whether it did.
+    pub fn skip(&mut self, kernel: KernelId) -> bool {
         self.runs.resize(self.runs.len().max(kernel.index() + 1), 0);
         let earlier = self.runs[kernel.index()];
-        self.runs[kernel.index()] += 1;
         let is_power_of_four = earlier.is_power_of_two() && earlier.ilog2().is_multiple_of(2);
-        is_power_of_four || earlier.is_multiple_of(Self::INTERVAL_MAX)
+        let is_due = is_power_of_four || earlier.is_multiple_of(Self::INTERVAL_MAX);
+        self.runs[kernel.index()] += u64::from(!is_due);
+        !is_due
     }
 }
 
@@ -145,9 +152,13 @@ impl Results {
         let (mut results, mut part) = (Self::new(whole), Part::default());
         // Under another tile's number, a kernel whose result depends on that number shows it.
         let tiles: u32 = whole.schema.auto_tiles().into_iter().flatten().product();
-        let alias = PartitionId((whole.partition.0 + 1) % tiles);
+        let partition = PartitionId((whole.partition.0 + 1) % tiles);
+        let aliased = Task { partition, writes: &mut [], reductions: &mut [], ..*whole };
         for cells in parts {
-            part.run_as(alias, whole, kernel, cells)?;
+            part.copy_from(whole, whole.stored(), cells.clone());
+            part.run(&aliased, kernel).map_err(|error| {
+                depends_on_tiles(&format!("it fails on a part of its tile ({error})"))
+            })?;
             for (index, &field) in whole.launch.writes.iter().enumerate() {
                 let tile = whole.tile(field).expect("it is tiled").narrowed(cells);
                 let (hash, stored) = (&mut results.hashes[index], part.written(index));

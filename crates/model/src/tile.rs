@@ -7,7 +7,7 @@ use crate::{Buffer, Grid, PartitionId, Side};
 type PerAxis<T> = [T; Grid::AXES_MAX];
 
 /// Some cells of a grid, by their global indices.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Rectangle {
     /// The index of the first cell.
     pub origin: PerAxis<usize>,
@@ -106,6 +106,23 @@ impl Tile {
     /// The geometry of a copy of `cells`, stored with the same margins.
     pub fn narrowed(&self, cells: &Rectangle) -> Self {
         Self { origin: cells.origin, extent: cells.extent, ..*self }
+    }
+
+    /// Overwrites `cells` in `stored` from `copy`, which is stored as [`Self::narrowed`] to them.
+    pub(crate) fn write_part(&self, cells: &Rectangle, stored: &mut [u8], copy: &[u8]) {
+        let (part, mut nth_row) = (self.narrowed(cells), 0);
+        self.visit_rows(cells, 0, |row| {
+            // Where that row starts in the copy, counted in cells.
+            let (mut start, mut stride, mut rest) = (self.width, 1, nth_row);
+            for axis in (0..self.axes - 1).rev() {
+                stride *= part.padded(axis + 1);
+                start += (rest % part.extent[axis] + self.width) * stride;
+                rest /= part.extent[axis];
+            }
+            let len = row.len();
+            stored[row].copy_from_slice(&copy[start * self.cell_bytes..][..len]);
+            nth_row += 1;
+        });
     }
 
     /// Cuts the interior into up to four spans on each axis: the strips at both ends, and two

@@ -9,7 +9,7 @@ use stencil_protocol::local_recovery::RecoveryStep;
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, ToWorker, Trouble, WorkerInfo};
 use stencil_protocol::{Incarnation, Seat, Timeouts, WorkerName};
-use stencil_worker::{Action, Core, Engine};
+use stencil_worker::{Action, Core, Engine, Portion};
 
 use super::store::Wanted;
 use crate::audit::Tenure;
@@ -217,11 +217,14 @@ impl World {
         let slowness = self.machines[&self.host_of(pid)].slowness;
         let usual = self.setup.task_time * slowness * if is_hot { 4 } else { 1 };
         let time = self.dice.within(usual / 2..=usual * 3 / 2);
-        if core.computes_edges() {
-            self.count("a task computes only edges");
-            return time / 16 + 1;
-        }
-        time
+        let (path, share) = match core.portion() {
+            Portion::Whole => return time,
+            Portion::Edges => ("a task computes only edges", 16),
+            Portion::Band { count, .. } => ("a task computes a band", count as u64),
+            Portion::Fork | Portion::Join => ("a task prepares or joins bands", 32),
+        };
+        self.count(path);
+        time / share + 1
     }
 
     fn finish_task(&mut self, tenure: Tenure, mut core: Core, time: Micros) {

@@ -1,8 +1,8 @@
 //! The simulator's tests: random seeds, named scenarios, costs, and bugs that seeds once found.
 
 mod costs;
-mod edges;
 mod fetches;
+mod grain;
 mod hangs;
 mod lasting;
 mod local;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use stencil_model::{
     Accumulator, Buffer, Failure, Halo, Iteration, KernelError, Launch, Part, PartitionId, Place,
-    Scalar, Schema, Task, halo, messages,
+    Scalar, Schema, Task, depends_on_tiles, halo, messages,
 };
 use stencil_protocol::local_recovery::NOBODY;
 use stencil_protocol::peer::{Content, Header};
@@ -15,7 +15,8 @@ use stencil_protocol::worker::Trouble;
 use stencil_protocol::{MemberId, Seat, Tick};
 
 use super::context::Context;
-use super::edges::{self, HaloHash};
+use super::grain::edges::{self, HaloHash};
+use super::grain::{Portion, bands};
 use super::load::TIGHT_SLACK;
 use super::partition::Partition;
 use super::tape::{Exchange, Stamp};
@@ -27,7 +28,8 @@ const HALO_BYTES_MAX: usize = 1000 << 20;
 /// A task, and the scratch memory that one thread reuses from task to task.
 ///
 /// A task is a launch in one partition together with the sends that follow it; or sends alone; or
-/// the [edges](super::edges) of a launch with their sends; or a partition's departure. The core owns the partition meanwhile.
+/// a partition's departure. The core owns the partition meanwhile. On automatic tiles a task may
+/// also be a [portion](Portion) of a launch.
 #[derive(Default)]
 pub struct Core {
     pub(super) context: Option<Arc<Context>>,
@@ -41,10 +43,12 @@ pub struct Core {
     pub(super) sends: Vec<(Exchange, Stamp)>,
     pub(super) departs_to: Option<MemberId>,
     pub(super) slack: f32,
-    /// Present if the task computes only the edges of its launch.
-    pub(super) edges: Option<Part>,
-    /// The last send that the edges of this launch have made already, if they have.
-    pub(super) sent_early_until: Option<Tick>,
+    pub(super) portion: Portion,
+    /// The partition's memory for the edges or the band, while the task runs.
+    pub(super) part: Part,
+    pub(super) has_failed_on_part: bool,
+    /// The last send that the edges of this launch have made already, and the hash of their halos.
+    pub(super) sent_early: Option<(Tick, HaloHash)>,
     /// How long the core was idle before the task.
     pub(super) waited: Duration,
     /// One for each link of each send, and perhaps spare ones after those.
@@ -75,9 +79,9 @@ impl Core {
         Some((&context.schema.kernel(launch.kernel).name, self.id, self.iteration))
     }
 
-    /// Whether the task runs its kernel on only the edges of the tile.
-    pub fn computes_edges(&self) -> bool {
-        self.edges.is_some()
+    /// What the task does of its launch.
+    pub fn portion(&self) -> Portion {
+        self.portion
     }
 
     /// Notes how long the core was idle before the task that it has been given.
@@ -106,9 +110,9 @@ impl Core {
     pub(crate) fn forecast(&self) -> Option<Duration> {
         let Some(launch) = &self.launch else { return Some(Duration::ZERO) };
         let partition = self.partition.as_ref()?;
-        match self.edges {
-            Some(_) => Some(partition.edges.cost(launch.kernel)),
-            None => partition.luggage.load.latest(launch.kernel),
+        match self.portion {
+            Portion::Whole => partition.luggage.load.latest(launch.kernel),
+            portion => partition.grain.latest(launch.kernel, portion),
         }
     }
 
@@ -116,9 +120,9 @@ impl Core {
     pub(crate) fn slack(&self, elapsed: Duration) -> Duration {
         let scaled =
             |time: Duration, by| Duration::from_nanos((time.as_nanos() as f32 * by) as u64);
-        match (&self.edges, &self.launch, &self.partition) {
+        match (self.portion, &self.launch, &self.partition) {
             // Halos from edges also have the whole task's time to travel in.
-            (Some(_), Some(launch), Some(partition)) => {
+            (Portion::Edges, Some(launch), Some(partition)) => {
                 let whole = partition.luggage.load.latest(launch.kernel).unwrap_or(elapsed);
                 scaled(whole, self.slack + 1.0)
             }
@@ -134,6 +138,9 @@ impl Core {
     /// Runs the task that [`Engine::start`](crate::Engine::start) gave. `send` takes frames for
     /// other workers, each in two parts that are to be joined.
     pub fn execute(&mut self, mut send: impl FnMut(SocketAddr, &[u8], &[u8])) {
+        if let Portion::Band { number, count } = self.portion {
+            return self.run_band((number, count));
+        }
         let (Some(context), Some(mut partition)) = (self.context.take(), self.partition.take())
         else {
             panic!("a core was told to execute without a task");
@@ -160,6 +167,36 @@ impl Core {
             self.partition = Some(partition);
         }
         (self.header, self.context) = (header, Some(context));
+    }
+
+    /// Gives a band the fields to copy its rows from: the launch's reads, and then its writes.
+    pub(super) fn share_fields(&mut self, from: &mut Partition, launch: &Launch, schema: &Schema) {
+        let fields = launch.reads.iter().chain(&launch.writes);
+        self.reads.extend(fields.map(|&field| from.field(field, schema).clone()));
+    }
+
+    fn run_band(&mut self, band: (usize, usize)) {
+        let (Some(context), Some(launch)) = (&self.context, &self.launch) else {
+            panic!("a core was told to execute without a task");
+        };
+        let whole = Task {
+            partition: self.id,
+            part: None,
+            iteration: self.iteration,
+            params: &self.params,
+            reads: &[],
+            writes: &mut [],
+            halos: &[],
+            reductions: &mut [],
+            links: &[],
+            launch,
+            schema: &context.schema,
+        };
+        let cells = bands::cells(&context.schema, launch, self.id, band);
+        self.part.copy_from(&whole, self.reads.iter().map(Arc::as_ref), cells);
+        self.reads.clear();
+        let outcome = context.kernel(launch.kernel).and_then(|k| self.part.run(&whole, k));
+        self.has_failed_on_part = outcome.is_err();
     }
 
     fn run_launch(
@@ -189,14 +226,22 @@ impl Core {
             launch,
             schema,
         };
-        let outcome = match &mut self.edges {
-            None => checks.run(&mut task, kernel),
-            Some(part) => {
+        let mut outcome = Ok(());
+        match self.portion {
+            Portion::Whole => outcome = checks.run(&mut task, kernel),
+            Portion::Fork | Portion::Band { .. } => {}
+            Portion::Join => partition.grain.bands().iter().for_each(|b| b.copy_back(&mut task)),
+            Portion::Edges => {
                 let (_, owners) = partition.links(self.sends[0].0);
                 let is_remote = |link: usize| owners[link] != context.seat.member;
-                edges::compute((&task, kernel), part, &self.sends, is_remote, &mut self.outgoing)
+                let (part, outgoing) = (&mut self.part, &mut self.outgoing);
+                if edges::compute((&task, kernel), part, &self.sends, is_remote, outgoing).is_err()
+                {
+                    self.has_failed_on_part = true;
+                    self.sends.clear();
+                }
             }
-        };
+        }
         partition.checks = checks;
         self.reads.clear();
         for (&field, buffer) in launch.writes.iter().zip(self.writes.drain(..)) {
@@ -243,7 +288,7 @@ impl Core {
 
     /// Fills `outgoing` from the partition's fields, unless the task's edges have filled it.
     fn cut_halos(&mut self, context: &Context, partition: &mut Partition) {
-        if self.edges.is_some() {
+        if self.portion == Portion::Edges {
             return;
         }
         let mut unused = &mut self.outgoing[..];
@@ -275,7 +320,7 @@ impl Core {
                 if owner == context.seat.member {
                     continue;
                 }
-                if was_sent || self.edges.is_some() {
+                if was_sent || self.portion == Portion::Edges {
                     early.add(halo);
                 }
                 if !was_sent && owner != NOBODY {
@@ -285,19 +330,21 @@ impl Core {
                 }
             }
         }
-        match (&self.edges, self.sends.last(), &self.launch) {
-            (Some(_), Some((_, last)), _) => partition.edges.on_sent(last.tick, early),
-            (None, _, Some(launch)) => partition.edges.confirm(early).map_err(|error| {
-                kernel_failure(place(&context.schema, launch, self.id, self.iteration), error)
-            })?,
-            _ => {}
+        if let (Portion::Edges, Some((_, last))) = (self.portion, self.sends.last()) {
+            partition.grain.on_edges_sent(last.tick, early);
+        } else if let (Some((_, sent)), Some(launch)) = (self.sent_early, &self.launch)
+            && sent != early
+        {
+            let error = depends_on_tiles("its tile's edges came out differently when done alone");
+            let place = place(&context.schema, launch, self.id, self.iteration);
+            return Err(kernel_failure(place, error));
         }
         Ok(())
     }
 
     /// Whether the launch's edges have made this send already, for other workers.
     pub(super) fn was_sent_early(&self, schema: &Schema, exchange: Exchange, tick: Tick) -> bool {
-        self.sent_early_until.is_some_and(|until| tick <= until)
+        self.sent_early.is_some_and(|(until, _)| tick <= until)
             && self.launch.as_ref().is_some_and(|l| edges::can_supply(schema, l, exchange))
     }
 }

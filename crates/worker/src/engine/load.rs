@@ -75,6 +75,15 @@ impl Burden {
         self.state_bytes -= load.state_bytes;
     }
 
+    pub fn cores(&self) -> u32 {
+        self.cores
+    }
+
+    /// A partition's time, as a share of what each core would have if the load were shared evenly.
+    pub fn stage_share(&self, load: &Load) -> f32 {
+        load.iteration_ns() as f32 * self.cores as f32 / self.iteration_ns.max(1) as f32
+    }
+
     /// How long a partition can wait, for each unit of time that it runs, before it holds the
     /// worker up. With 20 equal partitions on 8 cores, that is 1.5.
     pub fn slack(&self, load: &Load) -> f32 {

@@ -2,10 +2,10 @@
 
 mod context;
 mod core;
-mod edges;
 mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
+mod grain;
 mod guest;
 mod handover;
 mod inbox;
@@ -30,6 +30,7 @@ use stencil_protocol::worker::{
 use stencil_protocol::{CheckpointId, JobId, PackId, Seat, Term};
 
 pub use self::core::Core;
+pub use self::grain::Portion;
 use self::guest::Guest;
 use self::run::Run;
 use self::waiting_room::WaitingRoom;

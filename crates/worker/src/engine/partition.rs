@@ -11,7 +11,7 @@ use stencil_placement::{Reroute, Routes};
 use stencil_protocol::worker::PartitionLoad;
 use stencil_protocol::{Attempt, MemberId, Tick};
 
-use super::edges::Edges;
+use super::grain::Grain;
 use super::inbox::Pool;
 use super::load::Load;
 use super::stages::StageCosts;
@@ -30,7 +30,7 @@ pub struct Partition {
     /// By [`FieldId`], the buffer that was last lent to a checkpoint or a fetch.
     lent: Vec<Option<Arc<Buffer>>>,
     pub luggage: Luggage,
-    pub edges: Edges,
+    pub grain: Grain,
     pub checks: RectangleChecks,
     routes: Routes,
     /// The part of `routes` that the latest patch added.

@@ -21,7 +21,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use stencil_model::{Buffer, FieldId, Halo, KernelLoader, Part, PartitionId};
+use stencil_model::{Buffer, FieldId, Halo, KernelLoader, PartitionId};
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, Grant, Join, Trouble};
 use stencil_protocol::{MemberId, PackId, Position, Seat, Tick};
@@ -34,7 +34,7 @@ use self::slot::Slot;
 use self::task_times::TaskTimes;
 use self::unroll::Unroller;
 use super::context::Context;
-use super::edges::HaloLateness;
+use super::grain::HaloLateness;
 use super::inbox::Pool;
 use super::load::Burden;
 use super::sent_log::SentLog;
@@ -58,8 +58,6 @@ pub struct Run {
     pool: Pool,
     burden: Burden,
     lateness: HaloLateness,
-    /// Memory for computing edges, which a core borrows for one task.
-    parts: Vec<Part>,
     task_times: TaskTimes,
     watermark: Watermark,
     answer: Option<Answer>,
@@ -104,7 +102,6 @@ impl Run {
             pool: Pool::default(),
             burden: Burden::new(cores),
             lateness: HaloLateness::default(),
-            parts: Vec::new(),
             task_times: TaskTimes::default(),
             watermark: Watermark::new(position),
             answer: None,

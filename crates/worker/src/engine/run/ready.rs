@@ -6,6 +6,7 @@ use std::collections::BinaryHeap;
 use stencil_model::PartitionId;
 use stencil_protocol::MemberId;
 
+use crate::engine::grain::Portion;
 use crate::engine::load::{Burden, TIGHT_SLACK};
 use crate::engine::partition::Partition;
 use crate::engine::tape::{Cursor, Tape, Work};
@@ -21,7 +22,7 @@ struct Urgency {
     runs_kernel: bool,
     /// Then the oldest.
     cursor: Cursor,
-    /// Then the edges of tiles, which are short and are sent at once.
+    /// Then the edges and bands of tiles, which are divided because others wait for them.
     is_whole: bool,
     /// Then those that can least afford to wait.
     has_slack: bool,
@@ -43,7 +44,7 @@ impl ReadyQueue {
         self.0.push(Reverse(Urgency {
             runs_kernel: tape.get(cursor).is_some_and(|step| matches!(step.work, Work::Launch(..))),
             cursor,
-            is_whole: !partition.edges.are_planned(),
+            is_whole: partition.grain.next() == Portion::Whole,
             has_slack: burden.slack(&partition.luggage.load) >= TIGHT_SLACK,
             interior: peer.is_none(),
             peer,

@@ -38,7 +38,8 @@ pub enum State {
     Receiving(Stamp, usize),
     /// It is in the ready queue.
     Ready,
-    /// A core has it, at this step. This is what it cost and held before.
+    /// A core has it, at this step. This is what it cost and held before. Or cores have the last
+    /// of its bands, and it is still here.
     Running(Cursor, PartitionLoad),
 }
 

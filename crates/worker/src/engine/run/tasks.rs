@@ -8,9 +8,10 @@ use stencil_protocol::worker::Stage;
 
 use super::Run;
 use super::slot::State;
+use crate::engine::Core;
+use crate::engine::grain::{Portion, edges};
 use crate::engine::partition::Partition;
-use crate::engine::tape::{Amendment, Cursor, Work};
-use crate::engine::{Core, edges};
+use crate::engine::tape::{Amendment, Cursor, Tape, Work};
 
 impl Run {
     pub fn ready(&self) -> usize {
@@ -33,18 +34,32 @@ impl Run {
         (core.id, core.stamp, core.iteration) = (id, step.stamp, step.iteration);
         (core.launch, core.departs_to) = (None, None);
         core.slack = self.burden.slack(&partition.luggage.load);
-        core.sent_early_until = partition.edges.sent_until();
+        core.sent_early = partition.grain.edges_sent();
+        core.portion = partition.grain.begin(&mut core.part);
         core.sends.clear();
         match &step.work {
             Work::Launch(launch, params) => {
                 core.launch = Some(launch.clone());
                 core.params.clear();
                 core.params.extend(params.iter().filter_map(|cell| cell.get()));
-                partition.sent_until = self.list_sends(cursor.next(), core);
-                if partition.edges.are_planned() {
-                    let schema = &self.context.schema;
-                    core.sends.retain(|&(send, _)| edges::can_supply(schema, launch, send));
-                    core.edges = Some(self.parts.pop().unwrap_or_default());
+                partition.sent_until = list_sends(&self.tape, cursor.next(), core);
+                let schema = &*self.context.schema;
+                match core.portion {
+                    Portion::Whole | Portion::Join => {}
+                    Portion::Edges => {
+                        core.sends.retain(|&(send, _)| edges::can_supply(schema, launch, send))
+                    }
+                    Portion::Fork => core.sends.clear(),
+                    Portion::Band { number, count } => {
+                        core.sends.clear();
+                        core.share_fields(&mut partition, launch, schema);
+                        if number + 1 < count {
+                            slot.state = State::Ready;
+                            self.ready.push(&partition, &self.tape, &self.burden);
+                        }
+                        slot.partition = Some(partition);
+                        return true;
+                    }
                 }
             }
             Work::Patch(amendments) => {
@@ -54,7 +69,7 @@ impl Run {
                 core.departs_to = Some(to);
                 partition.luggage.stages = std::mem::take(&mut slot.stages);
             }
-            _ => partition.sent_until = self.list_sends(cursor, core),
+            _ => partition.sent_until = list_sends(&self.tape, cursor, core),
         }
         core.partition = Some(partition);
         true
@@ -64,6 +79,9 @@ impl Run {
         if let Some(trouble) = core.trouble.take() {
             *core = Core::default();
             return self.halt(trouble);
+        }
+        if let Portion::Band { .. } = core.portion {
+            return self.finish_band(core, elapsed);
         }
         let State::Running(cursor, before) = self.slots[&core.id].state else {
             unreachable!("only a running partition finishes");
@@ -79,38 +97,25 @@ impl Run {
         self.advance();
     }
 
-    /// Adds to the task the sends that follow at once, while the field is still in this core's
-    /// cache, and returns where they end.
-    fn list_sends(&self, mut cursor: Cursor, core: &mut Core) -> Cursor {
-        for step in self.tape.from(cursor) {
-            match step.work {
-                Work::Send(exchange) => core.sends.push((exchange, step.stamp)),
-                Work::Mark(_) => {}
-                _ => break,
-            }
-            cursor = cursor.next();
+    fn finish_band(&mut self, core: &mut Core, elapsed: Duration) {
+        let slot = self.slots.get_mut(&core.id).expect("a partition with bands has a slot");
+        let mut partition = slot.partition.take().expect("bands leave their partition here");
+        let was_queued = partition.grain.is_ready();
+        self.burden.remove(partition.load());
+        self.count_time(&mut partition, core, elapsed);
+        let slot = self.slots.get_mut(&core.id).expect("a partition with bands has a slot");
+        if !was_queued && partition.grain.is_ready() {
+            slot.state = State::Ready;
+            self.ready.push(&partition, &self.tape, &self.burden);
         }
-        cursor
+        slot.partition = Some(partition);
     }
 
     fn take_back(&mut self, mut partition: Box<Partition>, core: &mut Core, elapsed: Duration) {
-        let (kernel, edges) = (core.launch.as_ref().map(|launch| launch.kernel), core.edges.take());
-        partition.luggage.load.add(core.iteration, kernel.filter(|_| edges.is_none()), elapsed);
-        self.burden.add(partition.load());
-        self.tape.get_mut(partition.cursor).expect("a task is at a step").busy += elapsed;
-        if let Some(kernel) = kernel {
-            self.task_times.add(kernel, core.stamp.tick, core.iteration, elapsed);
-        }
+        self.count_time(&mut partition, core, elapsed);
         self.keep_halos(&partition, core);
-        if self.context.schema.auto_tiles().is_some() {
-            let reads_halos = core.launch.as_ref().is_some_and(|launch| !launch.halos.is_empty());
-            self.lateness.add(if reads_halos { core.waited } else { Duration::ZERO }, elapsed);
-        }
-        if let Some((kernel, part)) = kernel.zip(edges) {
-            // The partition stays at the launch, which is still to run over the whole tile.
-            partition.edges.on_measured(kernel, elapsed);
-            self.parts.push(part);
-        } else {
+        // Otherwise the partition stays at the launch, for its next task.
+        if core.portion.ends_launch() {
             self.deliver_local_halos(&partition, core);
             if core.launch.is_some() {
                 self.contribute(core.stamp.tick, &core.reductions);
@@ -118,10 +123,32 @@ impl Run {
             }
         }
         let slot = self.slots.get_mut(&core.id).expect("a running partition has a slot");
-        let stage = core.launch.as_ref().map(|l| Stage { kernel: l.kernel, over: l.over });
-        slot.stages.add(core.iteration, stage, elapsed.as_nanos() as u64, !core.sends.is_empty());
         (slot.state, slot.partition) = (State::Woken, Some(partition));
         self.woken.push(core.id);
+    }
+
+    /// Adds a task's time to every measure, and its partition's new load to the worker's.
+    fn count_time(&mut self, partition: &mut Partition, core: &mut Core, elapsed: Duration) {
+        let kernel = core.kernel().filter(|_| core.portion == Portion::Whole);
+        partition.luggage.load.add(core.iteration, kernel, elapsed);
+        self.burden.add(partition.load());
+        self.tape.get_mut(partition.cursor).expect("a task is at a step").busy += elapsed;
+        if let Some(kernel) = kernel {
+            self.task_times.add(kernel, core.stamp.tick, core.iteration, elapsed);
+        }
+        let slot = self.slots.get_mut(&core.id).expect("a running partition has a slot");
+        let stage = core.launch.as_ref().map(|l| Stage { kernel: l.kernel, over: l.over });
+        slot.stages.add(core.iteration, stage, elapsed.as_nanos() as u64, !core.sends.is_empty());
+        if let Some(launch) = &core.launch
+            && self.context.schema.auto_tiles().is_some()
+        {
+            let waited = if launch.halos.is_empty() { Duration::ZERO } else { core.waited };
+            self.lateness.add(waited, elapsed);
+            if std::mem::take(&mut core.has_failed_on_part) {
+                partition.grain.abandon();
+            }
+            partition.grain.end(launch, core.portion, &mut core.part, elapsed);
+        }
     }
 
     fn deliver_local_halos(&mut self, partition: &Partition, core: &mut Core) {
@@ -136,4 +163,18 @@ impl Run {
             }
         }
     }
+}
+
+/// Adds to the task the sends that follow at once, while the field is still in this core's
+/// cache, and returns where they end.
+fn list_sends(tape: &Tape, mut cursor: Cursor, core: &mut Core) -> Cursor {
+    for step in tape.from(cursor) {
+        match step.work {
+            Work::Send(exchange) => core.sends.push((exchange, step.stamp)),
+            Work::Mark(_) => {}
+            _ => break,
+        }
+        cursor = cursor.next();
+    }
+    cursor
 }

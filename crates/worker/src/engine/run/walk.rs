@@ -4,7 +4,7 @@ use stencil_model::{Halo, PartitionId};
 
 use super::Run;
 use super::slot::State;
-use crate::engine::edges;
+use crate::engine::grain;
 use crate::engine::inbox::Inbox;
 use crate::engine::partition::Partition;
 use crate::engine::tape::{Amendment, Stamp, TapeStep, Work};
@@ -36,9 +36,10 @@ impl Run {
                 match state {
                     State::Parked => self.parked.push(id),
                     State::Ready => {
-                        if self.lateness.is_high() {
-                            let schema = &self.context.schema;
-                            edges::consider(&mut partition, &self.tape, schema, &self.burden);
+                        let schema = &*self.context.schema;
+                        if schema.auto_tiles().is_some() {
+                            let (burden, lateness) = (&self.burden, &self.lateness);
+                            grain::plan(&mut partition, (&self.tape, schema), burden, lateness);
                         }
                         self.ready.push(&partition, &self.tape, &self.burden)
                     }
