@@ -24,6 +24,7 @@ class Spec:
     checkpoint_every_ms: int | None
     work_lost_max_ms: int | None
     driver_grace_ms: int | None
+    balance: bool
 
 
 def job_name(asked: str | None) -> str:

@@ -49,6 +49,7 @@ class Job:
             By default Stencil aims for a minute, as far as that takes about 3% of the job's time.
         driver_grace: If this script is gone for so many seconds, the job saves a checkpoint and
             releases its workers until the script is run again under its name; 60 by default.
+        balance: Whether partitions may move to even out measured load.
     """
 
     def __init__(
@@ -63,6 +64,7 @@ class Job:
         checkpoint_every: float | None = None,
         work_lost_max: float | None = None,
         driver_grace: float | None = None,
+        balance: bool = True,
     ) -> None:
         if min(work_lost_max or 0, checkpoint_every or 0, driver_grace or 0) < 0:
             raise BadInput(
@@ -77,7 +79,9 @@ class Job:
         else:
             lost_ms = None if work_lost_max is None else round(work_lost_max * 1000)
             grace_ms = None if driver_grace is None else round(driver_grace * 1000)
-            spec = _venue.Spec(self.name, workers, spares, iterations, every_ms, lost_ms, grace_ms)
+            spec = _venue.Spec(
+                self.name, workers, spares, iterations, every_ms, lost_ms, grace_ms, balance
+            )
             self._native = self._cluster.open(spec)
         self._launcher = Launcher(self._native)
         self._outputs: builtins.list[Output] = []
@@ -108,6 +112,7 @@ class Job:
         mask: ArrayLike | None = None,
         dims: Sequence[str] | None = None,
         coords: Mapping[str, ArrayLike] | None = None,
+        cost: ArrayLike | None = None,
     ) -> Grid:
         """Declares a grid of `shape` cells, split as evenly as can be into `tiles` on each axis.
 
@@ -128,6 +133,7 @@ class Job:
             dims: The names of the axes, by which xarray objects and files are matched to the grid.
                 By default they are those of the first such array.
             coords: The coordinates along some of them, by name, with the same default.
+            cost: The expected work, by cell or by tile, in any unit. It guides the first placement.
         """
         is_auto = isinstance(tiles, str) and tiles == "auto"
         if np.ndim(shape) != 1 or (np.ndim(tiles) != 1 and not is_auto):
@@ -143,16 +149,33 @@ class Job:
         axes = self._axes.setdefault(tiling.shape, Axes(len(tiling.shape)))
         if dims or coords:
             axes = Axes.declared(tiling.shape, dims or tuple(coords or ()), coords or {})
-        return Grid(self, tiling, halo, periodic, corners, star, mask, axes)
+        grid = Grid(self, tiling, halo, periodic, corners, star, mask, axes)
+        if cost is not None:
+            grid._hint_costs(cost)
+        return grid
 
-    def graph(self, partitions: int | Iterable[int] = (), edges: Edges = ()) -> Graph:
+    def graph(
+        self,
+        partitions: int | Iterable[int] = (),
+        edges: Edges = (),
+        *,
+        cost: Mapping[int, float] | Iterable[float] | None = None,
+    ) -> Graph:
         """Declares a directed graph on some partitions, or on so many, adding those that are new.
 
         Along the edge `(source, reader)`, `reader` sees the halos and messages of `source`.
+        `cost` is the expected work of each partition, by id or in the order of `partitions`, in
+        any unit. It guides the first placement.
         """
-        return Graph(
-            self, partitions if isinstance(partitions, Iterable) else range(partitions), edges
-        )
+        ids = [*(partitions if isinstance(partitions, Iterable) else range(partitions))]
+        graph = Graph(self, ids, edges)
+        if isinstance(cost, Mapping):
+            self._native.hint_costs([*cost.items()])
+        elif cost is not None:
+            if len(costs := [*cost]) != len(ids):
+                raise BadInput(f"`cost` has {len(costs)} items, for {len(ids)} partitions")
+            self._native.hint_costs([*zip(ids, costs, strict=True)])
+        return graph
 
     def edit(self, *, remove: Iterable[int] = (), add: Iterable[int] = ()) -> None:
         """Drops partitions with their data, and adds empty ones, such as flooded tiles."""

@@ -121,6 +121,17 @@ class Grid(Topology):
             tile &= has_sea
         return sea, land if land.any() else None
 
+    def _hint_costs(self, cost: ArrayLike) -> None:
+        """Passes on the cost of each tile. Cells that are NaN, as land may be, count as nothing."""
+        if (labels := Labels.of(cost)) and np.size(cost) == prod(self.shape):
+            cost = self._axes.align(labels, (), "`cost`").take(np.asarray(cost))
+        given = np.ma.filled(np.ma.asarray(cost, dtype=np.float64), 0.0)
+        if given.shape not in (self.shape, self.tiles):
+            raise BadInput(f"`cost` has shape {given.shape}, not {self.shape} or {self.tiles}")
+        by_cell = given.shape == self.shape
+        parts = ((p, given[self.index(p)] if by_cell else given.flat[p]) for p in self.partitions)
+        self._job._native.hint_costs([(tile, float(np.nansum(part))) for tile, part in parts])
+
     @property
     def partitions(self) -> list[int]:
         """The tiles that are in the job. A tile's id is its row-major index."""

@@ -29,6 +29,8 @@ pub struct Config {
     pub infers_speed: bool,
     /// Whether a step in cost all along a rank's border is too.
     pub infers_speed_from_borders: bool,
+    /// The logarithm of the slowness of a rank that holds nothing halves in this time.
+    pub slowness_half_life_ms: f64,
     /// Two ratios of task times agree if their logarithms are within this of each other.
     pub agreement: f64,
     /// Stolen CPU time counts as slowness at once if it slows a rank by this factor,
@@ -105,6 +107,7 @@ impl Default for Config {
             balances_stages: true,
             infers_speed: true,
             infers_speed_from_borders: true,
+            slowness_half_life_ms: 10e3,
             agreement: 0.2,
             stolen_slowness_urgent: 2.0,
             stolen_patience_ms: 60e3,
@@ -126,7 +129,7 @@ impl Default for Config {
             transfer_bytes_per_ms: 150e3,
             run_assumed_ms: 60e3,
             lag_iterations: 24.0,
-            drift_tolerated: 1.0,
+            drift_tolerated: 0.5,
             gain_min: 0.02,
             gain_min_while_saving: 0.15,
             payback_factor: 2.0,

@@ -62,6 +62,10 @@ impl Structure {
                 require(!is_needed, || ModelError::Malformed("a kernel's source is discarded"))
             }
             Change::Edit(edit) => self.check_edit(edit),
+            Change::CostHints(hints) => hints.iter().try_for_each(|&(partition, hint)| {
+                let is_valid = (0.0..=CostHint::MAX).contains(&hint.get());
+                require(is_valid, || ModelError::BadCostHint(partition))
+            }),
             Change::Declare(_) | Change::Set(_) => Ok(()),
         }
     }

@@ -50,6 +50,8 @@ pub enum ModelError {
     UnknownPartition(PartitionId),
     #[error("partition {0} is in the job already, or is listed twice")]
     DuplicatePartition(PartitionId),
+    #[error("the cost given for partition {0} must be a finite number, and not negative")]
+    BadCostHint(PartitionId),
     #[error("a grid's edges follow from its tiles; add or remove partitions, or use a graph")]
     EdgeOnGrid,
     #[error("`{field}` needs {expected} in partition {partition}, but was given {given} bytes")]

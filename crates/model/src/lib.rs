@@ -38,5 +38,5 @@ pub use reduction::{Accumulator, Reduce};
 pub use scalar::{Arithmetic, Scalar};
 pub use schema::*;
 pub use statement::*;
-pub use structure::{Change, Edge, Edit, Structure};
+pub use structure::{Change, CostHint, Edge, Edit, Structure};
 pub use tile::{Rectangle, Tile};

@@ -15,6 +15,29 @@ pub enum Change {
     Set(BTreeSet<PartitionId>),
     /// Adds and removes partitions and edges.
     Edit(Edit),
+    /// Says what partitions are expected to cost. This guides first placement, and nothing else.
+    CostHints(Vec<(PartitionId, CostHint)>),
+}
+
+/// A partition's expected work in an iteration, in any unit that is the same throughout the job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CostHint {
+    f64_bits: u64,
+}
+
+impl CostHint {
+    /// The largest valid hint. Sums of hints stay finite.
+    pub const MAX: f64 = 1e100;
+
+    /// Wraps `cost`. [`Structure::check_change`] refuses one that is negative, too large or NaN.
+    pub fn new(cost: f64) -> Self {
+        Self { f64_bits: cost.to_bits() }
+    }
+
+    /// The cost.
+    pub fn get(self) -> f64 {
+        f64::from_bits(self.f64_bits)
+    }
 }
 
 /// An edge of a graph: `to` reads from `from`.
@@ -49,6 +72,7 @@ pub struct Structure {
     sets: Vec<BTreeSet<PartitionId>>,
     /// The links of graphs, by owner, topology and neighbour. Those of grids are worked out.
     graph_links: BTreeMap<(PartitionId, TopologyId, PartitionId), Link>,
+    cost_hints: BTreeMap<PartitionId, CostHint>,
 }
 
 impl Structure {
@@ -71,6 +95,11 @@ impl Structure {
     pub fn sets_of(&self, partition: PartitionId) -> Vec<SetId> {
         let ids = (0..self.sets.len() as u32).map(SetId);
         ids.filter(|id| self.sets[id.index()].contains(&partition)).collect()
+    }
+
+    /// What the driver expects `partition` to cost, if it has said.
+    pub fn cost_hint(&self, partition: PartitionId) -> Option<f64> {
+        self.cost_hints.get(&partition).map(|hint| hint.get())
     }
 
     /// The id of every topology.
@@ -113,6 +142,7 @@ impl Structure {
         match change {
             Change::Declare(declaration) => self.schema.declare(declaration.clone()),
             Change::Set(partitions) => self.sets.push(partitions.clone()),
+            Change::CostHints(hints) => self.cost_hints.extend(hints.iter().copied()),
             Change::Edit(edit) => {
                 edit.remove_edges.iter().for_each(|&edge| self.set_edge(edge, false));
                 edit.remove.iter().for_each(|&partition| self.remove(partition));
@@ -135,8 +165,11 @@ impl Structure {
         let edit =
             Edit { add: self.partitions.iter().copied().collect(), add_edges, ..Edit::default() };
         let sets = self.sets.iter().cloned().map(Change::Set);
+        let hints = Change::CostHints(self.cost_hints.clone().into_iter().collect());
         let mut rebuilt = Self::default();
-        for change in declarations.map(Change::Declare).chain(sets).chain([Change::Edit(edit)]) {
+        for change in
+            declarations.map(Change::Declare).chain(sets).chain([Change::Edit(edit), hints])
+        {
             if rebuilt.check_change(&change).is_err() {
                 return false;
             }

@@ -17,7 +17,7 @@ impl Placement {
         let mut patches = Patches::new();
         let mut relinked = match change {
             Change::Declare(Declaration::Topology(_)) => structure.partitions().clone(),
-            Change::Declare(_) => BTreeSet::new(),
+            Change::Declare(_) | Change::CostHints(_) => BTreeSet::new(),
             Change::Set(partitions) => partitions.clone(),
             Change::Edit(edit) => loosened(structure, edit),
         };
@@ -52,14 +52,17 @@ impl Placement {
         if orphans.is_empty() {
             return;
         }
-        let moves = if self.owners.is_empty() {
+        let plan = if self.owners.is_empty() {
             layout::first(structure, self)
         } else {
             let mut draft = Draft::new(self.planner(structure, &|_| 0));
             draft.adopt(orphans).expect("a partition of no known size fits anywhere");
-            draft.finish().moves
+            draft.finish()
         };
-        self.assign_all(&moves);
+        self.assign_all(&plan.moves);
+        if plan.measured {
+            Vec::from_iter(self.members()).into_iter().for_each(|rank| self.count_as_fair(rank));
+        }
     }
 }
 

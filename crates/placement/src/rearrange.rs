@@ -60,8 +60,7 @@ impl Placement {
             patch.reroutes.sort_unstable();
             patch.reroutes.dedup();
             if plan.measured && !(patch.arrivals.is_empty() && patch.departures.is_empty()) {
-                let fair = self.fair_share(self.capacity(member).weight(), 0);
-                self.update(member, |member| member.fill = fair);
+                self.count_as_fair(member);
             }
         }
         plan.leave.iter().for_each(|&member| self.dismiss(member, &mut branches));
@@ -69,6 +68,12 @@ impl Placement {
             patches.entry(member).or_default().branch = Some(self.tree.branch(member));
         }
         Ok(self.seal(patches))
+    }
+
+    /// Notes that `rank` has its fair share of the work, however many partitions it holds.
+    pub(crate) fn count_as_fair(&mut self, rank: MemberId) {
+        let fair = self.fair_share(self.capacity(rank).weight(), 0);
+        self.update(rank, |member| member.fill = fair);
     }
 
     /// How many partitions are due to this many cores, once `joining` more cores have joined.

@@ -22,6 +22,7 @@ pub struct Spec {
     checkpoint_every_ms: Option<u64>,
     work_lost_max_ms: Option<u64>,
     driver_grace_ms: Option<u64>,
+    balance: bool,
 }
 
 #[pyclass]
@@ -60,6 +61,7 @@ impl Cluster {
         spec.checkpoint_every_ms = asked.checkpoint_every_ms;
         spec.work_lost_max_ms = asked.work_lost_max_ms;
         spec.driver_grace_ms = asked.driver_grace_ms;
+        spec.balance = asked.balance;
         Ok(Job::new(&asked.name, blocking(py, || self.cluster.open(spec))?))
     }
 

@@ -171,6 +171,11 @@ impl Job {
         self.call(py, |job| job.edit(Edit { remove_edges, remove, add, add_edges }))
     }
 
+    fn hint_costs(&self, py: Python<'_>, costs: Vec<(u32, f64)>) -> PyResult<()> {
+        let costs = costs.into_iter().map(|(id, cost)| (PartitionId(id), cost));
+        self.call(py, |job| job.hint_costs(costs))
+    }
+
     fn subset(&self, py: Python<'_>, ids: Vec<u32>) -> PyResult<Subset> {
         self.call(py, |job| job.subset(partitions(ids))).map(Subset)
     }

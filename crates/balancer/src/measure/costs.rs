@@ -30,7 +30,7 @@ struct Episode {
 
 /// The answers to one survey.
 pub(crate) struct Sample {
-    time_ms: f64,
+    pub time_ms: f64,
     iteration: u64,
     pub partitions: BTreeMap<PartitionId, Observation>,
     pub ranks: BTreeMap<MemberId, Machine>,
@@ -109,7 +109,7 @@ impl Costs {
         }
         self.samples.insert(0, sample);
         if config.infers_speed {
-            speed::infer(&mut self.samples, now.structure, config);
+            speed::infer(&mut self.samples, now, config);
         }
         self.samples.truncate(config.history_surveys);
     }

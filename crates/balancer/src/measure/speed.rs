@@ -2,20 +2,21 @@
 //!
 //! A task's time is its partition's cost times its rank's slowness, so one survey cannot tell them
 //! apart, and every rank starts with a slowness of 1. Two surveys can. If all the partitions that
-//! stayed on a rank changed by one factor, its slowness did. If all the partitions that moved to or
+//! stayed on a rank changed by one factor, and their neighbours elsewhere did not, its slowness did.
+//! If all the partitions that moved to or
 //! from a rank changed by one factor, its slowness was misjudged all along. Before any has moved,
 //! one large step in cost all along a rank's border suggests the same.
 //!
 //! These are estimates for planning, which the next move corrects. They are never shown to users.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_model::Structure;
+use stencil_model::{PartitionId, Structure};
 use stencil_placement::neighbours;
 use stencil_protocol::MemberId;
 
 use super::Sample;
-use crate::{Config, quantile};
+use crate::{Config, Situation, mean, quantile};
 
 /// If fewer than this share of the ranks change uniformly, the job's own costs are changing, and
 /// nothing can be learnt about machines.
@@ -36,10 +37,10 @@ struct Comparison {
 }
 
 /// Sets the slownesses in the newest of `samples`, and corrects them in the older ones.
-pub(super) fn infer(samples: &mut [Sample], structure: &Structure, config: &Config) {
-    compare_surveys(samples, config);
+pub(super) fn infer(samples: &mut [Sample], now: &Situation, config: &Config) {
+    compare_surveys(samples, now, config);
     if config.infers_speed_from_borders {
-        let borders = compare_neighbours(&samples[0], structure);
+        let borders = compare_neighbours(&samples[0], now.structure);
         correct(samples, borders, BORDER_STEP_MIN * config.agreement, config);
     }
 }
@@ -56,29 +57,36 @@ fn compare_neighbours(sample: &Sample, structure: &Structure) -> Vec<Comparison>
     comparisons
 }
 
-fn compare_surveys(samples: &mut [Sample], config: &Config) {
+fn compare_surveys(samples: &mut [Sample], now: &Situation, config: &Config) {
     let [new, old, ..] = samples else { return };
-    let (mut stayed, mut moved) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-    for (partition, after) in &new.partitions {
-        let Some(before) = old.partitions.get(partition) else { continue };
+    let (mut stayed, mut moved) = (BTreeMap::<_, BTreeMap<_, _>>::new(), Vec::new());
+    for (&partition, after) in &new.partitions {
+        let Some(before) = old.partitions.get(&partition) else { continue };
         let change = (after.total_ms / before.total_ms).ln();
-        match before.rank == after.rank {
-            true => stayed.entry(after.rank).or_default().push(change),
-            false => moved.push(Comparison { from: before.rank, to: after.rank, surprise: change }),
+        if before.rank == after.rank {
+            stayed.entry(after.rank).or_default().insert(partition, change);
+        } else {
+            moved.push(Comparison { from: before.rank, to: after.rank, surprise: change });
         }
     }
-    stayed.retain(|_, changes| changes.len() >= WITNESSES_MIN);
-    let uniform = stayed.iter().filter_map(|(&rank, all)| Some((rank, consensus(all, config)?)));
-    let uniform: BTreeMap<_, _> = uniform.collect();
-    if (uniform.len() as f64) < UNIFORM_RANKS_MIN * stayed.len() as f64 {
-        let machines = samples.iter_mut().flat_map(|sample| sample.ranks.values_mut());
-        return machines.for_each(|machine| machine.slowness = 1.0);
-    }
+    let uniform = uniform_changes(&stayed, now, config);
+    let is_steady = uniform.len() as f64 >= UNIFORM_RANKS_MIN * stayed.len() as f64;
     // A change on most ranks is a change in the job's work.
     let common = quantile(uniform.values().copied(), 0.5).unwrap_or(0.0);
+    let occupied = BTreeSet::from_iter(new.partitions.values().map(|seen| seen.rank));
+    // An empty rank cannot show that it has recovered, so it is gradually assumed to have.
+    let memory = 0.5_f64.powf((new.time_ms - old.time_ms) / config.slowness_half_life_ms);
     for (rank, machine) in &mut new.ranks {
         let change = uniform.get(rank).map_or(0.0, |change| change - common);
-        machine.slowness = bounded(old.slowness(*rank) * change.exp());
+        machine.slowness = match occupied.contains(rank) {
+            true => bounded(old.slowness(*rank) * change.exp()),
+            false => old.slowness(*rank).powf(memory),
+        };
+    }
+    if !is_steady {
+        let machines = samples.iter_mut().flat_map(|sample| &mut sample.ranks);
+        let machines = machines.filter(|(rank, _)| occupied.contains(rank));
+        return machines.for_each(|(_, machine)| machine.slowness = 1.0);
     }
     let is_informative = |rank| uniform.contains_key(&rank) || !stayed.contains_key(&rank);
     moved.retain(|migration| is_informative(migration.from) && is_informative(migration.to));
@@ -87,6 +95,31 @@ fn compare_surveys(samples: &mut [Sample], config: &Config) {
         migration.surprise -= common + expected.ln();
     }
     correct(samples, moved, config.agreement / 2.0, config);
+}
+
+/// The logarithm of the factor by which each rank's tasks changed, if that can be put down to its
+/// machine. `stayed` has the same for each partition that has not moved.
+fn uniform_changes(
+    stayed: &BTreeMap<MemberId, BTreeMap<PartitionId, f64>>,
+    now: &Situation,
+    config: &Config,
+) -> BTreeMap<MemberId, f64> {
+    let machine = |rank| now.placement.contains(rank).then(|| now.placement.capacity(rank).machine);
+    let own =
+        |changes: &BTreeMap<_, f64>| consensus(&Vec::from_iter(changes.values().copied()), config);
+    let owns =
+        BTreeMap::from_iter(stayed.iter().filter_map(|(&rank, all)| Some((rank, own(all)?))));
+    let common = quantile(owns.values().copied(), 0.5).unwrap_or(0.0);
+    let is_its_own = |(rank, change): &(MemberId, f64)| {
+        let (changes, deviation) = (&stayed[rank], change - common);
+        let across = changes.keys().flat_map(|&p| neighbours(now.structure, p)).filter_map(|p| {
+            let owner = now.placement.owner(p).filter(|&owner| machine(owner) != machine(*rank))?;
+            Some(stayed.get(&owner)?.get(&p)? - common)
+        });
+        let is_shared = mean(across) / deviation > 0.5;
+        deviation.abs() < config.agreement / 4.0 || (changes.len() >= WITNESSES_MIN && !is_shared)
+    };
+    owns.into_iter().filter(is_its_own).collect()
 }
 
 /// Corrects the slowness of each rank whose comparisons all show one error of over `error_min`.

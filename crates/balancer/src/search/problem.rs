@@ -23,6 +23,8 @@ const CROWDED_SHARES: [f64; 2] = [0.75, 1.25];
 /// The exponent of the norm that combines two lower bounds on an iteration's time.
 const SMOOTHNESS: f64 = 8.0;
 
+/// Link prices are for partitions with this many links. With more, each is taken to carry less.
+const DEGREE: f64 = 4.0;
 /// A drift must stand out from the noise by this many standard errors.
 const SIGNIFICANCE: f64 = 2.5;
 
@@ -70,6 +72,8 @@ pub(crate) struct Problem {
     pub(super) target_ms: f64,
     /// The time that an iteration spends on one halo after another.
     delay_ms: f64,
+    /// The core time that a cut link between two cheap partitions takes, at each end.
+    plain_link_ms: f64,
     /// What an iteration takes at best, given that delay.
     period_ms: f64,
     config: Config,
@@ -122,9 +126,21 @@ impl Problem {
         let target_ms = levels.iter().sum::<f64>().max(floor_ms).max(0.9 * longest_ms);
         let halo_ms = (round_trip_ms * config.delay_per_round_trip).max(DELAY_MIN_MS);
         let delay_ms = samples[0].exchanges * halo_ms;
+        let degree = mean((0..graph.len()).map(|vertex| graph.neighbours(vertex).len() as f64));
+        let plain_link_ms = delay_ms * config.link_time_per_delay * (DEGREE / degree).min(1.0);
         let (period_ms, config) = (target_ms.max(longest_ms + delay_ms), config.clone());
-        let problem =
-            Self { graph, items, ranks, scenarios, levels, target_ms, delay_ms, period_ms, config };
+        let problem = Self {
+            graph,
+            items,
+            ranks,
+            scenarios,
+            levels,
+            target_ms,
+            delay_ms,
+            plain_link_ms,
+            period_ms,
+            config,
+        };
         (longest_ms > 0.0).then_some(problem)
     }
 
@@ -185,7 +201,7 @@ impl Problem {
         let busy_ms = self.items[a].total_ms.midpoint(self.items[b].total_ms) + self.delay_ms;
         let tightness = (busy_ms / self.period_ms).min(1.0).powi(6);
         let surcharge = 1.0 + self.config.tight_link_surcharge * tightness;
-        self.delay_ms * self.config.link_time_per_delay * surcharge
+        self.plain_link_ms * surcharge
     }
 
     /// The core time that each of a rank's peers takes in an iteration.

@@ -123,6 +123,13 @@ impl World {
                 };
                 self.work = Box::new(move |p, i, _| if is_fine(p, i) { 3.4 } else { 1.5 });
             }
+            "phases" => {
+                // Two kernels take turns everywhere, and each is costly where the other is cheap.
+                let at = self.positions();
+                let sign = |stage: usize| if stage < 2 { 1.0 } else { -1.0 };
+                self.has_barriers = true;
+                self.work = Box::new(move |p, _, s| 2.0 + 1.5 * sign(s) * (TAU * at[p].0).sin());
+            }
             "jitter" => {
                 self.work = Box::new(move |p, i, _| 1.0 + 2.0 * chance(&[seed, p as u64, i / 3]))
             }

@@ -60,6 +60,17 @@ impl Job {
         Ok(SubsetRef(self.owner, id))
     }
 
+    /// Says how much work partitions are expected to have, in any one unit. The others count as the
+    /// mean of these. Hints guide the first placement, which is made at the first launch or upload.
+    /// From then on Stencil goes by the costs that it measures, and results never depend on them.
+    pub fn hint_costs(
+        &mut self,
+        costs: impl IntoIterator<Item = (PartitionId, f64)>,
+    ) -> Result<()> {
+        let hints = costs.into_iter().map(|(partition, cost)| (partition, CostHint::new(cost)));
+        self.change(Change::CostHints(hints.collect()), "hint at costs")
+    }
+
     /// Declares a field of any layout.
     pub fn field(&mut self, name: &str, layout: Layout) -> Result<FieldRef> {
         self.declare_field(Field::new(name, layout))

@@ -4,22 +4,39 @@
 mod bisect;
 mod curves;
 mod division;
+mod estimates;
 mod machines;
 
-use stencil_model::{Structure, Topology};
+use stencil_model::{PartitionId, Structure, Topology};
 
 use self::curves::Tiles;
 use self::division::{Demand, Division};
 use crate::graph::Graph;
-use crate::{Move, Placement};
+use crate::{Move, Placement, Rearrangement};
 
-/// Places every partition of `structure`, in proportion to the members' cores.
-pub(crate) fn first(structure: &Structure, placement: &Placement) -> Vec<Move> {
-    let graph = Graph::new(structure, structure.partitions().iter().copied().collect());
+/// Places every partition of `structure`. Each rank gets a part of the estimated work of each
+/// component, in proportion to its cores. The plan is `measured` if partitions differ in weight.
+pub(crate) fn first(structure: &Structure, placement: &Placement) -> Rearrangement {
+    let mut plan = Rearrangement::default();
+    for component in estimates::components(structure, placement.members().len()) {
+        place(structure, component, placement, &mut plan);
+    }
+    plan
+}
+
+fn place(
+    structure: &Structure,
+    partitions: Vec<PartitionId>,
+    placement: &Placement,
+    plan: &mut Rearrangement,
+) {
+    let graph = Graph::new(structure, partitions);
     let tiles = tiles(structure, &graph);
     let (members, machines) = machines::group(placement);
     let shares: Vec<_> = members.iter().map(|&id| placement.capacity(id).weight()).collect();
-    let weights = vec![1; graph.len()];
+    let weights = estimates::weights(structure, &graph);
+    plan.measured |= weights.is_some();
+    let weights = weights.unwrap_or_else(|| vec![1; graph.len()]);
     let demand = Demand::new(&weights, &shares);
     let division = best_division(&graph, tiles.as_ref(), has_graph(structure), &demand);
     let mut runs: Vec<_> = division.runs().collect();
@@ -28,10 +45,9 @@ pub(crate) fn first(structure: &Structure, placement: &Placement) -> Vec<Move> {
         let dealt = machines::arrange(&graph, tiles.as_ref(), &runs, &machines);
         runs = dealt.into_iter().map(|run| runs[run]).collect();
     }
-    let runs = members.into_iter().zip(runs);
-    runs.flat_map(|(to, run)| run.iter().map(move |&vertex| (vertex, to)))
-        .map(|(vertex, to)| Move { partition: graph.partitions[vertex], to })
-        .collect()
+    for (to, run) in members.into_iter().zip(runs) {
+        plan.moves.extend(run.iter().map(|&v| Move { partition: graph.partitions[v], to }));
+    }
 }
 
 /// Divides the vertices of `graph`, which have these positive `weights`, into compact regions

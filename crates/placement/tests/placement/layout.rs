@@ -74,3 +74,77 @@ fn a_machine_of_many_workers_gets_a_compact_block() {
     assert!(worst_machine(&[61, 70], 11, 19) <= 40);
     worst_machine(&[2, 3], 3, 4);
 }
+
+/// The first placement of a job that made these `changes` before it started.
+fn started(workers: u32, changes: impl IntoIterator<Item = Change>) -> Job {
+    let (mut structure, mut placement) = (Structure::default(), Placement::default());
+    changes.into_iter().for_each(|change| structure.apply(&change));
+    placement.restart(&structure, &Default::default(), &members(0..workers)).unwrap();
+    Job { structure, placement }
+}
+
+fn declared(
+    topology: Topology,
+    count: u32,
+    edges: impl IntoIterator<Item = (u32, u32)>,
+) -> Vec<Change> {
+    let edge = |(a, b)| Edge { topology: TopologyId(0), from: PartitionId(a), to: PartitionId(b) };
+    let (add, add_edges) =
+        ((0..count).map(PartitionId).collect(), edges.into_iter().map(edge).collect());
+    let edit = Edit { add, add_edges, ..Edit::default() };
+    vec![Change::Declare(Declaration::Topology(topology)), Change::Edit(edit)]
+}
+
+/// The highest total `cost` of a worker, over the mean.
+fn peak(job: &Job, cost: impl Fn(u32) -> f64) -> f64 {
+    let total = |rank| job.placement.partitions(rank).iter().map(|p| cost(p.0)).sum::<f64>();
+    let totals: Vec<_> = job.placement.members().map(total).collect();
+    totals.iter().copied().fold(0.0, f64::max) * totals.len() as f64 / totals.iter().sum::<f64>()
+}
+
+#[test]
+fn hints_even_out_the_work_to_within_one_costly_partition() {
+    let cost = |tile: u32| if tile % 40 < 12 && tile < 600 { 4.0 } else { 1.0 };
+    let hints =
+        Change::CostHints((0..1200).map(|p| (PartitionId(p), CostHint::new(cost(p)))).collect());
+    let mesh = (0..1200)
+        .flat_map(|p| [(p, p + 1), (p, p + 40)])
+        .filter(|&(a, b)| b < 1200 && a % 40 <= b % 40);
+    for shape in [
+        declared(Topology::Grid(Grid::new(&[30, 40])), 1200, []),
+        declared(Topology::Graph, 1200, mesh),
+    ] {
+        let plain = started(20, shape.clone());
+        let hinted = started(20, shape.into_iter().chain([hints.clone()]));
+        assert!(
+            peak(&plain, cost) > 2.0 && peak(&hinted, cost) <= 1.0 + 4.0 / 87.0,
+            "{}",
+            peak(&hinted, cost)
+        );
+        assert!(hinted.cut() * 10 < plain.cut() * 13);
+    }
+}
+
+#[test]
+fn a_hub_leaves_its_worker_fewer_partitions() {
+    let ring = (0..160).map(|p| (p, (p + 1) % 160));
+    let job = started(8, declared(Topology::Graph, 160, ring.chain((2..50).map(|p| (0, 3 * p)))));
+    let holder = job.placement.owner(PartitionId(0)).unwrap();
+    assert!(job.placement.partitions(holder).len() < 15);
+}
+
+#[test]
+fn every_worker_gets_a_share_of_each_component_but_small_subsets_change_nothing() {
+    let grid = declared(Topology::Grid(Grid::new(&[16, 20])), 320, []);
+    let with = |set: Vec<u32>| {
+        started(
+            8,
+            grid.iter().cloned().chain([Change::Set(set.into_iter().map(PartitionId).collect())]),
+        )
+    };
+    let coupled = with((0..80).collect());
+    assert_eq!((peak(&coupled, |p| f64::from(p < 80)), coupled.counts()), (1.0, (40, 40)));
+    let plain = started(8, grid.clone()).placement;
+    assert_eq!(with((0..20).collect()).placement, plain);
+    assert_eq!(with((0..320).filter(|p| (p + p / 20) % 2 == 0).collect()).placement, plain);
+}

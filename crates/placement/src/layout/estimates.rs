@@ -1,0 +1,69 @@
+//! What can be said about the work of partitions before any task has run.
+
+use std::collections::BTreeMap;
+
+use stencil_model::{PartitionId, Structure};
+
+use crate::graph::{Graph, neighbours};
+
+/// The weight of a partition of mean cost.
+const MEAN_WEIGHT: f64 = 1024.0;
+/// A partition weighs at least this share of the mean. Cheap partitions take memory too.
+const SHARE_MIN: f64 = 0.25;
+/// A graph has hubs if some partition has this many times the mean number of links.
+const HUB_DEGREE: usize = 3;
+/// A component has at least this many partitions for each rank, and this share of the job's.
+const COMPONENT_PER_RANK_MIN: usize = 2;
+const COMPONENT_SHARE_MIN: f64 = 0.1;
+
+/// A weight for each vertex, or `None` if they are all expected to cost the same.
+///
+/// The driver's hints come first. Without any, in a graph with hubs, half of the work is taken to
+/// be in proportion to the links.
+pub(super) fn weights(structure: &Structure, graph: &Graph) -> Option<Vec<u64>> {
+    let hints: Vec<_> = graph.partitions.iter().map(|&p| structure.cost_hint(p)).collect();
+    let (hinted, total) = (hints.iter().flatten().count(), hints.iter().flatten().sum::<f64>());
+    let degrees = || (0..graph.len()).map(|vertex| graph.neighbours(vertex).len());
+    let links: usize = degrees().sum();
+    let shares: Vec<_> = if total > 0.0 {
+        hints.iter().map(|hint| hint.map_or(1.0, |cost| cost * hinted as f64 / total)).collect()
+    } else if degrees().any(|degree| degree * graph.len() > HUB_DEGREE * links) {
+        degrees().map(|degree| 0.5 + 0.5 * (degree * graph.len()) as f64 / links as f64).collect()
+    } else {
+        return None;
+    };
+    Some(shares.iter().map(|share| (share.max(SHARE_MIN) * MEAN_WEIGHT) as u64).collect())
+}
+
+/// Splits the partitions into groups, each of which every rank should have its share of.
+///
+/// Launches over different subsets are different stages, and a rank that holds only one subset
+/// would idle during the others. A *component* is a large group of partitions that are in the same
+/// subsets and are linked mostly to each other.
+pub(super) fn components(structure: &Structure, ranks: usize) -> Vec<Vec<PartitionId>> {
+    let all = structure.partitions();
+    let mut memberships: BTreeMap<_, _> = all.iter().map(|&p| (p, Vec::new())).collect();
+    for (index, set) in structure.sets().iter().enumerate() {
+        for partition in set {
+            memberships.entry(*partition).and_modify(|sets| sets.push(index));
+        }
+    }
+    let mut classes = BTreeMap::<_, Vec<_>>::new();
+    memberships
+        .iter()
+        .for_each(|(&partition, sets)| classes.entry(sets).or_default().push(partition));
+    let size_min = (COMPONENT_SHARE_MIN * all.len() as f64) as usize;
+    let is_component = |class: &Vec<PartitionId>| {
+        let links = class.iter().flat_map(|&partition| neighbours(structure, partition));
+        let surplus = links.map(|other| if class.binary_search(&other).is_ok() { 1 } else { -1 });
+        class.len() >= size_min.max(COMPONENT_PER_RANK_MIN * ranks) && surplus.sum::<i64>() >= 0
+    };
+    let (mut groups, small): (Vec<_>, Vec<_>) = classes.into_values().partition(is_component);
+    // The rest joins the largest component, since it would be cut badly by itself.
+    groups.sort_by_key(Vec::len);
+    let mut largest = groups.pop().unwrap_or_default();
+    largest.extend(small.concat());
+    largest.sort_unstable();
+    groups.push(largest);
+    groups
+}
