@@ -16,6 +16,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [client.md](client.md): a statement stream that never depends on timing; dial every controller but ask one; reading a lagged reduction costs messages, not time.
 - [grants.md](grants.md): grants are sized by count and run ahead by time; what the controller costs at 1,200 and 12,000 workers.
+- [restart.md](restart.md): the driver's record moves to the stores, restart points are checked for undeclared variables, and a resumed job is a new one that loads Zarr.
 - [fetches.md](fetches.md): workers offer parts and the leader pulls them, so a slow driver cannot fill its memory.
 - [replicated-log.md](replicated-log.md): a term of our own, one sync a commit, and elections that stalled on slow disks.
 - [finding-the-leader.md](finding-the-leader.md): 1,200 nodes that ask who leads stop the election; let followers tell them.

@@ -19,7 +19,7 @@ machines lost its checks of requests that way: its recorder was a few commits ol
 A test parses the source with `syn`, and lists every type that is encoded, with the aliases and constants
 that it names. It fails until `make formats` has written the listing afresh. The versions are hashes of the
 listings, so there is no number to forget, two branches cannot pick the same one, and a review shows
-what changed. There are three: everything, for the greeting; what a log can hold; and what an export can.
+what changed. There are two: everything, for the greeting; and what a log can hold. Exports had a third, until they got [a format with a number](restart.md).
 
 ## The price
 

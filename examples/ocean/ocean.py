@@ -45,13 +45,16 @@ def tsunami(kernels, degrees, hours, store):
             attrs={"eta": {"units": "m"}, "time": {"units": "s"}},
             overwrite=True,
         )
-        # The driver looks at the clock once in ten steps. In between, the workers are on their own.
-        while model.time < hours * 3600:
-            for _ in range(10):
-                model.step(COURANT)
-                job.end_iteration()
-            if output:
-                output.write(model.time)
+        # With these saved, a driver that is run again, or resumed, skips the finished steps.
+        state = stencil.State(time=model.time, solver_rounds=model.solver_rounds)
+        for step in job.steps(state=state):
+            # The driver looks at the clock once in ten steps. In between, workers are alone.
+            if step % 10 == 0:
+                if output and step > 0:
+                    output.write(model.time)
+                if model.time >= hours * 3600:
+                    break
+            model.step(COURANT)
         drift = float(model.volume() / before) - 1
         rounds = model.solver_rounds / job.iteration
         print(f"{job.iteration} steps, {rounds:.1f} solver rounds each")

@@ -34,6 +34,7 @@ if TYPE_CHECKING:
     from stencil.library import build as build
     from stencil.library import include_folder as include_folder
     from stencil.output import Output as Output
+    from stencil.state import State as State
     from stencil.task import TASK as TASK
     from stencil.task import List as List
     from stencil.task import Outbox as Outbox
@@ -55,6 +56,7 @@ else:
         "launches": ["halo", "out", "write"],
         "library": ["Library", "build", "include_folder"],
         "output": ["Output"],
+        "state": ["State"],
         "task": ["TASK", "List", "Outbox", "Task"],
         "topologies": ["Graph", "Grid", "Subset"],
         "values": ["Loop", "Value", "Variable"],

@@ -92,6 +92,14 @@ def owner(path: str) -> str:
     raise BadInput(f"an earlier driver of this job wrote output to {path}; put that folder back")
 
 
+def exported_owner(path: str, exported_fields: Sequence[str]) -> str | None:
+    """The identity of the store at `path`, if the job whose export has these fields wrote it."""
+    found = _read_owner(Path(path))
+    return (
+        found if found and any(name.endswith(f" of {found}") for name in exported_fields) else None
+    )
+
+
 def _read_owner(root: Path) -> str | None:
     try:
         return str(json.loads((root / "zarr.json").read_text())["attributes"][_OWNER])

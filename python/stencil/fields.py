@@ -58,6 +58,7 @@ class Field:
         """The type of its items."""
         if self.dtype.name not in _DTYPES:
             raise BadInput(f"`{name}` cannot hold {self.dtype}; use one of {', '.join(_DTYPES)}")
+        job._fields.setdefault(name, self)
 
     def __repr__(self) -> str:
         return f"<{type(self).__name__} {self.name}: {self.dtype}>"

@@ -18,9 +18,10 @@ from stencil import _native, _unfinished, _venue
 from stencil._axes import Axes
 from stencil._tiling import Tiling
 from stencil.errors import BadInput, Error
-from stencil.fields import LocalField, TiledField, swap
+from stencil.fields import Field, LocalField, TiledField, swap
 from stencil.launches import Argument, Kernel, Launcher, write
 from stencil.output import Output
+from stencil.state import State, resumable_steps
 from stencil.topologies import Edges, Graph, Grid, Subset
 from stencil.values import Loop, Value, Variable
 
@@ -36,6 +37,7 @@ class Job:
 
     If the driver dies, run the same script again under the same name. It is given the answers that
     it had before until it has caught up, so it must not depend on the time or on unseeded chance.
+    It need not repeat the steps of a loop whose state it declares; see `steps`.
 
     Args:
         name: What the cluster calls it. `--name` outranks this.
@@ -85,6 +87,8 @@ class Job:
             self._native = self._cluster.open(spec)
         self._launcher = Launcher(self._native)
         self._outputs: builtins.list[Output] = []
+        self._grids: builtins.list[Grid] = []
+        self._fields: dict[str, Field] = {}
         self._subsets: dict[frozenset[int], Subset] = {}
         self._axes: dict[tuple[int, ...], Axes] = {}  # Grids of one shape share them.
         self._tiles = 0  # In the grid that has most.
@@ -270,8 +274,19 @@ class Job:
             raise BadInput(f"`{first.name}` and `{second.name}` differ in shape or dtype")
         self.launch(swap, write(first), write(second))
 
-    def steps(self, count: int | None = None) -> Iterator[int]:
-        """Counts from 0, up to `count` if given, and ends an iteration after each step."""
+    def steps(self, count: int | None = None, state: State | None = None) -> Iterator[int]:
+        """Counts from 0, up to `count` if given, and ends an iteration after each step.
+
+        With a `State`, this is the job's resumable loop, of which there can be one. A driver that
+        is run again, or resumed from an export, then skips the steps that are done. It does not
+        repeat what those printed or wrote. If the loop changes a variable that is not in the
+        state, Stencil warns, and skips no step after the change.
+        """
+        if state is None:
+            return self._steps(count)
+        return resumable_steps(self, count, state, sys._getframe(1))
+
+    def _steps(self, count: int | None) -> Iterator[int]:
         if count is not None:
             self._native.expect(self.iteration + count)
         for step in itertools.count() if count is None else range(count):

@@ -75,8 +75,10 @@ class Output:
             job.wait()
             self._store = _store.Store(path, identity, arrays, coords, overwrite)
         else:
+            identity = _store.exported_owner(path, job._native.exported_fields()) or identity
             self._store = _store.Store(path, identity, arrays, coords, overwrite)
             self._declare_stages(identity)
+        self._identity = identity
         self._kernels: tuple[Any, Any] | None = None
         self._written = self._settled = 0
         # Once more iterations than the first number are committed, the second is safe to publish.
@@ -145,6 +147,18 @@ class Output:
     def _note_settled(self) -> None:
         self._settled = self._written
         self._due.append((self._job.iteration, self._settled))
+
+    @property
+    def _counts(self) -> tuple[int, int]:
+        """What a restart point saves of it."""
+        return self._written, self._settled
+
+    def _restore(self, counts: tuple[int, int] | None) -> None:
+        """Goes on from a restart point. Without counts, this store is new since the export."""
+        if counts is not None:
+            self._written, self._settled = counts
+            self._due.append((self._job.iteration, self._settled))
+        self._kernels = None
 
     def _before_edit(self) -> None:
         """A record is written by the tiles that it was taken from."""

@@ -82,6 +82,7 @@ class Grid(Topology):
         tiles = (self.tiles, tiling.is_auto)
         self._handle = job._native.grid(tiles, wraps, halo, diagonals, (sea, land))
         job._tiles = max(job._tiles, len(sea))
+        job._grids.append(self)
 
     @cached_property
     def _neighbours(self) -> _native.Topology:

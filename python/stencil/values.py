@@ -31,6 +31,14 @@ class Value:
         self._job, self._handle = job, handle
         self._is_condition, self._uses = False, 0
 
+    @staticmethod
+    def _from_saved(job: _native.Job, saved: _native.Value | float, is_condition: bool) -> Value:
+        """A value from a restart point. One that came with an export is a plain number by now."""
+        handle = job.compute("copy", saved, saved) if isinstance(saved, int | float) else saved
+        value = Value(job, handle)
+        value._is_condition = is_condition
+        return value
+
     def _operand(self) -> _native.Value:
         self._uses += 1
         return self._handle
@@ -163,6 +171,11 @@ class Variable(Value):
     def _operand(self) -> _native.Value:
         self._uses += 1
         return self._job.get(self._variable)
+
+    def _peek(self) -> Value | float:
+        """What it holds now. Unlike `get`, this adds nothing to the job."""
+        held = self._job.peek(self._variable)
+        return held if isinstance(held, int | float) else Value(self._job, held)
 
     def get(self) -> Value:
         """What it holds now. A later `set` does not change that."""

@@ -17,6 +17,7 @@ pub mod fuzzing;
 mod inventory;
 mod manifest;
 pub mod pack;
+pub mod pages;
 mod schedule;
 mod store;
 mod transfer;

@@ -1,6 +1,7 @@
 //! Which packs make up a job's checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{FieldId, PartitionId};
@@ -34,6 +35,10 @@ pub struct Manifest {
     /// Those that the pending checkpoint neither writes nor inherits for that reason.
     left_out: BTreeSet<FieldId>,
     cuts: BTreeMap<CheckpointId, Cut>,
+    /// The pages of the job's record are packs under this id, which no checkpoint ever reaches.
+    /// Each has its page's number as its field, so that it can be let go by itself.
+    record: CheckpointId,
+    skipped_pages: Range<u64>,
 }
 
 /// How one checkpoint divided the partitions into shards.
@@ -73,15 +78,14 @@ impl Manifest {
             omitted: BTreeSet::new(),
             left_out: BTreeSet::new(),
             cuts: BTreeMap::new(),
+            record: CheckpointId(created_ms | 1 << 63),
+            skipped_pages: 0..0,
         }
     }
 
-    /// Makes another job's saved checkpoint this new job's. No machine holds its packs yet.
-    pub fn adopt(&mut self, other: &Self) {
-        *self = Self { job: self.job, next: self.next.max(other.next), ..other.clone() };
-        self.roll_back();
-        self.cuts.values_mut().flat_map(|cut| &mut cut.holders).for_each(Vec::clear);
-        self.cuts.values_mut().for_each(|cut| cut.repaired.clear());
+    /// What remains once the job has ended: the names of its record's pages.
+    pub fn retire(self) -> Self {
+        Self { record: self.record, skipped_pages: self.skipped_pages, ..Self::new(self.job, 0) }
     }
 
     /// The job.
@@ -230,26 +234,52 @@ impl Manifest {
         inherited.flat_map(|(field, checkpoint)| self.packs(field, checkpoint))
     }
 
-    /// Whether the saved or the pending checkpoint uses this field's packs from that checkpoint.
+    /// Whether the saved or the pending checkpoint uses this field's packs from that checkpoint,
+    /// or they are a page of the record that is still needed.
     pub(crate) fn uses(&self, field: FieldId, checkpoint: CheckpointId) -> bool {
+        if checkpoint == self.record {
+            return !self.skipped_pages.contains(&field.0.into());
+        }
         self.sources.get(&field) == Some(&checkpoint)
             || matches!(&self.pending, Some((id, all)) if *id == checkpoint && all.contains(&field))
     }
 
     /// Whether no later state of this manifest can use those packs.
     pub(crate) fn has_let_go(&self, field: FieldId, checkpoint: CheckpointId) -> bool {
-        checkpoint < self.next && !self.uses(field, checkpoint)
+        (checkpoint < self.next || checkpoint == self.record) && !self.uses(field, checkpoint)
     }
 
-    /// Whether a manifest from outside has a saved checkpoint, and keeps the invariants.
-    pub(crate) fn is_restorable(&self) -> bool {
-        let is_sound = |cut: &Cut| {
-            cut.shards.is_sorted() && cut.shards.iter().all(|(_, s)| s.index() < cut.holders.len())
-        };
-        let is_known =
-            |id: &CheckpointId| Some(*id) <= self.saved && self.cuts.get(id).is_some_and(is_sound);
-        self.saved.is_some_and(|saved| saved < self.next && self.next.0 < u64::MAX / 2)
-            && self.sources.values().all(is_known)
+    /// The pack that holds this page of the job's record.
+    pub fn page(&self, number: u64) -> PackId {
+        let (job, checkpoint) = (self.job, self.record);
+        PackId { job, checkpoint, shard: ShardId(0), field: FieldId(number as u32) }
+    }
+
+    /// Lets go of these pages of the record. The range may only grow at its end.
+    pub fn skip_pages(&mut self, pages: Range<u64>) {
+        self.skipped_pages = pages;
+    }
+
+    /// The pages of the record that no driver will read again.
+    pub fn skipped_pages(&self) -> Range<u64> {
+        self.skipped_pages.clone()
+    }
+
+    /// Whether the saved checkpoint has data for this field.
+    pub fn stores(&self, field: FieldId) -> bool {
+        self.sources.contains_key(&field)
+    }
+
+    /// Every pack of the saved checkpoint, with its partitions.
+    pub(crate) fn saved_pieces(&self) -> BTreeMap<PackId, Vec<PartitionId>> {
+        let mut pieces = BTreeMap::<_, Vec<_>>::new();
+        for (&field, &checkpoint) in &self.sources {
+            for &(partition, shard) in &self.cut(checkpoint).shards {
+                let pack = PackId { job: self.job, checkpoint, shard, field };
+                pieces.entry(pack).or_default().push(partition);
+            }
+        }
+        pieces
     }
 
     pub(crate) fn sources(&self) -> &Sources {

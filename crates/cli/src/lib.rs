@@ -57,6 +57,7 @@ pub fn main_as(
             return if error.use_stderr() { Exit::BadInput as u8 } else { 0 };
         }
     };
+    stencil_checkpoint::export::Loader::register(&mut kernels);
     stencil_workloads::register(&mut kernels);
     stencil_programs::register(&mut kernels, Default::default());
     let context = Context { json: line.json, program, kernels };

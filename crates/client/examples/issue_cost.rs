@@ -59,7 +59,7 @@ impl Backend for Instantly {
 fn main() -> Result<()> {
     for tiles in [[8, 5], [200, 120], [2000, 1200]] {
         let mut session = Session::default();
-        session.on_opened(StatementId(0));
+        session.on_opened(Default::default());
         let mut job = Job::over(Box::new(Instantly(session)));
         let grid = job.grid(Grid::new(&tiles))?;
         let (field, kernel) = (job.array("field", Dtype::F64, &[1])?, job.builtin("any")?);

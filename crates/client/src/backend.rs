@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use stencil_model::{FieldId, PartitionId, Pieces, Scalar, Statement, ValueId};
 use stencil_protocol::JobId;
+use stencil_protocol::client::Past;
 use stencil_protocol::client::Resources;
 use stencil_protocol::status::Traffic;
 
@@ -62,6 +63,22 @@ pub trait Backend: Send {
     /// Whether an earlier driver got further than this one has yet.
     fn is_catching_up(&self) -> bool {
         false
+    }
+
+    /// What had happened to the job when this driver opened it.
+    fn past(&self) -> Arc<Past> {
+        Arc::default()
+    }
+
+    /// Skips to the newest restart point of [`Self::past`], and waits for its scalars.
+    fn skip_to_restart_point(&mut self) -> Result<Vec<Scalar>> {
+        Ok(Vec::new())
+    }
+
+    /// If the driver has just come to the end of its export's record, says how it differed from
+    /// that. The statements that load the export must follow.
+    fn pass_import(&mut self) -> Option<Vec<String>> {
+        None
     }
 }
 

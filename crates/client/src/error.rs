@@ -128,6 +128,12 @@ pub enum Misuse {
         "`{field}` in partition {partition} takes {bytes} bytes, and at most {PIECE_BYTES_MAX} can be fetched; use more partitions, or write it to a file"
     )]
     TooLargeToFetch { field: String, partition: PartitionId, bytes: usize },
+    #[error("a job has one resumable loop; declare the state of its longest loop only")]
+    SecondResumableLoop,
+    #[error("a restart point belongs in a resumable loop; begin one first")]
+    NoResumableLoop,
+    #[error("cannot resume from {folder}: {why}")]
+    CannotResume { folder: String, why: String },
     #[error("this driver has finished or left its job; open another")]
     Closed,
 }

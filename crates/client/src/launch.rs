@@ -121,3 +121,10 @@ impl Launch {
         self
     }
 }
+
+impl Param {
+    /// Its bits, if the driver gave them itself.
+    pub fn literal(self) -> Option<Scalar> {
+        if let Self::Literal(scalar) = self { Some(scalar) } else { None }
+    }
+}

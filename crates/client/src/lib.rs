@@ -41,7 +41,8 @@
 //! ```
 //!
 //! A driver that dies can be run again under the same job name, and carries on. For that, the calls
-//! that it makes must depend only on its arguments and on what it reads and fetches.
+//! that it makes must depend only on its arguments and on what it reads and fetches. It
+//! repeats those calls from the start, unless it saves its state: see [`Job::resume_loop`].
 
 mod backend;
 pub mod bar;
@@ -58,7 +59,7 @@ pub use backend::{Backend, Interrupt};
 pub use cluster::{Cluster, Events, Key, Status, job_spec};
 pub use error::{Error, Exit, Misuse, Result};
 pub use handle::{FieldRef, KernelRef, SubsetRef, TopologyRef, Value, Variable};
-pub use job::{Job, STATEMENT_BYTES_MAX, TilingBasis};
+pub use job::{DriverState, Job, STATEMENT_BYTES_MAX, TilingBasis};
 pub use launch::{Launch, Param};
 pub use monitor::{Monitor, Progress};
 pub use reference::ReferenceBackend;

@@ -10,8 +10,6 @@
 pub const WIRE: u32 = hash(include_bytes!("../listings/wire.txt"));
 /// Of a controller's log and snapshots.
 pub const LOG: u32 = hash(include_bytes!("../listings/log.txt"));
-/// Of an export's marker.
-pub const EXPORT: u32 = hash(include_bytes!("../listings/export.txt"));
 
 /// FNV-1a, without white space, which a checkout may change.
 const fn hash(mut listing: &[u8]) -> u32 {

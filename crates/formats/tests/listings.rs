@@ -150,16 +150,9 @@ fn the_listings_are_those_of_the_source() {
     let is_logged = |it: &Definition| {
         it.krate == "consensus" || is(it, "controller", "Command") || is(it, "controller", "State")
     };
-    // An export holds hashes of encoded statements.
-    let is_exported = |it: &_| {
-        is(it, "checkpoint", "Marker")
-            || is(it, "controller", "Summary")
-            || is(it, "model", "Statement")
-    };
     let listings = [
         ("wire", raft.clone() + &listing(&all, |_| true)),
         ("log", raft + &listing(&all, is_logged)),
-        ("export", listing(&all, is_exported)),
     ];
     for (name, listing) in listings {
         let path = here.join(format!("listings/{name}.txt"));

@@ -25,8 +25,13 @@ impl Structure {
             Statement::Change(change) => self.check_change(change),
             Statement::Upload(field, pieces) => self.check_upload(*field, pieces),
             Statement::Block(block) => self.check_block(block, next_value),
-            Statement::Fetched(field, _) => self.check_field(*field),
-            Statement::Finish => Ok(()),
+            Statement::RestartPoint(point) => {
+                let is_made = |arg: &Arg| !matches!(*arg, Arg::Value(id) if id >= next_value);
+                let holds =
+                    point.args.len() == point.handles.len() && point.args.iter().all(is_made);
+                require(holds, || ModelError::Malformed("a restart point names unknown values"))
+            }
+            Statement::Fetched(_) | Statement::Import { .. } | Statement::Finish => Ok(()),
         }
     }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Arithmetic, Change, FieldId, KernelId, PartitionId, Reduce, Register, Scalar, SetId,
+    Arithmetic, Change, FieldId, Iteration, KernelId, PartitionId, Reduce, Register, Scalar, SetId,
     TopologyId, ValueId,
 };
 
@@ -20,11 +20,53 @@ pub enum Statement {
     Upload(FieldId, Pieces),
     /// Runs launches.
     Block(Block),
-    /// Records what the driver fetched here, for a driver that is run again; `None` if that was
-    /// too large to keep. It changes nothing.
-    Fetched(FieldId, Option<Pieces>),
+    /// Records part of what the driver fetched here, for a driver that is run again. It changes
+    /// nothing.
+    Fetched(AnswerChunk),
     /// Ends the job.
     Finish,
+    /// Records the driver's own variables, so that a driver that is run again can begin here. It
+    /// changes nothing.
+    RestartPoint(RestartPoint),
+    /// Announces the statements that load an export.
+    Import {
+        /// The export's iteration, which becomes the job's.
+        iteration: Iteration,
+        /// How many statements follow before the job has all that the export holds.
+        statements: u64,
+    },
+}
+
+/// A consecutive part of the encoded answer to one fetch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnswerChunk {
+    /// Whether it begins an answer. An earlier answer that lacks its last chunk is then void.
+    pub is_first: bool,
+    /// Whether it ends the answer.
+    pub is_last: bool,
+    /// Its part of the encoding.
+    pub bytes: Bytes,
+}
+
+/// A driver's own variables, as they are between two blocks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartPoint {
+    /// In a form of the driver's choosing.
+    pub data: Bytes,
+    /// The scalars that the driver holds, whether or not it has read them.
+    pub args: Vec<Arg>,
+    /// For each of `args`, the value that the driver knows it as, or `None` for a literal.
+    pub handles: Vec<Option<ValueId>>,
+}
+
+impl Statement {
+    /// Its inputs. Replacing a value among them by the equal literal does not change its meaning.
+    pub fn args_mut(&mut self) -> &mut [Arg] {
+        match self {
+            Self::Block(Block { args, .. }) | Self::RestartPoint(RestartPoint { args, .. }) => args,
+            _ => &mut [],
+        }
+    }
 }
 
 /// The launches between two cuts: iteration ends, blocking reads, or statements of other kinds.

@@ -40,6 +40,15 @@ impl CostHint {
     }
 }
 
+impl Change {
+    /// Whether it declares a kernel or a subset, or adds or drops shipped code. Those touch no field,
+    /// and drivers make them when they come to need them.
+    pub fn is_on_demand(&self) -> bool {
+        use Declaration::{Code, Discard, Kernel};
+        matches!(self, Self::Declare(Code(_) | Kernel(_) | Discard(_)) | Self::Set(_))
+    }
+}
+
 /// An edge of a graph: `to` reads from `from`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Edge {
@@ -84,6 +93,12 @@ impl Structure {
     /// The partitions now in the job.
     pub fn partitions(&self) -> &BTreeSet<PartitionId> {
         &self.partitions
+    }
+
+    /// The edges of every graph.
+    pub fn edges(&self) -> impl Iterator<Item = Edge> {
+        let sent = self.graph_links.iter().filter(|(_, link)| link.sends);
+        sent.map(|(&(from, topology, to), _)| Edge { topology, from, to })
     }
 
     /// The declared sets, by [`SetId`].
@@ -152,30 +167,25 @@ impl Structure {
         }
     }
 
-    /// Whether checked changes could have made it. One that was decoded from outside may be anything.
-    pub fn is_sound(&self) -> bool {
+    /// Adds what a later structure of the same job has declared [on demand](Change::is_on_demand).
+    pub fn declare_ahead(&mut self, later: &Self) {
+        self.schema.code.clone_from(&later.schema.code);
+        self.schema.kernels.clone_from(&later.schema.kernels);
+        self.sets.clone_from(&later.sets);
+    }
+
+    /// Changes that make this structure from an empty one.
+    pub fn changes(&self) -> impl Iterator<Item = Change> + use<> {
         let Schema { fields, topologies, kernels, code } = self.schema.clone();
         let declarations = (topologies.into_iter().map(Declaration::Topology))
             .chain(fields.into_iter().map(Declaration::Field))
             .chain(code.into_values().map(Declaration::Code))
             .chain(kernels.into_iter().map(Declaration::Kernel));
-        let sent = self.graph_links.iter().filter(|(_, link)| link.sends);
-        let add_edges =
-            sent.map(|(&(from, topology, to), _)| Edge { topology, from, to }).collect();
-        let edit =
-            Edit { add: self.partitions.iter().copied().collect(), add_edges, ..Edit::default() };
-        let sets = self.sets.iter().cloned().map(Change::Set);
+        let (add, add_edges) = (self.partitions.iter().copied().collect(), self.edges().collect());
+        let edit = Change::Edit(Edit { add, add_edges, ..Edit::default() });
+        let sets = self.sets.clone().into_iter().map(Change::Set);
         let hints = Change::CostHints(self.cost_hints.clone().into_iter().collect());
-        let mut rebuilt = Self::default();
-        for change in
-            declarations.map(Change::Declare).chain(sets).chain([Change::Edit(edit), hints])
-        {
-            if rebuilt.check_change(&change).is_err() {
-                return false;
-            }
-            rebuilt.apply(&change);
-        }
-        rebuilt == *self
+        declarations.map(Change::Declare).chain(sets).chain([edit, hints])
     }
 
     fn remove(&mut self, partition: PartitionId) {
@@ -208,7 +218,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn edits_leave_it_sound_and_a_dangling_link_does_not() {
+    fn its_changes_make_it_again_after_any_edits() {
         let edge = |(from, to)| Edge {
             topology: TopologyId(0),
             from: PartitionId(from),
@@ -233,9 +243,12 @@ mod tests {
         ] {
             structure.check_change(&change).unwrap();
             structure.apply(&change);
-            assert!(structure.is_sound());
+            let mut rebuilt = Structure::default();
+            for change in structure.changes() {
+                rebuilt.check_change(&change).unwrap();
+                rebuilt.apply(&change);
+            }
+            assert_eq!(rebuilt, structure);
         }
-        structure.partitions.remove(&PartitionId(3));
-        assert!(!structure.is_sound());
     }
 }

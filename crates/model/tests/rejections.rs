@@ -140,5 +140,7 @@ fn uploads() {
     expect(upload(LIST, &[(0, 6)]), Some("whole F32s"));
     expect(upload(LIST, &[(1, 4), (0, 4)]), Some("ascending"));
     expect(upload(LIST, &[(2, 4)]), Some("partition 2 is not in the job"));
-    expect(Statement::Fetched(FieldId(2), None), Some("field 2 is not declared"));
+    let (args, handles) = (vec![Arg::Value(ValueId(u64::MAX))], vec![None]);
+    let point = RestartPoint { args, handles, ..RestartPoint::default() };
+    expect(Statement::RestartPoint(point), Some("unknown values"));
 }

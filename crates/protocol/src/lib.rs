@@ -5,6 +5,7 @@
 
 pub mod client;
 mod core_time;
+pub mod export;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod grain;
@@ -12,6 +13,7 @@ mod ids;
 pub mod local_recovery;
 pub mod node;
 pub mod peer;
+pub mod record;
 pub mod status;
 pub mod survey;
 mod timeouts;

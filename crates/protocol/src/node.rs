@@ -1,11 +1,13 @@
 //! Between a node and the leader. Heartbeats are here, so that their cost grows with machines.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stencil_model::Place;
+use stencil_model::{FieldId, PartitionId, Place};
 
+use crate::export::Contents;
 use crate::*;
 
 /// From a node.
@@ -40,6 +42,8 @@ pub enum FromNode {
         /// The pack.
         pack: PackId,
     },
+    /// The page of a record that [`Errand::ReadPage`] asked for.
+    Page(PackId, Bytes),
 }
 
 /// A process whose output the node captures.
@@ -135,7 +139,7 @@ pub enum ToNode {
     StopDriver(JobId),
     /// Replace this worker process by a fresh one, unless it has ended. It holds no job.
     RestartWorker(Incarnation),
-    /// Write or read part of an export.
+    /// Write or read part of an export, or a page of a record.
     Errand(ErrandId, Errand),
     /// Answer at once. A checkpoint waits to hear that its holders are all still there.
     RollCall(RollCallId),
@@ -160,21 +164,56 @@ pub enum ToNode {
 pub struct ErrandId {
     /// The job that it is for.
     pub job: JobId,
-    /// The export's own folder, on shared storage.
+    /// The export's own folder, on shared storage. Empty if the errand concerns no export.
     pub folder: String,
-    /// The pack, as the store names it. `None` for the seal.
-    pub pack: Option<PackId>,
+    /// What it writes or reads.
+    pub target: ErrandTarget,
 }
 
-/// A node's part in an export or an import. Each can safely be repeated.
+/// The part of an export, or the page, that an errand deals with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ErrandTarget {
+    /// The draft of the description, which every later errand reads.
+    Draft,
+    /// A pack, as the store names it. It may be a page of the record.
+    Pack(PackId),
+    /// One of several shares of a field's chunks.
+    Chunks {
+        /// The field.
+        field: FieldId,
+        /// Which share.
+        share: u32,
+    },
+    /// The description, whose presence makes the folder an export.
+    Seal,
+}
+
+/// A node's part in an export, an import or the keeping of a record. Each can safely be repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Errand {
-    /// Write this pack from the store to the folder.
-    Export(PackId),
-    /// Check that the folder has every pack that this marker names, and then write the marker.
-    Seal(Bytes),
-    /// Store this pack from the folder, as this job's.
-    Import(PackId, JobId),
+    /// Make the export's folder, with a draft of these contents.
+    Draft(Arc<Contents>),
+    /// Write these partitions of a pack from the store to the folder.
+    ExportPieces(PackId, Vec<PartitionId>),
+    /// Write a page of the record to the folder: these bytes, or else the store's.
+    ExportPage(PackId, Option<Bytes>),
+    /// Make Zarr chunks from the pieces of a field that do not each fill one.
+    Assemble {
+        /// The field.
+        field: FieldId,
+        /// Which share of its chunks to make.
+        share: u32,
+        /// How many shares there are.
+        shares: u32,
+    },
+    /// Check that the folder has every file, and then write the metadata and the description.
+    Seal,
+    /// Store a page of the record from the folder.
+    ImportPage(PackId),
+    /// Store these bytes as a page of the record.
+    StorePage(PackId, Bytes),
+    /// Answer with [`FromNode::Page`].
+    ReadPage(PackId),
 }
 
 /// A driver that the cluster runs.

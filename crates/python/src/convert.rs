@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
+use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
 use pyo3::types::PyInt;
@@ -29,6 +30,26 @@ handles!(
     Value(client::Value),
     Variable(client::Variable)
 );
+
+#[pymethods]
+impl Value {
+    /// Its number in its job.
+    fn number(&self) -> u64 {
+        self.0.id().0
+    }
+}
+
+/// The reverse of [`operand`].
+pub fn from_operand(py: Python<'_>, param: client::Param) -> PyResult<Bound<'_, PyAny>> {
+    match param {
+        client::Param::Value(value) => Value(value).into_bound_py_any(py),
+        client::Param::Literal(scalar) => match scalar.integer() {
+            Some(integer) => integer.into_bound_py_any(py),
+            None if scalar.has_overflowed() => py.get_type::<PyInt>().call1((scalar.f64(),)),
+            None => scalar.f64().into_bound_py_any(py),
+        },
+    }
+}
 
 /// A value, an integer or a float.
 pub fn operand(given: &Bound<'_, PyAny>) -> PyResult<client::Param> {
@@ -62,6 +83,7 @@ pub fn reduce(name: &str) -> PyResult<Reduce> {
 
 pub fn arithmetic(name: &str) -> PyResult<Arithmetic> {
     Ok(match name {
+        "copy" => Arithmetic::Copy,
         "add" => Arithmetic::Add,
         "subtract" => Arithmetic::Subtract,
         "multiply" => Arithmetic::Multiply,

@@ -310,6 +310,34 @@ impl Job {
         self.call(py, |job| job.assign(variable.0, to))
     }
 
+    fn peek<'py>(&self, py: Python<'py>, variable: Variable) -> PyResult<Object<'py>> {
+        from_operand(py, self.call(py, |job| job.peek(variable.0))?)
+    }
+
+    fn resume_loop<'py>(
+        &self,
+        py: Python<'py>,
+        data: &[u8],
+        scalars: Vec<Object<'py>>,
+    ) -> PyResult<Option<(Bound<'py, PyBytes>, Vec<Object<'py>>)>> {
+        let initial = driver_state(data, &scalars)?;
+        let Some(saved) = self.call(py, |job| job.resume_loop(initial))? else { return Ok(None) };
+        let scalars = saved.scalars.into_iter().map(|scalar| from_operand(py, scalar));
+        Ok(Some((PyBytes::new(py, &saved.data), scalars.collect::<PyResult<_>>()?)))
+    }
+
+    fn restart_point(&self, py: Python<'_>, data: &[u8], scalars: Vec<Object<'_>>) -> PyResult<()> {
+        let state = driver_state(data, &scalars)?;
+        self.call(py, |job| job.restart_point(state))
+    }
+
+    /// The names of the fields in the export that the job was resumed from.
+    fn exported_fields(&self) -> PyResult<Vec<String>> {
+        let driver = self.driver()?;
+        let fields = driver.job.origin().into_iter().flat_map(|it| &it.contents.description.fields);
+        Ok(fields.map(|field| field.name.clone()).collect())
+    }
+
     fn begin_repeat(&self, py: Python<'_>) -> PyResult<()> {
         self.call(py, client::Job::begin_repeat)
     }
@@ -382,4 +410,9 @@ impl Job {
         });
         Ok(())
     }
+}
+
+fn driver_state(data: &[u8], scalars: &[Object<'_>]) -> PyResult<client::DriverState> {
+    let scalars = scalars.iter().map(operand).collect::<PyResult<_>>()?;
+    Ok(client::DriverState { data: Bytes::copy_from_slice(data), scalars })
 }

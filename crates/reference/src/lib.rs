@@ -53,7 +53,8 @@ impl Reference {
             Statement::Change(change) => self.change(change)?,
             Statement::Upload(field, pieces) => self.upload(*field, pieces),
             Statement::Block(block) => self.run_block(block)?,
-            Statement::Fetched(..) | Statement::Finish => {}
+            Statement::Import { iteration, .. } => self.iteration = *iteration,
+            Statement::Fetched(_) | Statement::RestartPoint(_) | Statement::Finish => {}
         }
         Ok(())
     }

@@ -80,6 +80,14 @@ impl World {
                         self.request(|key| Request::Cancel(key, job.name));
                     }
                 }
+                _ if is_idle
+                    && calm > RETURN_MAX
+                    && self.drivers.values().any(|it| it.name == job.name && it.lacks_page)
+                    && !self.last_page_holders(job.id).is_empty() =>
+                {
+                    self.count("a driver waits for good, since every copy of a page was destroyed");
+                    self.request(|key| Request::Cancel(key, job.name));
+                }
                 JobState::Running => self.inspect_disks(&job, calm),
                 _ => {}
             }

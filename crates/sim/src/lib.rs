@@ -22,7 +22,7 @@ mod setup;
 mod sweep;
 mod world;
 
-pub use clients::USERS;
+pub use clients::{USERS, with_restart_points};
 pub use conclude::{Counts, Report};
 pub use dice::Dice;
 pub use faults::Mishap;

@@ -111,12 +111,18 @@ impl World {
             templates: !dice.one_in(8),
             balance: !dice.one_in(4),
             recovery,
+            // These jobs are small, so only small pages ever move to the stores.
+            record_page_bytes: 1024 << (program.seed % 6),
             ..job_spec(name)
         };
         let (is_submitted, is_held) = (dice.one_in(3), dice.one_in(3));
         self.trace(crate::Pid(0), format_args!("{program:?} {spec:?}"));
         let random = || program.script().expect("a random program is valid");
-        self.add_job(spec, calls.map_or_else(random, <[_]>::to_vec), is_submitted);
+        let mut calls = calls.map_or_else(random, <[_]>::to_vec);
+        if let period @ 1..=5 = program.seed % 11 {
+            calls = crate::with_restart_points(calls, period as usize);
+        }
+        self.add_job(spec, calls, is_submitted);
         self.hold(name, is_held);
     }
 }

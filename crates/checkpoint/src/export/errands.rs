@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use stencil_protocol::node::{Errand, ErrandId, ToNode};
-use stencil_protocol::{JobId, MachineName, PackId};
+use stencil_protocol::node::{Errand, ErrandId, ErrandTarget, ToNode};
+use stencil_protocol::{JobId, MachineName};
 
 use crate::Inventory;
 
@@ -12,8 +12,7 @@ const FAILURES_MAX: usize = 3;
 /// Shared storage is slow when a thousand machines use it, and a machine that dies is noticed anyway.
 const TIMEOUT_MS: u64 = 1_800_000;
 
-/// An errand's pack, or `None` for the seal.
-type Key = Option<PackId>;
+type Key = ErrandTarget;
 
 #[derive(Clone, Debug)]
 pub struct Errands {
@@ -45,12 +44,17 @@ impl Errands {
         }
     }
 
+    /// Whether every connected machine has all the errands that it may have at once.
+    pub fn is_saturated(&self, inventory: &Inventory) -> bool {
+        self.runners.len() >= PER_MACHINE_MAX * inventory.connected().size_hint().0
+    }
+
     /// Gives an errand to the least busy of `candidates`, unless it is running or they all are.
     /// Those on which it has failed get it only if it has failed on all.
     pub fn assign<'a>(
         &mut self,
         key: Key,
-        errand: Errand,
+        errand: &Errand,
         candidates: impl Iterator<Item = &'a MachineName>,
         inventory: &Inventory,
         now_ms: u64,
@@ -65,8 +69,8 @@ impl Errands {
         let (_, errands) = self.running.entry(name.clone()).or_insert((session, BTreeMap::new()));
         errands.insert(key, now_ms + TIMEOUT_MS);
         self.runners.insert(key, name.clone());
-        let id = ErrandId { job: self.job, folder: self.folder.clone(), pack: key };
-        Some((name.clone(), ToNode::Errand(id, errand)))
+        let id = ErrandId { job: self.job, folder: self.folder.clone(), target: key };
+        Some((name.clone(), ToNode::Errand(id, errand.clone())))
     }
 
     /// Takes a node's answer, and says whether it is the success of an errand that it was given.
@@ -77,10 +81,10 @@ impl Errands {
         outcome: &Result<(), String>,
     ) -> bool {
         let is_ours = id.job == self.job && id.folder == self.folder;
-        if !is_ours || self.runners.get(&id.pack) != Some(name) {
+        if !is_ours || self.runners.get(&id.target) != Some(name) {
             return false;
         }
-        self.finish(name, id.pack, outcome);
+        self.finish(name, id.target, outcome);
         outcome.is_ok()
     }
 

@@ -1,20 +1,34 @@
-//! Writing and reading an export's files.
+//! An export's folder: finding it, and reading and writing its files.
+//!
+//! Every file of data ends in the CRC-32C of the rest, which is Zarr's `crc32c` codec.
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use stencil_protocol::node::{Errand, ErrandId};
-use stencil_protocol::{JobId, PackId};
-use xxhash_rust::xxh3::Xxh3Default;
+use bytes::Bytes;
+use serde_json::value::RawValue;
+use stencil_protocol::export::{Contents, Description};
 
-use super::{ExportError, Marker};
-use crate::pack::{CHECKSUM_BYTES, CHUNK_BYTES, Damage, Header, checksum, file_name};
-use crate::store::{TEMP_SUFFIX, read_header};
-use crate::{Disk, Folder, Store, StoreError};
+use super::arrays::Array;
+use super::{ExportError, Result, damaged, unusable};
 
-const MARKER_FILE: &str = "EXPORT";
+/// The version of the export format that this release writes. Raise it by hand when an older release
+/// would misread an export, and keep reading the earlier ones.
+pub const FORMAT: u32 = 1;
+
+/// The description. It is written last.
+pub(super) const DESCRIPTION: &str = "stencil.json";
+pub(super) const DRAFT: &str = "stencil/draft.json";
+pub(super) const DRIVER_STATE: &str = "stencil/driver-state";
+pub(super) const DRIVER_SCALARS: &str = "stencil/driver-scalars";
+pub(super) const CHECKSUM_BYTES: u64 = 4;
+
+pub(super) fn page_path(folder: &Path, number: u64) -> PathBuf {
+    folder.join(format!("stencil/record-{number}"))
+}
 
 /// What an export's own folder is called: when its job started, the job, and the checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,176 +50,171 @@ impl std::fmt::Display for FolderName {
 }
 
 /// The export to resume from, and its own folder: `folder` itself, or else the newest whole one in
-/// it. `name` chooses among several jobs. Packs' headers and lengths are checked here, and their
-/// contents when they are imported. A damaged export is an error, never a reason to take an older.
-pub fn find(folder: &Path, name: Option<&str>) -> Result<(PathBuf, Marker), ExportError> {
+/// it. `name` chooses among several jobs. The presence and length of every file are checked here, and
+/// the fields' contents when they are loaded. A damaged export is an error, never a reason to take an
+/// older one.
+pub fn find(folder: &Path, name: Option<&str>) -> Result<(PathBuf, Contents)> {
     let folder = std::path::absolute(folder).map_err(|why| unusable(folder, why))?;
-    let candidates = match folder.join(MARKER_FILE).exists() {
+    let candidates = match folder.join(DESCRIPTION).exists() {
         true => vec![folder.clone()],
         false => exports_in(&folder)?.into_iter().map(|(_, path)| path).collect(),
     };
     let (mut newest, mut names) = (None, BTreeSet::new());
-    for path in candidates.into_iter().rev() {
-        let marker = match read_marker(&path) {
-            Ok(Some(marker)) => marker,
+    for path in candidates.into_iter().rev().filter(|path| path.join(DESCRIPTION).exists()) {
+        let description = match read_description(&path.join(DESCRIPTION)) {
+            Ok(description) => description,
             Err(error) if newest.is_none() || name.is_some() => return Err(error),
-            _ => continue,
+            Err(_) => continue,
         };
-        if name == Some(&marker.name) {
-            return check_packs(&path, &marker).map(|()| (path, marker));
+        if name == Some(&description.job) {
+            return read_contents(&path, description).map(|contents| (path, contents));
         }
-        names.insert(marker.name.clone());
-        newest.get_or_insert((path, marker));
+        names.insert(description.job.clone());
+        newest.get_or_insert((path, description));
     }
     if names.len() > 1 {
         return Err(ExportError::SeveralJobs(folder, names.into_iter().collect()));
     }
-    let (path, marker) = newest.ok_or(ExportError::NoExport(folder))?;
-    check_packs(&path, &marker).map(|()| (path, marker))
+    let (path, description) = newest.ok_or(ExportError::NoExport(folder))?;
+    read_contents(&path, description).map(|contents| (path, contents))
 }
 
-/// Does a node's part in an export or an import.
-pub fn run_errand<D: Disk>(
-    store: &Store<D>,
-    id: &ErrandId,
-    errand: &Errand,
-) -> Result<(), ExportError> {
-    let path = Path::new(&id.folder);
-    match *errand {
-        Errand::Export(pack) => export_pack(store, pack, path).map_err(|why| unusable(path, why)),
-        Errand::Import(pack, job) => {
-            import_pack(store, pack, job, path).map_err(|why| blame(path, pack, why))
+/// Reads the small files of an export, and checks that the others are there.
+pub(super) fn read_contents(folder: &Path, description: Description) -> Result<Contents> {
+    for index in 0..description.fields.len() {
+        Array::new(folder, &description, index).check()?;
+    }
+    let mut record_tail = Bytes::new();
+    if let Some(record) = &description.record {
+        let page_bytes = u64::from(record.page_bytes);
+        for number in record.pages_below(record.whole_pages()) {
+            check_length(&page_path(folder, number), page_bytes)?;
         }
-        Errand::Seal(ref marker) => seal(path, marker),
+        let len = (record.bytes - record.whole_pages() * page_bytes) as usize;
+        if len > 0 {
+            let path = page_path(folder, record.whole_pages());
+            let page = read_checked(&path)?;
+            let tail = page.get(..len).ok_or_else(|| damaged(&path, "it is too short"))?;
+            record_tail = Bytes::copy_from_slice(tail);
+        }
+    }
+    let driver_state = read_checked(&folder.join(DRIVER_STATE))?.into();
+    let driver_scalars = read_checked(&folder.join(DRIVER_SCALARS))?.into();
+    Ok(Contents { description, driver_state, driver_scalars, record_tail })
+}
+
+/// The text of a description's file.
+pub(super) fn encode_description(description: &Description) -> String {
+    let body = serde_json::to_string(description).expect("a description can be encoded");
+    let checksum = crc32c::crc32c(body.as_bytes());
+    format!("{{\"format\": {FORMAT}, \"crc32c\": {checksum}, \"description\": {body}}}\n")
+}
+
+pub(super) fn read_description(path: &Path) -> Result<Description> {
+    let text = read(path)?;
+    let parts: std::collections::BTreeMap<&str, &RawValue> =
+        serde_json::from_slice(&text).map_err(|why| damaged(path, why))?;
+    let part = |name| parts.get(name).map_or("", |raw| raw.get());
+    match part("format").parse() {
+        Ok(1..=FORMAT) => {}
+        Ok(newer @ 1..) => return Err(ExportError::NewerFormat(path.to_owned(), newer)),
+        _ => return Err(damaged(path, "it names no format")),
+    }
+    if part("crc32c").parse() != Ok(crc32c::crc32c(part("description").as_bytes())) {
+        return Err(damaged(path, "it does not match its checksum"));
+    }
+    let description: Description =
+        serde_json::from_str(part("description")).map_err(|why| damaged(path, why))?;
+    match description.fields.iter().all(Array::is_sound) {
+        true => Ok(description),
+        false => Err(damaged(path, "it describes an impossible field")),
     }
 }
 
-fn export_pack<D: Disk>(store: &Store<D>, pack: PackId, to: &Path) -> Result<(), StoreError> {
-    let mut reader = store.read(pack, None)?;
-    write_durably(&Folder::new(to), &file_name(pack), |append| {
-        while let Some(chunk) = reader.next_chunk()? {
-            append(chunk)?;
+/// A file's data, if that matches the checksum at its end.
+pub(super) fn read_checked(path: &Path) -> Result<Vec<u8>> {
+    let mut bytes = read(path)?;
+    match bytes.split_last_chunk() {
+        Some((data, &sum)) if crc32c::crc32c(data).to_le_bytes() == sum => {
+            bytes.truncate(data.len());
+            Ok(bytes)
         }
-        Ok(())
+        _ => Err(damaged(path, "it does not match its checksum")),
+    }
+}
+
+/// How many bytes of data a file has before its checksum.
+pub(super) fn data_length(path: &Path) -> Result<u64> {
+    let file = fs::metadata(path).map_err(|why| blame(path, why))?;
+    Ok(file.len().saturating_sub(CHECKSUM_BYTES))
+}
+
+pub(super) fn check_length(path: &Path, bytes: u64) -> Result<()> {
+    match data_length(path)? == bytes {
+        true => Ok(()),
+        false => Err(damaged(path, "it has the wrong length")),
+    }
+}
+
+fn read(path: &Path) -> Result<Vec<u8>> {
+    fs::read(path).map_err(|why| blame(path, why))
+}
+
+/// A missing file is damage, unless its whole folder is out of this machine's reach.
+fn blame(path: &Path, why: io::Error) -> ExportError {
+    let is_reachable = path.ancestors().skip(1).take(2).any(|up| up.join(DESCRIPTION).exists());
+    match why.kind() {
+        io::ErrorKind::NotFound if is_reachable => damaged(path, "it is missing"),
+        _ => unusable(path, why),
+    }
+}
+
+/// Writes data and its checksum. [`sync_folder`] makes the file's name durable.
+pub(super) fn write_checked(path: &Path, data: &[u8]) -> Result<()> {
+    write_whole(path, &[data, &crc32c::crc32c(data).to_le_bytes()])
+}
+
+/// Writes a file that appears whole or not at all, even if another machine writes it too.
+pub(super) fn write_whole(path: &Path, parts: &[&[u8]]) -> Result<()> {
+    let temp = path.with_added_extension(format!("{:016x}.tmp", RandomState::new().hash_one(path)));
+    let written = fs::File::create(&temp).and_then(|mut file| {
+        parts.iter().try_for_each(|part| file.write_all(part))?;
+        file.sync_all()?;
+        fs::rename(&temp, path)
+    });
+    written.map_err(|why| {
+        let _ = fs::remove_file(&temp);
+        unusable(path, why)
     })
 }
 
-/// Stores an exported pack as `job`'s. Each new checksum is made from the very hash that matched
-/// the old one, so the check still reaches back to the worker that wrote the bytes.
-fn import_pack<D: Disk>(
-    store: &Store<D>,
-    old: PackId,
-    job: JobId,
-    from: &Path,
-) -> Result<(), StoreError> {
-    let (disk, new) = (Folder::new(from), PackId { job, ..old });
-    let (mut file, header) = read_header(&disk, old)?;
-    let mut writer = store.write(new)?;
-    writer.append(&Header { id: new, ..header.clone() }.encode())?;
-    let (mut chunk, mut found) = (vec![0; CHUNK_BYTES], [0; CHECKSUM_BYTES]);
-    for (partition, extent) in header.extents() {
-        let (end, mut hasher) = (extent.end - CHECKSUM_BYTES as u64, Xxh3Default::new());
-        for offset in (extent.start..end).step_by(CHUNK_BYTES) {
-            let piece = &mut chunk[..(end - offset).min(CHUNK_BYTES as u64) as usize];
-            disk.read_at(&mut file, offset, piece)?;
-            hasher.update(piece);
-            writer.append(piece)?;
-        }
-        disk.read_at(&mut file, end, &mut found)?;
-        if found != checksum(old, partition, hasher.digest()) {
-            return Err(Damage::Checksum(partition).into());
-        }
-        writer.append(&checksum(new, partition, hasher.digest()))?;
-    }
-    store.commit(vec![writer])
-}
-
-fn seal(path: &Path, bytes: &[u8]) -> Result<(), ExportError> {
-    let marker = Marker::decode(bytes).map_err(|why| unusable(path, why))?;
-    // This also finds out a folder that the machines do not really share.
-    for pack in marker.manifest.saved_packs() {
-        let missing = |why| unusable(&path.join(file_name(pack)), why);
-        read_header(&Folder::new(path), pack).map_err(missing)?;
-    }
-    write_durably(&Folder::new(path), MARKER_FILE, |append| Ok(append(bytes)?))
-        .map_err(|why| unusable(path, why))?;
-    if let Err(error) = remove_superseded(path) {
-        tracing::warn!(%error, "cannot remove an earlier export");
-    }
-    Ok(())
+pub(super) fn sync_folder(path: &Path) -> Result<()> {
+    fs::File::open(path).and_then(|folder| folder.sync_all()).map_err(|why| unusable(path, why))
 }
 
 /// Removes what the same run of the same job exported earlier. Other runs' exports are the user's.
-fn remove_superseded(path: &Path) -> Result<(), ExportError> {
+pub(super) fn remove_superseded(path: &Path) -> Result<()> {
     let (Some(ours), Some(parent)) = (FolderName::parse(path), path.parent()) else {
         return Ok(());
     };
     for (name, older) in exports_in(parent)? {
         if (FolderName(ours.0, ours.1, 0)..ours).contains(&name) {
-            // The marker goes first, so that what is left by an interruption is no export.
-            let folder = Folder::new(&older);
-            let _ = folder.remove(MARKER_FILE).and_then(|()| folder.sync_folder());
+            // The description goes first, so that what an interruption leaves is no export.
+            if fs::remove_file(older.join(DESCRIPTION)).is_ok() {
+                sync_folder(&older)?;
+            }
             fs::remove_dir_all(&older).map_err(|why| unusable(&older, why))?;
         }
     }
     Ok(())
 }
 
-/// Writes a file that appears whole or not at all, even if another machine writes it too.
-fn write_durably(
-    disk: &Folder,
-    name: &str,
-    fill: impl FnOnce(&mut dyn FnMut(&[u8]) -> io::Result<()>) -> Result<(), StoreError>,
-) -> Result<(), StoreError> {
-    let temp = format!("{name}.{:016x}{TEMP_SUFFIX}", RandomState::new().hash_one(name));
-    let mut file = disk.create(&temp)?;
-    let written = fill(&mut |bytes| disk.append(&mut file, bytes)).and_then(|()| {
-        disk.sync(&mut file)?;
-        disk.rename(&temp, name)?;
-        Ok(disk.sync_folder()?)
-    });
-    written.inspect_err(|_| drop(disk.remove(&temp)))
-}
-
 /// The folders in `parent` that are named like exports, the oldest first.
-fn exports_in(parent: &Path) -> Result<Vec<(FolderName, PathBuf)>, ExportError> {
-    let names = Folder::new(parent).list().map_err(|why| unusable(parent, why))?;
-    let paths = names.into_iter().map(|name| parent.join(name));
+fn exports_in(parent: &Path) -> Result<Vec<(FolderName, PathBuf)>> {
+    let entries = fs::read_dir(parent).map_err(|why| unusable(parent, why))?;
+    let paths = entries.flatten().map(|entry| entry.path());
     let mut found: Vec<_> =
         paths.filter_map(|path| Some((FolderName::parse(&path)?, path))).collect();
     found.sort();
     Ok(found)
-}
-
-fn read_marker(path: &Path) -> Result<Option<Marker>, ExportError> {
-    match fs::read(path.join(MARKER_FILE)) {
-        Ok(bytes) => match Marker::decode(&bytes) {
-            Ok(marker) => Ok(Some(marker)),
-            Err(why) => Err(ExportError::Damaged(path.to_owned(), why.into())),
-        },
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(unusable(path, error)),
-    }
-}
-
-fn check_packs(path: &Path, marker: &Marker) -> Result<(), ExportError> {
-    marker.manifest.saved_packs().try_for_each(|pack| match read_header(&Folder::new(path), pack) {
-        Ok(_) => Ok(()),
-        Err(StoreError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
-            Err(ExportError::Damaged(path.join(file_name(pack)), "it is missing".into()))
-        }
-        Err(why) => Err(blame(path, pack, why)),
-    })
-}
-
-fn blame(path: &Path, pack: PackId, why: StoreError) -> ExportError {
-    let path = path.join(file_name(pack));
-    match why {
-        StoreError::Corrupt(damage) => ExportError::Damaged(path, damage.to_string()),
-        why => unusable(&path, why),
-    }
-}
-
-fn unusable(path: &Path, why: impl std::fmt::Display) -> ExportError {
-    ExportError::Unusable(path.to_owned(), why.to_string())
 }

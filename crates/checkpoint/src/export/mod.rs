@@ -1,20 +1,28 @@
 //! An export is a saved checkpoint on shared storage, from which any cluster can resume.
 //!
-//! An export is a folder of packs and a marker. Nodes write the packs side by side, and then one of
-//! them checks that all are there and writes the marker. A folder with no sound marker is no export.
-//! The leader drives this with an [`Export`], and the way back with an [`Import`].
+//! An export is a Zarr group, with a description beside its arrays. Nodes write the arrays side by
+//! side from their stores. One of them then checks that every file is there, and writes the
+//! description. A folder without one is no export. The leader drives this with an [`Export`].
+//!
+//! On the way back, workers read their own partitions with the [`Loader`] kernel, so a job may have
+//! any number of machines and any tiling. Only the record goes into the stores, by an [`Import`].
+//! `docs/checkpoints.md` has the format.
 
+mod arrays;
+mod blocks;
 mod errands;
 mod files;
-mod marker;
+mod loader;
+mod metadata;
 mod plans;
+mod writing;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-pub use self::files::find;
-pub(crate) use self::files::run_errand;
-pub use self::marker::Marker;
+pub use self::files::{FORMAT, find};
+pub use self::loader::Loader;
 pub use self::plans::{Export, Import, Step};
+pub(crate) use self::writing::run_errand;
 
 /// Why an export could not be written or read.
 #[derive(Debug, thiserror::Error)]
@@ -26,6 +34,20 @@ pub enum ExportError {
     SeveralJobs(PathBuf, Vec<String>),
     #[error("{} is damaged: {}; resume from an older export, by naming its own folder", .0.display(), .1)]
     Damaged(PathBuf, String),
+    #[error("{} is in export format {}, and this release reads formats up to {FORMAT}; upgrade Stencil", .0.display(), .1)]
+    NewerFormat(PathBuf, u32),
     #[error("cannot use {}: {}; every machine must reach the folder under this path", .0.display(), .1)]
     Unusable(PathBuf, String),
+    #[error("cannot use this machine's store: {0}")]
+    Store(#[from] crate::StoreError),
+}
+
+type Result<T, E = ExportError> = std::result::Result<T, E>;
+
+fn unusable(path: &Path, why: impl std::fmt::Display) -> ExportError {
+    ExportError::Unusable(path.to_owned(), why.to_string())
+}
+
+fn damaged(path: &Path, why: impl std::fmt::Display) -> ExportError {
+    ExportError::Damaged(path.to_owned(), why.to_string())
 }

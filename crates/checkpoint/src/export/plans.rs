@@ -1,20 +1,25 @@
 //! The leader's side of exports and imports. Neither is replicated: a new leader starts afresh,
 //! which is safe because every errand can be repeated.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use stencil_protocol::node::{Errand, ErrandId, ToNode};
-use stencil_protocol::{JobId, MachineName, PackId};
+use stencil_model::FieldId;
+use stencil_protocol::export::{Contents, RecordDescription};
+use stencil_protocol::node::{Errand, ErrandId, ErrandTarget, ToNode};
+use stencil_protocol::{MachineName, PackId};
 
-use super::Marker;
+use super::arrays::Array;
 use super::errands::Errands;
 use super::files::FolderName;
 use crate::{COPIES, Inventory, Manifest};
 
 /// How long an export waits when no machine that is connected has one of its packs.
 const ABSENCE_MAX_MS: u64 = 30_000;
+/// The most errands that assemble one list. Each of them looks up the length of every piece.
+const LIST_SHARES_MAX: usize = 16;
 
 /// What the leader should do about an export or an import.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,30 +30,62 @@ pub enum Step {
     Done(Result<(), String>),
 }
 
-/// The writing of one export. [`Inventory::keep_for`] must keep its packs meanwhile.
+/// The writing of one export. [`Inventory::keep`] must keep its [packs](Self::packs) meanwhile.
 #[derive(Clone, Debug)]
 pub struct Export {
     errands: Errands,
-    pub(crate) manifest: Manifest,
-    marker: Bytes,
-    remaining: BTreeSet<PackId>,
-    is_sealed: bool,
+    /// The errands that remain. Those of one stage run side by side, once the stage before is done.
+    stages: VecDeque<BTreeMap<ErrandTarget, Errand>>,
     absent_since_ms: Option<u64>,
 }
 
 impl Export {
-    /// An export of the marker's checkpoint, into a new folder inside `parent`. `started_ms` is
-    /// when the job started by the wall clock, which tells its exports from those of other runs.
-    pub fn new(parent: &str, started_ms: u64, marker: &Marker) -> Self {
-        let manifest = marker.manifest.clone();
+    /// An export of the manifest's saved checkpoint, into a new folder inside `parent`. `started_ms`
+    /// is when the job started by the wall clock, which tells its exports from those of other runs.
+    /// `unstored_page` gives a page of the record, unless that has moved to the stores.
+    pub fn new(
+        parent: &str,
+        started_ms: u64,
+        manifest: &Manifest,
+        contents: Contents,
+        unstored_page: impl Fn(u64) -> Option<Bytes>,
+    ) -> Self {
         let name = FolderName(started_ms, manifest.job().0, manifest.saved().unwrap_or_default().0);
         let folder = Path::new(parent).join(name.to_string()).display().to_string();
+        let pieces = manifest.saved_pieces().into_iter();
+        let mut copying: BTreeMap<_, _> = pieces
+            .map(|(pack, partitions)| {
+                (ErrandTarget::Pack(pack), Errand::ExportPieces(pack, partitions))
+            })
+            .collect();
+        let mut packs = BTreeMap::<FieldId, usize>::new();
+        manifest.saved_packs().for_each(|pack| *packs.entry(pack.field).or_default() += 1);
+        let mut assembling = BTreeMap::new();
+        for (field, packs) in packs {
+            let described = &contents.description.fields[field.index()];
+            let shares = match Array::needs_assembly(described) {
+                true if Array::is_list(described) => packs.min(LIST_SHARES_MAX) as u32,
+                true => packs as u32,
+                false => 0,
+            };
+            assembling.extend((0..shares).map(|share| {
+                (ErrandTarget::Chunks { field, share }, Errand::Assemble { field, share, shares })
+            }));
+        }
+        if let Some(record) = &contents.description.record {
+            for number in record.pages_below(record.bytes.div_ceil(record.page_bytes.into())) {
+                let pack = manifest.page(number);
+                copying.insert(
+                    ErrandTarget::Pack(pack),
+                    Errand::ExportPage(pack, unstored_page(number)),
+                );
+            }
+        }
+        let drafting = [(ErrandTarget::Draft, Errand::Draft(Arc::new(contents)))].into();
+        let sealing = [(ErrandTarget::Seal, Errand::Seal)].into();
         Self {
             errands: Errands::new(manifest.job(), folder),
-            remaining: manifest.saved_packs().collect(),
-            manifest,
-            marker: marker.encode(),
-            is_sealed: false,
+            stages: [drafting, copying, assembling, sealing].into(),
             absent_since_ms: None,
         }
     }
@@ -58,60 +95,70 @@ impl Export {
         &self.errands.folder
     }
 
+    /// The packs that it has yet to read from the stores.
+    pub fn packs(&self) -> impl Iterator<Item = PackId> {
+        self.stages.iter().flat_map(|stage| stage.values()).filter_map(source)
+    }
+
     /// Takes a node's answer. Those to other errands are ignored.
     pub fn on_done(&mut self, name: &MachineName, id: &ErrandId, outcome: &Result<(), String>) {
         if self.errands.on_done(name, id, outcome) {
-            match id.pack {
-                Some(pack) => drop(self.remaining.remove(&pack)),
-                None => self.is_sealed = true,
-            }
+            self.stages.iter_mut().for_each(|stage| drop(stage.remove(&id.target)));
         }
     }
 
     /// Moves it on. Call this several times a second.
     pub fn poll(&mut self, inventory: &Inventory, now_ms: u64) -> Step {
         self.errands.review(inventory, now_ms);
-        let absent = self.remaining.iter().any(|&pack| inventory.holders(pack).next().is_none());
+        let absent = self.packs().any(|pack| inventory.holders(pack).next().is_none());
         self.absent_since_ms = absent.then(|| self.absent_since_ms.unwrap_or(now_ms));
-        if self.is_sealed {
-            return Step::Done(Ok(()));
-        } else if let Some(failure) = &self.errands.failure {
+        while self.stages.pop_front_if(|stage| stage.is_empty()).is_some() {}
+        let Some(stage) = self.stages.front() else { return Step::Done(Ok(())) };
+        if let Some(failure) = &self.errands.failure {
             return Step::Done(Err(failure.clone()));
         } else if self.absent_since_ms.is_some_and(|since_ms| now_ms >= since_ms + ABSENCE_MAX_MS) {
             return Step::Done(Err("no machine that is up has all of the checkpoint".into()));
         }
-        let errands = &mut self.errands;
-        if self.remaining.is_empty() {
-            let seal = Errand::Seal(self.marker.clone());
-            let order = errands.assign(None, seal, inventory.connected(), inventory, now_ms);
-            return Step::Continue(order.into_iter().collect());
+        let (errands, mut orders) = (&mut self.errands, Vec::new());
+        for (&target, errand) in stage {
+            orders.extend(match source(errand) {
+                Some(pack) => {
+                    errands.assign(target, errand, inventory.holders(pack), inventory, now_ms)
+                }
+                None if errands.is_saturated(inventory) => None,
+                None => errands.assign(target, errand, inventory.connected(), inventory, now_ms),
+            });
         }
-        let assign = |&pack| {
-            errands.assign(
-                Some(pack),
-                Errand::Export(pack),
-                inventory.holders(pack),
-                inventory,
-                now_ms,
-            )
-        };
-        Step::Continue(self.remaining.iter().filter_map(assign).collect())
+        Step::Continue(orders)
     }
 }
 
-/// The reading of an export into the stores, for a manifest made by [`Manifest::adopt`].
+/// The pack that an errand reads from its machine's store.
+fn source(errand: &Errand) -> Option<PackId> {
+    match *errand {
+        Errand::ExportPieces(pack, _) | Errand::ExportPage(pack, None) => Some(pack),
+        _ => None,
+    }
+}
+
+/// The reading of an export's record into the stores.
 ///
-/// Each pack is read once, and [`Inventory::tend`] makes the other copies.
+/// Each page is read once, and [`Inventory::tend`] makes the other copies.
 #[derive(Clone, Debug)]
 pub struct Import {
     errands: Errands,
-    exporter: JobId,
+    pages: Vec<PackId>,
 }
 
 impl Import {
-    /// An import for `job`, from the export that the job `exporter` wrote to this very folder.
-    pub fn new(job: JobId, folder: &str, exporter: JobId) -> Self {
-        Self { errands: Errands::new(job, folder.to_owned()), exporter }
+    /// An import for the manifest's job, from the export in this very folder.
+    pub fn new(manifest: &Manifest, folder: &str, record: Option<&RecordDescription>) -> Self {
+        let numbers =
+            record.into_iter().flat_map(|record| record.pages_below(record.whole_pages()));
+        Self {
+            errands: Errands::new(manifest.job(), folder.to_owned()),
+            pages: numbers.map(|number| manifest.page(number)).collect(),
+        }
     }
 
     /// Takes a node's answer. Those to other errands are ignored.
@@ -119,28 +166,25 @@ impl Import {
         self.errands.on_done(name, id, outcome);
     }
 
-    /// Moves it on. It is done when each pack has all its copies, or has one in a cluster that is
-    /// too small for more. [`Inventory::copies_of`] then says where they are.
-    pub fn poll(&mut self, inventory: &mut Inventory, manifest: &Manifest, now_ms: u64) -> Step {
+    /// Moves it on. It is done when each page has all its copies, or has one in a cluster that is
+    /// too small for more.
+    pub fn poll(&mut self, inventory: &mut Inventory, now_ms: u64) -> Step {
         self.errands.review(inventory, now_ms);
         if let Some(failure) = &self.errands.failure {
             return Step::Done(Err(failure.clone()));
         }
-        let machines: Vec<_> = inventory.connected().cloned().collect();
-        let wanted = if machines.len() >= COPIES { COPIES } else { 1 };
+        let wanted = if inventory.connected().count() >= COPIES { COPIES } else { 1 };
         let (mut orders, mut is_done) = (Vec::new(), true);
-        for pack in manifest.saved_packs() {
+        for &pack in &self.pages {
             let copies = inventory.holders(pack).count();
             is_done &= copies >= wanted;
             if copies > 0 {
                 inventory.hasten_repair(pack);
-                continue;
+            } else if !self.errands.is_saturated(inventory) {
+                let (target, errand) = (ErrandTarget::Pack(pack), Errand::ImportPage(pack));
+                let machines = inventory.connected();
+                orders.extend(self.errands.assign(target, &errand, machines, inventory, now_ms));
             }
-            // A shard's fields go to the same few machines, and shards are spread over all.
-            let first = pack.shard.index() % machines.len().max(1);
-            let near = machines[first..].iter().chain(&machines[..first]).take(COPIES);
-            let errand = Errand::Import(PackId { job: self.exporter, ..pack }, pack.job);
-            orders.extend(self.errands.assign(Some(pack), errand, near, inventory, now_ms));
         }
         if is_done { Step::Done(Ok(())) } else { Step::Continue(orders) }
     }

@@ -40,7 +40,7 @@ pub struct Inventory {
     failed_at_ms: BTreeMap<MachineName, u64>,
     drained: BTreeSet<MachineName>,
     copies: Copies,
-    /// What exports are reading.
+    /// What exports and drivers are reading.
     kept: BTreeSet<GroupId>,
     sessions: u64,
     /// The latest.
@@ -199,12 +199,6 @@ impl Inventory {
         std::mem::take(&mut self.repaired).into_iter().collect()
     }
 
-    /// Every copy of the saved checkpoint's packs, for [`Manifest::add_holders`].
-    pub fn copies_of(&self, manifest: &Manifest) -> Vec<(PackId, MachineName)> {
-        let copies = |pack| self.holders(pack).map(move |holder| (pack, holder.clone()));
-        manifest.saved_packs().flat_map(copies).collect()
-    }
-
     /// The connected machines that hold this pack.
     pub(crate) fn holders(&self, pack: PackId) -> impl Iterator<Item = &MachineName> {
         self.copies.get(pack).into_iter().flat_map(|entry| &entry.holders)
@@ -220,7 +214,7 @@ impl Inventory {
     }
 
     /// `None` for a machine that should get copies. Of the others, the least is the best.
-    fn reluctance(&self, name: &MachineName, now_ms: u64) -> Option<u64> {
+    pub(crate) fn reluctance(&self, name: &MachineName, now_ms: u64) -> Option<u64> {
         let failed = self.failed_at_ms.get(name).filter(|&&at_ms| now_ms < at_ms + SHUN_MS);
         failed.copied().or(self.drained.contains(name).then_some(0))
     }

@@ -10,7 +10,6 @@ use stencil_protocol::{JobId, MachineName, PackId};
 
 use super::Inventory;
 use super::copies::GroupId;
-use crate::export::Export;
 use crate::{Copysets, Manifest};
 
 const REPAIRS_MAX: usize = 256;
@@ -62,12 +61,9 @@ impl Inventory {
         orders
     }
 
-    /// Keeps the packs of these exports from being deleted, in place of those of the last call.
-    pub fn keep_for<'a>(&mut self, exports: impl IntoIterator<Item = &'a Export>) {
-        let groups = |Export { manifest, .. }: &'a Export| {
-            manifest.sources().iter().map(|(&field, &id)| (manifest.job(), id, field))
-        };
-        self.kept = exports.into_iter().flat_map(groups).collect();
+    /// Keeps these packs from being deleted, in place of those of the last call.
+    pub fn keep(&mut self, packs: impl IntoIterator<Item = PackId>) {
+        self.kept = packs.into_iter().map(|pack| (pack.job, pack.checkpoint, pack.field)).collect();
     }
 
     /// Ends the grace of a pack that has too few copies.

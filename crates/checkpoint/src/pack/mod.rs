@@ -25,7 +25,7 @@ use stencil_protocol::{CheckpointId, JobId, PackId, ShardId};
 
 pub use self::decoder::Decoder;
 pub use self::encoder::Encoder;
-pub(crate) use self::header::{Header, checksum};
+pub(crate) use self::header::Header;
 
 /// About how much of a pack is handled at once. It stays in a core's cache from hashing to sending.
 pub const CHUNK_BYTES: usize = 256 << 10;

@@ -143,10 +143,14 @@ impl<D: Disk> Store<D> {
         self.state.lock().report(FromNode::NotStored(pack, why.to_string()));
     }
 
-    /// Writes or reads part of an export, and reports `ErrandDone`.
+    /// Writes or reads part of an export or a page of a record, and reports `ErrandDone`.
     pub fn run_errand(&self, id: ErrandId, errand: &Errand) {
         let outcome = crate::export::run_errand(self, &id, errand).map_err(|why| why.to_string());
-        self.state.lock().report(FromNode::ErrandDone(id, outcome));
+        self.report(FromNode::ErrandDone(id, outcome));
+    }
+
+    pub(crate) fn report(&self, event: FromNode) {
+        self.state.lock().report(event);
     }
 
     fn listing(&self, pack: PackId) -> Option<Listing> {

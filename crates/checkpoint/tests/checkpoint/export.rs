@@ -3,32 +3,52 @@
 use std::path::Path;
 use std::sync::mpsc;
 
-use stencil_checkpoint::export::{Export, ExportError, Import, Marker, Step, find};
+use bytes::Bytes;
+use stencil_checkpoint::export::{Export, ExportError, Import, Step, find};
 use stencil_checkpoint::{Manifest, MemoryDisk, Store, pack};
-use stencil_model::Iteration;
-use stencil_protocol::node::{ErrandId, FromNode, ToNode};
+use stencil_model::{Buffer, PartitionId};
+use stencil_protocol::export::*;
+use stencil_protocol::node::{Errand, ErrandId, ErrandTarget, FromNode, ToNode};
 use stencil_protocol::{JobId, PackId};
 use tempfile::TempDir;
 
 use crate::world::{World, number};
-use crate::{JOB, owned, partitions};
 
-const LENS: [usize; 3] = [300_000, 0, 7];
+/// A draft, three packs, three pages, three shares of chunks, and the seal.
+const ERRANDS: usize = 11;
+const PARTITIONS: u32 = 18;
+const PAGE: &[u8] = b"a page";
 
-fn marker(world: &World, name: &str) -> Marker {
-    let iteration = Iteration(world.manifest.saved().unwrap().0);
-    Marker {
-        name: name.into(),
-        iteration,
-        manifest: world.manifest.clone(),
-        record: "opaque".into(),
-    }
+/// A list in each partition, and a record of two pages and a half.
+fn contents(world: &World, name: &str) -> Contents {
+    let list = FieldDescription {
+        name: "list".into(),
+        layout: LayoutDescription::List,
+        dtype: "uint8".into(),
+        shape: Vec::new(),
+        dims: Vec::new(),
+        tiles: Vec::new(),
+        halo: 0,
+        is_stored: true,
+    };
+    let description = Description {
+        job: name.into(),
+        iteration: world.manifest.saved().unwrap().0,
+        graph: GraphDescription { partitions: (0..PARTITIONS).collect(), edges: Vec::new() },
+        fields: vec![list],
+        record: Some(RecordDescription { bytes: 15, page_bytes: 6, ..Default::default() }),
+        ..Description::default()
+    };
+    Contents { description, record_tail: PAGE[..3].into(), ..Contents::default() }
 }
 
 /// Runs an errand on a store that holds these packs.
 fn run(packs: &[PackId], order: ToNode) -> (Store<MemoryDisk>, ErrandId, Result<(), String>) {
     let store = Store::open(MemoryDisk::default(), "ours").unwrap();
-    packs.iter().for_each(|&id| store.put(id, &pack::encode(id, partitions(&LENS))).unwrap());
+    let list = |id| (PartitionId(id), Buffer::from(&vec![id as u8; id as usize * 1000][..]).into());
+    for &id in packs {
+        store.put(id, &pack::encode(id, (0..PARTITIONS).map(list).collect())).unwrap();
+    }
     let (sender, events) = mpsc::channel();
     store.watch(move |event| drop(sender.send(event)));
     let ToNode::Errand(id, errand) = order else { panic!("{order:?}") };
@@ -55,7 +75,8 @@ fn drive(world: &World, export: &mut Export, mut errands: usize) -> Option<Resul
 }
 
 fn start(world: &World, to: &TempDir, started_ms: u64, name: &str) -> Export {
-    Export::new(to.path().to_str().unwrap(), started_ms, &marker(world, name))
+    let (parent, page) = (to.path().to_str().unwrap(), |_| Some(Bytes::from_static(PAGE)));
+    Export::new(parent, started_ms, &world.manifest, contents(world, name), page)
 }
 
 fn saved_world() -> World {
@@ -67,16 +88,16 @@ fn saved_world() -> World {
 #[test]
 fn an_export_interrupted_anywhere_leaves_the_one_before() {
     let (mut world, shared) = (saved_world(), TempDir::new().unwrap());
-    let (first, mut export) = (marker(&world, "job"), start(&world, &shared, 5, "job"));
-    assert_eq!(drive(&world, &mut export.clone(), 3), None);
+    let (first, mut export) = (contents(&world, "job"), start(&world, &shared, 5, "job"));
+    assert_eq!(drive(&world, &mut export.clone(), ERRANDS - 1), None);
     assert!(matches!(find(shared.path(), None), Err(ExportError::NoExport(_))));
-    assert_eq!(drive(&world, &mut export, 4), Some(Ok(())));
+    assert_eq!(drive(&world, &mut export, ERRANDS), Some(Ok(())));
     world.save(&[0]);
-    for errands in 0..=4 {
+    for errands in 0..=ERRANDS {
         assert_eq!(find(shared.path(), None).unwrap().1, first);
         drive(&world, &mut start(&world, &shared, 5, "job"), errands);
     }
-    assert_eq!(find(shared.path(), None).unwrap().1, marker(&world, "job"));
+    assert_eq!(find(shared.path(), None).unwrap().1, contents(&world, "job"));
     assert_eq!(shared.path().read_dir().unwrap().count(), 1);
 }
 
@@ -90,18 +111,17 @@ fn other_runs_exports_are_kept_and_told_apart() {
     });
     assert!(matches!(find(shared.path(), None), Err(ExportError::SeveralJobs(..))));
     assert_eq!(find(shared.path(), Some("a")).unwrap().0, exports[1]);
-    std::fs::write(exports[1].join("EXPORT"), "STENCIL-EXPORT-1\ntorn").unwrap();
+    std::fs::write(exports[1].join("stencil.json"), "{\"format\": 1, torn").unwrap();
     assert!(matches!(find(shared.path(), Some("a")), Err(ExportError::Damaged(..))));
     assert_eq!(find(&exports[0], Some("renamed")).unwrap().0, exports[0]);
 }
 
 #[test]
-fn a_folder_that_lacks_a_pack_is_not_sealed() {
+fn a_folder_that_lacks_a_chunk_is_not_sealed() {
     let (world, shared) = (saved_world(), TempDir::new().unwrap());
     let mut export = start(&world, &shared, 5, "job");
-    assert_eq!(drive(&world, &mut export, 3), None);
-    let pack = pack::file_name(world.manifest.saved_packs().next().unwrap());
-    std::fs::remove_file(Path::new(export.folder()).join(pack)).unwrap();
+    assert_eq!(drive(&world, &mut export, ERRANDS - 1), None);
+    std::fs::remove_file(Path::new(export.folder()).join("list/c.0")).unwrap();
     let mut world = world;
     // The seal was handed out, and is handed out again when its session ends.
     (0..3).for_each(|number| world.connect(number));
@@ -113,57 +133,72 @@ fn a_folder_that_lacks_a_pack_is_not_sealed() {
 fn an_export_keeps_its_packs_while_newer_checkpoints_are_saved() {
     let (mut world, shared) = (saved_world(), TempDir::new().unwrap());
     let mut export = start(&world, &shared, 5, "job");
-    world.inventory.keep_for([&export]);
+    world.inventory.keep(export.packs());
     world.save(&[0]);
     world.settle(0);
     // One holder has lost its copies without knowing it yet.
     world.disks[0].clear();
     assert_eq!(drive(&world, &mut export, 99), Some(Ok(())));
-    world.inventory.keep_for([]);
+    world.inventory.keep([]);
     world.settle(0);
     assert_eq!(world.disks[1], world.manifest.saved_packs().collect());
 }
 
 #[test]
-fn an_import_relabels_packs_and_ends_with_three_copies_of_each() {
+fn an_import_reads_each_whole_page_once_and_ends_with_three_copies_of_it() {
     let (old, shared) = (saved_world(), TempDir::new().unwrap());
     drive(&old, &mut start(&old, &shared, 5, "job"), 99);
-    let (folder, marker) = find(shared.path(), None).unwrap();
+    let (folder, contents) = find(shared.path(), None).unwrap();
     let mut world = World::new(5);
     world.manifest = Manifest::new(JobId(9), 0);
-    world.manifest.adopt(&marker.manifest);
-    let mut import = Import::new(JobId(9), folder.to_str().unwrap(), JOB);
+    let record = contents.description.record.as_ref();
+    let mut import = Import::new(&world.manifest, folder.to_str().unwrap(), record);
     let mut reads = 0;
-    while let Step::Continue(orders) = import.poll(&mut world.inventory, &world.manifest, 0) {
+    while let Step::Continue(orders) = import.poll(&mut world.inventory, 0) {
         for (name, order) in orders {
+            assert!(matches!(order, ToNode::Errand(_, Errand::ImportPage(_))));
             let (store, id, outcome) = run(&[], order);
-            let pack = id.pack.unwrap();
+            let ErrandTarget::Pack(pack) = id.target else { panic!("{id:?}") };
             let stored = pack::decode(pack, &store.get(pack, None).unwrap());
-            assert_eq!((pack.job, stored), (JobId(9), Ok(owned(&partitions(&LENS)))));
+            assert_eq!(stored, Ok(vec![(PartitionId(0), PAGE.into())]));
             world.store(number(&name), pack);
             import.on_done(&name, &id, &outcome);
             reads += 1;
         }
         world.settle(0);
     }
-    assert_eq!((reads, world.inventory.copies_of(&world.manifest).len()), (3, 9));
-    world.save(&[0]);
-    assert!(world.manifest.saved() > old.manifest.saved());
+    assert_eq!((reads, world.disks.iter().map(|disk| disk.len()).sum::<usize>()), (2, 6));
+}
+
+#[test]
+fn a_newer_format_is_told_from_damage() {
+    let (world, shared) = (saved_world(), TempDir::new().unwrap());
+    drive(&world, &mut start(&world, &shared, 5, "job"), 99);
+    let path = find(shared.path(), None).unwrap().0.join("stencil.json");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.replace("\"format\": 1", "\"format\": 999")).unwrap();
+    assert!(matches!(find(shared.path(), None), Err(ExportError::NewerFormat(_, 999))));
+    std::fs::write(&path, text.replace("uint8", "int32")).unwrap();
+    assert!(matches!(find(shared.path(), None), Err(ExportError::Damaged(..))));
 }
 
 /// The checksum is made right again, so that the damage is believed.
 #[test]
-fn no_changed_byte_in_a_marker_causes_a_panic() {
-    let bytes = marker(&saved_world(), "job").encode();
-    for (at, value) in (0..bytes.len() - 8).flat_map(|at| [0, 1, 9, 127, 255].map(|v| (at, v))) {
-        let mut body = bytes[..bytes.len() - 8].to_vec();
-        body[at] = value;
-        body.extend(xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes());
-        let Ok(marker) = Marker::decode(&body) else { continue };
-        let mut world = World::new(3);
-        world.manifest.adopt(&marker.manifest);
-        let _ = world.inventory.needed(&world.manifest);
-        world.manifest.mark_all_written();
-        world.save(&[0]);
+fn no_changed_number_in_a_description_causes_a_panic() {
+    let (world, shared) = (saved_world(), TempDir::new().unwrap());
+    drive(&world, &mut start(&world, &shared, 5, "job"), 99);
+    let (folder, mut contents) = find(shared.path(), None).unwrap();
+    let (layout, shape, tiles) = (LayoutDescription::Tiled, vec![7, 5, 2], vec![3, 2]);
+    let tiled = FieldDescription { layout, shape, tiles, ..contents.description.fields[0].clone() };
+    contents.description.fields.push(tiled);
+    let text = serde_json::to_string(&contents.description).unwrap();
+    for (at, _) in text.match_indices(|c: char| c.is_ascii_digit()) {
+        for number in ["0", "18446744073709551615"] {
+            let body = [&text[..at], number, &text[at + 1..]].concat();
+            let sum = crc32c::crc32c(body.as_bytes());
+            let file = format!(r#"{{"format": 1, "crc32c": {sum}, "description": {body}}}"#);
+            std::fs::write(folder.join("stencil.json"), file).unwrap();
+            let _ = find(&folder, None);
+        }
     }
 }

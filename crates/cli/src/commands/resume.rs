@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use serde_json::json;
 use stencil_checkpoint::export;
 use stencil_client::{Cluster, Key, job_spec};
+use stencil_protocol::client::Origin;
 use stencil_protocol::status::EventKind;
 
 use super::export::utf8;
@@ -34,7 +35,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
 /// Lets a command's job begin from an export.
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct ResumeArg {
-    /// Carry on from the newest export in this folder. The driver must repeat what it did until then
+    /// Carry on from the newest export in this folder. The script may have been edited since
     #[arg(long, value_name = "DIR")]
     pub resume_from: Option<PathBuf>,
 }
@@ -50,20 +51,21 @@ impl ResumeArg {
     }
 }
 
-/// Returns the job's name and the export's iteration, once the export has been read.
+/// Returns the job's name and the export's iteration, once the export's record has been read.
 pub(super) fn resume_from(
     cluster: &Cluster,
     from: &Path,
     name: Option<&str>,
 ) -> Result<(String, u64)> {
-    let (folder, marker) = export::find(from, name).map_err(Error::bad_input)?;
-    let name = name.unwrap_or(&marker.name).to_owned();
-    cluster.resume(job_spec(&name), &utf8(&folder)?, marker.encode(), Key::Fresh)?;
+    let (folder, contents) = export::find(from, name).map_err(Error::bad_input)?;
+    let description = &contents.description;
+    let (name, iteration) = (name.unwrap_or(&description.job).to_owned(), description.iteration);
+    cluster.resume(job_spec(&name), Origin { folder: utf8(&folder)?, contents }, Key::Fresh)?;
     await_import(cluster, &name)?;
-    Ok((name, marker.iteration.0))
+    Ok((name, iteration))
 }
 
-/// A damaged pack fails the job. A driver that came after that would find the name free, and begin
+/// A damaged record fails the job. A driver that came after that would find the name free, and begin
 /// a new job from the start.
 fn await_import(cluster: &Cluster, name: &str) -> Result<()> {
     for event in cluster.events(name, true) {

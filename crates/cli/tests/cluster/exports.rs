@@ -105,14 +105,19 @@ fn what_cannot_be_exported_or_resumed_is_a_clear_error() {
     lab.ask("cancel sea");
     drop(driver);
 
-    let files = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
-    let pack = files.filter(|path| path.extension().is_some()).max().unwrap();
-    let file = std::fs::File::options().write(true).open(pack).unwrap();
+    let arrays = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let arrays = arrays.filter(|path| path.is_dir() && !path.ends_with("partition"));
+    let files = arrays.flat_map(|array| array.read_dir().unwrap()).map(Result::unwrap);
+    let chunk = files.filter(|file| file.file_name().to_str().unwrap().starts_with("c."));
+    let chunk = chunk.map(|file| file.path()).max().unwrap();
+    let file = std::fs::File::options().write(true).open(chunk).unwrap();
     file.write_all_at(b"rot rot ", file.metadata().unwrap().len() - 12).unwrap();
+    // The workers find this as they load it. No step runs, however late the driver comes.
     fails(&mut lab.command(&resume(iteration + 5, shared.path())), 1, "is damaged");
-    // Were this to succeed, a driver that is slow to start would begin afresh.
-    fails(&mut lab.command(&format!("resume {}", shared.path().display())), 1, "is damaged");
-    file.set_len(100).unwrap();
+    lab.ask(&format!("resume {}", shared.path().display()));
+    fails(&mut lab.command(&format!("{OCEAN} --steps {}", iteration + 5)), 1, "is damaged");
+    assert_eq!(lab.count_events("sea", "committed"), 0);
+    file.set_len(5).unwrap();
     fails(&mut lab.command(&resume(iteration + 5, shared.path())), 2, "is damaged");
 
     let small = cluster_of(2, 1);

@@ -143,7 +143,7 @@ impl Link {
                     if patience.is_none() {
                         self.monitor.notify("a controller leads again".into());
                     }
-                    self.session.lock().on_opened(opened.logged);
+                    self.session.lock().on_opened(opened.past);
                     return Ok((connection, opened.timeouts));
                 }
                 Ok((reply, _)) => return Err(End::Broken(format!("job {job} became {reply:?}"))),

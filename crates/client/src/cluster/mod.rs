@@ -15,11 +15,12 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use bytes::Bytes;
 use stencil_model::Failure;
 use stencil_net::{Access, Role};
 use stencil_protocol::MachineName;
-use stencil_protocol::client::{Exporting, JobSpec, Moves, Outcome, Reply, Request, RetryKey};
+use stencil_protocol::client::{
+    Exporting, JobSpec, Moves, Origin, Outcome, Reply, Request, RetryKey,
+};
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::{Event, EventKind, JobState, Printed};
 
@@ -134,10 +135,9 @@ impl Cluster {
         self.apply(key, |key| Request::Export(key, name.to_owned(), folder.to_owned(), when))
     }
 
-    /// Makes a job from the export in this very `folder`, whose marker file holds `marker`. The job
-    /// goes on when a driver opens it by name and has repeated what it did before the export.
-    pub fn resume(&self, spec: JobSpec, folder: &str, marker: Bytes, key: Key) -> Result<()> {
-        self.apply(key, |key| Request::Resume(key, spec, folder.to_owned(), marker))
+    /// Makes a job from an export. The job goes on when a driver opens it by name.
+    pub fn resume(&self, spec: JobSpec, origin: Origin, key: Key) -> Result<()> {
+        self.apply(key, |key| Request::Resume(key, spec, Box::new(origin)))
     }
 
     /// What the job `name` waits for, in a sentence.

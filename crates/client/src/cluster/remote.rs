@@ -7,7 +7,7 @@ use parking_lot::MutexGuard;
 use stencil_model::{FieldId, PartitionId, Pieces, Scalar, Statement, ValueId};
 use stencil_net::Connection;
 use stencil_protocol::JobId;
-use stencil_protocol::client::{Opened, Outcome, Refusal, Request};
+use stencil_protocol::client::{Opened, Outcome, Past, Refusal, Request};
 use stencil_protocol::status::Traffic;
 
 use super::Cluster;
@@ -39,7 +39,7 @@ impl Remote {
     pub fn start(cluster: &Cluster, open: Request, opened: Opened, connection: Connection) -> Self {
         let Request::Open(_, spec) = &open else { unreachable!("only Open opens a job") };
         let (name, link) = (spec.name.clone(), Arc::new(Link::default()));
-        link.session.lock().on_opened(opened.logged);
+        link.session.lock().on_opened(opened.past);
         let run = link.clone().run(
             cluster.controllers.clone(),
             open,
@@ -106,9 +106,9 @@ impl Backend for Remote {
         if session.end().is_none() {
             let was_idle = session.unsent() == 0;
             session.issue(statement);
-            if session.unsent() >= BATCH {
+            if session.unsent() >= BATCH || session.owes_receipt() {
                 self.link.send_now();
-            } else if was_idle {
+            } else if was_idle && session.unsent() > 0 {
                 self.link.send_soon();
             }
         }
@@ -166,6 +166,18 @@ impl Backend for Remote {
 
     fn job_id(&self) -> Option<JobId> {
         Some(self.job)
+    }
+
+    fn past(&self) -> Arc<Past> {
+        self.link.session.lock().past()
+    }
+
+    fn skip_to_restart_point(&mut self) -> Result<Vec<Scalar>> {
+        self.wait_for(Session::skip_to_restart_point)
+    }
+
+    fn pass_import(&mut self) -> Option<Vec<String>> {
+        self.link.session.lock().pass_import()
     }
 
     fn is_catching_up(&self) -> bool {

@@ -17,6 +17,7 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         balance: true,
         recovery: None,
         driver_grace_ms: None,
+        record_page_bytes: stencil_protocol::record::PAGE_BYTES,
         submission: None,
     }
 }

@@ -61,11 +61,31 @@ impl OpenBlock {
         value >= self.first_value
     }
 
+    /// Whether the driver has neither added to it, nor taken a random stream in this iteration.
+    pub fn is_untouched(&self) -> bool {
+        self.is_empty() && self.variables[STREAMS] == Arg::Literal(0_u64.into())
+    }
+
+    /// Starts the count of random streams afresh.
+    pub fn begin_iteration(&mut self) {
+        self.variables[STREAMS] = Arg::Literal(0_u64.into());
+    }
+
+    /// Makes this block, which is empty, the one that follows so many values.
+    pub fn skip_to(&mut self, first_value: ValueId) {
+        self.first_value = first_value;
+    }
+
+    /// What the variable holds outside any loop.
+    pub fn peek(&self, variable: usize) -> Arg {
+        self.variables[variable]
+    }
+
     /// Ends the block, and opens the next.
     pub fn close(&mut self, ends_iteration: bool) -> Block {
         self.first_value.0 += u64::from(self.body.registers);
         if ends_iteration {
-            self.variables[STREAMS] = Arg::Literal(0_u64.into());
+            self.begin_iteration();
         }
         let (body, args) = (std::mem::take(&mut self.body), std::mem::take(&mut self.args));
         Block { body, args, ends_iteration }

@@ -140,6 +140,16 @@ impl Job {
         Ok(Value(self.owner, self.block.get(variable)))
     }
 
+    /// What `variable` holds, for a [`DriverState`](crate::DriverState). Unlike [`Job::get`], it adds
+    /// nothing to the job. [`Job::assign`] puts it back.
+    pub fn peek(&self, variable: Variable) -> Result<Param> {
+        self.outside_loops("save a variable")?;
+        Ok(match self.block.peek(variable.id_in(self.owner)?) {
+            Arg::Literal(scalar) => Param::Literal(scalar),
+            Arg::Value(value) => Param::Value(Value(self.owner, value)),
+        })
+    }
+
     /// Changes what `variable` holds from this point on, and so in a loop's next round.
     pub fn assign(&mut self, variable: Variable, to: impl Into<Param>) -> Result<()> {
         let (variable, to) = (variable.id_in(self.owner)?, self.arg(to.into())?);
@@ -152,7 +162,7 @@ impl Job {
         self.block.is_in_loop()
     }
 
-    fn arg(&self, param: Param) -> Result<Arg, Misuse> {
+    pub(super) fn arg(&self, param: Param) -> Result<Arg, Misuse> {
         match param {
             Param::Literal(scalar) => Ok(Arg::Literal(scalar)),
             Param::Value(value) => value.id_in(self.owner).map(Arg::Value),

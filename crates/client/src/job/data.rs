@@ -44,7 +44,7 @@ impl Job {
                 bytes += next.1.len();
                 chunk.push(next);
             }
-            self.backend()?.make_room()?;
+            self.make_room()?;
             self.backend()?.issue(Statement::Upload(field, chunk))?;
         }
         if is_everywhere {
@@ -77,6 +77,8 @@ impl Job {
         if wanted.is_empty() {
             return Ok(Pieces::new());
         }
+        self.make_room()?;
+        self.check_recorded_fetch(field)?;
         let pieces = self.backend()?.fetch(field, some)?;
         if !pieces.iter().map(|(id, _)| id).eq(&wanted) {
             return Err(Error::Protocol("a fetch returned other partitions than it named".into()));

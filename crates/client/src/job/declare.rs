@@ -50,13 +50,17 @@ impl Job {
         self.change(Change::Edit(edit), "edit the graph")
     }
 
-    /// Declares a subset to launch over. An id in it counts whenever it is a partition of the job.
+    /// Declares a subset to launch over, unless the job has the same one. An id in it counts whenever it is a partition of the job.
     pub fn subset(
         &mut self,
         partitions: impl IntoIterator<Item = PartitionId>,
     ) -> Result<SubsetRef> {
-        let id = SetId(self.structure.sets().len() as u32);
-        self.change(Change::Set(partitions.into_iter().collect()), "declare a subset")?;
+        let set = partitions.into_iter().collect();
+        let known = self.structure.sets().iter().position(|known| *known == set);
+        let id = SetId(known.unwrap_or(self.structure.sets().len()) as u32);
+        if known.is_none() {
+            self.change(Change::Set(set), "declare a subset")?;
+        }
         Ok(SubsetRef(self.owner, id))
     }
 
@@ -115,6 +119,7 @@ impl Job {
     pub fn ship(&mut self, code: impl Into<Bytes>) -> Result<CodeHash> {
         let code = code.into();
         let hash = CodeHash::of(&code);
+        self.discarding.remove(&hash);
         if !self.structure.schema().code.contains_key(&hash) {
             self.declare(Declaration::Code(code))?;
         }
@@ -123,10 +128,18 @@ impl Job {
 
     /// Drops shipped data that only earlier launches read. It cannot be a kernel's own source.
     pub fn discard(&mut self, hashes: Vec<CodeHash>) -> Result<()> {
+        // A driver that skips to a restart point discards at other times, and must cut its blocks
+        // in the same places. So there the data goes only when the open block has ended.
+        if self.has_resumable_loop && !self.block.is_empty() {
+            self.discarding.extend(hashes);
+            return Ok(());
+        }
+        self.cut("discard data")?;
         self.declare(Declaration::Discard(hashes))
     }
 
-    /// Declares a kernel from any source.
+    /// Declares a kernel from any source, unless the job has the same one. It may have it from before
+    /// the restart point that this driver skipped to.
     pub fn kernel(&mut self, spec: KernelSpec) -> Result<KernelRef> {
         if spec.source == KernelSource::Builtin
             && let Some(known) = self.backend()?.builtins()
@@ -134,9 +147,23 @@ impl Job {
         {
             return Err(Misuse::UnknownKernel { name: spec.name, known }.into());
         }
-        let id = KernelId(self.structure.schema().kernels.len() as u32);
-        self.declare(Declaration::Kernel(spec))?;
-        Ok(KernelRef(self.owner, id))
+        if let Some(change) = self.import.as_mut().and_then(|import| import.change_in(&spec)) {
+            self.report_change(change);
+        }
+        let known = self.structure.schema().kernels.iter().position(|known| *known == spec);
+        if known.is_none() {
+            if self.inherited_kernels.remove(&spec.name) {
+                let name = &spec.name;
+                self.monitor.notify(format!(
+                    "the kernel `{name}` has other code, or captures other data, than under the job's \
+                     earlier driver; the job goes on with the new one"
+                ));
+            }
+            self.declare(Declaration::Kernel(spec))?;
+        }
+        let index = known.unwrap_or_else(|| self.structure.schema().kernels.len() - 1);
+        self.inherited_kernels.remove(&self.structure.schema().kernels[index].name);
+        Ok(KernelRef(self.owner, KernelId(index as u32)))
     }
 
     fn grid_where(
@@ -167,18 +194,15 @@ impl Job {
         self.structure.check_change(&change)?;
         let statement = Statement::Change(change.clone());
         check_size(encoded_len(&statement) as u64, || format!("this call to {action}"))?;
-        // A loop may be the first use of a kernel or a topology. They hold no data, so their
-        // declarations can go ahead of the whole block.
-        let can_go_ahead = matches!(
-            change,
-            Change::Declare(
-                Declaration::Code(_) | Declaration::Kernel(_) | Declaration::Topology(_)
-            )
-        );
-        if !(can_go_ahead && self.block.is_in_loop()) {
+        // These hold no data, and go ahead of the open block. So a loop may be their first use, and a
+        // job's blocks do not depend on whether its driver had declared a kernel before.
+        let is_topology = matches!(change, Change::Declare(Declaration::Topology(_)));
+        if !(change.is_on_demand() || (is_topology && self.block.is_in_loop())) {
             self.cut(action)?;
+        } else if matches!(change, Change::Set(_)) {
+            self.outside_loops(action)?;
         }
-        self.backend()?.make_room()?;
+        self.make_room()?;
         self.structure.apply(&change);
         self.backend()?.issue(statement)
     }

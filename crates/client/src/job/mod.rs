@@ -1,22 +1,27 @@
 //! A job, as its driver sees it: calls go in, and checked statements come out.
 //!
 //! The statements depend on the calls alone, never on timing, so a driver that is run again issues
-//! the same ones. Nothing here does I/O; that is the [`Backend`]'s business.
+//! the same ones. Only restart points may come at any time. Nothing here does I/O; that is the [`Backend`]'s business.
 
 mod block;
 mod compute;
 mod data;
 mod declare;
+mod import;
+mod restart;
 mod scratch;
 mod tiling;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use stencil_model::{Iteration, KernelLoader, Statement, Structure};
+use stencil_model::{CodeHash, Iteration, KernelLoader, Statement, Structure};
 use stencil_protocol::JobId;
 use stencil_protocol::status::Traffic;
 
 use self::block::OpenBlock;
+use self::import::Import;
+pub use self::restart::DriverState;
 use self::scratch::ScratchFields;
 pub use self::tiling::TilingBasis;
 use crate::handle::Owner;
@@ -41,6 +46,15 @@ pub struct Job {
     backend: Option<Box<dyn Backend>>,
     /// Whether `Finish` is issued, after which the driver can only wait.
     finishing: bool,
+    has_resumable_loop: bool,
+    /// Shipped data to discard once the open block has been issued.
+    discarding: BTreeSet<CodeHash>,
+    /// Whether the last block that was issued ended an iteration.
+    is_between_iterations: bool,
+    /// The names of the kernels that came with a restart point, until this driver declares them.
+    inherited_kernels: BTreeSet<String>,
+    /// If the job was resumed from an export.
+    import: Option<Import>,
 }
 
 impl Job {
@@ -59,6 +73,11 @@ impl Job {
             scratch: ScratchFields::default(),
             iteration: Iteration(0),
             monitor: backend.monitor(),
+            has_resumable_loop: false,
+            discarding: BTreeSet::new(),
+            is_between_iterations: false,
+            inherited_kernels: BTreeSet::new(),
+            import: backend.past().origin.clone().map(Import::new),
             backend: Some(backend),
             finishing: false,
         }
@@ -100,6 +119,7 @@ impl Job {
     /// Ends an iteration. Progress counts these, and checkpoints are cut between them.
     pub fn end_iteration(&mut self) -> Result<()> {
         self.outside_loops("end an iteration")?;
+        self.check_import_is_ahead(false)?;
         self.issue_block(true)?;
         self.scratch.on_end_of_iteration();
         self.iteration = self.iteration.next();
@@ -120,8 +140,9 @@ impl Job {
     /// Waits for everything so far, and ends the job. Its data is then gone, so fetch first.
     pub fn finish(&mut self) -> Result<()> {
         if !self.finishing {
+            self.check_import_is_ahead(true)?;
             self.cut("finish")?;
-            self.backend()?.make_room()?;
+            self.make_room()?;
             self.backend()?.issue(Statement::Finish)?;
             self.finishing = true;
         }
@@ -162,9 +183,15 @@ impl Job {
     }
 
     fn issue_block(&mut self, ends_iteration: bool) -> Result<()> {
-        self.backend()?.make_room()?;
+        self.make_room()?;
         let block = self.block.close(ends_iteration);
-        self.backend()?.issue(Statement::Block(block))
+        self.is_between_iterations = ends_iteration;
+        self.backend()?.issue(Statement::Block(block))?;
+        if !self.discarding.is_empty() {
+            let hashes = std::mem::take(&mut self.discarding);
+            self.discard(hashes.into_iter().collect())?;
+        }
+        Ok(())
     }
 }
 

@@ -27,8 +27,10 @@ impl Job {
         if !(1..=Grid::AXES_MAX).contains(&shape.len()) || shape.contains(&0) {
             return Err(ModelError::BadGrid("it needs one to six axes, none empty").into());
         }
-        let basis = match self.structure.schema().auto_tiles() {
-            Some(tiles) => TilingBasis::Recorded(tiles.to_vec()),
+        let exported = || self.import.as_ref()?.binding_tiles();
+        let basis = match self.structure.schema().auto_tiles().map(<[_]>::to_vec).or_else(exported)
+        {
+            Some(tiles) => TilingBasis::Recorded(tiles),
             None => self.backend()?.tiling_basis()?,
         };
         let tiles = match basis {

@@ -3,19 +3,19 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use stencil_model::{FieldId, PartitionId, Pieces, Statement, StatementId};
-use stencil_protocol::client::{FromDriver, RECORDED_BYTES_MAX};
-use stencil_protocol::encoded_len;
+use stencil_model::{AnswerChunk, FieldId, PartitionId, Pieces, Statement, StatementId};
+use stencil_protocol::client::FromDriver;
+use stencil_protocol::record::encode_answer;
 
-use crate::STATEMENT_BYTES_MAX;
+/// An answer is recorded in statements of this size, so that the log never stalls on one.
+const CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Fetcher {
     waiting: Option<Waiting>,
     answer: Option<Pieces>,
     /// Issued only when another statement follows, so a job's final results never enter the log.
-    record: Option<Statement>,
-    recorded_bytes: usize,
+    record: Option<(FieldId, Pieces)>,
     /// How many parts have come that the leader has not heard of.
     taken: u32,
 }
@@ -70,7 +70,7 @@ impl Fetcher {
         self.taken = if is_last { 0 } else { self.taken + 1 };
         if let Some(Waiting { field, parts, .. }) = self.waiting.take_if(|_| is_last) {
             let answer: Pieces = parts.into_iter().collect();
-            self.record = Some(self.record_of(field, &answer));
+            self.record = Some((field, answer.clone()));
             self.answer = Some(answer);
         }
     }
@@ -79,19 +79,21 @@ impl Fetcher {
         self.answer.take()
     }
 
-    /// The statement that must come before the driver's next.
-    pub fn take_record(&mut self) -> Option<Statement> {
-        assert!(!self.is_waiting(), "a driver must wait for room before it goes on");
-        self.record.take()
+    /// Takes the answer to a fetch from the job's record.
+    pub fn set_answer(&mut self, answer: Pieces) {
+        self.answer = Some(answer);
     }
 
-    fn record_of(&mut self, field: FieldId, answer: &Pieces) -> Statement {
-        let record = Statement::Fetched(field, Some(answer.clone()));
-        let bytes = encoded_len(&record);
-        if bytes > STATEMENT_BYTES_MAX.min(RECORDED_BYTES_MAX - self.recorded_bytes) {
-            return Statement::Fetched(field, None);
-        }
-        self.recorded_bytes += bytes;
-        record
+    /// The statements that must come before the driver's next.
+    pub fn take_record(&mut self) -> Vec<Statement> {
+        assert!(!self.is_waiting(), "a driver must wait for room before it goes on");
+        let Some((field, pieces)) = self.record.take() else { return Vec::new() };
+        let answer = encode_answer(field, &pieces);
+        let chunk = |start: usize| {
+            let end = answer.len().min(start + CHUNK_BYTES);
+            let (is_first, is_last) = (start == 0, end == answer.len());
+            Statement::Fetched(AnswerChunk { is_first, is_last, bytes: answer.slice(start..end) })
+        };
+        (0..answer.len()).step_by(CHUNK_BYTES).map(chunk).collect()
     }
 }

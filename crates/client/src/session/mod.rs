@@ -1,19 +1,23 @@
 //! A driver's side of the protocol, free of I/O and clocks.
 
 mod fetch;
+mod replay;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod values;
 
-use stencil_model::{
-    FieldId, Iteration, PartitionId, Pieces, Scalar, Statement, StatementId, ValueId,
-};
-use stencil_protocol::client::{FromDriver, Outcome, Progress, Refusal, Resources, ToDriver};
+use std::sync::Arc;
+
+use stencil_model::{FieldId, Iteration, PartitionId, Pieces, Scalar, Statement, ValueId};
+use stencil_protocol::client::{FromDriver, Outcome, Past, Progress, Refusal, Resources, ToDriver};
 use stencil_protocol::status::Traffic;
 
 use self::fetch::Fetcher;
+use self::replay::{Replay, Stop};
 pub use self::stream::RUN_AHEAD_BYTES_MAX;
 use self::stream::Stream;
+use self::values::Values;
 
 /// Why a session is over.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,13 +39,18 @@ pub enum End {
 pub struct Session {
     stream: Stream,
     fetcher: Fetcher,
-    /// By [`ValueId`].
-    values: Vec<Scalar>,
+    values: Values,
+    /// The first value that the leader has yet to send.
+    next_value: ValueId,
     iterations: Iteration,
     cores: u32,
     resources: Option<Resources>,
-    /// How many statements were in the log when this driver first opened the job.
-    inherited: Option<StatementId>,
+    /// What had happened when this driver first opened the job.
+    past: Option<Arc<Past>>,
+    /// Until the driver has caught up with that.
+    replay: Option<Replay>,
+    /// Whether the job has finished. The session goes on until the driver has caught up.
+    has_job_finished: bool,
     is_counting: bool,
     traffic: Option<Traffic>,
     failure: Option<String>,
@@ -58,9 +67,13 @@ struct Sent {
 }
 
 impl Session {
-    /// A connection has opened the job, whose log holds `logged` statements.
-    pub fn on_opened(&mut self, logged: StatementId) {
-        self.inherited.get_or_insert(logged);
+    /// A connection has opened the job. Only the first one's `past` counts.
+    pub fn on_opened(&mut self, past: Arc<Past>) {
+        if self.past.is_none() {
+            (self.stream, self.next_value) = (Stream::starting_at(past.logged), past.end.value);
+            (self.replay, self.past) = (Replay::new(&past), Some(past));
+        }
+        self.replay.iter_mut().for_each(Replay::restart);
         self.sent = Some(Sent::default());
         self.stream.rewind();
         self.fetcher.restart();
@@ -80,6 +93,12 @@ impl Session {
             ToDriver::Traffic(traffic) => (self.is_counting, self.traffic) = (false, Some(traffic)),
             ToDriver::Resources(resources) => self.resources = Some(resources),
             ToDriver::Refused(refusal) => self.close(End::Refused(refusal)),
+            ToDriver::Record(offset, bytes) => {
+                self.replaying(|replay, _| replay.on_bytes(offset, &bytes));
+            }
+            ToDriver::Ended(Outcome::Finished) if self.replay.is_some() => {
+                self.has_job_finished = true
+            }
             ToDriver::Ended(outcome) => self.close(End::Job(outcome)),
         }
         None
@@ -95,12 +114,16 @@ impl Session {
         let sent = self.sent.as_mut().filter(|_| self.end.is_none())?;
         let first_time = |flag: &mut bool| !std::mem::replace(flag, true);
         if first_time(&mut sent.watch) {
-            return Some(FromDriver::Watch(ValueId(self.values.len() as u64)));
+            return Some(FromDriver::Watch(self.next_value));
         }
         if let Some(reason) = &self.failure {
             return first_time(&mut sent.fail).then(|| FromDriver::Fail(reason.clone()));
         }
-        if let Some((first, batch)) = self.stream.next_batch() {
+        if let Some(request) = self.replay.as_mut().and_then(Replay::poll) {
+            return Some(request);
+        }
+        if let Some((first, mut batch)) = self.stream.next_batch() {
+            batch.iter_mut().for_each(|statement| self.values.fill_in(statement.args_mut()));
             return Some(FromDriver::Issue(first, batch));
         }
         if self.is_counting && first_time(&mut sent.count) {
@@ -109,9 +132,9 @@ impl Session {
         if self.stream.unsent() == 0 { self.fetcher.poll() } else { None }
     }
 
-    /// Whether the leader should hear at once that parts of a fetch have come.
+    /// Whether the leader should hear at once that parts of a fetch or of the record have come.
     pub fn owes_receipt(&self) -> bool {
-        self.fetcher.owes_receipt()
+        self.fetcher.owes_receipt() || self.replay.as_ref().is_some_and(Replay::wants_bytes)
     }
 
     /// Whether the driver may issue or fetch: it is not too far ahead, nor waiting for a fetch.
@@ -121,11 +144,18 @@ impl Session {
 
     /// Whether the driver may issue this many small statements.
     pub fn has_room_for(&self, statements: u64) -> bool {
-        self.stream.has_room_for(statements) && !self.fetcher.is_waiting()
+        self.stream.has_room_for(statements)
+            && !self.fetcher.is_waiting()
+            && self.replay.as_ref().is_none_or(Replay::is_ready)
     }
 
     /// Adds the driver's next statement. Records of fetches are added unasked.
-    pub fn issue(&mut self, statement: Statement) {
+    pub fn issue(&mut self, mut statement: Statement) {
+        if self.replay.is_some() {
+            self.values.fill_in(statement.args_mut());
+            self.replaying(|replay, values| replay.check(&statement, values));
+            return;
+        }
         if statement != Statement::Finish {
             self.record_fetch();
         }
@@ -134,6 +164,10 @@ impl Session {
 
     /// Asks for `field` as the statements so far leave it. [`Self::fetched`] will have the answer.
     pub fn fetch(&mut self, field: FieldId, partitions: Option<Vec<PartitionId>>) {
+        if self.replay.is_some() {
+            let answer = self.replaying(|replay, _| replay.fetch(field, partitions.as_deref()));
+            return answer.into_iter().for_each(|answer| self.fetcher.set_answer(answer));
+        }
         self.record_fetch();
         self.fetcher.ask(self.stream.issued(), field, partitions);
     }
@@ -159,11 +193,45 @@ impl Session {
         self.failure.get_or_insert(reason);
     }
 
-    /// A value, once it is committed. A driver that is run again gets it only when its statements
-    /// up to there match the record, so it never takes another program's answer for its own.
+    /// A value, once it is committed.
     pub fn value(&self, id: ValueId) -> Option<Scalar> {
-        let is_ours = id < self.stream.values_accepted() || self.is_finished();
-        self.values.get(id.index()).copied().filter(|_| is_ours)
+        self.values.get(id)
+    }
+
+    /// What had happened when this driver first opened the job.
+    pub fn past(&self) -> Arc<Past> {
+        self.past.clone().unwrap_or_default()
+    }
+
+    /// Skips to the newest restart point of [`Self::past`], and returns its scalars once they have
+    /// come. Call it until it returns them. The values among
+    /// them can then be read and passed on.
+    pub fn skip_to_restart_point(&mut self) -> Option<Vec<Scalar>> {
+        let past = self.past.clone()?;
+        let newest = past.newest_point.as_ref()?;
+        let landing = self.replaying(|replay, values| {
+            if !replay.is_skipping() {
+                if !replay.is_ready() {
+                    return Ok(None);
+                }
+                replay.skip_to(newest.at)?;
+            }
+            let landing = replay.take_landing();
+            for (handle, &scalar) in newest.point.handles.iter().zip(landing.iter().flatten()) {
+                if let Some(id) = handle.filter(|&id| values.get(id).is_none()) {
+                    values.extend(id, [scalar]);
+                }
+            }
+            Ok(landing)
+        });
+        landing.flatten()
+    }
+
+    /// If the driver has just come to the end of its export's record, says how it differed from
+    /// that. It must then issue the statements that load the export. Call it when there is room.
+    pub fn pass_import(&mut self) -> Option<Vec<String>> {
+        self.replay.as_ref().filter(|replay| replay.is_import_due())?;
+        self.replaying(|replay, _| replay.pass_import())
     }
 
     /// Whether everything issued is committed.
@@ -178,7 +246,7 @@ impl Session {
 
     /// Whether an earlier driver issued more than this one has yet.
     pub fn is_catching_up(&self) -> bool {
-        self.inherited.is_some_and(|inherited| self.stream.issued() < inherited)
+        self.replay.is_some()
     }
 
     /// How many statements wait to be sent.
@@ -207,21 +275,42 @@ impl Session {
     }
 
     fn record_fetch(&mut self) {
-        if let Some(record) = self.fetcher.take_record() {
-            self.stream.push(record);
+        self.fetcher.take_record().into_iter().for_each(|chunk| self.stream.push(chunk));
+    }
+
+    /// Moves the replay on, and ends it or the session if that follows.
+    fn replaying<T>(
+        &mut self,
+        step: impl FnOnce(&mut Replay, &mut Values) -> Result<T, Stop>,
+    ) -> Option<T> {
+        let outcome = step(self.replay.as_mut().filter(|_| self.end.is_none())?, &mut self.values);
+        if let Some(replay) = self.replay.take_if(|replay| outcome.is_ok() && replay.is_over()) {
+            replay.into_declared().into_iter().for_each(|statement| self.stream.push(statement));
+            if self.has_job_finished {
+                self.close(End::Job(Outcome::Finished));
+            }
         }
+        let end = |stop| match stop {
+            Stop::Diverged(why) => End::Refused(Refusal::Invalid(why)),
+            Stop::Finished => End::Job(Outcome::Finished),
+            Stop::Unreadable => End::Broken("the job's record cannot be read".into()),
+        };
+        outcome.map_err(|stop| self.close(end(stop))).ok()
     }
 
     fn on_progress(&mut self, progress: Progress) {
         let Progress { accepted, committed, iterations, first_value, values, cores } = progress;
         if !values.is_empty() {
-            let Some(known) = self.values.get(first_value.index()..) else {
+            let Some(known) = self.next_value.0.checked_sub(first_value.0) else {
                 return self.close(End::Broken(format!("values before {first_value} are missing")));
             };
-            if known.iter().zip(&values).any(|(old, new)| old != new) {
+            let mut repeated = (first_value.0..self.next_value.0).map(ValueId).zip(&values);
+            if repeated.any(|(id, &new)| self.values.get(id).is_some_and(|old| old != new)) {
                 return self.close(End::Broken(format!("a value from {first_value} on changed")));
             }
-            self.values.extend(values.into_iter().skip(known.len()));
+            let new = values.get(known as usize..).unwrap_or_default();
+            self.values.extend(self.next_value, new.iter().copied());
+            self.next_value.0 += new.len() as u64;
         }
         self.stream.acknowledge(accepted, committed);
         self.iterations = self.iterations.max(iterations);

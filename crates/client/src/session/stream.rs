@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use stencil_model::{Statement, StatementId, ValueId};
+use stencil_model::{Statement, StatementId};
 use stencil_protocol::client::RUN_AHEAD_MAX;
 use stencil_protocol::encoded_len;
 
@@ -14,7 +14,7 @@ const BATCH_BYTES_MAX: usize = 1 << 20;
 /// Counts of statements obey `settled <= accepted <= sent <= issued`.
 #[derive(Debug, Default)]
 pub(super) struct Stream {
-    /// Both accepted and committed. An earlier driver's can be committed before ours are accepted.
+    /// Both accepted and committed, or issued by an earlier driver.
     settled: u64,
     accepted: u64,
     /// Sent on the current connection, or accepted before it.
@@ -23,21 +23,20 @@ pub(super) struct Stream {
     /// Those from `settled` on, with their sizes.
     unsettled: VecDeque<(Statement, usize)>,
     unsettled_bytes: usize,
-    /// How many values the accepted statements make.
-    values_accepted: ValueId,
 }
 
 impl Stream {
+    /// The stream of a driver whose first statement of its own will have this id.
+    pub fn starting_at(StatementId(first): StatementId) -> Self {
+        Self { settled: first, accepted: first, sent: first, committed: first, ..Self::default() }
+    }
+
     pub fn issued(&self) -> StatementId {
         StatementId(self.settled + self.unsettled.len() as u64)
     }
 
     pub fn unsent(&self) -> u64 {
         self.issued().0 - self.sent
-    }
-
-    pub fn values_accepted(&self) -> ValueId {
-        self.values_accepted
     }
 
     pub fn is_settled(&self) -> bool {
@@ -77,14 +76,7 @@ impl Stream {
     }
 
     pub fn acknowledge(&mut self, accepted: StatementId, committed: StatementId) {
-        while self.accepted < accepted.min(self.issued()).0 {
-            if let (Statement::Block(block), _) =
-                &self.unsettled[(self.accepted - self.settled) as usize]
-            {
-                self.values_accepted.0 += u64::from(block.body.registers);
-            }
-            self.accepted += 1;
-        }
+        self.accepted = self.accepted.max(accepted.min(self.issued()).0);
         self.sent = self.sent.max(self.accepted);
         self.committed = self.committed.max(committed.0);
         let newly_settled = self.accepted.min(self.committed) - self.settled;

@@ -1,6 +1,7 @@
 use bytes::Bytes;
-use stencil_model::{Block, Body};
-use stencil_protocol::client::{RECORDED_BYTES_MAX, RUN_AHEAD_MAX};
+use stencil_model::{AnswerChunk, Arg, Block, Body, StatementId};
+use stencil_protocol::client::{Bookmark, RUN_AHEAD_MAX};
+use stencil_protocol::record::{Entry, encode_answer};
 
 use super::*;
 
@@ -11,11 +12,36 @@ fn block() -> Statement {
     Statement::Block(Block { body: Body { ops: Vec::new(), registers: 1 }, ..Block::default() })
 }
 
-fn opened(logged: u64, blocks: u64) -> Session {
+fn opened(blocks: u64) -> Session {
     let mut session = Session::default();
-    session.on_opened(StatementId(logged));
+    session.on_opened(Arc::default());
     (0..blocks).for_each(|_| session.issue(block()));
     session
+}
+
+/// The session of a driver that is run again, with the record of these statements. Their values
+/// count up from 10.
+fn run_again(statements: &[Statement]) -> Session {
+    let (mut record, mut values) = (Vec::new(), (10_u64..).map(Scalar::from));
+    for statement in statements {
+        let made = usize::from(matches!(statement, Statement::Block(_)));
+        let entry = Entry::new(statement, values.by_ref().take(made));
+        record.extend(entry.header().iter().chain(&entry.bytes));
+    }
+    let value = ValueId(values.next().unwrap().u64() - 10);
+    let end = Bookmark { value, record: record.len() as u64, ..Bookmark::default() };
+    let (mut session, logged) = (Session::default(), StatementId(statements.len() as u64));
+    session.on_opened(Arc::new(Past { logged, end, ..Past::default() }));
+    assert_eq!(sent(&mut session), [FromDriver::Watch(value), FromDriver::ReadRecord(0)]);
+    assert!(!session.has_room());
+    for (offset, part) in (0..).step_by(5).zip(record.chunks(5)) {
+        session.on_message(ToDriver::Record(offset, Bytes::copy_from_slice(part)));
+    }
+    session
+}
+
+fn answer(pieces: &Pieces, is_last: bool) -> Statement {
+    Statement::Fetched(AnswerChunk { is_first: true, is_last, bytes: encode_answer(FIELD, pieces) })
 }
 
 fn sent(session: &mut Session) -> Vec<FromDriver> {
@@ -39,7 +65,7 @@ fn piece(partition: u32, bytes: impl Into<Bytes>) -> (PartitionId, Bytes) {
 
 #[test]
 fn a_new_connection_gets_only_what_was_not_accepted() {
-    let mut session = opened(0, 5);
+    let mut session = opened(5);
     session.count();
     sent(&mut session);
     hear(&mut session, 3, 2, 0, &[10, 11]);
@@ -47,7 +73,7 @@ fn a_new_connection_gets_only_what_was_not_accepted() {
     session.fetch(FIELD, None);
     assert_eq!(sent(&mut session), []);
 
-    session.on_opened(StatementId(4));
+    session.on_opened(Arc::new(Past { logged: StatementId(4), ..Past::default() }));
     let expected = [
         FromDriver::Watch(ValueId(2)),
         FromDriver::Issue(StatementId(3), vec![block(); 2]),
@@ -60,7 +86,7 @@ fn a_new_connection_gets_only_what_was_not_accepted() {
 
 #[test]
 fn progress_never_falls_and_a_changed_value_is_not_believed() {
-    let mut session = opened(0, 5);
+    let mut session = opened(5);
     hear(&mut session, 5, 3, 0, &[10, 11, 12]);
     hear(&mut session, 0, 1, 2, &[12, 13]);
     assert_eq!((session.iterations(), session.end()), (Iteration(3), None));
@@ -74,19 +100,62 @@ fn progress_never_falls_and_a_changed_value_is_not_believed() {
 
 #[test]
 fn a_driver_run_again_reads_only_what_its_own_statements_made() {
-    let mut session = opened(3, 2);
-    hear(&mut session, 1, 3, 0, &[10, 11, 12]);
-    assert!(session.is_catching_up() && !session.is_settled());
+    let mut session = run_again(&[block(), block()]);
+    session.issue(block());
+    assert!(session.is_catching_up());
     assert_eq!([0, 1].map(|id| session.value(ValueId(id))), [Some(10_u64.into()), None]);
     session.issue(block());
-    hear(&mut session, 3, 3, 3, &[]);
     assert!(!session.is_catching_up() && session.is_settled());
-    assert_eq!(session.value(ValueId(2)), Some(12_u64.into()));
+    assert_eq!(session.value(ValueId(1)), Some(11_u64.into()));
+    session.issue(block());
+    assert_eq!(sent(&mut session), [FromDriver::Issue(StatementId(2), vec![block()])]);
+}
+
+#[test]
+fn a_driver_that_diverges_is_refused_and_sends_nothing() {
+    let mut session = run_again(&[block(), block()]);
+    session.issue(block());
+    let Statement::Block(recorded) = block() else { unreachable!() };
+    session.issue(Statement::Block(Block { args: vec![Arg::Literal(1.0.into())], ..recorded }));
+    assert!(matches!(session.end(), Some(End::Refused(Refusal::Invalid(_)))));
+    assert_eq!((session.value(ValueId(1)), sent(&mut session)), (None, Vec::new()));
+}
+
+#[test]
+fn a_recorded_fetch_is_answered_here_unless_its_last_chunk_is_missing() {
+    let [void, whole] = ["void", "whole"].map(|text| vec![piece(0, text)]);
+    let mut session =
+        run_again(&[answer(&void, false), answer(&whole, true), block(), answer(&void, false)]);
+    session.fetch(FIELD, None);
+    assert_eq!(session.fetched(), Some(whole));
+    session.issue(block());
+    session.fetch(FIELD, None);
+    assert_eq!(sent(&mut session), [FromDriver::Fetch(StatementId(4), FIELD, None)]);
+}
+
+#[test]
+fn a_job_that_finishes_lets_its_driver_catch_up_first() {
+    let mut session = run_again(&[block(), Statement::Finish]);
+    session.on_message(ToDriver::Ended(Outcome::Finished));
+    session.issue(block());
+    assert_eq!((session.value(ValueId(0)), session.end()), (Some(10_u64.into()), None));
+    session.issue(Statement::Finish);
+    assert!(session.is_finished());
+}
+
+#[test]
+fn a_value_that_the_driver_knows_is_sent_as_a_literal() {
+    let mut session = opened(2);
+    hear(&mut session, 2, 1, 0, &[10]);
+    let with = |args: [Arg; 2]| Statement::Block(Block { args: args.into(), ..Block::default() });
+    session.issue(with([0, 1].map(|id| Arg::Value(ValueId(id)))));
+    let expected = with([Arg::Literal(10_u64.into()), Arg::Value(ValueId(1))]);
+    assert_eq!(sent(&mut session)[1..], [FromDriver::Issue(StatementId(2), vec![expected])]);
 }
 
 #[test]
 fn run_ahead_is_bounded_in_statements_and_in_bytes() {
-    let mut session = opened(0, RUN_AHEAD_MAX + 1);
+    let mut session = opened(RUN_AHEAD_MAX + 1);
     sent(&mut session);
     hear(&mut session, RUN_AHEAD_MAX, 0, 0, &[]);
     assert_eq!((session.has_room(), session.unsent()), (false, 1));
@@ -94,7 +163,7 @@ fn run_ahead_is_bounded_in_statements_and_in_bytes() {
     assert_eq!(sent(&mut session), [FromDriver::Issue(StatementId(RUN_AHEAD_MAX), vec![block()])]);
     assert!(session.has_room());
 
-    let mut session = opened(0, 0);
+    let mut session = opened(0);
     let upload = Statement::Upload(FIELD, vec![piece(0, vec![0; RUN_AHEAD_BYTES_MAX / 2])]);
     [upload.clone(), upload].into_iter().for_each(|upload| session.issue(upload));
     assert_eq!(sent(&mut session).len(), 3, "each is a batch of its own");
@@ -106,7 +175,7 @@ fn run_ahead_is_bounded_in_statements_and_in_bytes() {
 #[test]
 fn a_fetch_is_assembled_and_recorded_unless_the_finish_follows() {
     for (next, is_recorded) in [(block(), true), (Statement::Finish, false)] {
-        let (mut session, at) = (opened(0, 1), StatementId(1));
+        let (mut session, at) = (opened(1), StatementId(1));
         session.fetch(FIELD, None);
         sent(&mut session);
         session.on_message(ToDriver::Fetched(at, vec![piece(2, "c"), piece(0, "a")], false));
@@ -114,40 +183,23 @@ fn a_fetch_is_assembled_and_recorded_unless_the_finish_follows() {
         assert!(session.fetched().is_none() && !session.has_room());
         assert_eq!(sent(&mut session), [FromDriver::Taken(1)]);
         session.on_message(ToDriver::Fetched(at, vec![piece(1, "b"), piece(2, "c")], true));
-        let answer = vec![piece(0, "a"), piece(1, "b"), piece(2, "c")];
-        assert_eq!(session.fetched(), Some(answer.clone()));
+        let whole = vec![piece(0, "a"), piece(1, "b"), piece(2, "c")];
+        assert_eq!(session.fetched(), Some(whole.clone()));
 
         session.issue(next.clone());
-        let record = is_recorded.then_some(Statement::Fetched(FIELD, Some(answer)));
+        let record = is_recorded.then_some(answer(&whole, true));
         let expected = FromDriver::Issue(at, record.into_iter().chain([next]).collect());
         assert_eq!(sent(&mut session), [expected]);
     }
 }
 
 #[test]
-fn fetches_beyond_the_budget_are_recorded_without_their_data() {
-    let (mut session, large) = (opened(0, 0), Bytes::from(vec![0; RECORDED_BYTES_MAX * 2 / 5]));
-    for (at, bytes) in (0..).zip([large.clone(), large.clone(), large, "small".into()]) {
-        session.fetch(FIELD, None);
-        session.on_message(ToDriver::Fetched(StatementId(at), vec![piece(0, bytes)], true));
-    }
-    session.issue(block());
-    let statements = sent(&mut session).into_iter().flat_map(|message| match message {
-        FromDriver::Issue(_, statements) => statements,
-        _ => Vec::new(),
-    });
-    let has_data: Vec<_> =
-        statements.map(|s| matches!(s, Statement::Fetched(_, Some(_)))).collect();
-    assert_eq!(has_data, [true, true, false, true, false]);
-}
-
-#[test]
 fn a_failure_is_repeated_until_the_job_ends() {
-    let mut session = opened(0, 1);
+    let mut session = opened(1);
     session.fail("oops".into());
     for _ in 0..2 {
         assert_eq!(sent(&mut session)[1..], [FromDriver::Fail("oops".into())]);
-        session.on_opened(StatementId(0));
+        session.on_opened(Arc::default());
     }
     session.on_message(ToDriver::Ended(Outcome::Cancelled));
     assert_eq!(sent(&mut session), []);

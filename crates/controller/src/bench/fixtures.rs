@@ -77,6 +77,7 @@ pub(crate) fn spec(name: &str) -> JobSpec {
         recovery: None,
         // Stand-in drivers send no heartbeats.
         driver_grace_ms: Some(u64::MAX),
+        record_page_bytes: stencil_protocol::record::PAGE_BYTES,
         submission: None,
     }
 }

@@ -193,8 +193,8 @@ impl Conductor {
         let due = schedule.is_due(now)
             || (checkpoints.is_lost && schedule.may_retry(now))
             || self.view.exposure.is_held
-            || job.export_needs_checkpoint()
             || (self.driver_absence.wants_checkpoint(job) && checkpoints.failures < FAILURES_MAX)
+            || job.is_export_checkpoint_due(self.driver.is_some(), scene.out.wall_ms)
             || (bulky && now >= checkpoints.began_ms + EARLY_GAP_MS);
         let has_news =
             job.run.placed && (job.run.sequenced != job.history.base || checkpoints.is_lost);

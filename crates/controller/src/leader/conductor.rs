@@ -21,6 +21,7 @@ use super::notices::Notices;
 use super::overruns::Overruns;
 use super::pace::Pacer;
 use super::printing::Transcript;
+use super::record::Archiver;
 use super::roster::Roster;
 use super::staffing::Staffing;
 use super::survey::Gauge;
@@ -55,6 +56,7 @@ pub(super) struct Conductor {
     pub transcript: Transcript,
     pub hosting: Hosting,
     pub checkpoints: Checkpoints,
+    pub archiver: Archiver,
     pub ledger: Ledger,
     pub gauge: Gauge,
     pub balancer: Balancer,
@@ -129,6 +131,7 @@ impl Conductor {
         }
         self.keep_ledger(scene);
         self.log_statements(scene);
+        self.tend_record(scene);
         self.serve_fetch(scene);
         self.pull_parts(scene);
         self.report_progress(scene);

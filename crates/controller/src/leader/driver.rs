@@ -9,6 +9,7 @@ use stencil_protocol::client::{
 
 use super::fetch::Fetching;
 use super::notices::Topic;
+use super::record::Reading;
 use super::{Conductor, Leader, Proposal, Scene};
 use crate::state::{Fetch, JobOp};
 use crate::{Action, ConnId, State, TICK_MS};
@@ -19,6 +20,8 @@ const UNLOGGED_BYTES_MAX: usize = 32 << 20;
 const UNCOMMITTED_BYTES_MAX: u64 = 256 << 20;
 /// It also stops once this much awaits a checkpoint.
 const HISTORY_BYTES_MAX: u64 = 1 << 30;
+/// And once this much of the record is in the controllers, and not yet in the stores.
+const UNSTORED_RECORD_BYTES_MAX: u64 = 64 << 20;
 const VALUES_PER_MESSAGE: usize = 1 << 16;
 
 /// One connection from a job's driver.
@@ -26,6 +29,7 @@ pub(super) struct Session {
     pub conn: ConnId,
     pub key: RetryKey,
     pub fetch: Option<Fetching>,
+    pub reading: Option<Reading>,
     /// The next value to send. Nothing is sent before the driver says.
     watch: Option<ValueId>,
     /// Statements to propose together at the next poll, and the id of the first.
@@ -62,6 +66,7 @@ impl Conductor {
             conn,
             key,
             fetch: None,
+            reading: None,
             watch: None,
             issued: Default::default(),
             unlogged: VecDeque::new(),
@@ -74,7 +79,7 @@ impl Conductor {
         let (job, builtins) = (scene.job, scene.roster.builtins.clone());
         let opened = Opened {
             job: job.id,
-            logged: job.history.head.statement,
+            past: job.past().into(),
             builtins,
             auto_tiles: job.history.head_structure.schema().auto_tiles().map(<[_]>::to_vec),
             timeouts: scene.timeouts,
@@ -107,8 +112,12 @@ impl Conductor {
             session.unlogged.push_back((scene.out.propose_for_job(job, issue), bytes));
         }
         let head = job.history.head;
+        let record = &job.history.record;
+        let unstored = head.record.saturating_sub(record.stored_pages() * record.page_bytes());
         let full = session.unlogged.iter().map(|issue| issue.1).sum::<usize>() > UNLOGGED_BYTES_MAX
             || job.history.bytes() > HISTORY_BYTES_MAX
+            // A driver that is catching up adds nothing, and must be heard asking for the record.
+            || (unstored > UNSTORED_RECORD_BYTES_MAX && !job.is_driver_catching_up())
             || head.bytes - job.committed.bytes > UNCOMMITTED_BYTES_MAX
             || head.statement.0 - job.committed.statement.0 > 2 * RUN_AHEAD_MAX;
         let full = full && job.outcome.is_none();
@@ -119,6 +128,27 @@ impl Conductor {
         if std::mem::replace(&mut session.throttled, full) != full {
             scene.out.actions.push_back(Action::Throttle(session.conn, full));
         }
+    }
+
+    pub fn tend_record(&mut self, scene: &mut Scene) {
+        self.archiver.poll(scene);
+        let reading = self.driver.as_mut().map(|session| &mut session.reading);
+        let is_stuck = reading.is_some_and(|reading| {
+            reading.take_if(|reading| reading.poll(scene));
+            reading.as_ref().is_some_and(|reading| reading.is_stuck(scene))
+        });
+        if is_stuck && scene.job.outcome.is_some() {
+            // The pages of a job that has ended are deleted as soon as its driver is not connected.
+            let refusal = Refusal::Ended(scene.job.spec.name.clone());
+            return self.dismiss_driver(scene, ToDriver::Refused(refusal));
+        }
+        let missing = "the driver waits for a part of the job's record that no connected machine \
+                       has; bring back the machines that are away, or resume from an export";
+        let late = "the machines' disks do not take the job's record, and the driver will be held \
+                    back until they do; free some space, or declare the driver's state so that old \
+                    fetches need not be kept";
+        let text = is_stuck.then_some(missing).or(self.archiver.is_late().then_some(late));
+        self.notices.set(Topic::Record, text);
     }
 
     pub fn report_progress(&mut self, scene: &mut Scene) {
@@ -133,7 +163,7 @@ impl Conductor {
                         hold 1 GiB of its statements";
         self.notices
             .set(Topic::History, (job.history.bytes() > HISTORY_BYTES_MAX).then_some(overfull));
-        let (Some(session), Some(driver)) = (&mut self.driver, job.driver) else { return };
+        let Some(session) = &mut self.driver else { return };
         let Some(next_value) = &mut session.watch else { return };
         for text in self.notices.take_unheard() {
             scene.out.tell_driver(session.conn, ToDriver::Notice(text));
@@ -143,7 +173,7 @@ impl Conductor {
             let resources = scene.roster.resources(job.crew.staying().map(|(_, worker)| worker));
             scene.out.tell_driver(session.conn, ToDriver::Resources(resources));
         }
-        let news = (driver.accepted, job.committed.statement, job.crew.cores);
+        let news = (job.history.head.statement, job.committed.statement, job.crew.cores);
         let mut due = session.told.replace(news) != Some(news)
             || scene.now_ms >= session.told_ms + scene.timeouts.heartbeat_ms() - TICK_MS;
         while due {
@@ -152,6 +182,8 @@ impl Conductor {
             next_value.0 += values.len() as u64;
             (due, session.told_ms) = (values.len() == VALUES_PER_MESSAGE, scene.now_ms);
             let ((accepted, committed, cores), iterations) = (news, job.committed.iteration);
+            // A statement counts as committed only once the driver has its values.
+            let committed = if due { StatementId(0) } else { committed };
             let progress = Progress { accepted, committed, iterations, first_value, values, cores };
             scene.out.tell_driver(session.conn, ToDriver::Progress(progress));
         }
@@ -195,6 +227,9 @@ impl Conductor {
                 session.fetch = Some(Fetching::new(Fetch { after, field, partitions }));
             }
             FromDriver::Taken(parts) => session.fetch.iter_mut().for_each(|f| f.on_taken(parts)),
+            FromDriver::ReadRecord(offset) => {
+                session.reading = Some(Reading::new(conn, offset, scene.now_ms));
+            }
             FromDriver::Fail(why) => {
                 self.log_statements(scene);
                 let failure = Failure::Driver(super::limits::shorten(why));

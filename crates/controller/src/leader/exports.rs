@@ -53,27 +53,43 @@ impl Leader {
                 self.exports.0.insert(job.id, work);
             }
         }
-        self.inventory.keep_for(self.exports.0.values().filter_map(|work| match work {
-            Work::Exporting(export, ..) => Some(&**export),
+        let exported = self.exports.0.values().filter_map(|work| match work {
+            Work::Exporting(export, ..) => Some(export.packs()),
             _ => None,
-        }));
+        });
+        // A job can finish while its driver is still reading the record.
+        let ended = self.drivers.values().filter(|id| !state.live.contains_key(id));
+        let read = ended.filter_map(|&id| state.job(id)).flat_map(|job| {
+            (0..job.history.record.stored_pages()).map(|number| job.manifest.page(number))
+        });
+        self.inventory.keep(exported.flatten().chain(read));
     }
 
     fn begin_export_or_import(&mut self, job: &Job) -> Option<Work> {
         let exports = &job.exports;
-        if let Some((folder, exporter)) = exports.origin.as_ref().filter(|_| exports.is_importing) {
-            return Some(Work::Importing(Import::new(job.id, folder, *exporter)));
+        if let Some(origin) = exports.origin.as_ref().filter(|_| exports.is_importing) {
+            let record = origin.contents.description.record.as_ref();
+            return Some(Work::Importing(Import::new(&job.manifest, &origin.folder, record)));
         }
         let is_stalled = self.jobs.get(&job.id).is_some_and(Conductor::is_stalled);
         let can_save = self.roster.node_conns().len() >= COPIES && !is_stalled;
+        let has_driver = self.jobs.get(&job.id).is_some_and(|job| job.driver.is_some());
+        let awaits_point = has_driver && job.export_awaits_point(self.out.wall_ms);
         let (folder, request) = match (&exports.request, &exports.periodic) {
-            (Some(_), _) if can_save && job.export_needs_checkpoint() => return None,
+            (Some(_), _) if can_save && (job.export_needs_checkpoint() || awaits_point) => {
+                return None;
+            }
             (Some(request), _) => (&request.folder, Some(request.number)),
             (None, Some((folder, every_ms)))
                 if self.out.wall_ms.saturating_sub(exports.last_ms) >= *every_ms
                     && !job.is_saved_with_history()
                     && job.manifest.saved() > exports.exported =>
             {
+                let history = &job.history;
+                if can_save && history.has_recurring_points() && !history.is_at_point(history.base)
+                {
+                    return Some(self.end_with(job, JobOp::ExportDue));
+                }
                 (folder, None)
             }
             _ => return None,
@@ -84,7 +100,7 @@ impl Leader {
             let outcome = Err(why.into());
             return Some(self.end_with(job, JobOp::Exported(Exported { request, outcome })));
         }
-        let Some((marker, checkpoint)) = job.marker().zip(job.manifest.saved()) else {
+        let Some(checkpoint) = job.manifest.saved() else {
             let cause = if is_stalled {
                 "`stencil why` says what holds it up"
             } else {
@@ -94,17 +110,27 @@ impl Leader {
             let outcome = Err(format!("the job has no saved checkpoint: {why}"));
             return Some(self.end_with(job, JobOp::Exported(Exported { request, outcome })));
         };
-        let export = Box::new(Export::new(folder, job.started_ms, &marker));
-        Some(Work::Exporting(export, request, checkpoint, marker.iteration))
+        let contents = match job.export_contents() {
+            Ok(contents) => contents,
+            Err(_) if request.is_none() => return None,
+            Err(why) => {
+                let outcome = Err(why.into());
+                return Some(self.end_with(job, JobOp::Exported(Exported { request, outcome })));
+            }
+        };
+        let record = &job.history.record;
+        let page = |number| record.read(number * record.page_bytes());
+        let export = Box::new(Export::new(folder, job.started_ms, &job.manifest, contents, page));
+        Some(Work::Exporting(export, request, checkpoint, job.history.base.iteration))
     }
 
     fn advance(&mut self, state: &State, job: &Job, mut work: Work) -> Work {
         let now = self.now_ms();
         let step = match &mut work {
             Work::Importing(import) => {
-                let text = "the job waits for its export to be read onto three machines";
+                let text = "the job waits for its export's record to be read onto three machines";
                 self.conduct(state, job.id, |job, _| job.notices.set(Topic::Workers, Some(text)));
-                import.poll(&mut self.inventory, &job.manifest, now)
+                import.poll(&mut self.inventory, now)
             }
             Work::Exporting(export, ..) => export.poll(&self.inventory, now),
             Work::Ending(_) => return work,
@@ -124,7 +150,7 @@ impl Leader {
             }
             (Step::Done(Ok(())), _) => {
                 self.staffing.stir();
-                self.end_with(job, JobOp::Imported(self.inventory.copies_of(&job.manifest)))
+                self.end_with(job, JobOp::Imported)
             }
             (Step::Done(Err(why)), _) => {
                 self.end_with(job, JobOp::Fail(Failure::Unrecoverable(why)))

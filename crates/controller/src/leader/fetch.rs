@@ -4,17 +4,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use stencil_model::{Pieces, StatementId};
-use stencil_protocol::client::{Refusal, ToDriver};
+use stencil_model::Pieces;
+use stencil_protocol::client::ToDriver;
 use stencil_protocol::worker::ToWorker;
 use stencil_protocol::{MemberId, Position};
 
-use super::{Conductor, Output, Scene};
-use crate::ConnId;
+use super::{Conductor, Scene};
 use crate::state::{AttemptOp, Fetch};
 
-/// Small enough that heartbeats get through between parts.
-const PART_BYTES: usize = 4 << 20;
 /// The most that may be pulled and not yet taken by the driver. A larger part travels alone.
 const WINDOW_BYTES: u64 = 32 << 20;
 
@@ -73,44 +70,23 @@ impl Fetching {
 
 impl Conductor {
     pub fn serve_fetch(&mut self, scene: &mut Scene) {
-        let (job, history) = (scene.job, &scene.job.history);
-        let (Some(session), Some(driver)) = (&mut self.driver, job.driver) else { return };
+        let (job, Some(session)) = (scene.job, &mut self.driver) else { return };
         let Some(Fetching { fetch, stage, .. }) = &mut session.fetch else { return };
-        let refusal = match stage {
+        match stage {
             // As in the reference run, a failure before the fetch comes first.
             Stage::Ordered(Gathering { owing, .. })
                 if owing.is_empty() && job.committed.statement >= fetch.after =>
             {
-                scene
-                    .out
-                    .tell_driver(session.conn, ToDriver::Fetched(fetch.after, Vec::new(), true));
-                return session.fetch = None;
+                let last = ToDriver::Fetched(fetch.after, Vec::new(), true);
+                scene.out.tell_driver(session.conn, last);
+                session.fetch = None;
             }
-            Stage::Proposed | Stage::Ordered(..) => return,
-            Stage::Wanted if !job.is_running() => return,
-            Stage::Wanted if fetch.after >= history.unchanged_from => {
+            Stage::Wanted if job.is_running() => {
                 scene.out.propose_for_attempt(job, AttemptOp::Fetch(session.key, fetch.clone()));
-                return *stage = Stage::Proposed;
+                *stage = Stage::Proposed;
             }
-            Stage::Wanted if driver.accepted < fetch.after => return,
-            // The job's last fetch has no record. The driver will hear that the job has ended.
-            Stage::Wanted if history.finished && fetch.after.next() == history.head.statement => {
-                return;
-            }
-            Stage::Wanted => match history.fetched(fetch.after) {
-                Some((field, pieces)) if *field == fetch.field && names(fetch, pieces) => {
-                    send_parts(scene.out, session.conn, fetch.after, pieces);
-                    return session.fetch = None;
-                }
-                None if history.is_fetch(fetch.after, fetch.field) => format!(
-                    "what the driver fetched in iteration {} was too large to record, so it cannot \
-                     be run again; cancel the job `{}`, and start it anew",
-                    driver.iteration, job.spec.name
-                ),
-                _ => job.divergence(fetch.after, driver.iteration),
-            },
-        };
-        self.dismiss_driver(scene, ToDriver::Refused(Refusal::Invalid(refusal)));
+            Stage::Wanted | Stage::Proposed | Stage::Ordered(..) => {}
+        }
     }
 
     pub fn pull_parts(&mut self, scene: &mut Scene) {
@@ -185,22 +161,4 @@ impl Conductor {
     fn fetching(&mut self) -> Option<&mut Fetching> {
         self.driver.as_mut()?.fetch.as_mut()
     }
-}
-
-/// Whether the fetch could have had these pieces as its answer.
-fn names(fetch: &Fetch, pieces: &Pieces) -> bool {
-    fetch.partitions.as_ref().is_none_or(|named| named.iter().eq(pieces.iter().map(|p| &p.0)))
-}
-
-fn send_parts(out: &mut Output, conn: ConnId, after: StatementId, pieces: &Pieces) {
-    let (mut part, mut bytes) = (Vec::new(), 0);
-    for piece in pieces {
-        if bytes >= PART_BYTES {
-            out.tell_driver(conn, ToDriver::Fetched(after, std::mem::take(&mut part), false));
-            bytes = 0;
-        }
-        bytes += piece.1.len();
-        part.push(piece.clone());
-    }
-    out.tell_driver(conn, ToDriver::Fetched(after, part, true));
 }

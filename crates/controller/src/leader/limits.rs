@@ -12,7 +12,7 @@ pub(super) fn check(request: &Request) -> Result<(), Refusal> {
     use Request::*;
     let (first, second): (&str, &str) = match request {
         Open(_, spec) | Submit(_, spec, _) => (&spec.name, ""),
-        Resume(_, spec, folder, _) => (&spec.name, folder),
+        Resume(_, spec, origin) => (&spec.name, &origin.folder),
         Move(_, name, Moves::Named(_, Some(to))) => (name, &to.machine.0),
         Export(_, name, folder, _) => (name, folder),
         Drain(_, machine, _) => (&machine.0, ""),

@@ -32,6 +32,7 @@ mod pace;
 mod printing;
 mod probation;
 mod quarantine;
+mod record;
 mod recovery;
 mod requests;
 mod roster;

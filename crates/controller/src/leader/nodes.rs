@@ -39,7 +39,15 @@ impl Leader {
                     job.give_up_checkpoint(scene, pack.checkpoint, None, reason);
                 });
             }
+            // A page has been stored or read, which its job acts on without waiting for a tick.
+            FromNode::ErrandDone(id, _) if id.folder.is_empty() => _ = self.stirred.insert(id.job),
             FromNode::ErrandDone(id, outcome) => self.exports.on_done(&machine, &id, &outcome),
+            FromNode::Page(pack, page) => {
+                self.conduct(state, pack.job, |job, scene| {
+                    let session = job.driver.as_mut()?;
+                    session.reading.take_if(|it| it.on_page(scene.job, scene.out, pack, &page))
+                });
+            }
             FromNode::DriverEnded(id, end) => {
                 node.drivers.remove(&id);
                 self.conduct(state, id, |job, scene| job.on_driver_ended(scene, &machine, end));

@@ -14,6 +14,7 @@ pub(super) enum Topic {
         is_measured: bool,
     },
     History,
+    Record,
     Setbacks,
 }
 

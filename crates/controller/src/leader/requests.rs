@@ -206,7 +206,7 @@ impl Leader {
                 Request::Retry(_, name) => Ok(Ask::Retry(name)),
                 Request::Cancel(_, name) => Ok(Ask::Cancel(name)),
                 Request::Export(_, name, folder, when) => Ok(Ask::Export(name, folder, when)),
-                Request::Resume(_, spec, folder, marker) => Ok(Ask::Resume(spec, folder, marker)),
+                Request::Resume(_, spec, origin) => Ok(Ask::Resume(spec, origin)),
                 Request::Move(_, name, moves) => self.plan_move(state, &name, moves),
                 Request::Drain(_, machine, drained) => self.judge_drain(state, machine, drained),
                 Request::Status | Request::Events { .. } | Request::Why(_) => return,

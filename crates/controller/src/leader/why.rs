@@ -90,7 +90,9 @@ impl Conductor {
     /// The reason, if no worker need be asked.
     fn own_reason(&self, scene: &Scene) -> Option<String> {
         let (job, absent) = (scene.job, &self.view.seats.absent);
-        let notice = self.notices.get(Topic::Machines).or(self.notices.get(Topic::Workers));
+        let notice = [Topic::Machines, Topic::Workers, Topic::Record]
+            .into_iter()
+            .find_map(|topic| self.notices.get(topic));
         let clause = match &job.outcome {
             Some(Outcome::Finished) => "the job has finished".into(),
             Some(Outcome::Cancelled) => "the job was cancelled".into(),

@@ -113,7 +113,7 @@ impl Job {
         if !self.manifest.acknowledge(checkpoint) {
             return;
         }
-        self.history.advance_base(cut.mark);
+        self.advance_base(cut.mark);
         self.run.past.iter_mut().for_each(|past| past.forget_before(cut.until));
         (self.not_saved, self.policy) = (None, policy.clone());
         let saved =
@@ -144,9 +144,14 @@ impl Job {
         self.exports.request.iter_mut().for_each(|request| request.from = None);
     }
 
+    fn advance_base(&mut self, mark: Mark) {
+        self.history.advance_base(mark);
+        self.manifest.skip_pages(self.history.skipped_pages());
+    }
+
     pub(super) fn forget(&mut self) {
         if self.saved.is_none() && self.run.pending.is_none() && self.run.replaying.is_none() {
-            self.history.advance_base(self.run.committed_mark);
+            self.advance_base(self.run.committed_mark);
             self.run.past = None;
         }
     }

@@ -9,7 +9,7 @@ use stencil_model::{
     Failure, FieldId, Iteration, PartitionId, Place, Scalar, Statement, StatementId, ValueId,
 };
 use stencil_placement::Rearrangement;
-use stencil_protocol::client::{Exporting, JobSpec, Refusal, RetryKey};
+use stencil_protocol::client::{Exporting, JobSpec, Origin, Refusal, RetryKey};
 use stencil_protocol::node::Driver;
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
@@ -99,8 +99,8 @@ pub enum Ask {
     Drain(MachineName, bool),
     /// Export the named job to this folder.
     Export(String, String, Exporting),
-    /// Make a job from the export in this folder, which has this marker.
-    Resume(JobSpec, String, Bytes),
+    /// Make a job from this export.
+    Resume(JobSpec, Box<Origin>),
     /// Take up the named job again from its checkpoint, after it has failed.
     Retry(String),
     /// Refuse it for good, so that an earlier sending that is still on its way is refused too.
@@ -144,8 +144,12 @@ pub enum JobOp {
     Account(Box<CoreTime>),
     /// An export has ended.
     Exported(Exported),
-    /// The export that the job begins from is in the stores, as these copies.
-    Imported(Vec<(PackId, MachineName)>),
+    /// A periodic export is due, and needs a fresh checkpoint.
+    ExportDue,
+    /// The record of the export that the job begins from is in the stores.
+    Imported,
+    /// The pages of the record below this number are in the stores, or are skipped.
+    PagesStored(u64),
 }
 
 /// A change to one attempt.

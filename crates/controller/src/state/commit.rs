@@ -54,6 +54,7 @@ impl Job {
             return;
         }
         let before = std::mem::replace(&mut self.committed, mark);
+        self.history.record_committed(before, mark);
         if mark.iteration > before.iteration {
             self.note(EventKind::Committed, cx);
         }

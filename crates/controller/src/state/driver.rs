@@ -1,8 +1,8 @@
-//! Takes a driver's statements, and holds one that is run again to the record.
+//! Takes a driver's statements, and tells one that is run again what came before it.
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Failure, Iteration, ModelError, Statement, StatementId};
-use stencil_protocol::client::{JobSpec, Refusal, RetryKey};
+use stencil_model::{Failure, ModelError, Statement, StatementId};
+use stencil_protocol::client::{JobSpec, Past, Refusal, RetryKey};
 
 use super::{Applying, Effect, Fetch, Job};
 
@@ -10,15 +10,33 @@ use super::{Applying, Effect, Fetch, Job};
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct DriverRecord {
     pub key: RetryKey,
-    /// How many of its statements are logged and match the record.
-    pub accepted: StatementId,
-    /// How many iterations those make.
-    pub iteration: Iteration,
+    /// How many statements were logged when it opened the job.
+    pub inherited: StatementId,
 }
 
 impl Job {
     pub fn is_driven_by(&self, key: RetryKey) -> bool {
         self.driver.is_some_and(|driver| driver.key == key)
+    }
+
+    /// Whether its driver has issued nothing of its own yet, and so may still be reading the record.
+    pub fn is_driver_catching_up(&self) -> bool {
+        self.driver.is_some_and(|driver| driver.inherited == self.history.head.statement)
+    }
+
+    /// What its driver must catch up with.
+    pub fn past(&self) -> Past {
+        if !self.is_driver_catching_up() {
+            return Past::default();
+        }
+        let history = &self.history;
+        Past {
+            logged: history.head.statement,
+            end: history.head.bookmark(),
+            first_point: history.first_point(),
+            newest_point: history.newest_point(),
+            origin: self.exports.origin.clone(),
+        }
     }
 
     pub(super) fn open(&mut self, key: RetryKey, spec: JobSpec) {
@@ -35,11 +53,12 @@ impl Job {
                 balance: asked.balance && spec.balance,
                 recovery: asked.recovery.or(spec.recovery),
                 driver_grace_ms: asked.driver_grace_ms.or(spec.driver_grace_ms),
+                record_page_bytes: asked.record_page_bytes,
                 name: spec.name,
                 submission: None,
             };
         }
-        self.driver = Some(DriverRecord { key, accepted: StatementId(0), iteration: Iteration(0) });
+        self.driver = Some(DriverRecord { key, inherited: self.history.head.statement });
         self.run.fetch = None;
     }
 
@@ -50,43 +69,29 @@ impl Job {
         statements: Vec<Statement>,
         cx: &mut Applying,
     ) {
-        let Some(mut driver) = self.driver.filter(|driver| driver.key == key) else { return };
-        let Some(repeats) = driver.accepted.0.checked_sub(first.0) else {
-            let why = format!("the driver skipped from statement {} to {first}", driver.accepted);
+        if !self.is_driven_by(key) {
+            return;
+        }
+        let logged = self.history.head.statement;
+        let Some(repeats) = logged.0.checked_sub(first.0) else {
+            let why = format!("the driver skipped from statement {logged} to {first}");
             return self.turn_away(key, why, cx);
         };
         for statement in statements.into_iter().skip(repeats as usize) {
-            let ends_iteration = matches!(&statement, Statement::Block(b) if b.ends_iteration);
-            if driver.accepted == self.history.head.statement {
-                self.run.fetch = None;
-                if let Err(error) = self.history.append(statement) {
-                    self.fail(Failure::Invalid(error.to_string()), cx);
-                    break;
-                }
-            } else if !self.history.matches(driver.accepted, &statement) {
-                self.turn_away(key, self.divergence(driver.accepted, driver.iteration), cx);
-                break;
+            self.run.fetch = None;
+            if let Err(error) = self.history.append(statement) {
+                return self.fail(Failure::Invalid(error.to_string()), cx);
             }
-            driver.accepted = driver.accepted.next();
-            driver.iteration.0 += u64::from(ends_iteration);
         }
-        self.driver = Some(driver);
-    }
-
-    /// What to tell a driver that strays from the record here.
-    pub fn divergence(&self, statement: StatementId, iteration: Iteration) -> String {
-        format!(
-            "this driver diverged from the record of the job `{}` at statement {statement}, in \
-             iteration {iteration}; run the same program with the same inputs, or cancel the job, \
-             or pick another name",
-            self.spec.name
-        )
     }
 
     /// The sequencer orders the fetch once it has caught up with the driver.
     pub(super) fn want_fetch(&mut self, key: RetryKey, fetch: Fetch, cx: &mut Applying) {
-        let Some(driver) = self.driver.filter(|driver| driver.key == key) else { return };
-        let checked = match (self.history.unchanged_from..=driver.accepted).contains(&fetch.after) {
+        if !self.is_driven_by(key) {
+            return;
+        }
+        let unchanged = self.history.unchanged_from..=self.history.head.statement;
+        let checked = match unchanged.contains(&fetch.after) {
             true => self.check_fetch(&fetch),
             false => Err(ModelError::Malformed("a fetch is not at the end of the statements")),
         };

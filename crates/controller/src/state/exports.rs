@@ -1,19 +1,26 @@
 //! The exports that are wanted, and jobs that begin from one.
 
+use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stencil_checkpoint::export::Marker;
-use stencil_model::{Iteration, StatementId};
-use stencil_protocol::client::{Exporting, JobSpec, Refusal};
+use stencil_model::{Arg, FieldId, Iteration, RestartPoint, StatementId, ValueId};
+use stencil_protocol::CheckpointId;
+use stencil_protocol::client::{Bookmark, Exporting, JobSpec, LoggedPoint, Origin, Refusal};
+use stencil_protocol::export::*;
+use stencil_protocol::record::{decode_scalars, encode_scalars};
 use stencil_protocol::status::EventKind;
-use stencil_protocol::{CheckpointId, JobId, Position};
 
 use super::checkpoints::Cut;
-use super::history::{History, Summary};
+use super::history::History;
 use super::orders::Run;
+use super::record::Record;
 use super::{Applying, Job, State};
+
+/// How long an export waits for the driver's next restart point, if none is logged ahead.
+const POINT_PATIENCE_MS: u64 = 30_000;
 
 /// A job's dealings with shared storage.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,9 +32,9 @@ pub(crate) struct Exports {
     pub last_ms: u64,
     /// The checkpoint that was last exported.
     pub exported: Option<CheckpointId>,
-    /// The export that the job began from, and the job that wrote it.
-    pub origin: Option<(String, JobId)>,
-    /// Whether that is still being read. The job gets no workers until it is.
+    /// The export that the job began from.
+    pub origin: Option<Arc<Origin>>,
+    /// Whether its record is still being read. The job gets no workers until it is.
     pub is_importing: bool,
     requests: u64,
 }
@@ -35,11 +42,11 @@ pub(crate) struct Exports {
 impl Exports {
     /// Periodic exports go on. Whoever waited for one was told that the job had ended.
     pub(super) fn for_retry(&self) -> Self {
-        Self { request: None, origin: None, ..self.clone() }
+        Self { request: None, ..self.clone() }
     }
 }
 
-/// An export that someone waits for.
+/// An export that needs a fresh checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ExportRequest {
     pub number: u64,
@@ -47,6 +54,10 @@ pub(crate) struct ExportRequest {
     /// The checkpoint must hold this many statements. `None` once a fresh one has failed, since an
     /// old one is better than nothing.
     pub from: Option<StatementId>,
+    /// When it was made, by the wall clock.
+    made_ms: u64,
+    /// Whether nobody waits for it.
+    is_periodic: bool,
 }
 
 /// How an export ended.
@@ -59,47 +70,64 @@ pub struct Exported {
 }
 
 impl State {
-    /// Makes a job that waits for its driver, with the export as its saved checkpoint.
+    /// Makes a job that waits for its driver, which will have the workers load the export.
     pub(super) fn resume(
         &mut self,
         spec: JobSpec,
-        folder: String,
-        marker: &[u8],
+        mut origin: Origin,
         cx: &mut Applying,
     ) -> Result<(), Refusal> {
         if let Ok(job) = self.live_job(&spec.name) {
             // A driver that is run again asks again, and just carries on.
-            let beside = |(origin, _): &(String, JobId)| {
-                Path::new(origin).parent() == Path::new(&folder).parent()
+            let beside = |earlier: &Arc<Origin>| {
+                Path::new(&earlier.folder).parent() == Path::new(&origin.folder).parent()
             };
             let is_resumed = job.exports.origin.as_ref().is_some_and(beside);
             return if is_resumed { Ok(()) } else { Err(Refusal::NameTaken(spec.name)) };
         }
-        let refuse = |why| Refusal::Invalid(format!("cannot resume from {folder}: {why}"));
-        let marker = Marker::decode(marker).map_err(refuse)?;
-        let summary = postcard::from_bytes::<Summary>(&marker.record).ok();
-        let (history, checkpoint) = summary
-            .and_then(History::from_summary)
-            .zip(marker.manifest.saved())
-            .ok_or_else(|| refuse("it is from another release, which must be run to read it"))?;
+        let history = history_from(&origin.contents, spec.record_page_bytes).ok_or_else(|| {
+            Refusal::Invalid(format!("cannot resume from {}: it does not add up", origin.folder))
+        })?;
+        origin.contents.record_tail = Bytes::new();
         let id = self.create(spec, cx)?;
-        self.change_job(id, cx, |job, cx| {
-            let (mark, began_ms) = (history.base, cx.time_ms);
-            job.run = Run::starting_at(mark, history.base_structure.clone());
-            (job.history, job.committed, job.sequenced_max) = (history, mark, mark);
-            job.manifest.adopt(&marker.manifest);
-            job.saved = Some(Cut {
-                id: checkpoint,
-                mark,
-                until: Position(0),
-                began_ms,
-                needs_history_until: None,
-            });
-            job.exports.origin = Some((folder, marker.manifest.job()));
-            job.exports.is_importing = true;
+        self.change_job(id, cx, |job, _| {
+            let start = history.base;
+            job.run = Run::starting_at(start, history.base_structure.clone());
+            job.manifest.skip_pages(history.skipped_pages());
+            (job.history, job.committed, job.sequenced_max) = (history, start, start);
+            (job.exports.origin, job.exports.is_importing) = (Some(Arc::new(origin)), true);
         });
         Ok(())
     }
+}
+
+/// The history that a resumed job begins with. Without a record to repeat, it is that of a new job.
+fn history_from(contents: &Contents, page_bytes: u32) -> Option<History> {
+    let description = &contents.description;
+    let Some(record) = &description.record else {
+        description.restart_point.as_ref()?;
+        return Some(History::starting_at(Bookmark::default(), Record::new(page_bytes, 0, &[])));
+    };
+    let held = Record::new(record.page_bytes, record.whole_pages(), &contents.record_tail);
+    let is_sound = held.len() == record.bytes
+        && record.whole_pages() < 1 << 24
+        && description.iteration.max(record.values) < u64::MAX / 2;
+    let (iteration, value) = (Iteration(description.iteration), ValueId(record.values));
+    let mut history =
+        History::starting_at(Bookmark { iteration, value, record: record.bytes }, held);
+    if let Some(point) = &description.restart_point {
+        let (iteration, record) = (Iteration(point.first_iteration), point.first_record_bytes);
+        let first = Bookmark { iteration, record, ..Bookmark::default() };
+        let (iteration, value) = (Iteration(point.iteration), ValueId(point.values));
+        let at = Bookmark { iteration, value, record: point.record_bytes };
+        let point = RestartPoint {
+            data: contents.driver_state.clone(),
+            args: decode_scalars(&contents.driver_scalars).map(Arg::Literal).collect(),
+            handles: point.handles.iter().map(|handle| handle.map(ValueId)).collect(),
+        };
+        history.inherit_points(first, LoggedPoint { at, point, structure: None });
+    }
+    (is_sound && history.skipped_pages() == record.skipped_pages).then_some(history)
 }
 
 impl Job {
@@ -108,26 +136,105 @@ impl Job {
         self.exports.origin.is_some() && self.driver.is_none() && self.submitted.is_none()
     }
 
-    /// Whether an export waits for a checkpoint newer than the saved one.
+    /// Whether an export waits for a checkpoint newer than the saved one. A script can be edited
+    /// most freely if its export was cut at a restart point, so one that is logged is worth a wait.
     pub fn export_needs_checkpoint(&self) -> bool {
         let from = self.exports.request.as_ref().and_then(|request| request.from);
-        let from = from.filter(|_| !self.is_suspended);
-        from.is_some_and(|from| {
-            self.is_saved_with_history()
-                || self.saved.as_ref().is_none_or(|cut| cut.mark.statement < from)
+        let Some(from) = from.filter(|_| !self.is_suspended) else {
+            return false;
+        };
+        self.saved.as_ref().is_none_or(|Cut { mark, .. }| {
+            mark.statement < from
+                || self.is_saved_with_history()
+                || (!self.history.is_at_point(*mark) && self.history.has_point_after(*mark))
         })
     }
 
-    /// The marker for an export of the saved checkpoint.
-    pub fn marker(&self) -> Option<Marker> {
-        let iteration = self.saved.as_ref()?.mark.iteration;
-        let record = postcard::to_stdvec(&self.history.summary()).ok()?;
-        let (name, mut manifest) = (self.spec.name.clone(), self.manifest.clone());
-        manifest.roll_back();
-        Some(Marker { name, iteration, manifest, record: Bytes::from(record) })
+    /// Whether an export should still wait for the driver to make its next restart point.
+    pub fn export_awaits_point(&self, wall_ms: u64) -> bool {
+        let request = self.exports.request.as_ref().filter(|request| request.from.is_some());
+        request.is_some_and(|request| wall_ms < request.made_ms + POINT_PATIENCE_MS)
+            && !self.is_suspended
+            && self.history.has_recurring_points()
+            && (self.export_needs_checkpoint() || !self.history.is_at_point(self.history.base))
     }
 
-    pub(super) fn want_export(&mut self, folder: String, when: Exporting) -> Result<(), Refusal> {
+    /// Whether the checkpoint that an export needs should begin where the job is now.
+    pub fn is_export_checkpoint_due(&self, has_driver: bool, wall_ms: u64) -> bool {
+        let expects_point = self.history.has_point_after(self.run.sequenced)
+            || (has_driver && self.export_awaits_point(wall_ms));
+        self.is_paused_for_export() || (self.export_needs_checkpoint() && !expects_point)
+    }
+
+    /// Whether the sequencer waits at a restart point, for the leader to order a checkpoint there.
+    pub(super) fn is_paused_for_export(&self) -> bool {
+        let from = self.exports.request.as_ref().and_then(|request| request.from);
+        from.is_some_and(|from| from <= self.run.sequenced.statement)
+            && self.run.placed
+            && self.run.pending.is_none()
+            && self.history.is_at_point(self.run.sequenced)
+            && self.export_needs_checkpoint()
+    }
+
+    /// What an export of the saved checkpoint holds, or why it could not be resumed.
+    pub fn export_contents(&self) -> Result<Contents, &'static str> {
+        let (history, mark) = (&self.history, self.history.base);
+        if self.exports.origin.is_some() && !history.has_imported_by(mark) {
+            return Err(
+                "no checkpoint has been saved since the job loaded the export that it began from",
+            );
+        }
+        let (structure, schema) = (&history.base_structure, history.base_structure.schema());
+        let fields = (0..).map(FieldId).zip(&schema.fields);
+        let mut description = Description {
+            job: self.spec.name.clone(),
+            iteration: mark.iteration.0,
+            graph: GraphDescription::of(structure),
+            fields: fields
+                .map(|(id, it)| FieldDescription::of(it, schema, self.manifest.stores(id)))
+                .collect(),
+            record: (!history.is_at_point(mark)).then(|| RecordDescription {
+                bytes: mark.record,
+                page_bytes: history.record.page_bytes() as u32,
+                values: mark.value.0,
+                skipped_pages: history.skipped_pages(),
+            }),
+            ..Description::default()
+        };
+        for kernel in schema.kernels.iter().filter(|kernel| kernel.name != LOAD_KERNEL) {
+            let hashes: &mut BTreeSet<_> =
+                description.kernels.entry(kernel.name.clone()).or_default();
+            hashes.insert(code_hash(kernel));
+        }
+        let Some((first, saved)) = history.first_point().zip(history.saved_point()) else {
+            return Ok(Contents { description, ..Contents::default() });
+        };
+        let inherited = || {
+            let origin = self.exports.origin.as_ref()?;
+            origin.contents.description.restart_point.as_ref()?.graph.clone()
+        };
+        let graph = || saved.structure.as_deref().map(GraphDescription::of).or_else(inherited);
+        description.restart_point = Some(PointDescription {
+            first_iteration: first.iteration.0,
+            first_record_bytes: first.record,
+            iteration: saved.at.iteration.0,
+            values: saved.at.value.0,
+            record_bytes: saved.at.record,
+            handles: saved.point.handles.iter().map(|handle| handle.map(|id| id.0)).collect(),
+            graph: description.record.as_ref().and_then(|_| graph()),
+        });
+        let literal = |arg: &Arg| if let Arg::Literal(scalar) = *arg { Some(scalar) } else { None };
+        let driver_scalars = encode_scalars(saved.point.args.iter().filter_map(literal));
+        let driver_state = saved.point.data.clone();
+        Ok(Contents { description, driver_state, driver_scalars, record_tail: Bytes::new() })
+    }
+
+    pub(super) fn want_export(
+        &mut self,
+        folder: String,
+        when: Exporting,
+        cx: &Applying,
+    ) -> Result<(), Refusal> {
         let exports = &mut self.exports;
         if when == Exporting::Stop {
             exports.periodic = None;
@@ -136,22 +243,38 @@ impl Job {
         if !folder.starts_with('/') {
             return Err(Refusal::Invalid(format!("`{folder}` is not an absolute path")));
         }
-        if let Some(other) = exports.request.as_ref().filter(|other| other.folder != folder) {
+        if let Some(other) =
+            exports.request.as_ref().filter(|it| it.folder != folder && !it.is_periodic)
+        {
             let why = format!("an export to {} is under way; wait for it to end", other.folder);
             return Err(Refusal::Invalid(why));
         }
         if let Exporting::Every(every_ms) = when {
             exports.periodic = Some((folder.clone(), every_ms));
         }
+        self.request_export(folder, false, cx);
+        Ok(())
+    }
+
+    /// Asks for a periodic export of a fresh checkpoint, which can be cut at a restart point.
+    pub(super) fn want_periodic_export(&mut self, cx: &Applying) {
+        if let (None, Some((folder, _))) = (&self.exports.request, self.exports.periodic.clone()) {
+            self.request_export(folder, true, cx);
+        }
+    }
+
+    fn request_export(&mut self, folder: String, is_periodic: bool, cx: &Applying) {
+        let exports = &mut self.exports;
         exports.requests += 1;
         let (number, from) = (exports.requests, Some(self.committed.statement));
-        exports.request = Some(ExportRequest { number, folder, from });
-        Ok(())
+        exports.request =
+            Some(ExportRequest { number, folder, from, made_ms: cx.time_ms, is_periodic });
     }
 
     pub(super) fn end_export(&mut self, Exported { request, outcome }: Exported, cx: &Applying) {
         let exports = &mut self.exports;
-        let requested = exports.request.take_if(|each| Some(each.number) == request).is_some();
+        let answered = exports.request.take_if(|each| Some(each.number) == request);
+        let requested = answered.is_some_and(|request| !request.is_periodic);
         exports.last_ms = cx.time_ms;
         match outcome {
             Ok((checkpoint, iteration, folder)) => {
@@ -164,9 +287,11 @@ impl Job {
 
     pub(super) fn end_import(&mut self, cx: &Applying) {
         if std::mem::take(&mut self.exports.is_importing)
-            && let Some((folder, _)) = self.exports.origin.clone()
+            && let Some(origin) = &self.exports.origin
         {
-            self.note(EventKind::Imported { folder }, cx);
+            let (iteration, folder) =
+                (origin.contents.description.iteration, origin.folder.clone());
+            self.events.push(cx.time_ms, Iteration(iteration), EventKind::Imported { folder });
         }
     }
 }

@@ -1,16 +1,22 @@
 //! What a job's driver has issued, and what it was told.
+//!
+//! A rollback needs the statements since the saved checkpoint. A driver that is run again needs the
+//! record, which gains an entry as each statement is committed. Nothing that is held here grows with
+//! the length of the run.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Arg, FieldId, Iteration, ModelError, Pieces, Scalar, Statement, StatementId, Structure, ValueId,
+    Arg, Iteration, ModelError, Scalar, Statement, StatementId, Structure, ValueId,
 };
-use stencil_protocol::client::RECORDED_BYTES_MAX;
-use xxhash_rust::xxh3::xxh3_64;
+use stencil_protocol::client::{Bookmark, LoggedPoint, RUN_AHEAD_MAX};
+use stencil_protocol::record::Entry;
 
+use super::record::Record;
 use super::rope::Rope;
 
 /// A place in a job's stream, as totals over the statements before it.
@@ -20,30 +26,46 @@ pub(crate) struct Mark {
     pub blocks: u64,
     pub iteration: Iteration,
     pub value: ValueId,
+    /// Their size as the history keeps them.
     pub bytes: u64,
+    /// The size of their entries in the record.
+    pub record: u64,
 }
 
 impl Mark {
-    fn after(mut self, statement: &Statement, bytes: usize) -> Self {
+    fn after(mut self, statement: &Statement, kept: &Kept) -> Self {
         self.statement = self.statement.next();
-        self.bytes += bytes as u64;
-        if let Statement::Block(block) = statement {
-            self.blocks += 1;
-            self.iteration.0 += u64::from(block.ends_iteration);
-            self.value.0 += u64::from(block.body.registers);
+        self.bytes += kept.bytes.len() as u64;
+        self.record += kept.entry_len;
+        match statement {
+            Statement::Block(block) => {
+                self.blocks += 1;
+                self.iteration.0 += u64::from(block.ends_iteration);
+                self.value.0 += u64::from(block.body.registers);
+            }
+            // The bound keeps a forged statement from overflowing the count.
+            Statement::Import { iteration, .. } => {
+                self.iteration = self.iteration.max(Iteration(iteration.0.min(u64::MAX / 2)));
+            }
+            _ => {}
         }
         self
+    }
+
+    pub fn bookmark(self) -> Bookmark {
+        Bookmark { iteration: self.iteration, value: self.value, record: self.record }
     }
 }
 
 /// A statement, encoded: a tenth of the memory, and one allocation.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Record {
+struct Kept {
     bytes: Bytes,
+    entry_len: u64,
     is_change: bool,
 }
 
-/// The statements since the saved checkpoint, and a summary of all since the job's start.
+/// The statements since the saved checkpoint, and the end of the job's record.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct History {
     /// Where a rollback goes back to, and the structure there.
@@ -56,25 +78,43 @@ pub(crate) struct History {
     pub finished: bool,
     /// Every statement from here on leaves the data as it is.
     pub unchanged_from: StatementId,
+    /// The logged values that a statement after the base, or one yet to come, may name.
     pub values: Rope<Scalar>,
-    records: Rope<Record>,
-    hashes: Rope<u64>,
-    fetched: BTreeMap<StatementId, Arc<(FieldId, Pieces)>>,
-    fetched_bytes: usize,
-}
-
-/// A history that ends at its base, as an export keeps it.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Summary {
-    mark: Mark,
-    structure: Arc<Structure>,
-    unchanged_from: StatementId,
-    values: Vec<Scalar>,
-    hashes: Vec<u64>,
-    fetched: Vec<(StatementId, Arc<(FieldId, Pieces)>)>,
+    pub record: Record,
+    statements: Rope<Kept>,
+    /// The bytes of the `Fetched` statements that are not committed yet. No rollback needs them.
+    answers: VecDeque<Bytes>,
+    /// The earlier bases whose values are still kept, the oldest first.
+    earlier_bases: VecDeque<(StatementId, ValueId)>,
+    /// Where the first restart point ends.
+    first_point: Option<Bookmark>,
+    /// The newest restart point before the base, with literals for its args, and its statement.
+    saved_point: Option<(Arc<LoggedPoint>, Option<StatementId>)>,
+    /// Where each restart point after the base begins.
+    points: VecDeque<Mark>,
+    /// The statements that load the job's export.
+    import: Option<Range<StatementId>>,
 }
 
 impl History {
+    /// The history of a job that has no statements yet, and begins at `start`.
+    pub fn starting_at(start: Bookmark, record: Record) -> Self {
+        let Bookmark { iteration, value, record: offset } = start;
+        let mark = Mark { iteration, value, record: offset, ..Mark::default() };
+        Self {
+            base: mark,
+            head: mark,
+            values: Rope::starting_at(value.0),
+            record,
+            ..Self::default()
+        }
+    }
+
+    /// Takes over the restart points of the record that the job begins with.
+    pub fn inherit_points(&mut self, first: Bookmark, newest: LoggedPoint) {
+        (self.first_point, self.saved_point) = (Some(first), Some((Arc::new(newest), None)));
+    }
+
     /// Makes literals of the values that are logged, since a new member never saw them.
     pub fn fill_in(&self, args: &mut [Arg]) {
         for arg in args {
@@ -86,61 +126,36 @@ impl History {
         }
     }
 
-    /// What a driver did and was told up to the base. It is free to do otherwise from there.
-    pub fn summary(&self) -> Summary {
-        let Mark { statement, value, .. } = self.base;
-        Summary {
-            mark: self.base,
-            structure: self.base_structure.clone(),
-            unchanged_from: self.unchanged_from.min(statement),
-            values: self.values.iter_from(0).take(value.index()).copied().collect(),
-            hashes: self.hashes.iter_from(0).take(statement.index()).copied().collect(),
-            fetched: self
-                .fetched
-                .range(..statement)
-                .map(|(&id, data)| (id, data.clone()))
-                .collect(),
-        }
-    }
-
-    /// `None` if the summary does not add up.
-    pub fn from_summary(summary: Summary) -> Option<Self> {
-        let Summary { mark, structure, unchanged_from, values, hashes, fetched } = summary;
-        let counts_fit = mark.iteration.0 <= mark.blocks
-            && mark.blocks <= mark.statement.0
-            && mark.bytes < u64::MAX / 2
-            && (values.len(), hashes.len()) == (mark.value.index(), mark.statement.index());
-        if !counts_fit || !structure.is_sound() {
-            return None;
-        }
-        let mut history = Self { base: mark, head: mark, unchanged_from, ..Self::default() };
-        (history.base_structure, history.head_structure) = (structure.clone(), structure);
-        values.into_iter().for_each(|value| history.values.push(value));
-        for hash in hashes {
-            history.hashes.push(hash);
-            history.records.push(Record::default());
-        }
-        history.records.forget_before(mark.statement.0);
-        for (id, data) in fetched {
-            let (field, pieces) = Arc::unwrap_or_clone(data);
-            history.record_fetch(id, field, pieces);
-        }
-        Some(history)
-    }
-
-    pub fn append(&mut self, statement: Statement) -> Result<(), ModelError> {
+    pub fn append(&mut self, mut statement: Statement) -> Result<(), ModelError> {
         if self.finished {
             return Err(ModelError::Malformed("the job was finished already"));
         }
         self.head_structure.check(&statement, self.head.value)?;
-        let (id, bytes) = (self.head.statement, encode(&statement));
-        self.head = self.head.after(&statement, bytes.len());
-        self.hashes.push(xxh3_64(&bytes));
-        self.records.push(Record { bytes, is_change: matches!(statement, Statement::Change(_)) });
+        let is_forgotten = |arg: &Arg| matches!(arg, Arg::Value(id) if id.0 < self.values.first());
+        if statement.args_mut().iter().any(is_forgotten) {
+            return Err(ModelError::Malformed(
+                "an old value was named, and not given as a literal",
+            ));
+        }
+        let entry_len = Entry::len_for(&statement);
+        if let Statement::Fetched(chunk) = &mut statement {
+            self.answers.push_back(std::mem::take(&mut chunk.bytes));
+        }
+        let bytes = postcard::to_stdvec(&statement).expect("every statement can be encoded");
+        let is_change = matches!(statement, Statement::Change(_));
+        let (before, kept) =
+            (self.head, Kept { bytes: bytes.into_boxed_slice().into(), entry_len, is_change });
+        self.head = before.after(&statement, &kept);
+        self.statements.push(kept);
         match statement {
-            Statement::Fetched(field, pieces) => {
-                pieces.into_iter().for_each(|pieces| self.record_fetch(id, field, pieces));
-                return Ok(());
+            Statement::Fetched(_) => return Ok(()),
+            Statement::RestartPoint(_) => {
+                self.first_point.get_or_insert(self.head.bookmark());
+                self.points.push_back(before);
+            }
+            Statement::Import { statements, .. } => {
+                let end = StatementId(self.head.statement.0.saturating_add(statements));
+                self.import = Some(before.statement..end);
             }
             Statement::Change(change) => Arc::make_mut(&mut self.head_structure).apply(&change),
             Statement::Finish => self.finished = true,
@@ -150,27 +165,29 @@ impl History {
         Ok(())
     }
 
-    /// Whether this is the statement that was logged under this id.
-    pub fn matches(&self, id: StatementId, statement: &Statement) -> bool {
-        self.hashes.get(id.0) == Some(&xxh3_64(&encode(statement)))
-    }
-
-    /// The statement at `mark`, and the mark after it.
+    /// The statement at `mark`, and the mark after it. A `Fetched` statement comes without its bytes.
     pub fn read(&self, mark: Mark) -> Option<(Statement, Mark)> {
-        let record = self.records.get(mark.statement.0)?;
-        let statement = decode(record);
-        let next = mark.after(&statement, record.bytes.len());
+        let kept = self.statements.get(mark.statement.0)?;
+        let statement = decode(kept);
+        let next = mark.after(&statement, kept);
         Some((statement, next))
     }
 
-    /// What the driver fetched after this many statements, if that was kept.
-    pub fn fetched(&self, after: StatementId) -> Option<&(FieldId, Pieces)> {
-        self.fetched.get(&after).map(|fetched| &**fetched)
-    }
-
-    /// Whether the statement with this id is the record of a fetch of this field.
-    pub fn is_fetch(&self, id: StatementId, field: FieldId) -> bool {
-        self.matches(id, &Statement::Fetched(field, None))
+    /// Adds the statements from `mark` to `end`, which have just been committed, to the record.
+    pub fn record_committed(&mut self, mut mark: Mark, end: Mark) {
+        while mark.statement < end.statement
+            && let Some((mut statement, next)) = self.read(mark)
+        {
+            self.fill_in(statement.args_mut());
+            if let Statement::Fetched(chunk) = &mut statement {
+                chunk.bytes = self.answers.pop_front().unwrap_or_default();
+            }
+            let values =
+                self.values.iter_from(mark.value.0).take(next.value.index() - mark.value.index());
+            self.record.push(&Entry::new(&statement, values.copied()));
+            mark = next;
+        }
+        debug_assert_eq!(self.record.len(), end.record);
     }
 
     /// The first value that is not in the log.
@@ -183,62 +200,118 @@ impl History {
         self.head.bytes - self.base.bytes
     }
 
-    /// Drops the statements before `mark`, which no rollback will need again.
-    pub fn advance_base(&mut self, mark: Mark) {
-        let structure = std::mem::take(&mut self.base_structure);
-        self.base_structure = self.advanced(structure, mark);
-        self.records.forget_before(mark.statement.0);
-        self.base = mark;
+    /// Where the first restart point ends.
+    pub fn first_point(&self) -> Option<Bookmark> {
+        self.first_point
     }
 
-    /// Drops the statements from `mark` on, as if they had never been issued.
+    /// The newest restart point that is logged, with all that was declared on demand since.
+    pub fn newest_point(&self) -> Option<LoggedPoint> {
+        let after_base = self.points.back().and_then(|&mark| self.point_at(mark));
+        let mut newest = after_base.or_else(|| self.saved_point().cloned())?;
+        if let Some(structure) = &mut newest.structure {
+            Arc::make_mut(structure).declare_ahead(&self.head_structure);
+        }
+        Some(newest)
+    }
+
+    /// The newest restart point before the base. Its args are literals.
+    pub fn saved_point(&self) -> Option<&LoggedPoint> {
+        self.saved_point.as_ref().map(|(point, _)| &**point)
+    }
+
+    /// Whether the driver has made restart points beyond its first, and so may make more.
+    pub fn has_recurring_points(&self) -> bool {
+        let newest = self.points.back().map(|mark| mark.record);
+        let newest = newest.or(self.saved_point().map(|point| point.at.record));
+        newest.zip(self.first_point).is_some_and(|(newest, first)| newest >= first.record)
+    }
+
+    /// Whether a restart point is logged beyond `mark`, which is not before the base.
+    pub fn has_point_after(&self, mark: Mark) -> bool {
+        self.points.back().is_some_and(|point| point.statement >= mark.statement)
+    }
+
+    /// Whether the statement before `mark`, which is not before the base, is a restart point.
+    pub fn is_at_point(&self, mark: Mark) -> bool {
+        let saved = self.saved_point.as_ref().and_then(|(_, statement)| *statement);
+        saved.is_some_and(|saved| saved.next() == mark.statement)
+            || self.points.binary_search_by_key(&mark.statement, |it| it.statement.next()).is_ok()
+    }
+
+    /// Whether the statements before `mark` include all that load the job's export.
+    pub fn has_imported_by(&self, mark: Mark) -> bool {
+        self.import.as_ref().is_some_and(|import| import.end <= mark.statement)
+    }
+
+    /// The pages of the record that lie wholly between the first restart point and the saved one.
+    pub fn skipped_pages(&self) -> Range<u64> {
+        let Some((first, saved)) = self.first_point.zip(self.saved_point()) else { return 0..0 };
+        let start = first.record.div_ceil(self.record.page_bytes());
+        start..start.max(saved.at.record / self.record.page_bytes())
+    }
+
+    /// Drops the statements before `mark`, which are committed, and which no rollback will need again.
+    pub fn advance_base(&mut self, mark: Mark) {
+        let passed = self.points.partition_point(|point| point.statement < mark.statement);
+        let newest = self.points.drain(..passed).next_back();
+        if let Some((at, mut point)) = newest.and_then(|at| Some((at, self.point_at(at)?))) {
+            self.fill_in(&mut point.point.args);
+            self.saved_point = Some((Arc::new(point), Some(at.statement)));
+        }
+        let structure = std::mem::take(&mut self.base_structure);
+        self.base_structure = self.advanced(structure, mark);
+        self.statements.forget_before(mark.statement.0);
+        self.base = mark;
+        // A driver gives as a literal every value that is older than its run-ahead.
+        self.earlier_bases.push_back((mark.statement, mark.value));
+        let is_old = |(base, _): &mut (StatementId, _)| base.0 + RUN_AHEAD_MAX <= mark.statement.0;
+        while let Some((_, value)) = self.earlier_bases.pop_front_if(is_old) {
+            self.values.forget_before(value.0);
+        }
+    }
+
+    /// Drops the statements that are not committed, from `mark` on, as if they had never been issued.
     pub fn truncate(&mut self, mark: Mark) {
         self.head_structure = self.advanced(self.base_structure.clone(), mark);
-        self.records.truncate(mark.statement.0);
-        self.hashes.truncate(mark.statement.0);
+        self.statements.truncate(mark.statement.0);
         self.values.truncate(mark.value.0);
-        self.fetched.split_off(&mark.statement);
+        self.answers.clear();
+        self.points.retain(|point| point.statement < mark.statement);
+        self.first_point.take_if(|first| first.record > mark.record);
+        self.import.take_if(|import| import.start >= mark.statement);
         self.unchanged_from = self.unchanged_from.min(mark.statement);
         (self.head, self.finished) = (mark, false);
+    }
+
+    /// Keeps only what a driver that reconnects to an ended job still needs: the latest values, and
+    /// the record if the driver is still reading that.
+    pub fn retire(self, keeps_record: bool) -> Self {
+        let mut values = self.values;
+        values.forget_before(values.end().saturating_sub(1 << 20));
+        let record = if keeps_record { self.record } else { Record::default() };
+        Self { head: self.head, base: self.head, values, record, ..Self::default() }
+    }
+
+    fn point_at(&self, mark: Mark) -> Option<LoggedPoint> {
+        let (Statement::RestartPoint(point), _) = self.read(mark)? else { return None };
+        let structure = Some(self.advanced(self.base_structure.clone(), mark));
+        Some(LoggedPoint { at: mark.bookmark(), point, structure })
     }
 
     /// The structure at `mark`, given the one at the base.
     fn advanced(&self, mut structure: Arc<Structure>, mark: Mark) -> Arc<Structure> {
         let count = (mark.statement.0 - self.base.statement.0) as usize;
-        let records = self.records.iter_from(self.base.statement.0).take(count);
-        for record in records.filter(|record| record.is_change) {
-            if let Statement::Change(change) = decode(record) {
+        let statements = self.statements.iter_from(self.base.statement.0).take(count);
+        for kept in statements.filter(|kept| kept.is_change) {
+            if let Statement::Change(change) = decode(kept) {
                 Arc::make_mut(&mut structure).apply(&change);
             }
         }
         structure
     }
-
-    /// Keeps only what a driver that reconnects to an ended job still needs.
-    pub fn retire(self) -> Self {
-        let mut values = self.values;
-        values.forget_before(values.end().saturating_sub(1 << 20));
-        Self { head: self.head, base: self.head, values, ..Self::default() }
-    }
-
-    fn record_fetch(&mut self, id: StatementId, field: FieldId, pieces: Pieces) {
-        let bytes = pieces.iter().map(|(_, piece)| piece.len().max(1)).sum::<usize>().max(1);
-        if self.fetched_bytes + bytes <= RECORDED_BYTES_MAX {
-            self.fetched_bytes += bytes;
-            self.fetched.insert(id, Arc::new((field, pieces)));
-        }
-    }
 }
 
-/// Fetched data is left out: it is kept apart, and for longer.
-fn encode(statement: &Statement) -> Bytes {
-    let encoded = match statement {
-        Statement::Fetched(field, _) => postcard::to_stdvec(&Statement::Fetched(*field, None)),
-        statement => postcard::to_stdvec(statement),
-    };
-    encoded.expect("every statement can be encoded").into_boxed_slice().into()
-}
-
-fn decode(record: &Record) -> Statement {
-    postcard::from_bytes(&record.bytes).expect("a record is a statement that was encoded here")
+fn decode(kept: &Kept) -> Statement {
+    postcard::from_bytes(&kept.bytes).expect("these bytes are a statement that was encoded here")
 }

@@ -20,6 +20,7 @@ use super::events::Events;
 use super::exports::Exports;
 use super::history::{History, Mark};
 use super::orders::Run;
+use super::record::Record;
 use super::{Applying, AttemptOp, Effect, Footprint, JobOp};
 
 /// A job. Its methods are spread over this module's siblings, by topic.
@@ -81,12 +82,13 @@ pub(crate) struct Submitted {
 
 impl Job {
     pub(super) fn new(id: JobId, spec: JobSpec, time_ms: u64) -> Self {
+        let record = Record::new(spec.record_page_bytes, 0, &[]);
         Self {
             id,
             spec,
             driver: None,
             submitted: None,
-            history: History::default(),
+            history: History::starting_at(Default::default(), record),
             committed: Mark::default(),
             events: Events::default(),
             started: false,
@@ -185,10 +187,9 @@ impl Job {
             }
             JobOp::Forget => self.forget(),
             JobOp::Exported(exported) => self.end_export(exported, cx),
-            JobOp::Imported(holders) => {
-                self.manifest.add_holders(&holders);
-                self.end_import(cx);
-            }
+            JobOp::ExportDue => self.want_periodic_export(cx),
+            JobOp::Imported => self.end_import(cx),
+            JobOp::PagesStored(end) => self.history.record.drop_pages(end),
         }
     }
 
@@ -246,11 +247,13 @@ impl Job {
             host: submitted.host.clone(),
             script: submitted.script.clone(),
         });
+        let keeps_record = self.outcome == Some(Outcome::Finished) && self.is_driver_catching_up();
         Self {
             last_status: Some(Box::new(self.status())),
             submitted: host,
             driver: self.driver,
-            history: self.history.retire(),
+            history: self.history.retire(keeps_record),
+            manifest: self.manifest.retire(),
             committed: self.committed,
             events: self.events,
             crew: self.crew.retire(),

@@ -17,6 +17,7 @@ mod local_recovery;
 mod membership;
 mod orders;
 mod patches;
+mod record;
 mod refounding;
 mod requests;
 mod retry;

@@ -87,12 +87,12 @@ impl State {
             Ask::Drain(machine, false) => drop(self.excluded.remove(&machine)),
             Ask::Export(name, folder, when) => {
                 let (id, mut outcome) = (self.live_job(&name)?.id, Ok(()));
-                self.change_job(id, cx, |job, _| outcome = job.want_export(folder, when));
+                self.change_job(id, cx, |job, cx| outcome = job.want_export(folder, when, cx));
                 outcome?;
             }
-            Ask::Resume(spec, folder, marker) => {
+            Ask::Resume(spec, origin) => {
                 check_spec(&spec)?;
-                self.resume(spec, folder, &marker, cx)?;
+                self.resume(spec, *origin, cx)?;
             }
             Ask::Refuse(refusal) => return Err(refusal),
         }

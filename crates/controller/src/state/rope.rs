@@ -16,6 +16,18 @@ pub(crate) struct Rope<T> {
 }
 
 impl<T: Clone + Default> Rope<T> {
+    /// A rope whose first item will have this index.
+    pub fn starting_at(index: u64) -> Self {
+        let padding = vec![T::default(); (index % CHUNK) as usize];
+        let chunks = Some(padding).filter(|it| !it.is_empty()).map(Arc::new).into_iter().collect();
+        Self { chunks, first: index, end: index }
+    }
+
+    /// The index of the first item that is not forgotten.
+    pub fn first(&self) -> u64 {
+        self.first
+    }
+
     /// How many items were ever pushed.
     pub fn end(&self) -> u64 {
         self.end

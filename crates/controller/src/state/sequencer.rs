@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use stencil_model::{Arg, Block, Change, FieldId, PartitionId, Pieces, Statement};
+use stencil_model::{Arg, Block, Change, FieldId, PartitionId, Pieces, Statement, ValueId};
 use stencil_protocol::MemberId;
 use stencil_protocol::worker::{Instance, Order, Plan};
 use stencil_template::{Lookup, Template};
@@ -55,7 +55,7 @@ impl Job {
         let (run, head) = (&self.run, self.history.head);
         let full = run.sequenced.bytes - run.committed_mark.bytes >= AHEAD_BYTES
             || run.batches.len() >= AHEAD_BATCHES;
-        if run.sequenced == head || full || self.outcome.is_some() {
+        if run.sequenced == head || full || self.outcome.is_some() || self.is_paused_for_export() {
             return None;
         }
         let horizon = run.horizon.unwrap_or(Horizon::FIRST);
@@ -83,12 +83,14 @@ impl Job {
                 Statement::Block(block) => self.order_block(block, &mut batch),
                 Statement::Upload(field, pieces) => self.order_upload(field, pieces, &mut batch),
                 Statement::Change(change) => self.order_change(change, &mut batch, cx),
-                Statement::Fetched(..) | Statement::Finish => {}
+                Statement::Fetched(_) | Statement::RestartPoint(_) => {}
+                Statement::Import { .. } | Statement::Finish => {}
             }
             self.run.sequenced = next;
             if next.blocks - start.blocks == blocks_max
                 || next.statement.0 - start.statement.0 == BATCH_STATEMENTS
                 || next.bytes - start.bytes >= BATCH_BYTES
+                || self.is_paused_for_export()
             {
                 break;
             }
@@ -109,7 +111,8 @@ impl Job {
     /// Whether the block names a value that neither the log nor the newest member has.
     fn lacks_value(&self, block: &Block) -> bool {
         let missing = self.history.values_logged()..self.run.values_unseen;
-        block.args.iter().any(|arg| matches!(arg, Arg::Value(value) if missing.contains(value)))
+        let is_missing = |id: &ValueId| missing.contains(id) || id.0 < self.history.values.first();
+        block.args.iter().any(|arg| matches!(arg, Arg::Value(value) if is_missing(value)))
     }
 
     fn order_block(&mut self, Block { body, mut args, ends_iteration }: Block, batch: &mut Batch) {

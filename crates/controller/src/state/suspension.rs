@@ -11,7 +11,8 @@ use super::{Applying, Job};
 impl Job {
     /// Whether the history reaches back to the saved checkpoint, or else to the job's start.
     pub fn can_replay(&self) -> bool {
-        self.history.base == self.saved.as_ref().map(|cut| cut.mark).unwrap_or_default()
+        let saved = self.saved.as_ref().map(|cut| cut.mark.statement);
+        self.history.base.statement == saved.unwrap_or_default()
     }
 
     pub(super) fn suspend(&mut self, reason: String, cx: &mut Applying) {

@@ -17,6 +17,7 @@ pub struct Driver {
     pub values: u64,
     pub fetched: Vec<PartitionId>,
     pub fetches_done: u32,
+    pub record: bytes::BytesMut,
     pub notices: Vec<String>,
     pub refusal: Option<Refusal>,
     pub outcome: Option<Outcome>,
@@ -41,6 +42,7 @@ impl Driver {
             values: 0,
             fetched: Vec::new(),
             fetches_done: 0,
+            record: Default::default(),
             notices: Vec::new(),
             refusal: None,
             outcome: None,
@@ -53,13 +55,18 @@ impl Driver {
     pub fn connect(&mut self, world: &mut World) {
         self.conn = world.send(Request::Open(self.key, self.spec.clone()));
         match world.reply(self.conn) {
-            Some(Reply::Opened(_)) => {}
+            // A real driver catches up by itself, and hears only of the values after those.
+            Some(Reply::Opened(Opened { past, .. })) => {
+                self.progress.accepted = self.progress.accepted.max(past.logged);
+                self.values = self.values.max(past.end.value.0);
+            }
             Some(Reply::Refused(refusal)) => return self.refusal = Some(refusal),
             other => panic!("unexpected: {other:?}"),
         }
         let first = self.progress.accepted;
         self.say(world, FromDriver::Watch(ValueId(self.values)));
-        self.say(world, FromDriver::Issue(first, self.issued[first.index()..].to_vec()));
+        let unlogged = self.issued.get(first.index()..).unwrap_or_default().to_vec();
+        self.say(world, FromDriver::Issue(first, unlogged));
     }
 
     pub fn say(&mut self, world: &mut World, message: FromDriver) {
@@ -128,6 +135,7 @@ impl Driver {
                     self.fetched.extend(pieces.iter().map(|piece| piece.0));
                     self.fetches_done += u32::from(last);
                 }
+                ToDriver::Record(_, bytes) => self.record.extend(bytes),
                 ToDriver::Notice(text) => self.notices.push(text),
                 ToDriver::Refused(refusal) => self.refusal = Some(refusal),
                 ToDriver::Ended(outcome) => self.outcome = Some(outcome),

@@ -1,11 +1,9 @@
 //! Fuzz targets. None may panic, whatever its input: a command that made the state machine panic
 //! would stop every controller, and again at each restart.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::Statement;
 use stencil_protocol::client::{FromDriver, JobSpec, Request, RetryKey};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Driver, World, spec};
 use crate::{Command, State};
@@ -22,8 +20,7 @@ enum Step {
     Say(FromDriver),
     /// Sound iterations.
     Iterate(u8),
-    /// Resume from an export whose marker is this, with a forged checksum.
-    Resume(Bytes),
+    Resume(Box<stencil_protocol::export::Contents>),
     KillWorker(u8),
     FailOver,
 }
@@ -53,10 +50,13 @@ fn take(step: Step, world: &mut World, driver: &mut Driver) {
         Step::Issue(statements) => driver.issue(world, statements),
         Step::Say(message) => driver.say(world, message),
         Step::Iterate(count) => driver.iterate(world, u64::from(count % 16)),
-        Step::Resume(body) => {
-            let marker = [&body[..], &xxh3_64(&body).to_le_bytes()].concat().into();
+        Step::Resume(contents) => {
+            let origin = Box::new(stencil_protocol::client::Origin {
+                folder: "/export".into(),
+                contents: *contents,
+            });
             let key = RetryKey(world.fresh().into());
-            world.send(Request::Resume(key, spec("resumed"), "/export".into(), marker));
+            world.send(Request::Resume(key, spec("resumed"), origin));
             world.import_everything();
             *driver = Driver::start(world, spec("resumed"), 2, true);
         }
@@ -74,10 +74,7 @@ impl World {
     fn import_everything(&mut self) {
         let state = self.controller.snapshot();
         for job in state.live.values().filter(|job| job.exports.is_importing) {
-            for pack in job.manifest.saved_packs().take(64) {
-                (0..3).for_each(|machine| self.store_pack(machine, pack));
-            }
-            let op = crate::state::Op::Job(job.id, crate::state::JobOp::Imported(Vec::new()));
+            let op = crate::state::Op::Job(job.id, crate::state::JobOp::Imported);
             self.apply_unproposed(Command { time_ms: self.now_ms, op });
         }
     }
@@ -176,9 +173,12 @@ mod seeded {
 
     #[test]
     fn no_forged_export_can_cause_a_panic() {
-        let marker = saved_state().live.values().next().unwrap().marker().unwrap().encode();
-        let mut steps =
-            vec![Step::Resume(marker.slice(..marker.len() - 8)), Step::Issue(everything())];
+        let mut contents = saved_state().live.values().next().unwrap().export_contents().unwrap();
+        let record = contents.description.record.as_mut().unwrap();
+        record.page_bytes = 64;
+        contents.record_tail = vec![0; record.bytes as usize % 64].into();
+        contents.description.restart_point = Some(Default::default());
+        let mut steps = vec![Step::Resume(Box::new(contents)), Step::Issue(everything())];
         steps.extend([Step::Iterate(9), Step::Issue(statements().swap_remove(1))]);
         steps.extend([Step::KillWorker(1), Step::Iterate(3), Step::Iterate(3)]);
         steps.insert(0, Step::Ask(Box::new(Request::Cancel(RetryKey(100), "job".into()))));

@@ -1,8 +1,9 @@
 //! Statements, grants and fetches, with no faults but a driver's.
 
 use bytes::Bytes;
-use stencil_model::{Arg, Failure, FieldId, PartitionId, Statement};
+use stencil_model::{AnswerChunk, Arg, Failure, FieldId, PartitionId, Statement};
 use stencil_protocol::client::{FromDriver, Outcome, Refusal};
+use stencil_protocol::record::{Entry, Kind};
 use stencil_protocol::worker::{Order, ToWorker};
 
 use super::*;
@@ -131,33 +132,26 @@ fn an_invalid_statement_fails_the_job() {
 #[test]
 fn a_driver_that_is_run_again_is_fed_the_record() {
     let (mut world, mut first) = running(3, |_| ());
-    let recorded = vec![(PartitionId(3), Bytes::from_static(&[1; 8]))];
-    first.issue(&mut world, vec![Statement::Fetched(FieldId(0), Some(recorded.clone()))]);
+    let chunk = AnswerChunk { is_first: true, is_last: true, bytes: Bytes::from_static(&[1; 8]) };
+    first.issue(&mut world, vec![Statement::Fetched(chunk.clone())]);
     first.run(&mut world, 2000);
 
     let mut second = Driver::open(&mut world, spec("job"), 6);
     first.listen(&mut world);
     assert_eq!(first.refusal, Some(Refusal::Replaced("job".into())));
+    second.say(&mut world, FromDriver::ReadRecord(0));
+    let entries: Vec<_> = std::iter::from_fn(|| Entry::take(&mut second.record).unwrap()).collect();
+    let kinds = entries.iter().map(|entry| entry.kind);
+    assert!(kinds.eq(first.issued.iter().map(Kind::of)));
+    let of_kind = |kind| entries.iter().filter(move |entry| entry.kind == kind);
+    assert!(of_kind(Kind::Iteration).flat_map(Entry::scalars).map(|it| it.u64()).eq(0..175));
+    assert!(of_kind(Kind::Answer).map(|entry| &entry.bytes).eq([&chunk.bytes]));
+
     world.sent.clear();
     second.iterate(&mut world, 75);
-    second.say(&mut world, FromDriver::Fetch(second.next(), FieldId(0), None));
-    assert_eq!((&second.fetched[..], second.fetches_done), (&[PartitionId(3)][..], 1));
-    second.issue(&mut world, vec![Statement::Fetched(FieldId(0), Some(recorded))]);
+    second.issue(&mut world, vec![Statement::Fetched(chunk)]);
     second.iterate(&mut world, 100);
     assert!(world.sent.is_empty());
-
     first.connect(&mut world);
     second.finish(&mut world);
-}
-
-#[test]
-fn a_driver_that_diverges_is_refused_and_changes_nothing() {
-    let (mut world, _) = running(3, |_| ());
-    let mut stray = Driver::open(&mut world, spec("job"), 6);
-    stray.iterate(&mut world, 10);
-    stray.issue(&mut world, vec![fixtures::iteration(3)]);
-    assert!(stray.refusal.unwrap().to_string().contains("statement 14, in iteration 10"));
-    let mut faithful = Driver::open(&mut world, spec("job"), 6);
-    faithful.iterate(&mut world, 80);
-    faithful.finish(&mut world);
 }

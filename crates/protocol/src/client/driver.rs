@@ -1,19 +1,21 @@
 //! What a driver and the leader stream to each other once the job is open.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Failure, FieldId, Iteration, PartitionId, Pieces, Scalar, Statement, StatementId, ValueId,
+    Failure, FieldId, Iteration, PartitionId, Pieces, RestartPoint, Scalar, Statement, StatementId,
+    Structure, ValueId,
 };
 
 use super::Refusal;
+use crate::export::Contents;
 use crate::status::Traffic;
 use crate::*;
 
 /// How many statements a driver may have sent beyond those that are committed.
 pub const RUN_AHEAD_MAX: u64 = 8192;
-
-/// How many bytes of fetched data a job records for a driver that is run again.
-pub const RECORDED_BYTES_MAX: usize = 64 << 20;
 
 /// The most that can be fetched from one partition. It travels in one frame, with a few small ones.
 pub const PIECE_BYTES_MAX: usize = 250 << 20;
@@ -23,8 +25,8 @@ pub const PIECE_BYTES_MAX: usize = 250 << 20;
 pub struct Opened {
     /// The job.
     pub job: JobId,
-    /// How many statements are in the log. A driver that is run again issues them again.
-    pub logged: StatementId,
+    /// What came before this driver. It is left empty once the driver has issued a statement.
+    pub past: Arc<Past>,
     /// The kernels compiled into the cluster's workers, unless none has connected yet.
     pub builtins: Option<Vec<String>>,
     /// The automatic tile counts that an earlier driver chose, if they are in the log.
@@ -33,16 +35,63 @@ pub struct Opened {
     pub timeouts: crate::Timeouts,
 }
 
+/// A place in a job's stream, as totals over the statements before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// How many iterations they ended.
+    pub iteration: Iteration,
+    /// How many values they made.
+    pub value: ValueId,
+    /// How many bytes they take in the [record](crate::record).
+    pub record: u64,
+}
+
+/// What a driver must catch up with before it issues statements of its own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    /// How many statements are logged. The driver's own are numbered from here.
+    pub logged: StatementId,
+    /// Where they end.
+    pub end: Bookmark,
+    /// Where the first restart point ends. The record may lack what lies from there to the newest.
+    pub first_point: Option<Bookmark>,
+    /// The newest restart point.
+    pub newest_point: Option<LoggedPoint>,
+    /// The export that the job was resumed from.
+    pub origin: Option<Arc<Origin>>,
+}
+
+/// A restart point, and the job as it was there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedPoint {
+    /// Where it begins.
+    pub at: Bookmark,
+    /// The driver's variables.
+    pub point: RestartPoint,
+    /// The job's structure. `None` if the point came with the job's export, which describes it.
+    pub structure: Option<Arc<Structure>>,
+}
+
+/// The export that a job was resumed from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Its own folder.
+    pub folder: String,
+    /// What it holds.
+    pub contents: Contents,
+}
+
 /// From a job's driver.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromDriver {
     /// The first message: send values from this one on.
     Watch(ValueId),
-    /// Statements from this id on, with no gap. Those already logged are compared with the record.
+    /// Statements from this id on, with no gap. Those already logged are ignored. An arg may name a
+    /// value only if that was made by one of the last [`RUN_AHEAD_MAX`] statements.
     Issue(StatementId, Vec<Statement>),
     /// Read a field, in these partitions (ascending) or else in all, as it is after this many
     /// statements. The driver issues nothing more until it has the answer, and then issues
-    /// [`Statement::Fetched`] before anything else but `Finish`. If that is logged, it is the answer.
+    /// [`Statement::Fetched`] before anything else but `Finish`.
     Fetch(StatementId, FieldId, Option<Vec<PartitionId>>),
     /// Fail the job, since its driver has.
     Fail(String),
@@ -52,6 +101,8 @@ pub enum FromDriver {
     Taken(u32),
     /// The driver is alive, even if it has nothing to say. A job whose driver is silent is suspended.
     Heartbeat,
+    /// Answer with [`ToDriver::Record`], as soon as the record is longer than this.
+    ReadRecord(u64),
 }
 
 /// To a job's driver.
@@ -68,10 +119,12 @@ pub enum ToDriver {
     Traffic(Traffic),
     /// What the job runs on. Sent once on each connection, when the job has started.
     Resources(Resources),
-    /// The driver may not go on: it was replaced, or strayed from its record. The job is unchanged.
+    /// The driver may not go on: it was replaced, or broke the protocol. The job is unchanged.
     Refused(Refusal),
     /// The job is over. Every value has been sent.
     Ended(Outcome),
+    /// Some of the record's bytes, from this offset on.
+    Record(u64, Bytes),
 }
 
 /// What a job's automatic tiles are chosen for.
@@ -88,9 +141,9 @@ pub struct Resources {
 /// How far a job has come. All of it is in the log, so none of it is ever taken back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// How many of this driver's statements are in the log and match the record.
+    /// How many statements are in the log.
     pub accepted: StatementId,
-    /// How many statements every worker has finished.
+    /// How many statements every worker has finished. Their values have all been sent.
     pub committed: StatementId,
     /// How many iterations that is.
     pub iterations: Iteration,

@@ -6,7 +6,6 @@
 mod driver;
 mod spec;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::PartitionId;
 
@@ -17,8 +16,8 @@ use crate::trace::{Trace, Window};
 use crate::*;
 
 pub use driver::{
-    FromDriver, Opened, Outcome, PIECE_BYTES_MAX, Progress, RECORDED_BYTES_MAX, RUN_AHEAD_MAX,
-    Resources, ToDriver,
+    Bookmark, FromDriver, LoggedPoint, Opened, Origin, Outcome, PIECE_BYTES_MAX, Past, Progress,
+    RUN_AHEAD_MAX, Resources, ToDriver,
 };
 pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec, Recovery};
 
@@ -59,9 +58,8 @@ pub enum Request {
     Drain(RetryKey, MachineName, bool),
     /// Export the named job to this folder. Answered by `Accepted`; an event says how it went.
     Export(RetryKey, String, String, Exporting),
-    /// Make a job from the export in this folder, which has this marker. Answered by `Accepted`.
-    /// The job then waits for a driver, which is held to the record as if it were run again.
-    Resume(RetryKey, JobSpec, String, Bytes),
+    /// Make a job from this export. Answered by `Accepted`. The job then waits for a driver.
+    Resume(RetryKey, JobSpec, Box<Origin>),
     /// Answered by `Status`, from any controller; only the leader's lists nodes and workers.
     Status,
     /// The named job's events from this index. Answered by `Events`; with `follow`, again and again

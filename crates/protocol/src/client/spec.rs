@@ -33,6 +33,8 @@ pub struct JobSpec {
     /// How long the driver may be gone or frozen before the job saves a checkpoint and releases its
     /// workers. If `None`, [`DRIVER_GRACE_DEFAULT_MS`].
     pub driver_grace_ms: Option<u64>,
+    /// The size of the pages in which its [record](crate::record) moves to the machines' stores.
+    pub record_page_bytes: u32,
     /// For a driver that the cluster runs, the job that it was started for, and where. It can open
     /// no other job, and that one only while its machine is the job's host.
     pub submission: Option<(JobId, MachineName)>,

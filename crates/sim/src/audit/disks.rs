@@ -82,6 +82,22 @@ impl World {
         destroyed.filter(|machines| machines.len() >= 3).flatten().cloned().collect()
     }
 
+    /// The machines that held the pages of a job's record of which faults have destroyed every copy,
+    /// on three machines or more.
+    pub(crate) fn last_page_holders(&self, job: JobId) -> BTreeSet<MachineName> {
+        let is_page = |pack: &PackId| pack.job == job && pack.checkpoint.0 >= 1 << 63;
+        let destroyed = self.audit.packs.destroyed.iter();
+        let mut gone: BTreeMap<_, _> =
+            destroyed.filter(|(pack, machines)| is_page(pack) && machines.len() >= 3).collect();
+        for machine in self.machines.values() {
+            if !gone.is_empty() {
+                let present = durable_packs(&machine.disk);
+                gone.retain(|pack, _| !present.contains(pack));
+            }
+        }
+        gone.into_values().flatten().cloned().collect()
+    }
+
     /// Lets a fault change a disk, and notes which copies that destroys.
     pub(crate) fn damage_disk(&mut self, host: Host, damage: impl FnOnce(&mut MemoryDisk)) {
         let disk = &mut self.machine(host).disk;

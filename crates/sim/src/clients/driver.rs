@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use stencil_checker::{JobFact, digest};
 use stencil_client::{End, Session};
-use stencil_model::{Statement, StatementId, ValueId};
+use stencil_model::{Change, Statement, StatementId, ValueId};
 use stencil_programs::Call;
 use stencil_protocol::JobId;
 use stencil_protocol::client::{FromDriver, JobSpec, Outcome, Refusal, Reply, Request, ToDriver};
@@ -34,7 +34,9 @@ pub(crate) struct Job {
 pub(crate) struct Driver {
     /// The node that runs it, if it was submitted.
     pub node: Option<Pid>,
-    name: String,
+    /// Whether it has been told that no machine has the page of the record that it waits for.
+    pub lacks_page: bool,
+    pub name: String,
     asker: Asker,
     session: Session,
     /// What the history calls its job, once that is open.
@@ -43,6 +45,10 @@ pub(crate) struct Driver {
     is_attached: bool,
     next_call: usize,
     is_fetching: bool,
+    /// Whether it has come to its first restart point, and skipped from there if it could.
+    is_in_loop: bool,
+    /// The calls before this one that declare something on demand have been made by an earlier driver.
+    declared_until: usize,
     thinks_until: Micros,
     heartbeat_due: Micros,
 }
@@ -74,6 +80,11 @@ impl World {
         self.jobs[name].has_reached_hold
     }
 
+    /// Makes [`Self::has_reached_hold`] false until a driver gets there again.
+    pub fn forget_hold(&mut self, name: &str) {
+        self.jobs.get_mut(name).expect("there is such a job").has_reached_hold = false;
+    }
+
     fn keep_driver(&mut self, name: String) {
         if self.drivers.values().all(|driver| driver.name != name) && !self.audit.is_over(&name) {
             self.start_driver(&name, None);
@@ -90,12 +101,15 @@ impl World {
         let driver = Driver {
             name: name.to_owned(),
             node,
+            lacks_page: false,
             asker: Asker::new(Request::Open(self.fresh_key(), spec)),
             session: Session::default(),
             label: None,
             is_attached: false,
             next_call: 0,
             is_fetching: false,
+            is_in_loop: false,
+            declared_until: 0,
             thinks_until: 0,
             heartbeat_due: self.now + HEARTBEAT,
         };
@@ -174,13 +188,15 @@ impl Driver {
         };
         let label = job_label(&self.name, opened.job);
         match self.label.replace(label.clone()) {
-            None if opened.logged.0 > 0 => world.count("a driver is run again, and catches up"),
+            None if opened.past.logged.0 > 0 => {
+                world.count("a driver is run again, and catches up")
+            }
             None => {}
             Some(before) if before == label => world.count("a driver reconnects"),
             Some(before) => self.session.close(End::Broken(format!("{before} became {label}"))),
         }
         (self.is_attached, self.asker.deadline) = (true, world.now + SILENCE_MAX);
-        self.session.on_opened(opened.logged);
+        self.session.on_opened(opened.past);
     }
 
     fn hear(&mut self, world: &mut World, pid: Pid, message: ToDriver) {
@@ -197,6 +213,8 @@ impl Driver {
                     self.note(world, JobFact::Value(ValueId(id), value));
                 }
             }
+            ToDriver::Notice(text) => self.lacks_page |= text.contains("part of the job's record"),
+            ToDriver::Record(..) => self.lacks_page = false,
             ToDriver::Ended(outcome) => self.note(world, JobFact::Ended(outcome.clone())),
             _ => {}
         }
@@ -210,7 +228,17 @@ impl Driver {
         match script.calls.get(self.next_call) {
             None => return false,
             Some(Call::Wait) => return session.is_settled(),
-            Some(Call::Read(id, _)) => return session.value(*id).is_some(),
+            Some(Call::Read(id, _)) => {
+                let Some(value) = session.value(*id) else { return false };
+                self.note(world, JobFact::Value(*id, value));
+            }
+            Some(Call::Issue(Statement::RestartPoint(_)))
+                if !self.is_in_loop && session.past().newest_point.is_some() =>
+            {
+                return self.skip(world, &script);
+            }
+            Some(Call::Issue(Statement::Change(change)))
+                if change.is_on_demand() && self.next_call < self.declared_until => {}
             Some(Call::Issue(Statement::Finish)) if job.is_held => {
                 job.has_reached_hold = true;
                 return false;
@@ -228,6 +256,25 @@ impl Driver {
                 return false;
             }
         }
+        true
+    }
+
+    /// Skips to the job's newest restart point, and says whether it has got there.
+    fn skip(&mut self, world: &mut World, script: &Script) -> bool {
+        let past = self.session.past();
+        let newest = past.newest_point.as_ref().expect("the caller has checked");
+        if self.session.skip_to_restart_point().is_none() {
+            return false;
+        }
+        world.count("a driver skips to a restart point");
+        let next: usize = String::from_utf8_lossy(&newest.point.data).parse().expect("an index");
+        let structure = newest.structure.as_ref().expect("the point is the job's own");
+        let declared = structure.changes().filter(Change::is_on_demand).count();
+        let is_on_demand =
+            |call: &Call| matches!(call, Call::Issue(Statement::Change(it)) if it.is_on_demand());
+        let mut on_demand = (0..script.calls.len()).filter(|&at| is_on_demand(&script.calls[at]));
+        self.declared_until = on_demand.nth(declared).unwrap_or(script.calls.len());
+        (self.is_in_loop, self.next_call) = (true, next - 1);
         true
     }
 

@@ -7,6 +7,7 @@ mod script;
 
 pub(crate) use driver::{Driver, Job};
 pub(crate) use operator::Operator;
+pub use script::with_restart_points;
 
 use crate::Host;
 

@@ -149,7 +149,7 @@ impl World {
                 self.node(pid).workers.get(&index).copied().into_iter().for_each(|w| self.end(w));
             }
             // No simulated user exports a job.
-            Action::Errand(..) => {}
+            Action::Errand(id, errand) => self.run_errand(pid, id, errand),
             Action::Copy(pack, sources) => self.copy_pack(pid, pack, &sources),
             Action::Verify(checkpoint, packs) => self.verify_packs(pid, checkpoint, packs),
             Action::Delete(packs) => self.delete_packs(pid, packs),

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use stencil_checkpoint::{MemoryDisk, Store, StoreError, pack};
 use stencil_model::{Buffer, FieldId, PartitionId};
+use stencil_protocol::node::{Errand, ErrandId};
 use stencil_protocol::worker::{PackRead, ShardWrite};
 use stencil_protocol::{CheckpointId, PackId, Seat};
 use stencil_worker::ShardData;
@@ -109,6 +110,19 @@ impl World {
         let delay = self.disk_delay();
         self.later(node, delay, move |world| {
             world.use_store(node, |store| store.verify(checkpoint, &packs));
+        });
+    }
+
+    /// The simulated machines share no folder, so only the errands for a record's pages succeed.
+    pub(super) fn run_errand(&mut self, node: Pid, id: ErrandId, errand: Errand) {
+        match errand {
+            Errand::StorePage(..) => self.count("a page of a record is stored"),
+            Errand::ReadPage(_) => self.count("a page of a record is read back"),
+            _ => return,
+        }
+        let delay = self.disk_delay();
+        self.later(node, delay, move |world| {
+            world.use_store(node, |store| store.run_errand(id, &errand))
         });
     }
 

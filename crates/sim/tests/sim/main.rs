@@ -7,6 +7,7 @@ mod hangs;
 mod lasting;
 mod local;
 mod regressions;
+mod restarts;
 mod scenarios;
 mod seeds;
 mod stragglers;

@@ -1,0 +1,108 @@
+//! A node's errands: its part in writing an export, and in keeping the pages of a record.
+
+use std::fs;
+use std::path::Path;
+
+use bytes::Bytes;
+use stencil_model::{FieldId, PartitionId};
+use stencil_protocol::PackId;
+use stencil_protocol::export::{Contents, Description};
+use stencil_protocol::node::{Errand, ErrandId, FromNode};
+
+use super::arrays::Array;
+use super::files::{self, DESCRIPTION, DRAFT, page_path, sync_folder, write_checked, write_whole};
+use super::{Result, metadata, unusable};
+use crate::{Disk, Store, pages};
+
+/// Runs one errand to its end.
+pub fn run_errand<D: Disk>(store: &Store<D>, id: &ErrandId, errand: &Errand) -> Result<()> {
+    let folder = Path::new(&id.folder);
+    let read_page = |pack| pages::get(store, pack, PartitionId(0));
+    let path_of = |pack: PackId| page_path(folder, pack.field.0.into());
+    match errand {
+        Errand::StorePage(pack, page) => Ok(pages::put(store, *pack, page)?),
+        Errand::ReadPage(pack) => {
+            store.report(FromNode::Page(*pack, Bytes::copy_from_slice(&read_page(*pack)?)));
+            Ok(())
+        }
+        Errand::ImportPage(pack) => {
+            Ok(pages::put(store, *pack, &files::read_checked(&path_of(*pack))?)?)
+        }
+        // A new leader repeats every errand, perhaps after the staged pieces have been removed.
+        Errand::Seal if is_sealed(folder) => tidy(folder),
+        _ if is_sealed(folder) => Ok(()),
+        Errand::Draft(contents) => draft(folder, contents),
+        Errand::ExportPieces(pack, partitions) => with_array(folder, pack.field, |array| {
+            let geometry = array.geometry_with(&[]);
+            for &partition in partitions {
+                array.write_piece(&geometry, partition, &pages::get(store, *pack, partition)?)?;
+            }
+            array.sync_pieces()
+        }),
+        Errand::ExportPage(pack, page) => {
+            match page {
+                Some(page) => write_checked(&path_of(*pack), page)?,
+                None => write_checked(&path_of(*pack), &read_page(*pack)?)?,
+            }
+            sync_folder(&folder.join("stencil"))
+        }
+        &Errand::Assemble { field, share, shares } => {
+            with_array(folder, field, |array| array.assemble(share as usize, shares as usize))
+        }
+        Errand::Seal => seal(folder),
+    }
+}
+
+fn is_sealed(folder: &Path) -> bool {
+    folder.join(DESCRIPTION).exists()
+}
+
+fn with_array(folder: &Path, field: FieldId, work: impl FnOnce(Array) -> Result<()>) -> Result<()> {
+    let description = files::read_description(&folder.join(DRAFT))?;
+    if field.index() >= description.fields.len() {
+        return Err(unusable(folder, format!("its draft has no field {field}")));
+    }
+    work(Array::new(folder, &description, field.index()))
+}
+
+fn draft(folder: &Path, contents: &Contents) -> Result<()> {
+    let create = |path: &Path| fs::create_dir_all(path).map_err(|why| unusable(path, why));
+    create(&folder.join("stencil"))?;
+    for array in arrays(folder, &contents.description) {
+        let is_staged = Array::needs_assembly(array.field);
+        create(&if is_staged { array.staging_folder() } else { array.folder })?;
+    }
+    write_checked(&folder.join(files::DRIVER_STATE), &contents.driver_state)?;
+    write_checked(&folder.join(files::DRIVER_SCALARS), &contents.driver_scalars)?;
+    write_whole(
+        &folder.join(DRAFT),
+        &[files::encode_description(&contents.description).as_bytes()],
+    )?;
+    sync_folder(&folder.join("stencil"))
+}
+
+fn seal(folder: &Path) -> Result<()> {
+    let description = files::read_description(&folder.join(DRAFT))?;
+    metadata::write(folder, &description)?;
+    // This is the check that a resume makes. It also finds a folder that the machines do not share.
+    let text = files::encode_description(&files::read_contents(folder, description)?.description);
+    sync_folder(folder)?;
+    write_whole(&folder.join(DESCRIPTION), &[text.as_bytes()])?;
+    tidy(folder)
+}
+
+/// Makes a sealed export durable, and removes what it no longer needs and the exports before it.
+fn tidy(folder: &Path) -> Result<()> {
+    let description = files::read_description(&folder.join(DESCRIPTION))?;
+    folder.ancestors().take(2).try_for_each(sync_folder)?;
+    arrays(folder, &description).for_each(|array| drop(fs::remove_dir_all(array.staging_folder())));
+    let _ = fs::remove_file(folder.join(DRAFT));
+    if let Err(error) = files::remove_superseded(folder) {
+        tracing::warn!(%error, "cannot remove an earlier export");
+    }
+    Ok(())
+}
+
+fn arrays<'a>(folder: &'a Path, description: &'a Description) -> impl Iterator<Item = Array<'a>> {
+    (0..description.fields.len()).map(|index| Array::new(folder, description, index))
+}

@@ -1,0 +1,148 @@
+//! Keeps the pages of a job's [record](stencil_protocol::record) in the machines' stores.
+//!
+//! A page is an ordinary pack of one partition, so it is checksummed, scrubbed and repaired like a
+//! checkpoint. Its bytes follow from the log, so any leader may store it again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stencil_model::{Buffer, PartitionId};
+use stencil_protocol::node::{Errand, ErrandId, ErrandTarget, ToNode};
+use stencil_protocol::{MachineName, PackId};
+
+use crate::{COPIES, Disk, Inventory, Store, StoreError, pack};
+
+/// How many pages may be on their way to the stores. They share connections with heartbeats.
+const IN_FLIGHT_MAX: usize = 8;
+/// How long a store may take to sync a page, before another is asked.
+const STORE_PATIENCE_MS: u64 = 5_000;
+/// How long a store may take to return a page, before the next holder is asked.
+const READ_PATIENCE_MS: u64 = 1_000;
+
+/// The leader's side of storing one job's pages.
+#[derive(Debug, Default)]
+pub struct PageWriter {
+    /// When to give up on the last orders for each page.
+    deadlines_ms: BTreeMap<PackId, u64>,
+    is_late: bool,
+}
+
+/// What [`PageWriter::poll`] found.
+#[derive(Debug, Default)]
+pub struct Storing {
+    /// How many of the leading pages are on three machines.
+    pub safe: u64,
+    /// How many are on three machines, or on every one if fewer are connected.
+    pub placed: u64,
+    /// What to tell nodes.
+    pub orders: Vec<(MachineName, ToNode)>,
+}
+
+impl PageWriter {
+    /// Has `pages` stored, in order. Call it whenever they or the inventory change.
+    pub fn poll<'a>(
+        &mut self,
+        pages: impl Iterator<Item = (PackId, &'a Bytes)>,
+        inventory: &Inventory,
+        now_ms: u64,
+    ) -> Storing {
+        let wanted = inventory.connected().take(COPIES).count().max(1);
+        let (mut storing, mut in_flight) = (Storing::default(), BTreeMap::new());
+        for (pack, bytes) in pages {
+            let copies = inventory.holders(pack).count();
+            if copies >= wanted {
+                if in_flight.is_empty() {
+                    storing.safe += u64::from(storing.safe == storing.placed && copies >= COPIES);
+                    storing.placed += 1;
+                }
+                continue;
+            }
+            let deadline_ms = match self.deadlines_ms.get(&pack) {
+                Some(&deadline_ms) if now_ms < deadline_ms => deadline_ms,
+                earlier => {
+                    self.is_late |= earlier.is_some();
+                    let targets = candidates(pack, inventory, now_ms).take(wanted - copies);
+                    let order = errand(pack, Errand::StorePage(pack, bytes.clone()));
+                    let before = storing.orders.len();
+                    storing.orders.extend(targets.map(|name| (name.clone(), order.clone())));
+                    if storing.orders.len() == before {
+                        break;
+                    }
+                    now_ms + STORE_PATIENCE_MS
+                }
+            };
+            in_flight.insert(pack, deadline_ms);
+            if in_flight.len() == IN_FLIGHT_MAX {
+                break;
+            }
+        }
+        self.is_late &= !in_flight.is_empty();
+        self.deadlines_ms = in_flight;
+        storing
+    }
+
+    /// Whether the stores have failed to take a page in time, and have not caught up since.
+    pub fn is_late(&self) -> bool {
+        self.is_late
+    }
+}
+
+/// The machines that lack this page, the best first. Consecutive pages start at different machines.
+fn candidates(
+    pack: PackId,
+    inventory: &Inventory,
+    now_ms: u64,
+) -> impl Iterator<Item = &MachineName> {
+    let lacks = |name: &&MachineName| inventory.holders(pack).all(|holder| holder != *name);
+    let mut names: Vec<_> = inventory.connected().filter(lacks).collect();
+    let first = (pack.field.index() * COPIES) % names.len().max(1);
+    names.rotate_left(first);
+    names.sort_by_key(|name| inventory.reluctance(name, now_ms));
+    names.into_iter()
+}
+
+/// The leader's side of reading one page back. It asks each holder in turn.
+#[derive(Debug, Default)]
+pub struct PageReader {
+    attempts: usize,
+    not_before_ms: u64,
+}
+
+impl PageReader {
+    /// The next order, if one is due and some connected machine holds the page.
+    pub fn poll(
+        &mut self,
+        pack: PackId,
+        inventory: &Inventory,
+        now_ms: u64,
+    ) -> Option<(MachineName, ToNode)> {
+        let holders = inventory.holders(pack).count();
+        if holders == 0 || now_ms < self.not_before_ms {
+            return None;
+        }
+        let holder = inventory.holders(pack).nth(self.attempts % holders)?;
+        (self.attempts, self.not_before_ms) = (self.attempts + 1, now_ms + READ_PATIENCE_MS);
+        Some((holder.clone(), errand(pack, Errand::ReadPage(pack))))
+    }
+}
+
+fn errand(pack: PackId, errand: Errand) -> ToNode {
+    let id = ErrandId { job: pack.job, folder: String::new(), target: ErrandTarget::Pack(pack) };
+    ToNode::Errand(id, errand)
+}
+
+/// Stores a page.
+pub(crate) fn put<D: Disk>(store: &Store<D>, pack: PackId, page: &[u8]) -> Result<(), StoreError> {
+    store.put(pack, &pack::encode(pack, vec![(PartitionId(0), Arc::new(Buffer::from(page)))]))
+}
+
+/// Reads one partition of a pack. That of a page is number 0.
+pub(crate) fn get<D: Disk>(
+    store: &Store<D>,
+    pack: PackId,
+    partition: PartitionId,
+) -> Result<Buffer, StoreError> {
+    let pieces = pack::decode(pack, &store.get(pack, Some(&[partition]))?)?;
+    pieces.into_iter().next().map(|(_, data)| data).ok_or(StoreError::NoPartition(partition))
+}

@@ -1,0 +1,269 @@
+//! How a job that was resumed from an export gets the export's fields.
+//!
+//! The job begins with nothing declared, so everything in it is the present script's. Its driver has
+//! the workers load the fields, by name, at one of two places:
+//!
+//! - If the export was cut at a restart point, the driver sets the job up as a new one, and loads the
+//!   fields where its resumable loop begins. The script may differ in almost any way.
+//! - Otherwise the driver first repeats the export's record, while nothing reaches the cluster. Where
+//!   that ends, it declares all that it has so far, and loads the fields.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use stencil_model::*;
+use stencil_protocol::client::Origin;
+use stencil_protocol::export::{FieldDescription, LOAD_KERNEL, code_hash};
+use stencil_protocol::record::decode_scalars;
+
+use crate::{DriverState, Job, Misuse, Param, Result};
+
+/// What a driver keeps of its job's export.
+pub(super) struct Import {
+    origin: Arc<Origin>,
+    is_loaded: bool,
+    /// The kernels that the user has heard about.
+    reported: BTreeSet<String>,
+}
+
+impl Import {
+    pub fn new(origin: Arc<Origin>) -> Self {
+        Self { origin, is_loaded: false, reported: BTreeSet::new() }
+    }
+
+    pub fn loaded(self) -> Self {
+        Self { is_loaded: true, ..self }
+    }
+
+    /// How this kernel differs from the exported job's, unless that has been said.
+    pub fn change_in(&mut self, kernel: &KernelSpec) -> Option<String> {
+        let change = match self.origin.contents.description.kernels.get(&kernel.name) {
+            Some(hashes) if hashes.contains(&code_hash(kernel)) => return None,
+            Some(_) => "has other code, or captures other data",
+            None => "is new, or had not been launched yet",
+        };
+        let name = &kernel.name;
+        self.reported.insert(name.clone()).then(|| format!("the kernel `{name}` {change}"))
+    }
+
+    /// The exported tile counts, if automatic tiles must keep them: because the record holds fetched
+    /// pieces, or because some field has a piece for each tile.
+    pub fn binding_tiles(&self) -> Option<Vec<u32>> {
+        let description = &self.origin.contents.description;
+        let has_local = description.fields.iter().any(|it| it.is_stored && it.tiles.is_empty());
+        let tiled = description.fields.iter().find(|field| !field.tiles.is_empty())?;
+        (has_local || description.record.is_some()).then(|| tiled.tiles.clone())
+    }
+
+    fn exported(&self, name: &str) -> Option<&FieldDescription> {
+        self.origin.contents.description.fields.iter().find(|field| field.name == name)
+    }
+
+    fn refusal(&self, why: String) -> Misuse {
+        Misuse::CannotResume { folder: self.origin.folder.clone(), why }
+    }
+
+    /// The fields to load, and how the script's fields differ from the export's.
+    fn compare(&self, schema: &Schema) -> Result<Comparison, Misuse> {
+        let description = &self.origin.contents.description;
+        let (mut found, mut local) = (Comparison::default(), None);
+        for (id, field) in (0..).map(FieldId).zip(&schema.fields) {
+            let (name, ours) = (&field.name, FieldDescription::of(field, schema, false));
+            let Some(theirs) = self.exported(name) else {
+                if description.record.is_some() {
+                    return Err(self.refusal(format!(
+                        "it has no field `{name}`. Only a script that declares its state can add \
+                         fields; declare this one after iteration {}",
+                        description.iteration
+                    )));
+                }
+                found
+                    .changes
+                    .push(format!("the field `{name}` is new, and stays as it was set up"));
+                continue;
+            };
+            if (ours.layout, &ours.dtype, &ours.shape, ours.tiles.len())
+                != (theirs.layout, &theirs.dtype, &theirs.shape, theirs.tiles.len())
+            {
+                let [ours, theirs] = [&ours, theirs].map(|it| {
+                    format!("{:?} {} {:?}", it.layout, it.dtype, it.shape).to_lowercase()
+                });
+                return Err(self.refusal(format!(
+                    "`{name}` is now {ours}, and was exported as {theirs}; rename it to begin it afresh"
+                )));
+            }
+            if ours.tiles != theirs.tiles && !std::mem::replace(&mut found.is_retiled, true) {
+                found
+                    .changes
+                    .push(format!("it has {:?} tiles, and had {:?}", ours.tiles, theirs.tiles));
+            }
+            if theirs.is_stored {
+                found.stored.push(id);
+                local = local.or(theirs.tiles.is_empty().then_some(name));
+            }
+        }
+        let is_declared = |name: &str| schema.fields.iter().any(|field| field.name == name);
+        let dropped = description.fields.iter().filter(|it| !is_declared(&it.name));
+        found
+            .changes
+            .extend(dropped.map(|it| format!("the exported field `{}` is not used", it.name)));
+        let bound = local.map(|name| format!("`{name}` has a piece for each tile"));
+        let has_edges = !description.graph.edges.is_empty();
+        match bound.or(has_edges.then(|| "a graph joins the tiles".into())) {
+            Some(why) if found.is_retiled => {
+                Err(self.refusal(format!("{why}; keep the exported tiling")))
+            }
+            _ => Ok(found),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Comparison {
+    stored: Vec<FieldId>,
+    is_retiled: bool,
+    changes: Vec<String>,
+}
+
+impl Job {
+    /// The export that the job was resumed from.
+    pub fn origin(&self) -> Option<&Origin> {
+        self.import.as_ref().map(|import| &*import.origin)
+    }
+
+    /// Waits until another statement may be issued, and loads the export first if that is due.
+    pub(super) fn make_room(&mut self) -> Result<()> {
+        self.backend()?.make_room()?;
+        if self.pending_import().is_some()
+            && let Some(changes) = self.backend()?.pass_import()
+        {
+            let schema = self.structure.schema();
+            let compared = self.import.as_ref().map(|import| import.compare(schema)).transpose();
+            let mut compared = compared.inspect_err(|_| self.detach())?.unwrap_or_default();
+            compared.changes.extend(changes);
+            let declarations = self.structure.changes().map(Statement::Change).collect();
+            self.load(declarations, compared, None)?;
+            self.backend()?.make_room()?;
+        }
+        Ok(())
+    }
+
+    /// Loads an export that was cut at a restart point, if that is due, and returns its state.
+    pub(super) fn import_at_restart_point(&mut self) -> Result<Option<DriverState>> {
+        let Some(import) = self.pending_import() else { return Ok(None) };
+        let contents = &import.origin.contents;
+        if contents.description.record.is_some() {
+            return self.make_room().map(|()| None);
+        }
+        let mut compared = import.compare(self.structure.schema())?;
+        let scalars = decode_scalars(&contents.driver_scalars).map(Param::Literal).collect();
+        let state = DriverState { data: contents.driver_state.clone(), scalars };
+        let edit = contents.description.graph.edit_from(&self.structure);
+        let mut statements = Vec::new();
+        if edit != Edit::default() && !compared.is_retiled {
+            let edit = Change::Edit(edit);
+            self.structure.check_change(&edit).map_err(|why| import.refusal(why.to_string()))?;
+            self.structure.apply(&edit);
+            statements.push(Statement::Change(edit));
+            compared
+                .changes
+                .push("it sets up other partitions or edges; the exported ones stand".into());
+        }
+        self.load(statements, compared, Some(self.statement_for(&state)?))?;
+        Ok(Some(state))
+    }
+
+    /// Takes the partitions and edges of the restart point that came with the export's record.
+    pub(super) fn take_exported_graph(&mut self) -> Result<()> {
+        let Some(import) = &self.import else { return Ok(()) };
+        let point = import.origin.contents.description.restart_point.as_ref();
+        if let Some(graph) = point.and_then(|point| point.graph.as_ref())
+            && !import.compare(self.structure.schema()).is_ok_and(|it| it.is_retiled)
+        {
+            let edit = Change::Edit(graph.edit_from(&self.structure));
+            self.structure.check_change(&edit).map_err(|why| import.refusal(why.to_string()))?;
+            self.structure.apply(&edit);
+        }
+        Ok(())
+    }
+
+    /// Refuses to run on from the start, if the script should have loaded its export by now.
+    pub(super) fn check_import_is_ahead(&self, is_finishing: bool) -> Result<(), Misuse> {
+        let Some(import) = self.pending_import() else { return Ok(()) };
+        let description = &import.origin.contents.description;
+        match description.restart_point.as_ref().filter(|_| description.record.is_none()) {
+            Some(point) if is_finishing || self.iteration.0 >= point.first_iteration => Err(import
+                .refusal(format!(
+                    "the exported script began a loop with declared state in iteration {}, and \
+                     this one does not; declare the state as that one did",
+                    point.first_iteration
+                ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses a recorded fetch whose pieces were cut for other tiles.
+    pub(super) fn check_recorded_fetch(&self, field: FieldId) -> Result<(), Misuse> {
+        let import =
+            self.pending_import().filter(|it| it.origin.contents.description.record.is_some());
+        let (Some(import), schema) = (import, self.structure.schema()) else { return Ok(()) };
+        let ours = FieldDescription::of(schema.field(field), schema, false);
+        let exported = import.origin.contents.description.fields.get(field.index());
+        let is_same = |it: &FieldDescription| {
+            (&it.name, &it.tiles, &it.shape, &it.dtype)
+                == (&ours.name, &ours.tiles, &ours.shape, &ours.dtype)
+        };
+        match exported.is_some_and(is_same) {
+            true => Ok(()),
+            false => Err(import.refusal(format!(
+                "the script fetches `{}` before the export, and declares it otherwise than the \
+                 exported one did; keep the fields' order, shapes and tiles",
+                ours.name
+            ))),
+        }
+    }
+
+    pub(super) fn report_change(&self, change: String) {
+        self.monitor.notify(format!("the script differs from the exported one: {change}"));
+    }
+
+    fn pending_import(&self) -> Option<&Import> {
+        self.import.as_ref().filter(|import| !import.is_loaded)
+    }
+
+    /// Issues `statements`, then the launches that load the fields, and then `last`.
+    fn load(
+        &mut self,
+        mut statements: Vec<Statement>,
+        compared: Comparison,
+        last: Option<Statement>,
+    ) -> Result<()> {
+        let Some(import) = self.import.take() else { return Ok(()) };
+        let origin = self.import.insert(import.loaded()).origin.clone();
+        let kernel = KernelId(self.structure.schema().kernels.len() as u32);
+        let (name, config) = (LOAD_KERNEL.into(), origin.folder.clone().into());
+        let spec = KernelSpec { name, source: KernelSource::Builtin, config };
+        let declaration = Change::Declare(Declaration::Kernel(spec));
+        self.structure.apply(&declaration);
+        let launch = |field| {
+            Op::Launch(Launch {
+                kernel,
+                writes: vec![field],
+                whole_tiles: true,
+                ..Launch::default()
+            })
+        };
+        let body = Body { ops: compared.stored.into_iter().map(launch).collect(), registers: 0 };
+        statements.push(Statement::Change(declaration));
+        statements.push(Statement::Block(Block { body, ..Block::default() }));
+        statements.extend(last);
+        self.iteration = self.iteration.max(Iteration(origin.contents.description.iteration));
+        let start =
+            Statement::Import { iteration: self.iteration, statements: statements.len() as u64 };
+        compared.changes.into_iter().for_each(|change| self.report_change(change));
+        let backend = self.backend()?;
+        let issue = |statement| backend.make_room().and_then(|()| backend.issue(statement));
+        // The job is of no use with half of these, so an interruption is final.
+        [start].into_iter().chain(statements).try_for_each(issue).inspect_err(|_| self.detach())
+    }
+}

@@ -1,0 +1,129 @@
+//! Restart points: how a driver that is run again skips the iterations that are done.
+
+use bytes::Bytes;
+use stencil_model::{Arg, RestartPoint, Statement, Structure};
+use stencil_protocol::client::{LoggedPoint, Refusal};
+
+use super::check_size;
+use super::import::Import;
+use crate::{Job, Misuse, Param, Result, Value};
+
+/// All that a driver carries from one iteration to the next, besides the job's fields.
+#[derive(Clone, Debug, Default)]
+pub struct DriverState {
+    /// Its own variables, in a form of its choosing.
+    pub data: Bytes,
+    /// The values that it holds, whether or not it has read them. [`Job::peek`] gives a variable's.
+    pub scalars: Vec<Param>,
+}
+
+impl Job {
+    /// Begins the job's resumable loop, of which there can be one. Call it after setting the job up,
+    /// with the driver's state as it is then, and call [`Job::restart_point`] between iterations.
+    ///
+    /// In a new job this returns `None`. If the driver is being run again, or the job was resumed
+    /// from an export, it returns the newest saved state, and [`Job::iteration`] has jumped to match.
+    /// The driver must then go on exactly as it would have from there, so the state must hold every
+    /// variable that the loop changes. Declare fields and topologies before the loop.
+    ///
+    /// ```
+    /// # use stencil_client::{DriverState, Job, model::Registry};
+    /// # let mut job = Job::reference(std::sync::Arc::new(Registry::default()));
+    /// let state = |time: f64| DriverState { scalars: vec![time.into()], ..Default::default() };
+    /// let mut time = 0.0;
+    /// if let Some(saved) = job.resume_loop(state(time))? {
+    ///     time = saved.scalars[0].literal().expect("it was saved as one").f64();
+    /// }
+    /// while job.iteration().0 < 100 {
+    ///     time += 0.5;
+    ///     job.end_iteration()?;
+    ///     job.restart_point(state(time))?;
+    /// }
+    /// # Ok::<(), stencil_client::Error>(())
+    /// ```
+    pub fn resume_loop(&mut self, initial: DriverState) -> Result<Option<DriverState>> {
+        if self.has_resumable_loop {
+            return Err(Misuse::SecondResumableLoop.into());
+        }
+        let initial = self.statement_for(&initial)?;
+        self.cut("begin a resumable loop")?;
+        self.backend()?.make_room()?;
+        let (past, iteration) = (self.backend()?.past(), self.iteration);
+        let saved = match &past.newest_point {
+            Some(newest) => Some(self.skip_to(newest)?),
+            None => self.import_at_restart_point()?,
+        };
+        self.has_resumable_loop = true;
+        if self.iteration > iteration {
+            self.block.begin_iteration();
+            self.scratch.on_end_of_iteration();
+        } else if saved.is_none() && !self.is_catching_up() {
+            self.backend()?.issue(initial)?;
+        }
+        Ok(saved)
+    }
+
+    /// Saves the driver's state, for a driver that is run again and for exports. Call it right after
+    /// [`Job::end_iteration`]; elsewhere it may do nothing. How often it is called may depend on the
+    /// time. A few times a second is enough, and its data then goes through the controllers' log.
+    pub fn restart_point(&mut self, state: DriverState) -> Result<()> {
+        if !self.has_resumable_loop {
+            return Err(Misuse::NoResumableLoop.into());
+        }
+        let statement = self.statement_for(&state)?;
+        // Cutting a block here would make the job's blocks depend on when points are made.
+        if !(self.is_between_iterations && self.block.is_untouched()) || self.is_catching_up() {
+            return Ok(());
+        }
+        self.make_room()?;
+        self.backend()?.issue(statement)
+    }
+
+    pub(super) fn statement_for(&self, state: &DriverState) -> Result<Statement, Misuse> {
+        check_size(state.data.len() as u64, || "the driver's state".into())?;
+        let args: Vec<_> =
+            state.scalars.iter().map(|&it| self.arg(it)).collect::<Result<_, _>>()?;
+        let handle = |arg: &Arg| if let Arg::Value(id) = *arg { Some(id) } else { None };
+        let handles = args.iter().map(handle).collect();
+        Ok(Statement::RestartPoint(RestartPoint { data: state.data.clone(), args, handles }))
+    }
+
+    fn skip_to(
+        &mut self,
+        LoggedPoint { at, point, structure }: &LoggedPoint,
+    ) -> Result<DriverState> {
+        if structure.as_ref().is_some_and(|later| !leads_to(&self.structure, later)) {
+            let why = "this driver diverged from its job's record: it declares other fields or \
+                       kernels before its resumable loop; run the same program with the same inputs";
+            self.detach();
+            return Err(Refusal::Invalid(why.into()).into());
+        }
+        let scalars = self.backend()?.skip_to_restart_point()?;
+        match structure {
+            Some(later) => {
+                let inherited = &later.schema().kernels[self.structure.schema().kernels.len()..];
+                self.inherited_kernels = inherited.iter().map(|it| it.name.clone()).collect();
+                self.structure = (**later).clone();
+                self.import = self.import.take().map(Import::loaded);
+            }
+            None => self.take_exported_graph()?,
+        }
+        self.iteration = at.iteration;
+        self.block.skip_to(at.value);
+        let param = |(handle, scalar): (&Option<_>, _)| match *handle {
+            Some(id) => Param::Value(Value(self.owner, id)),
+            None => Param::Literal(scalar),
+        };
+        let scalars = point.handles.iter().zip(scalars).map(param).collect();
+        Ok(DriverState { data: point.data.clone(), scalars })
+    }
+}
+
+/// Whether further declarations can turn the first structure's into the second's.
+fn leads_to(earlier: &Structure, later: &Structure) -> bool {
+    let (ours, theirs) = (earlier.schema(), later.schema());
+    theirs.fields.starts_with(&ours.fields)
+        && theirs.topologies.starts_with(&ours.topologies)
+        && theirs.kernels.starts_with(&ours.kernels)
+        && later.sets().starts_with(earlier.sets())
+}

@@ -1,0 +1,331 @@
+//! A driver's catching up with its job's [record](stencil_protocol::record).
+//!
+//! The driver's statements go nowhere. Each is compared with the next entry, and its values and the
+//! answers to its fetches come from there, so it never takes another program's answer for its own.
+//!
+//! A job that was resumed from an export may begin with that export's record. The script may have
+//! been edited since, so that part is compared *leniently*: declarations and uploads are passed over,
+//! and a block must only make as many values as before. Differences are reported, not refused.
+//!
+//! A driver that has skipped to a restart point declares its kernels afresh, and may number and
+//! parametrise them otherwise than its predecessor. Its blocks too must only make as many values.
+
+use bytes::{Bytes, BytesMut};
+use stencil_model::{FieldId, Iteration, PartitionId, Pieces, Scalar, Statement, ValueId};
+use stencil_protocol::client::{Bookmark, FromDriver, Past};
+use stencil_protocol::record::{Entry, Kind, Unreadable, decode_answer};
+
+use super::values::Values;
+
+/// How much of the record is read ahead of the driver.
+const BUFFER_BYTES: usize = 8 << 20;
+
+/// Why a replay cannot go on.
+#[derive(Debug)]
+pub(super) enum Stop {
+    /// The driver does not do what the record says. The text is for the user.
+    Diverged(String),
+    /// The driver fetches what its predecessor fetched last, just before it finished the job.
+    Finished,
+    Unreadable,
+}
+
+impl From<Unreadable> for Stop {
+    fn from(_: Unreadable) -> Self {
+        Self::Unreadable
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Replay {
+    /// Where the part that came with an export ends, until the driver has got there.
+    imported: Option<u64>,
+    end: u64,
+    /// The record may have a gap from here on, until the driver has skipped over it.
+    readable: u64,
+    /// The offset of the buffer's first byte.
+    offset: u64,
+    buffer: BytesMut,
+    is_asked: bool,
+    /// What the driver must do next. An answer is whole here.
+    next: Option<Entry>,
+    /// The chunks so far of an answer.
+    answer: Vec<u8>,
+    iteration: Iteration,
+    value: ValueId,
+    lenient: Leniency,
+    /// Whether the next entry is the restart point that the driver skips to.
+    is_skipping: bool,
+    /// What it has declared on demand since, if the point is the job's own. The job gets these
+    /// statements when the driver has caught up.
+    declared: Option<Vec<Statement>>,
+    /// That point's scalars, once they have been read.
+    landed: Option<Vec<Scalar>>,
+}
+
+/// What comparing an export's record has found so far.
+#[derive(Debug, Default)]
+struct Leniency {
+    /// How many more entries loaded a still earlier export, and so are not the script's.
+    foreign_entries: u64,
+    /// The sum of the digests of the recorded uploads, less that of the driver's.
+    uploads: u64,
+    /// Whether kernels may be numbered otherwise than in the record, so that digests mean nothing.
+    is_renumbered: bool,
+    first_other_launch: Option<Iteration>,
+    first_other_upload: Option<Iteration>,
+}
+
+impl Replay {
+    /// `None` if the job has no past.
+    pub fn new(past: &Past) -> Option<Self> {
+        let record = past.origin.as_ref().and_then(|it| it.contents.description.record.as_ref());
+        (past.end.record > 0).then(|| Self {
+            imported: record.map(|record| record.bytes),
+            end: past.end.record,
+            readable: past.first_point.map_or(past.end.record, |first| first.record),
+            offset: 0,
+            buffer: BytesMut::new(),
+            is_asked: false,
+            next: None,
+            answer: Vec::new(),
+            iteration: Iteration(0),
+            value: ValueId(0),
+            lenient: Leniency::default(),
+            is_skipping: false,
+            declared: None,
+            landed: None,
+        })
+    }
+
+    /// Makes a request that was lost with its connection due again.
+    pub fn restart(&mut self) {
+        self.is_asked = false;
+    }
+
+    pub fn wants_bytes(&self) -> bool {
+        !self.is_asked
+            && self.buffered_to() < self.readable
+            && (self.buffer.len() < BUFFER_BYTES || self.next.is_none())
+    }
+
+    pub fn poll(&mut self) -> Option<FromDriver> {
+        let is_due = self.wants_bytes();
+        self.is_asked |= is_due;
+        is_due.then(|| FromDriver::ReadRecord(self.buffered_to()))
+    }
+
+    pub fn on_bytes(&mut self, offset: u64, bytes: &Bytes) -> Result<(), Stop> {
+        if offset == self.buffered_to() {
+            self.buffer.extend_from_slice(bytes);
+            self.is_asked = false;
+        }
+        self.look_ahead()
+    }
+
+    /// Whether enough of the record is here for the driver's next call.
+    pub fn is_ready(&self) -> bool {
+        self.next.is_some() || self.is_import_due() || self.is_over()
+    }
+
+    /// Whether the driver has caught up.
+    pub fn is_over(&self) -> bool {
+        self.next.is_none()
+            && self.offset >= self.end
+            && self.imported.is_none()
+            && self.landed.is_none()
+    }
+
+    /// Whether the driver has come to the end of the export's record, and must now load its fields.
+    pub fn is_import_due(&self) -> bool {
+        self.next.is_none() && self.imported.is_some_and(|end| self.offset >= end)
+    }
+
+    /// Goes on beyond the export's record, and says how the script differs from that.
+    pub fn pass_import(&mut self) -> Result<Vec<String>, Stop> {
+        self.imported = None;
+        self.look_ahead()?;
+        let launches = self.lenient.first_other_launch.map(|iteration| {
+            format!("its launches or their arguments differ, first in iteration {iteration}")
+        });
+        let uploads = self.lenient.first_other_upload.map(|iteration| {
+            format!(
+                "what it uploads differs, first in iteration {iteration}; the exported fields stand"
+            )
+        });
+        Ok(launches.into_iter().chain(uploads).collect())
+    }
+
+    /// Takes the driver's next statement, whose args are literals, and adds its values to `values`.
+    pub fn check(&mut self, statement: &Statement, values: &mut Values) -> Result<(), Stop> {
+        let (kind, is_lenient) = (Kind::of(statement), self.imported.is_some());
+        match kind {
+            Kind::RestartPoint => return Ok(()),
+            Kind::Declaration | Kind::OnDemand if is_lenient => return Ok(()),
+            Kind::OnDemand if let Some(declared) = &mut self.declared => {
+                declared.push(statement.clone());
+                return Ok(());
+            }
+            Kind::Upload if is_lenient => {
+                self.lenient.uploads = self.lenient.uploads.wrapping_sub(Entry::word_of(statement));
+                return Ok(());
+            }
+            _ => {}
+        }
+        let entry = self.take(kind)?;
+        let is_renumbered = self.declared.is_some() && matches!(statement, Statement::Block(_));
+        let is_same = is_renumbered || entry.word == Entry::word_of(statement);
+        let made = if let Statement::Block(block) = statement { block.body.registers } else { 0 };
+        if entry.scalars().len() != made as usize {
+            return Err(self.diverged("its launches make another number of values"));
+        } else if !is_same && !is_lenient {
+            return Err(self.diverged(&format!("it {} otherwise", action(kind))));
+        } else if !is_same && !self.lenient.is_renumbered && kind != Kind::Edit {
+            self.lenient.first_other_launch.get_or_insert(self.iteration);
+        }
+        values.extend(self.value, entry.scalars());
+        self.value.0 += u64::from(made);
+        self.iteration.0 += u64::from(kind == Kind::Iteration);
+        self.look_ahead()
+    }
+
+    /// The recorded answer to the driver's fetch.
+    pub fn fetch(&mut self, field: FieldId, some: Option<&[PartitionId]>) -> Result<Pieces, Stop> {
+        if self.next.as_ref().is_some_and(|entry| entry.kind == Kind::Finish) {
+            return Err(Stop::Finished);
+        }
+        let (recorded, pieces) = decode_answer(self.take(Kind::Answer)?.bytes)?;
+        if recorded != field
+            || some.is_some_and(|some| !some.iter().eq(pieces.iter().map(|it| &it.0)))
+        {
+            return Err(self.diverged("it fetches something else"));
+        }
+        self.look_ahead().map(|()| pieces)
+    }
+
+    /// Skips to the restart point that begins at `at`. [`Self::take_landing`] will have its scalars.
+    pub fn skip_to(&mut self, at: Bookmark) -> Result<(), Stop> {
+        let is_at_first = |it: &Entry| matches!(it.kind, Kind::RestartPoint | Kind::Import);
+        // A script may have taken up restart points only after it was exported.
+        let is_late_adopter = self.imported.is_some_and(|end| end < self.readable);
+        if !is_late_adopter && !self.next.as_ref().is_some_and(is_at_first) {
+            return Err(self.diverged("it begins its resumable loop too soon"));
+        }
+        (self.offset, self.iteration, self.value) = (at.record, at.iteration, at.value);
+        (self.readable, self.next, self.is_asked, self.is_skipping) = (self.end, None, false, true);
+        self.buffer.clear();
+        self.imported.take_if(|end| *end <= at.record);
+        self.declared = self.imported.is_none().then(Vec::new);
+        self.lenient =
+            Leniency { is_renumbered: true, uploads: 0, foreign_entries: 0, ..self.lenient };
+        Ok(())
+    }
+
+    /// The statements that the job has yet to get, once the driver has caught up.
+    pub fn into_declared(self) -> Vec<Statement> {
+        self.declared.unwrap_or_default()
+    }
+
+    pub fn is_skipping(&self) -> bool {
+        self.is_skipping || self.landed.is_some()
+    }
+
+    pub fn take_landing(&mut self) -> Option<Vec<Scalar>> {
+        self.landed.take()
+    }
+
+    fn buffered_to(&self) -> u64 {
+        self.offset + self.buffer.len() as u64
+    }
+
+    fn take(&mut self, kind: Kind) -> Result<Entry, Stop> {
+        let Some(entry) = self.next.take_if(|entry| entry.kind == kind) else {
+            let recorded = self.next.as_ref().map_or("stops", |entry| action(entry.kind));
+            return Err(
+                self.diverged(&format!("it {} where the recorded one {recorded}", action(kind)))
+            );
+        };
+        if std::mem::take(&mut self.lenient.uploads) != 0 {
+            self.lenient.first_other_upload.get_or_insert(self.iteration);
+        }
+        Ok(entry)
+    }
+
+    /// Reads on until it knows what the driver must do next, or needs more bytes.
+    fn look_ahead(&mut self) -> Result<(), Stop> {
+        while self.next.is_none() && self.offset < self.imported.unwrap_or(self.end) {
+            let before = self.buffer.len();
+            let Some(entry) = Entry::take(&mut self.buffer)? else { break };
+            self.offset += (before - self.buffer.len()) as u64;
+            self.next = self.interpret(entry)?;
+        }
+        Ok(())
+    }
+
+    /// `None` if the entry asks nothing of the driver by itself.
+    fn interpret(&mut self, mut entry: Entry) -> Result<Option<Entry>, Stop> {
+        let (is_lenient, lenient) = (self.imported.is_some(), &mut self.lenient);
+        match entry.kind {
+            Kind::RestartPoint if std::mem::take(&mut self.is_skipping) => {
+                self.landed = Some(entry.scalars().collect());
+            }
+            _ if self.is_skipping => return Err(Stop::Unreadable),
+            Kind::RestartPoint => return Ok(Some(entry)),
+            _ if is_lenient && lenient.foreign_entries > 0 => lenient.foreign_entries -= 1,
+            Kind::Import if is_lenient => {
+                (lenient.foreign_entries, lenient.is_renumbered) = (entry.word, true)
+            }
+            Kind::Declaration | Kind::OnDemand if is_lenient => {}
+            Kind::OnDemand if self.declared.is_some() => {}
+            Kind::Upload if is_lenient => {
+                lenient.uploads = lenient.uploads.wrapping_add(entry.word)
+            }
+            // An answer whose last chunk never came is void. The driver then fetches it afresh.
+            Kind::Answer => {
+                if entry.word & 1 != 0 {
+                    self.answer.clear();
+                }
+                self.answer.extend_from_slice(&entry.bytes);
+                if entry.word & 2 != 0 {
+                    entry.bytes = std::mem::take(&mut self.answer).into();
+                    return Ok(Some(entry));
+                }
+            }
+            _ => return Ok(Some(entry)),
+        }
+        Ok(None)
+    }
+
+    fn diverged(&self, how: &str) -> Stop {
+        let advice = match self.imported {
+            Some(_) => {
+                "up to the export, a script that declares no state must make the same reductions \
+                 and fetches as the exported one. Resume with that one, and declare its state to \
+                 edit it freely"
+            }
+            None => {
+                "run the same program with the same inputs. To go on with another, export the job, \
+                 cancel it, and resume from the export"
+            }
+        };
+        let iteration = self.iteration;
+        Stop::Diverged(format!(
+            "this driver diverged from its job's record in iteration {iteration}: {how}; {advice}"
+        ))
+    }
+}
+
+fn action(kind: Kind) -> &'static str {
+    match kind {
+        Kind::Declaration => "declares a field or a topology",
+        Kind::OnDemand => "declares a kernel's code or a subset",
+        Kind::Edit => "changes the partitions",
+        Kind::Upload => "uploads",
+        Kind::Block => "launches",
+        Kind::Iteration => "launches and ends an iteration",
+        Kind::Answer => "fetches",
+        Kind::RestartPoint => "begins its resumable loop",
+        Kind::Import => "loads its export",
+        Kind::Finish => "finishes",
+    }
+}

@@ -1,0 +1,107 @@
+//! Moves a job's record to the machines' stores, and serves it to a driver that is run again.
+
+use bytes::Bytes;
+use stencil_checkpoint::pages::{PageReader, PageWriter};
+use stencil_protocol::client::ToDriver;
+use stencil_protocol::node::ToNode;
+use stencil_protocol::{MachineName, PackId};
+
+use super::{Output, Proposal, Scene};
+use crate::ConnId;
+use crate::state::{Job, JobOp};
+
+/// While fewer than three machines are up, the controllers keep this much of the record themselves.
+/// Beyond that, they trust the machines that there are.
+const UNDER_REPLICATED_BYTES: u64 = 16 << 20;
+
+/// The storing of one job's full pages.
+#[derive(Default)]
+pub(super) struct Archiver {
+    writer: PageWriter,
+    proposal: Proposal,
+}
+
+impl Archiver {
+    pub fn poll(&mut self, scene: &mut Scene) {
+        let (job, record) = (scene.job, &scene.job.history.record);
+        if record.waiting_bytes() == 0 || job.outcome.is_some() {
+            return;
+        }
+        let (first, skipped) = (record.stored_pages(), job.manifest.skipped_pages());
+        let end = if skipped.contains(&first) {
+            skipped.end
+        } else {
+            let pages = record.waiting_pages().take_while(|(number, _)| !skipped.contains(number));
+            let pages = pages.map(|(number, bytes)| (job.manifest.page(number), bytes));
+            let storing = self.writer.poll(pages, scene.inventory, scene.now_ms);
+            storing.orders.into_iter().for_each(|order| tell(scene, order));
+            let is_crowded = record.waiting_bytes() > UNDER_REPLICATED_BYTES;
+            first + if is_crowded { storing.placed } else { storing.safe }
+        };
+        if end > first && scene.out.is_applied(self.proposal) {
+            self.proposal = scene.out.propose_for_job(job, JobOp::PagesStored(end));
+        }
+    }
+
+    /// Whether the stores have failed to take a page in time, and have not caught up since.
+    pub fn is_late(&self) -> bool {
+        self.writer.is_late()
+    }
+}
+
+/// A driver's request for the record from some offset on, until it is answered.
+pub(super) struct Reading {
+    conn: ConnId,
+    offset: u64,
+    /// When its page was last known to be somewhere, or not to exist yet.
+    reachable_ms: u64,
+    reader: PageReader,
+}
+
+impl Reading {
+    pub fn new(conn: ConnId, offset: u64, now_ms: u64) -> Self {
+        Self { conn, offset, reachable_ms: now_ms, reader: PageReader::default() }
+    }
+
+    /// Answers it from the controllers' own pages, or else asks a store. Says if it is answered.
+    pub fn poll(&mut self, scene: &mut Scene) -> bool {
+        let record = &scene.job.history.record;
+        if self.offset >= record.len() {
+            self.reachable_ms = scene.now_ms;
+        } else if let Some(bytes) = record.read(self.offset) {
+            scene.out.tell_driver(self.conn, ToDriver::Record(self.offset, bytes));
+            return true;
+        } else if let Some(order) =
+            self.reader.poll(self.page(scene.job), scene.inventory, scene.now_ms)
+        {
+            self.reachable_ms = scene.now_ms;
+            tell(scene, order);
+        }
+        false
+    }
+
+    /// Takes a page that a store has read. Says if that answers it.
+    pub fn on_page(&self, job: &Job, out: &mut Output, pack: PackId, page: &Bytes) -> bool {
+        let start = (self.offset % job.history.record.page_bytes()) as usize;
+        let is_answer = pack == self.page(job) && start < page.len();
+        if is_answer {
+            out.tell_driver(self.conn, ToDriver::Record(self.offset, page.slice(start..)));
+        }
+        is_answer
+    }
+
+    /// Whether its page has been on no connected machine for so long that none is merely reconnecting.
+    pub fn is_stuck(&self, scene: &Scene) -> bool {
+        scene.now_ms >= self.reachable_ms + 2 * scene.timeouts.failure_ms()
+    }
+
+    fn page(&self, job: &Job) -> PackId {
+        job.manifest.page(self.offset / job.history.record.page_bytes())
+    }
+}
+
+fn tell(scene: &mut Scene, (machine, order): (MachineName, ToNode)) {
+    if let Some(conn) = scene.roster.node_conn(&machine) {
+        scene.out.tell_node(conn, order);
+    }
+}

@@ -1,0 +1,223 @@
+//! What an export says about itself.
+//!
+//! A [`Description`] is written into each export as JSON, so its field names are part of the export
+//! format. To rename one in the code, keep the old name with `#[serde(rename)]`. It uses only plain
+//! numbers and strings, so that no change to the model's types can reach the format.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stencil_model::{
+    Dtype, Edge, Edit, Field, KernelSource, KernelSpec, Layout, PartitionId, Schema, Structure,
+    Topology, TopologyId,
+};
+
+/// The built-in kernel that fills the fields that it writes from the export whose folder is its
+/// configuration.
+pub const LOAD_KERNEL: &str = "load export";
+
+/// Everything in an export but the fields' data and the whole pages of its record.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    /// What it holds.
+    pub description: Description,
+    /// The data of the restart point.
+    pub driver_state: Bytes,
+    /// The scalars of the restart point, as [`crate::record::encode_scalars`] writes them.
+    pub driver_scalars: Bytes,
+    /// The record beyond its last whole page. It is left empty on the way out of the cluster.
+    pub record_tail: Bytes,
+}
+
+/// An exported job.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    /// The job's name.
+    pub job: String,
+    /// How many iterations it had finished.
+    pub iteration: u64,
+    /// Its partitions and edges.
+    pub graph: GraphDescription,
+    /// Its fields, in order of declaration.
+    pub fields: Vec<FieldDescription>,
+    /// For each name of a kernel, the hashes of all code that was declared under it.
+    pub kernels: BTreeMap<String, BTreeSet<String>>,
+    /// The newest restart point, if its driver made any.
+    pub restart_point: Option<PointDescription>,
+    /// What its driver must repeat. `None` if the export was cut exactly at the restart point.
+    pub record: Option<RecordDescription>,
+}
+
+/// A job's partitions, and the edges of its graphs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GraphDescription {
+    /// In ascending order.
+    pub partitions: Vec<u32>,
+    /// Each is a topology, a source and a reader.
+    pub edges: Vec<[u32; 3]>,
+}
+
+/// An exported field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldDescription {
+    /// What the job called it.
+    pub name: String,
+    /// What each partition holds of it.
+    pub layout: LayoutDescription,
+    /// The type of its items, as Zarr names it.
+    pub dtype: String,
+    /// The global shape if it is tiled, and the shape in each partition if it is an array.
+    pub shape: Vec<u64>,
+    /// The names of those axes, or none if the job did not name them.
+    pub dims: Vec<String>,
+    /// If it is tiled, the number of tiles along each axis of its grid.
+    pub tiles: Vec<u32>,
+    /// If it is tiled, the depth of its grid's halos.
+    pub halo: u32,
+    /// Whether the export has its data. A field that was never written has none.
+    pub is_stored: bool,
+}
+
+/// The kinds of [`Layout`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[allow(missing_docs)]
+pub enum LayoutDescription {
+    Tiled,
+    Array,
+    List,
+    Messages,
+}
+
+/// An exported restart point.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PointDescription {
+    /// The iteration of the job's first restart point, where its resumable loop began.
+    pub first_iteration: u64,
+    /// How long the record was just after that one.
+    pub first_record_bytes: u64,
+    /// How many iterations came before this one.
+    pub iteration: u64,
+    /// How many values did.
+    pub values: u64,
+    /// How many bytes of the record did.
+    pub record_bytes: u64,
+    /// For each of its scalars, the value that the driver knew it as.
+    pub handles: Vec<Option<u64>>,
+    /// The partitions and edges there. `None` if the export was cut there.
+    pub graph: Option<GraphDescription>,
+}
+
+/// An exported [record](crate::record).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordDescription {
+    /// Its length.
+    pub bytes: u64,
+    /// The size of its pages.
+    pub page_bytes: u32,
+    /// How many values the job had made.
+    pub values: u64,
+    /// The pages that the export lacks, because they lie between two restart points.
+    pub skipped_pages: Range<u64>,
+}
+
+impl RecordDescription {
+    /// The numbers of the pages below `end` that are not skipped.
+    pub fn pages_below(&self, end: u64) -> impl Iterator<Item = u64> + use<> {
+        (0..self.skipped_pages.start.min(end)).chain(self.skipped_pages.end..end)
+    }
+
+    /// How many pages are full, skipped ones included.
+    pub fn whole_pages(&self) -> u64 {
+        self.bytes / u64::from(self.page_bytes.max(1))
+    }
+}
+
+impl GraphDescription {
+    /// The partitions and edges of `structure`.
+    pub fn of(structure: &Structure) -> Self {
+        Self {
+            partitions: structure.partitions().iter().map(|partition| partition.0).collect(),
+            edges: structure
+                .edges()
+                .map(|edge| [edge.topology.0, edge.from.0, edge.to.0])
+                .collect(),
+        }
+    }
+
+    /// The edit that gives `structure` these partitions and edges.
+    pub fn edit_from(&self, structure: &Structure) -> Edit {
+        let edge = |&[topology, from, to]: &[u32; 3]| Edge {
+            topology: TopologyId(topology),
+            from: PartitionId(from),
+            to: PartitionId(to),
+        };
+        let partitions: BTreeSet<_> = self.partitions.iter().copied().map(PartitionId).collect();
+        let edges: BTreeSet<_> = self.edges.iter().map(edge).collect();
+        let present: BTreeSet<_> = structure.edges().collect();
+        Edit {
+            remove_edges: present.difference(&edges).copied().collect(),
+            remove: structure.partitions().difference(&partitions).copied().collect(),
+            add: partitions.difference(structure.partitions()).copied().collect(),
+            add_edges: edges.difference(&present).copied().collect(),
+        }
+    }
+}
+
+impl FieldDescription {
+    /// Describes a field of `schema`.
+    pub fn of(field: &Field, schema: &Schema, is_stored: bool) -> Self {
+        let (layout, dtype, shape, grid) = match &field.layout {
+            Layout::Tiled { dtype, grid, shape } => {
+                (LayoutDescription::Tiled, *dtype, shape.clone(), Some(schema.topology(*grid)))
+            }
+            Layout::Array { dtype, shape } => {
+                (LayoutDescription::Array, *dtype, shape.clone(), None)
+            }
+            Layout::List(dtype) => (LayoutDescription::List, *dtype, Vec::new(), None),
+            Layout::Messages => (LayoutDescription::Messages, Dtype::U8, Vec::new(), None),
+        };
+        let (tiles, halo) = match grid {
+            Some(Topology::Grid(grid)) => (grid.tiles.clone(), grid.width),
+            _ => (Vec::new(), 0),
+        };
+        let dtype = match dtype {
+            Dtype::Bool => "bool",
+            Dtype::U8 => "uint8",
+            Dtype::I32 => "int32",
+            Dtype::U32 => "uint32",
+            Dtype::I64 => "int64",
+            Dtype::U64 => "uint64",
+            Dtype::F32 => "float32",
+            Dtype::F64 => "float64",
+        };
+        Self {
+            name: field.name.clone(),
+            layout,
+            dtype: dtype.into(),
+            shape,
+            dims: field.dims.clone(),
+            tiles,
+            halo,
+            is_stored,
+        }
+    }
+
+    /// The size of one item.
+    pub fn item_bytes(&self) -> usize {
+        let bits = self.dtype.trim_start_matches(char::is_alphabetic);
+        bits.parse::<usize>().map_or(1, |bits| (bits / 8).clamp(1, 8))
+    }
+}
+
+/// What tells this kernel's code from other code, as [`Description::kernels`] lists it.
+pub fn code_hash(kernel: &KernelSpec) -> String {
+    match &kernel.source {
+        KernelSource::Builtin => "builtin".into(),
+        KernelSource::Native(hash) | KernelSource::Python(hash) => {
+            hash.0[..8].iter().map(|byte| format!("{byte:02x}")).collect()
+        }
+    }
+}

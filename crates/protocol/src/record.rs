@@ -1,0 +1,207 @@
+//! A job's record: what its driver has issued, and what it was told.
+//!
+//! The record is a stream of bytes with one entry for each committed statement. A driver that is run
+//! again reads it, compares its own statements with it, and takes its answers from it. Exports hold
+//! it, so its layout is written by hand and is part of their format (`docs/checkpoints.md`).
+//!
+//! An entry is a tag (1 byte), a word (8), a length (4), and that many bytes. Numbers are
+//! little-endian.
+
+use bytes::{Buf, Bytes};
+use stencil_model::{AnswerChunk, Arg, Change, FieldId, PartitionId, Pieces, Scalar, Statement};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The size of the pages in which a record is stored, unless a job asks for another.
+pub const PAGE_BYTES: u32 = 1 << 20;
+
+const HEADER_BYTES: usize = 13;
+const SCALAR_BYTES: usize = 9;
+
+/// What sort of statement an entry stands for. The numbers are its tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Kind {
+    /// The declaration of a field or a topology. The word is its digest.
+    Declaration = b'D',
+    /// The declaration of code, a kernel or a subset, which drivers make when they first need it. The
+    /// word is its digest.
+    OnDemand = b'K',
+    /// A change of partitions or edges. The word is its digest.
+    Edit = b'E',
+    /// An upload. The word is its digest.
+    Upload = b'U',
+    /// A block that ends no iteration. The word is its digest, and the bytes are its values.
+    Block = b'B',
+    /// The same for a block that ends an iteration.
+    Iteration = b'I',
+    /// A chunk of a fetch's answer. Bit 0 of the word marks the first, and bit 1 the last.
+    Answer = b'A',
+    /// A restart point. The bytes are its scalars.
+    RestartPoint = b'R',
+    /// The start of an import. The word is how many further entries belong to it.
+    Import = b'M',
+    /// The end of the job.
+    Finish = b'Z',
+}
+
+impl Kind {
+    /// The kind of this statement's entry.
+    pub fn of(statement: &Statement) -> Self {
+        match statement {
+            Statement::Change(Change::Edit(_)) => Self::Edit,
+            Statement::Change(change) if change.is_on_demand() => Self::OnDemand,
+            Statement::Change(_) => Self::Declaration,
+            Statement::Upload(..) => Self::Upload,
+            Statement::Block(block) if block.ends_iteration => Self::Iteration,
+            Statement::Block(_) => Self::Block,
+            Statement::Fetched(_) => Self::Answer,
+            Statement::RestartPoint(_) => Self::RestartPoint,
+            Statement::Import { .. } => Self::Import,
+            Statement::Finish => Self::Finish,
+        }
+    }
+
+    fn from_tag(tag: u8) -> Option<Self> {
+        use Kind::*;
+        let all = [
+            Declaration,
+            OnDemand,
+            Edit,
+            Upload,
+            Block,
+            Iteration,
+            Answer,
+            RestartPoint,
+            Import,
+            Finish,
+        ];
+        all.into_iter().find(|&kind| kind as u8 == tag)
+    }
+}
+
+/// One entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// What it stands for.
+    pub kind: Kind,
+    /// Its meaning depends on the kind.
+    pub word: u64,
+    /// So does theirs.
+    pub bytes: Bytes,
+}
+
+/// Bytes that are no part of any record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the job's record cannot be read")]
+pub struct Unreadable;
+
+impl Entry {
+    /// The entry of a statement whose args are all literals, and which made these values.
+    pub fn new(statement: &Statement, values: impl Iterator<Item = Scalar>) -> Self {
+        let literal = |arg: &Arg| if let Arg::Literal(it) = *arg { it } else { Scalar::default() };
+        let (word, bytes) = match statement {
+            Statement::Fetched(AnswerChunk { is_first, is_last, bytes }) => {
+                (u64::from(*is_first) | u64::from(*is_last) << 1, bytes.clone())
+            }
+            Statement::RestartPoint(point) => (0, encode_scalars(point.args.iter().map(literal))),
+            _ => (Self::word_of(statement), encode_scalars(values)),
+        };
+        Self { kind: Kind::of(statement), word, bytes }
+    }
+
+    /// The word of a statement that is neither a fetch nor a restart point, and whose args are all
+    /// literals. Equal statements have equal words within one release.
+    pub fn word_of(statement: &Statement) -> u64 {
+        match statement {
+            Statement::Import { statements, .. } => *statements,
+            _ => xxh3_64(&postcard::to_stdvec(statement).expect("every statement can be encoded")),
+        }
+    }
+
+    /// How many bytes this statement's entry will take.
+    pub fn len_for(statement: &Statement) -> u64 {
+        let bytes = match statement {
+            Statement::Block(block) => block.body.registers as usize * SCALAR_BYTES,
+            Statement::Fetched(chunk) => chunk.bytes.len(),
+            Statement::RestartPoint(point) => point.args.len() * SCALAR_BYTES,
+            _ => 0,
+        };
+        (HEADER_BYTES + bytes) as u64
+    }
+
+    /// What comes before its bytes in the record.
+    pub fn header(&self) -> [u8; HEADER_BYTES] {
+        let mut header = [self.kind as u8; HEADER_BYTES];
+        header[1..9].copy_from_slice(&self.word.to_le_bytes());
+        header[9..].copy_from_slice(&(self.bytes.len() as u32).to_le_bytes());
+        header
+    }
+
+    /// Takes the first entry off `buffer`, or leaves the buffer alone if the entry is not whole yet.
+    pub fn take(buffer: &mut bytes::BytesMut) -> Result<Option<Self>, Unreadable> {
+        let Some(mut header) = buffer.get(..HEADER_BYTES) else { return Ok(None) };
+        let kind = Kind::from_tag(header.get_u8()).ok_or(Unreadable)?;
+        let (word, len) = (header.get_u64_le(), header.get_u32_le() as usize);
+        if buffer.len() < HEADER_BYTES + len {
+            return Ok(None);
+        }
+        buffer.advance(HEADER_BYTES);
+        Ok(Some(Self { kind, word, bytes: buffer.split_to(len).freeze() }))
+    }
+
+    /// The values of a block, or the scalars of a restart point.
+    pub fn scalars(&self) -> impl ExactSizeIterator<Item = Scalar> {
+        decode_scalars(&self.bytes)
+    }
+}
+
+/// Nine bytes for each scalar: its type, and then its bits. The types are 0 for a float, 1 for a signed
+/// integer, 2 for an unsigned one, and 3 for the nearest float to an integer that has overflowed.
+pub fn encode_scalars(scalars: impl Iterator<Item = Scalar>) -> Bytes {
+    let encode = |scalar: Scalar| {
+        let kind = match scalar.integer() {
+            Some(integer) => 1 + u8::from(integer > i64::MAX.into()),
+            None => 3 * u8::from(scalar.has_overflowed()),
+        };
+        [kind].into_iter().chain(scalar.u64().to_le_bytes())
+    };
+    scalars.flat_map(encode).collect::<Vec<_>>().into()
+}
+
+/// The reverse of [`encode_scalars`].
+pub fn decode_scalars(bytes: &[u8]) -> impl ExactSizeIterator<Item = Scalar> {
+    bytes.as_chunks::<SCALAR_BYTES>().0.iter().map(|&[kind, bits @ ..]| match kind {
+        1 => i64::from_le_bytes(bits).into(),
+        2 => u64::from_le_bytes(bits).into(),
+        3 => Scalar::overflowed(f64::from_le_bytes(bits)),
+        _ => f64::from_le_bytes(bits).into(),
+    })
+}
+
+/// The answer to a fetch: the field (4 bytes), and then for each piece its partition (4), its length
+/// (4) and its bytes.
+pub fn encode_answer(field: FieldId, pieces: &Pieces) -> Bytes {
+    let len = 4 + pieces.iter().map(|(_, piece)| 8 + piece.len()).sum::<usize>();
+    let mut bytes = Vec::with_capacity(len);
+    bytes.extend(field.0.to_le_bytes());
+    for (partition, piece) in pieces {
+        bytes.extend(partition.0.to_le_bytes());
+        bytes.extend((piece.len() as u32).to_le_bytes());
+        bytes.extend_from_slice(piece);
+    }
+    bytes.into()
+}
+
+/// The reverse of [`encode_answer`].
+pub fn decode_answer(mut bytes: Bytes) -> Result<(FieldId, Pieces), Unreadable> {
+    let number = |bytes: &mut Bytes| bytes.try_get_u32_le().map_err(|_| Unreadable);
+    let (field, mut pieces) = (FieldId(number(&mut bytes)?), Pieces::new());
+    while !bytes.is_empty() {
+        let (partition, len) = (PartitionId(number(&mut bytes)?), number(&mut bytes)? as usize);
+        if len > bytes.len() {
+            return Err(Unreadable);
+        }
+        pieces.push((partition, bytes.split_to(len)));
+    }
+    Ok((field, pieces))
+}

@@ -1,0 +1,267 @@
+"""Finds what a loop carries from step to step without having declared it.
+
+A driver may skip to a restart point only if it would get there with the same variables. Those in
+the `State` are restored. Every other variable has the value that it had when the loop began, so it
+must either still have that value at the point, or be assigned again before it is read. A restart
+point is made only where that has been checked.
+
+Which variables may still be read follows from the bytecode of the script's running functions. Their
+values are compared by a hash of all that can be reached from them.
+"""
+
+from __future__ import annotations
+
+import dis
+import hashlib
+import inspect
+import io
+import os
+import pickle
+import re
+import sys
+import sysconfig
+import types
+from collections.abc import Iterator
+from functools import cache
+from types import CodeType, FrameType
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from stencil.values import Value, Variable
+
+if TYPE_CHECKING:
+    from stencil.job import Job
+
+_INSTALLED = tuple(sysconfig.get_path(name) + os.sep for name in ("stdlib", "purelib", "platlib"))
+_PACKAGE = os.path.dirname(__file__) + os.sep
+_NAMES_A_VARIABLE = re.compile(r"(LOAD|STORE|DELETE)_(?:FAST|NAME|GLOBAL|DEREF|CLOSURE|FROM_DICT)")
+_NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)|RAISE|RERAISE")
+# Code that calls one of these can read any variable.
+_REFLECTIVE = {"eval", "exec", "globals", "locals", "vars"}
+_UNBOUND = object()
+
+
+def _is_users(file: str | None) -> bool:
+    """Whether this file is part of the script, and not of Python or an installed package."""
+    return bool(file) and not str(file).startswith((*_INSTALLED, _PACKAGE, "<frozen"))
+
+
+@cache
+def _instructions(code: CodeType) -> list[dis.Instruction]:
+    return [it for it in dis.get_instructions(code) if it.opname != "EXTENDED_ARG"]
+
+
+def _uses(instruction: dis.Instruction) -> list[tuple[bool, str]]:
+    """The variables that an instruction reads (True) and assigns (False), in order."""
+    if isinstance(instruction.argval, CodeType):
+        return [(True, name) for name in _globals_read(instruction.argval)]
+    verbs = _NAMES_A_VARIABLE.findall(instruction.opname)
+    names = instruction.argval if isinstance(instruction.argval, tuple) else [instruction.argval]
+    if instruction.opname == "LOAD_FAST_AND_CLEAR":
+        return []
+    return [(verb != "STORE", name) for verb, name in zip(verbs, names, strict=False)]
+
+
+@cache
+def _globals_read(code: CodeType) -> frozenset[str]:
+    own = {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
+    uses = (use for instruction in _instructions(code) for use in _uses(instruction))
+    return frozenset(name for is_read, name in uses if is_read and name not in own)
+
+
+@cache
+def _live_after(code: CodeType, offset: int) -> frozenset[str]:
+    """The variables that may be read before they are assigned, after the instruction at `offset`.
+
+    If that instruction begins a round of a `for` loop, the round is taken to begin.
+    """
+    instructions = _instructions(code)
+
+    def at(offset: int) -> int:
+        return next(index for index, it in enumerate(instructions) if it.offset >= offset)
+
+    # The handler of a `with` block is left out, since an error in the job's own ends the script.
+    entries = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
+    handlers = [
+        (range(entry.start, entry.end), at(entry.target))
+        for entry in entries
+        if all(it.opname != "WITH_EXCEPT_START" for it in instructions[at(entry.target) :][:2])
+    ]
+    successors = []
+    for index, it in enumerate(instructions):
+        after = [] if _NEVER_FALLS_THROUGH.match(it.opname) else [index + 1]
+        after += [at(it.argval)] if it.opcode in dis.hasjrel else []
+        successors.append(after + [target for covered, target in handlers if it.offset in covered])
+    live: list[set[str]] = [set() for _ in range(len(instructions) + 1)]
+    has_grown = True
+    while has_grown:
+        has_grown = False
+        for index in reversed(range(len(instructions))):
+            names = set().union(*(live[successor] for successor in successors[index]))
+            for is_read, name in reversed(_uses(instructions[index])):
+                (names.add if is_read else names.discard)(name)
+            has_grown |= names != live[index]
+            live[index] = names
+    current = max(index for index, it in enumerate(instructions) if it.offset <= offset)
+    if instructions[current].opname != "FOR_ITER":
+        return frozenset().union(*(live[successor] for successor in successors[current]))
+    # The loop's own variable is assigned next, which cannot raise.
+    targets = {name for is_read, name in _uses(instructions[current + 1])[:1] if not is_read}
+    return frozenset(live[current + 1] - targets)
+
+
+class _Hasher(pickle.Pickler):
+    """Hashes an object, and all that can be reached from it."""
+
+    def __init__(self, declared: set[int], ignored_globals: set[tuple[int, str]]) -> None:
+        self.hash = hashlib.sha256()
+        super().__init__(types.SimpleNamespace(write=self.hash.update), 5)
+        self._declared, self._ignored_globals = declared, ignored_globals
+
+    def persistent_id(self, item: Any) -> Any:
+        return id(item) if id(item) in self._declared else None
+
+    def reducer_override(self, item: Any) -> Any:
+        if item is object:
+            return NotImplemented
+        parts = self._parts(item)
+        if parts is NotImplemented:
+            try:
+                reduced = item.__reduce_ex__(5)
+                # An object that is pickled by its name has no other state to compare.
+                if not isinstance(reduced, str):
+                    return object, (), (reduced[:3], *([*(it or ())] for it in reduced[3:5]))
+                parts = getattr(item, "__wrapped__", reduced)
+            except Exception:
+                parts = id(item), getattr(item, "__dict__", None)
+        # The parts come as the object's state, so that pickle copes with cycles through them.
+        return object, (), (parts,)
+
+    def _parts(self, item: Any) -> Any:
+        """What stands for an object that pickle would refuse, or compare too little of."""
+        kind = type(item)
+        if isinstance(item, Variable):
+            held = item._peek()
+            return held._handle.number() if isinstance(held, Value) else held
+        if isinstance(item, Value):
+            return item._handle.number()
+        if kind.__module__.partition(".")[0] == "stencil" and kind.__name__ != "State":
+            return id(item)
+        if isinstance(item, types.FunctionType):
+            return self._function(item) if _is_users(item.__code__.co_filename) else id(item)
+        if isinstance(item, types.ModuleType | type):
+            home = item if isinstance(item, types.ModuleType) else sys.modules.get(item.__module__)
+            if not _is_users(getattr(home, "__file__", None)):
+                return id(item)
+            # Dunder names are caches and bookkeeping, but for a class's methods.
+            members = vars(item).items()
+            own = {name: it for name, it in members if name[:2] != "__" or inspect.isfunction(it)}
+            return own, getattr(item, "__bases__", None)
+        if isinstance(item, types.MethodType):
+            return item.__func__, item.__self__
+        if isinstance(item, staticmethod | classmethod):
+            return item.__func__
+        if isinstance(item, property):
+            return item.fget
+        if isinstance(item, types.GeneratorType):
+            # What its loops iterate over is out of sight, so only an idle one is unchanged.
+            is_idle = inspect.getgeneratorstate(item) != inspect.GEN_SUSPENDED
+            return inspect.getgeneratorstate(item) if is_idle else os.urandom(8)
+        if isinstance(item, io.IOBase):
+            return _position(item)
+        if isinstance(item, np.memmap) and item.mode == "r":
+            return id(item)
+        if kind.__module__.startswith("numba."):
+            return getattr(item, "py_func", id(item))
+        return NotImplemented
+
+    def _function(self, function: types.FunctionType) -> Any:
+        space = function.__globals__
+        names = sorted(_globals_read(function.__code__) & space.keys())
+        read = [
+            (name, space[name]) for name in names if (id(space), name) not in self._ignored_globals
+        ]
+        cells = [_content(cell) for cell in function.__closure__ or ()]
+        defaults = function.__defaults__, function.__kwdefaults__
+        return id(function.__code__), read, cells, defaults, vars(function)
+
+
+def _content(cell: types.CellType) -> Any:
+    try:
+        return (cell.cell_contents,)
+    except ValueError:
+        return ()
+
+
+def _position(file: io.IOBase) -> Any:
+    """How far a file has been read or written. Appending to it, or printing, carries nothing."""
+    if file.closed or file in (sys.stdout, sys.stderr) or "a" in str(getattr(file, "mode", "")):
+        return id(file)
+    try:
+        return file.tell()
+    except OSError:
+        return os.urandom(8) if file.readable() else id(file)
+
+
+class Surroundings:
+    """The script's variables around its resumable loop."""
+
+    def __init__(self, caller: FrameType) -> None:
+        self._caller = caller
+        following = [it for it in _instructions(caller.f_code) if it.offset > caller.f_lasti]
+        self._is_direct = [it.opname for it in following[:2]] == ["GET_ITER", "FOR_ITER"]
+        targets = _uses(following[2])[:1] if self._is_direct else []
+        is_global = caller.f_locals is caller.f_globals
+        # Kernels may read the loop's own variable as a global, which each step assigns first.
+        self._ignored_globals = {(id(caller.f_globals), name) for _, name in targets if is_global}
+        self._declared: set[int] = set()
+        self._before: dict[tuple[int, str], bytes] = {}
+
+    def remember(self, job: Job, declared: list[Any]) -> None:
+        """Notes the variables as the loop begins. Restart points save the `declared` objects."""
+        self._job, self._declared = job, {id(item) for item in declared}
+        self._before = dict(self._hashes())
+
+    def obstacle(self) -> str | None:
+        """Why a driver could not skip to here, and the fix; or None if it could."""
+        if not self._is_direct or any(
+            it.f_code.co_flags & inspect.CO_GENERATOR for it in self._frames()
+        ):
+            return (
+                "the loop's steps pass through another iterator, whose position cannot be saved; "
+                "write `for step in job.steps(count, state):` in an ordinary function"
+            )
+        changed = sorted({key[1] for key, now in self._hashes() if now != self._before.get(key)})
+        if changed:
+            return f"the loop changes {', '.join(changed)}; keep what changes in its stencil.State"
+        return None
+
+    def _frames(self) -> Iterator[FrameType]:
+        frame: FrameType | None = self._caller
+        while frame is not None:
+            if frame is self._caller or _is_users(frame.f_code.co_filename):
+                yield frame
+            frame = frame.f_back
+
+    def _hashes(self) -> Iterator[tuple[tuple[int, str], bytes]]:
+        for depth, frame in enumerate(self._frames()):
+            code, own = frame.f_code, frame.f_locals
+            names = _live_after(code, frame.f_lasti)
+            if names & _REFLECTIVE:
+                names |= {name for name in (*own, *frame.f_globals) if name[:2] != "__"}
+            for name in names:
+                is_local = name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars)
+                value = own.get(name, _UNBOUND if is_local else frame.f_globals.get(name, _UNBOUND))
+                yield (depth, f"`{name}`"), b"" if value is _UNBOUND else self._hash(value)
+        yield (0, "the environment"), self._hash(dict(os.environ))
+        yield (0, "the set of the job's fields"), self._hash(len(self._job._fields))
+
+    def _hash(self, value: Any) -> bytes:
+        hasher = _Hasher(self._declared, self._ignored_globals)
+        try:
+            hasher.dump(value)
+        except Exception:
+            # What cannot be compared counts as changed.
+            return os.urandom(8)
+        return hasher.hash.digest()

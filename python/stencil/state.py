@@ -1,0 +1,243 @@
+"""The driver's own variables, which restart points save so that a rerun can skip finished steps."""
+
+from __future__ import annotations
+
+import io
+import itertools
+import pickle
+import random
+import sys
+import time
+import warnings
+from collections import deque
+from collections.abc import Iterator
+from types import FrameType, SimpleNamespace
+from typing import TYPE_CHECKING, Any, NoReturn
+
+import numpy as np
+
+from stencil._carried import Surroundings
+from stencil.errors import BadInput
+from stencil.fields import Field, TiledField
+from stencil.launches import Launcher
+from stencil.values import Value, Variable
+
+if TYPE_CHECKING:
+    from stencil.job import Job
+
+# Restart points are this far apart in the workers' time, or take this share of it.
+_PERIOD_S = 0.25
+_COST_SHARE = 0.02
+# Exports hold these pickles, so the protocol must not follow Python's default.
+_PICKLE_PROTOCOL = 5
+
+
+class State(SimpleNamespace):
+    """The variables that a driver's main loop carries from step to step. Give it to `Job.steps`::
+
+        state = stencil.State(time=0.0, peaks=[], rng=np.random.default_rng(1))
+        for step in job.steps(100_000, state):
+            state.time += dt
+
+    A driver that is run again, or resumed from an export, then begins at the newest saved step with
+    these variables as they were there.
+
+    It may hold anything that can be pickled, and also fields, values and variables. A `Variable`,
+    list, dict, set, deque, array or random generator that is given here is restored in place, so
+    other names for it stay valid. The global generators of `random` and NumPy are saved unasked.
+    """
+
+    def __delattr__(self, name: str) -> NoReturn:
+        raise BadInput(f"`{name}` cannot be deleted from the state; set it to None")
+
+
+def _contents(holder: Any) -> Any:
+    """What `_refill` needs to restore `holder` in place, or NotImplemented if it cannot be."""
+    if isinstance(holder, Variable):
+        return holder._peek()
+    if isinstance(holder, np.random.Generator):
+        return holder.bit_generator.state
+    if isinstance(holder, np.random.RandomState):
+        return holder.get_state(legacy=False)
+    if isinstance(holder, random.Random):
+        return holder.getstate()
+    if type(holder) is np.ndarray and holder.flags.writeable:
+        return holder.view()
+    if isinstance(holder, dict):
+        return [*holder.items()]
+    return [*holder] if isinstance(holder, list | set | deque) else NotImplemented
+
+
+def _refill(name: str, holder: Any, contents: Any) -> None:
+    if isinstance(holder, Variable):
+        holder.set(contents)
+    elif isinstance(holder, np.random.Generator):
+        holder.bit_generator.state = contents
+    elif isinstance(holder, np.random.RandomState):
+        holder.set_state(contents)
+    elif isinstance(holder, random.Random):
+        holder.setstate(contents)
+    elif isinstance(holder, np.ndarray):
+        if (holder.shape, holder.dtype) != (contents.shape, contents.dtype):
+            was = f"{contents.dtype} {contents.shape}"
+            raise BadInput(f"`state.{name}` was saved as {was}; declare it so, or rename it")
+        holder[...] = contents
+    elif isinstance(holder, dict):
+        holder.clear()
+        for key, item in contents:
+            holder[key] = item
+    else:
+        holder.clear()
+        (holder.update if isinstance(holder, set) else holder.extend)(contents)
+
+
+def _global_generators() -> bytes:
+    return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)), _PICKLE_PROTOCOL)
+
+
+class _Codec:
+    """Turns a state into bytes and scalars, and back."""
+
+    def __init__(self, job: Job, state: State) -> None:
+        self._job, self._state = job, state
+        declared = vars(state).items()
+        self.holders = {name: it for name, it in declared if _contents(it) is not NotImplemented}
+        """The objects that are restored in place, by the names that they were declared under."""
+        self._names = {id(holder): name for name, holder in self.holders.items()}
+        self._generators = _global_generators()
+
+    def encode(self, step: int) -> tuple[bytes, list[Any]]:
+        scalars: list[Any] = []
+
+        def reference(item: Any) -> tuple[Any, ...] | None:
+            if id(item) in self._names:
+                return "declared", self._names[id(item)], type(item).__name__
+            if isinstance(item, Variable):
+                return "variable", id(item), item._peek()
+            if isinstance(item, Value):
+                scalars.append(item._operand())
+                return "value", len(scalars) - 1, item._is_condition
+            return ("field", item.name) if isinstance(item, Field) else None
+
+        generators = _global_generators()
+        saved = {
+            "step": step,
+            "variables": vars(self._state),
+            "contents": {name: _contents(holder) for name, holder in self.holders.items()},
+            "generators": None if generators == self._generators else generators,
+            "outputs": {
+                output._identity + output.path: output._counts for output in self._job._outputs
+            },
+        }
+        data = io.BytesIO()
+        try:
+            _Pickler(data, reference).dump(saved)
+        except (pickle.PicklingError, TypeError, AttributeError) as error:
+            raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
+        return data.getvalue(), scalars
+
+    def restore(self, data: bytes, scalars: list[Any]) -> int:
+        """Puts the saved variables back, and returns the step."""
+        native, variables = self._job._native, {}
+
+        def resolve(reference: tuple[Any, ...]) -> Any:
+            kind, key, *more = reference
+            if kind == "value":
+                return Value._from_saved(native, scalars[key], more[0])
+            if kind == "variable":
+                if key not in variables:
+                    variables[key] = Variable(native, more[0])
+                return variables[key]
+            found = (self._job._fields if kind == "field" else self.holders).get(key)
+            if found is None or (more and type(found).__name__ != more[0]):
+                what = f"the field `{key}`" if kind == "field" else f"`{key}`, a {more[0]}"
+                raise BadInput(f"the saved state holds {what}; declare that before the loop")
+            return found
+
+        saved = _Unpickler(io.BytesIO(data), resolve).load()
+        for name in vars(self._state).keys() - saved["variables"].keys():
+            print(f"`state.{name}` was not saved, and keeps its first value", file=sys.stderr)
+        for name in saved["contents"].keys() & self.holders.keys():
+            _refill(name, self.holders[name], saved["contents"][name])
+        vars(self._state).update(saved["variables"])
+        if saved["generators"] is not None:
+            python, numpy = pickle.loads(saved["generators"])
+            random.setstate(python)
+            np.random.set_state(numpy)
+        # What the launcher believes that the job holds dates from before the skipped steps.
+        self._job._launcher = Launcher(native)
+        for output in self._job._outputs:
+            output._restore(saved["outputs"].get(output._identity + output.path))
+        return int(saved["step"])
+
+
+class _Pickler(pickle.Pickler):
+    def __init__(self, file: io.BytesIO, reference: Any) -> None:
+        super().__init__(file, _PICKLE_PROTOCOL)
+        self._reference = reference
+
+    def persistent_id(self, item: Any) -> Any:
+        return self._reference(item)
+
+
+class _Unpickler(pickle.Unpickler):
+    def __init__(self, file: io.BytesIO, resolve: Any) -> None:
+        super().__init__(file)
+        self._resolve = resolve
+
+    def persistent_load(self, reference: Any) -> Any:
+        return self._resolve(reference)
+
+
+class _Pacer:
+    """Spaces restart points evenly in the workers' time, although the driver runs far ahead."""
+
+    def __init__(self, job: Job) -> None:
+        self._job = job
+        self._start_s, self._first = time.monotonic(), job.iteration
+        self._next_step, self._next_s = 0, 0.0
+
+    def is_due(self, step: int) -> bool:
+        return step >= self._next_step or time.monotonic() >= self._next_s
+
+    def on_point(self, step: int, began_s: float) -> None:
+        now_s = time.monotonic()
+        period_s = max(_PERIOD_S, (now_s - began_s) / _COST_SHARE)
+        rate = max(self._job.committed - self._first, 0) / max(now_s - self._start_s, period_s)
+        self._next_step, self._next_s = step + max(1, int(rate * period_s)), now_s + 4 * period_s
+
+
+def resumable_steps(job: Job, count: int | None, state: State, caller: FrameType) -> Iterator[int]:
+    """The steps of a loop with restart points. `caller` is the frame that asked for them."""
+    if not isinstance(state, State):
+        raise BadInput(f"steps takes a stencil.State, not {type(state).__name__}")
+    return _steps(job, count, state, Surroundings(caller))
+
+
+def _steps(job: Job, count: int | None, state: State, around: Surroundings) -> Iterator[int]:
+    native, codec = job._native, _Codec(job, state)
+    for output in job._outputs:
+        output._settle()
+    if not all(isinstance(field, TiledField) for field in job._fields.values()):
+        for grid in job._grids:
+            # This declares a topology on first use, which must not lie in steps that are skipped.
+            _ = grid._neighbours
+    saved = native.resume_loop(*codec.encode(0))
+    first = 0 if saved is None else codec.restore(*saved)
+    if count is not None:
+        native.expect(job.iteration + max(count - first, 0))
+    # The reference run is never run again, but it warns of the same mistakes.
+    around.remember(job, [state, *codec.holders.values()])
+    pacer, has_warned = _Pacer(job), False
+    for step in itertools.count(first) if count is None else range(first, count):
+        if step > first and pacer.is_due(step) and not native.is_catching_up():
+            began_s = time.monotonic()
+            if not (obstacle := around.obstacle()):
+                native.restart_point(*codec.encode(step))
+            elif not has_warned:
+                has_warned = True
+                consequence = "Until then, a driver that is run again must repeat these steps"
+                warnings.warn(f"{obstacle}. {consequence}", stacklevel=2)
+            pacer.on_point(step, began_s)
+        yield step
+        native.end_iteration()

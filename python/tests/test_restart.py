@@ -1,0 +1,330 @@
+"""Drivers that are run again, and exports that are resumed, edited, read and damaged."""
+
+import json
+import os
+import shutil
+import signal
+import sys
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+from time import sleep
+
+import numpy as np
+import pytest
+import xarray
+from restartable_job import in_numpy, start
+from support import HERE, Cluster, finish, run, wait_for
+from support import start as start_command
+
+import stencil
+from stencil import write
+
+SCRIPT, STEPS, HOLD = HERE / "restartable_job.py", 1000, 120
+
+
+def where(cluster, name):
+    return "--cluster", cluster.folder, "--name", name
+
+
+def held_driver(cluster, name, folder, *options, hold=HOLD, resume=()):
+    """Starts a driver, and returns once it has come to the step `hold`."""
+    (folder / "held").unlink(missing_ok=True)
+    words = [*where(cluster, name), *resume, "--", folder, STEPS, f"hold={hold}", *options]
+    driver = start_command("run", SCRIPT, *words)
+    wait_for(lambda: (folder / "held").exists() or driver.poll() is not None)
+    assert driver.poll() is None, driver.communicate()
+    return driver
+
+
+def abandon(job):
+    """Leaves a job as if its driver had died."""
+    job._is_open = False
+    job._native.leave(None)
+
+
+def export(cluster, name, folder, driver):
+    """Exports a job and ends it. Returns the iteration, and the export's own folder."""
+    done = json.loads(cluster.run("export", name, folder / "exports", "--json")[0])
+    cluster.run("cancel", name)
+    finish(driver, code=1)
+    return done["iteration"], done["folder"]
+
+
+@pytest.mark.parametrize("options", [["declared"], []])
+def test_a_killed_driver_and_leader_then_the_loss_of_the_whole_cluster(cluster, tmp_path, options):
+    with Cluster(tmp_path / "first", machines=4, cores=1) as first:
+        held_driver(first, "job", tmp_path, *options).kill()
+        os.kill(*wait_for(lambda: first.pids("controller", leader=True)), signal.SIGKILL)
+        driver = held_driver(first, "job", tmp_path, *options, hold=2 * HOLD)
+        first.run("export", "job", tmp_path / "exports", "--every", 0)
+        wait_for(lambda: len(first.events("job", "exported")) > 1)
+        for pid in [driver.pid, *first.pids("node"), *first.pids("controller")]:
+            os.kill(pid, signal.SIGKILL)
+        assert ("step 10\n" in driver.communicate()[1]) != bool(options)
+    # The resumed job is exported in its turn, and its driver dies too.
+    name, resume = f"moved{len(options)}", ("--resume-from", tmp_path / "exports")
+    held_driver(cluster, name, tmp_path, *options, hold=3 * HOLD, resume=resume).kill()
+    driver = held_driver(cluster, name, tmp_path, *options, hold=4 * HOLD, resume=resume)
+    iteration, folder = export(cluster, name, tmp_path, driver)
+    assert iteration >= 3 * HOLD
+    words = [*where(cluster, name), "--resume-from", folder, "--", tmp_path, iteration + 20]
+    out, errors = run("run", SCRIPT, *words, *options)
+    assert out.strip() == in_numpy(iteration + 20)
+    assert "differs" not in errors and "Warning" not in errors
+    assert ("step 10\n" in errors) != bool(options)
+    assert cluster.events(name, "committed")[0]["iteration"] >= iteration
+
+
+def test_an_edited_script_goes_on_with_other_tiles_and_says_what_changed(cluster, tmp_path):
+    driver = held_driver(cluster, "edited", tmp_path, "declared")
+    iteration, folder = export(cluster, "edited", tmp_path, driver)
+    words = [*where(cluster, "edited"), "--resume-from", folder, "--", tmp_path, iteration + 20]
+    out, errors = run("run", SCRIPT, *words, "declared", "edited", "tiles=2x5")
+    assert out.strip() == in_numpy(iteration + 20, edited=iteration)
+    for change in ("`edited_mix` is new", "`extra` is new", "[2, 5] tiles, and had [3, 2]"):
+        assert change in errors
+    # Without its state, the script would run from the start, on fields that were never loaded.
+    assert "declare the state" in run("run", SCRIPT, *words, code=2)[1]
+
+
+def test_an_edited_script_that_declares_nothing_goes_on_too(cluster, tmp_path):
+    driver = held_driver(cluster, "plain", tmp_path)
+    iteration, folder = export(cluster, "plain", tmp_path, driver)
+    words = [*where(cluster, "plain"), "--resume-from", folder, "--", tmp_path, iteration + 20]
+    out, errors = run("run", SCRIPT, *words, "edited")
+    # The export may lie inside an iteration, after its launch of the kernel.
+    assert out.strip() in [in_numpy(iteration + 20, edited=iteration + late) for late in (0, 1)]
+    assert "`edited_mix` is new" in errors
+
+
+def test_a_driver_that_has_fetched_more_than_the_controllers_hold_is_run_again(cluster, tmp_path):
+    def add(u, amount):
+        u += amount
+
+    def drive(stop):
+        job = stencil.Job("fetcher", cluster=cluster.folder)
+        u, seen = job.grid((1440, 1080), (4, 3)).field("u"), []
+        for step in job.steps(stop):
+            job.launch(add, write(u), step + (seen[-1] if seen else 0))
+            seen.append(u.fetch().mean())
+        job.wait()
+        return job, seen
+
+    job, _ = drive(8)
+    done = json.loads(cluster.run("export", "fetcher", tmp_path, "--json")[0])
+    abandon(job)
+    expected = [2.0 ** (step + 1) - step - 2 for step in range(9)]
+    for is_resumed in (False, True):
+        if is_resumed:
+            cluster.run("resume", done["folder"])
+        job, seen = drive(9)
+        job.finish()
+        assert seen == expected
+
+
+SEA = np.array([[True, False], [True, True], [True, True]])
+
+
+def declare_every_layout(job):
+    grid = job.grid((23, 17), (3, 2), mask=SEA)
+    uneven, levels = grid.field("u", start()), grid.field("x", dtype=np.int32, extra=(2,))
+    levels.upload(np.arange(23 * 17 * 2, dtype=np.int32).reshape(levels.shape))
+    even = job.grid((6, 4), (3, 2), mask=SEA).field("a/b", np.ones((6, 4), np.float32))
+    grid.field("never written")
+    ranks, lists = job.array("ranks", 3), job.list("lists", np.int64)
+    ranks.upload({each: np.full(3, each / 2) for each in job.partitions})
+    lists.upload({each: np.arange(each) for each in job.partitions})
+    return uneven, levels, even, ranks, lists
+
+
+def check_every_layout(folder):
+    export = xarray.open_zarr(folder, chunks=None).load()
+    land = np.zeros((23, 17), bool)
+    land[:7, 8:] = True
+    assert export.attrs["iteration"] >= 3 and export["u"].ndim == 2
+    np.testing.assert_array_equal(export["u"], np.where(land, np.nan, start()))
+    levels = np.arange(23 * 17 * 2).reshape(23, 17, 2)
+    np.testing.assert_array_equal(export["x"], np.where(land[..., None], 0, levels))
+    assert np.nansum(export["field_2"]) == 20 and export["field_2"].stencil_field == "a/b"
+    assert not export["never written"].any()
+    assert export["ranks"].sel(partition=4).values.tolist() == [2, 2, 2]
+    assert export["lists_count"].values.tolist() == export["partition"].values.tolist()
+    assert export["lists"].values.tolist() == [n for p in (2, 3, 4, 5) for n in range(p)]
+
+
+def test_an_export_opens_in_xarray_and_damage_is_noticed(cluster, tmp_path):
+    with stencil.Job("layouts", cluster=cluster.folder) as job:
+        declare_every_layout(job)
+        for _ in job.steps(3):
+            job.wait()
+        job.wait()
+        folder = json.loads(cluster.run("export", "layouts", tmp_path, "--json")[0])["folder"]
+    check_every_layout(folder)
+    with open(f"{folder}/u/c.1.1", "r+b") as chunk:
+        chunk.write(b"rot")
+    with pytest.raises(Exception, match="checksum"):
+        check_every_layout(folder)
+    os.remove(f"{folder}/u/c.1.1")
+    assert "is damaged" in cluster.run("resume", folder, code=2)[1]
+
+
+@pytest.mark.parametrize("kind", ["declared", "undeclared"])
+def test_an_export_in_the_first_format_still_loads(cluster, tmp_path, kind):
+    """These were written by the release that introduced the format. Never write them again."""
+    folder = shutil.copytree(HERE / "exports" / f"format-1-{kind}", tmp_path / "export")
+    steps = xarray.open_zarr(folder).attrs["iteration"] + 20
+    words = [*where(cluster, kind), "--resume-from", folder, "--", tmp_path, steps, kind]
+    assert run("run", SCRIPT, *words)[0].strip() == in_numpy(steps)
+
+
+def test_every_layout_and_an_edited_graph_come_back_from_an_export(cluster, tmp_path):
+    def grow(items, ranks):
+        items.items = np.append(items.items, 7)
+        ranks += 1
+
+    def drive(steps):
+        with stencil.Job("graph", cluster=cluster.folder) as job:
+            *tiled, ranks, lists = declare_every_layout(job)
+            graph = job.graph()
+            for step in job.steps(steps, stencil.State()):
+                if step == 1:
+                    graph.edit(remove=[2], add=[9], connect=[(9, 0)])
+                job.launch(grow, write(lists), write(ranks))
+                sleep(0.02)
+                if (tmp_path / "exported").exists() and steps is None:
+                    break
+            return step, [it.fetch() for it in tiled], ranks.fetch(), lists.fetch()
+
+    def export_soon():
+        try:
+            wait_for(lambda: first.done() or cluster.job("graph").get("iteration", 0) > 3)
+            cluster.run("export", "graph", tmp_path)
+        finally:
+            (tmp_path / "exported").touch()
+
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(drive, None)
+        export_soon()
+        first = first.result()
+    cluster.run("resume", tmp_path)
+    np.testing.assert_equal(drive(first[0] + 1), first)
+
+
+class Model:
+    count = 0
+
+    def __init__(self):
+        self.history = []
+
+
+def rebinds(job):
+    total = 0
+    for step in job.steps(3, stencil.State()):
+        total += step
+
+
+def assigns_now_and_then(job):
+    for step in job.steps(3, stencil.State()):
+        if step == 0:
+            first = step
+    return first
+
+
+def mutates(job):
+    model = Model()
+    for step in job.steps(3, stencil.State()):
+        model.history.append(step)
+
+
+def mutates_a_class(job):
+    for _ in job.steps(3, stencil.State()):
+        Model.count += 1
+
+
+def mutates_an_array_through_a_closure(job):
+    seen = np.zeros(100_000)
+
+    def note(step):
+        seen[step] = 1
+
+    for step in job.steps(3, stencil.State()):
+        note(step)
+
+
+def mutates_its_callers(job):
+    def loop(notes):
+        for step in job.steps(3, stencil.State()):
+            notes.add(step)
+
+    loop(set())
+
+
+def draws(job):
+    rng = np.random.default_rng(0)
+    for _ in job.steps(3, stencil.State()):
+        rng.random()
+
+
+def sets_a_variable(job):
+    time = job.variable(0)
+    for _ in job.steps(3, stencil.State()):
+        time += 1
+
+
+def consumes(job):
+    forcing = (day for day in range(9))
+    for _ in job.steps(3, stencil.State()):
+        next(forcing)
+
+
+def enumerates(job):
+    for _ in enumerate(job.steps(3, stencil.State())):
+        pass
+
+
+@pytest.mark.parametrize(
+    ("script", "named"),
+    [
+        (rebinds, "`total`"),
+        (assigns_now_and_then, "`first`"),
+        (mutates, "`model`"),
+        (mutates_a_class, "`Model`"),
+        (mutates_an_array_through_a_closure, "`note`"),
+        (mutates_its_callers, "`notes`"),
+        (draws, "`rng`"),
+        (sets_a_variable, "`time`"),
+        (consumes, "`forcing`"),
+        (enumerates, "another iterator"),
+    ],
+)
+def test_a_variable_that_is_not_declared_is_named(script, named):
+    with stencil.Job(reference=True) as job, pytest.warns(UserWarning, match=named):
+        script(job)
+
+
+def test_temporaries_and_constants_need_no_declaring():
+    with stencil.Job(reference=True) as job, warnings.catch_warnings():
+        warnings.simplefilter("error")
+        u, table, step, peak = job.grid((4,), (2,)).field("u"), np.arange(9.0), None, None
+        for step in job.steps(3, stencil.State()):
+            peak = u.max() + table[step] + np.random.random()
+            print([float(peak) for _ in range(2)], file=sys.stderr)
+        assert peak is not None
+
+
+def test_a_driver_never_skips_steps_that_changed_an_undeclared_variable(cluster):
+    def drive(steps):
+        job = stencil.Job("undeclared", cluster=cluster.folder)
+        u, late = job.grid((4,), (2,)).field("u", 1.0), 0.0
+        for step in job.steps(steps, stencil.State()):
+            if step >= 5:
+                late += float(u.sum())
+            sleep(0.05)
+        job.wait()
+        return job, late
+
+    with pytest.warns(UserWarning, match="`late`"):
+        abandon(drive(40)[0])
+        job, late = drive(42)
+    job.finish()
+    assert late == 4 * 37
