@@ -62,6 +62,23 @@ answer was right and no process ran two jobs.
 
 The reference run lives in the driver's process. It unloads its copies, and puts back the floating-point modes.
 
+## What it costs
+
+All figures are real, from three runs of each version.
+
+| Measure | Before | After |
+|---|---|---|
+| Goodput of `stencil bench ocean` on 6 cores, just before and after this change, on a quiet host | 0.942-0.947 | 0.941 |
+| A core's time over its kernel's, for 0.4 ms tasks with a scratch array | 1.008-1.009 | 1.015-1.018 |
+| The same for memory-bound tasks of 2.7 ms, with 8 MB of scratch, in a run of 17 s | 1.005-1.006 | 1.032-1.035 |
+
+The ocean's kernels are built in, so it pays for none of this. The other rows are from `bench/python/native_overhead.py`, on a
+busy host. The last misses the target of 2%. Up to 1.3 points of it are the fixed 0.23 s that a copy may spend early in a run. Copying a
+task's inputs for an audit was also not charged to the budget; it now is, and that has not been measured again.
+
+We first timed whole steps, and saw a slowdown of 1.5 to 1.9 times that a kernel which timed itself did not show. One version's own
+runs then differed by a factor of two on these shared hosts, so the kernel now times itself.
+
 ## What remains
 
 - Audits are samples. State that matters in only a few tasks of a long job, in a variable that was written before, can

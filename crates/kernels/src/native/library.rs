@@ -106,13 +106,16 @@ impl Library {
         };
         let was_audited = kernel.was_audited.load(Relaxed);
         let is_audited = schedule.begin(kernel.function, was_audited, has_new_writes);
-        let inputs = is_audited.then(|| (task.writes.to_vec(), task.reductions.to_vec()));
+        let inputs = is_audited.then(|| {
+            let began = Instant::now();
+            (task.writes.to_vec(), task.reductions.to_vec(), began.elapsed())
+        });
         let mut outcome = kernel.run(instance, task);
         let (ended, mut auditing) = (Instant::now(), Duration::ZERO);
-        if let (Ok(()), Some((mut writes, mut reductions))) = (&outcome, inputs) {
+        if let (Ok(()), Some((mut writes, mut reductions, copying))) = (&outcome, inputs) {
             let mut again = Task { writes: &mut writes, reductions: &mut reductions, ..*task };
             outcome = self.audit(kernel, schedule, task, &mut again);
-            auditing = ended.elapsed();
+            auditing = copying + ended.elapsed();
         }
         let passed = ended - std::mem::replace(last_ended, ended);
         schedule.end(Times { passed, looking, auditing });
