@@ -43,7 +43,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [supervision.md](supervision.md): dead or slow, which task to blame, and leaving no process behind.
 - [recovery.md](recovery.md): a clock that stops with the leader, no stored verdicts, and whom to quarantine.
-- [local-recovery.md](local-recovery.md): replaying only the lost partitions saves a quarter to a half of the loss; its log is why it is not the default.
+- [local-recovery.md](local-recovery.md): replaying only the lost partitions saves a quarter to a half of the loss; its log does not fit at real size, so it was deleted.
 - [hangs.md](hangs.md): a watchdog for jobs whose workers are all alive and idle, which tests count as a failure.
 - [reconnecting-links.md](reconnecting-links.md): a link resends what its socket says is unacknowledged, so a lost connection costs no rollback.
 - [old-disks.md](old-disks.md): why every restarted controller is treated as an old copy, and how it is admitted again.

@@ -1,4 +1,7 @@
-# Replaying only the lost partitions halves the loss, and costs too much memory to be the default
+# Replaying only the lost partitions halves the loss, and costs too much memory to keep
+
+**Local recovery has been deleted.** Commit 0228df7 has all of its code, tests, scripts and raw results. The
+reasons are [at the end](#why-it-was-deleted); the rest of this entry is as it was written.
 
 **Problem.** A rollback loses the whole age of the checkpoint on every core, and every worker reads its
 shard again, although only one worker's partitions were lost.
@@ -117,3 +120,20 @@ node is connected: a rollback can cost a minute. `with_no_spare_it_waits_*` fail
 
 **Not built:** replaying through moves, which needs moved partitions in the log; logs on disk; an early
 checkpoint when a log fills.
+
+## Why it was deleted
+
+Longer intervals between checkpoints make a replay dearer, so we looked again at real size: 20 partitions of 119 MiB,
+or 2.4 GiB, on each worker. The choice was between making it the default and deleting it.
+
+- **It saved 25 to 50% of the replay,** and nothing of the time to notice a loss and read the checkpoint.
+- **It does not fit where it would matter.** The log grows by 20 to 33 MiB/s on each worker. Projected, that is 1.2 to 2 GB at a
+  limit of 60 s on lost work, and 4 to 6.6 GB at 200 s. Without it, a worker already peaks at 2.08 times its state (real, on separate
+  machines), and the limit is 2.2.
+- **It would seldom be used.** It gives way to a rollback whenever a lost partition has moved since the checkpoint. With an
+  active balancer, that is the usual case.
+- **There is little to gain.** With 1,200 machines that each fail once a month, and a limit of 60 s, replays take about 1.9% of the
+  job (projected). So the gain is under one point.
+
+It was also the only thing that a leader told workers and its successor could not carry on. The simulator's seeds for it
+still lose lone workers on top of their storms, and now roll back. So do the soak and the scenarios that were not about its own steps.

@@ -47,13 +47,6 @@ resume_from_the_older_checkpoint() {
         if !self.manifest.acknowledge(checkpoint) {'
 }
 
-# The event names the newest checkpoint, so only a look at the guests' tasks can tell.
-replay_from_an_older_checkpoint() {
-    expected='ran iteration' first_seed=1000000
-    plant controller/src/state/checkpoints.rs 'past.forget_before(cut.until)' \
-        'past.forget_before(self.saved.as_ref().unwrap_or(&cut).until)'
-}
-
 announce_a_replayed_iteration() {
     expected='announced iteration'
     plant controller/src/state/commit.rs 'mark.statement <= self.committed.statement' \
@@ -97,7 +90,7 @@ sed 's/^version = ".*"/version = "0.0.0-planted"/' "$root/Cargo.toml" >"$copy/Ca
 printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/crates/sim/Cargo.toml"
 
 [[ $# -gt 0 ]] || set -- no_stamp_check acknowledge_at_two_copies no_sync \
-    resume_from_the_older_checkpoint replay_from_an_older_checkpoint \
+    resume_from_the_older_checkpoint \
     announce_a_replayed_iteration never_hold_back \
     keep_a_machine_whose_link_is_broken bear_with_a_stuck_task_for_long
 for bug; do

@@ -3,7 +3,6 @@
 import os
 import signal
 
-import pytest
 from support import finish, start, wait_for
 
 SCRIPT = """
@@ -33,11 +32,10 @@ with stencil.Job(checkpoint_every=0.5, workers=3, spares=1) as job:
 """
 
 
-@pytest.mark.parametrize("recovery", ["rollback", "local"])
-def test_changing_captures_survive_kills(own_cluster, tmp_path, recovery):
+def test_changing_captures_survive_kills(own_cluster, tmp_path):
     (tmp_path / "model.py").write_text(SCRIPT)
     line = ["run", tmp_path / "model.py", "--cluster", own_cluster.folder, "--name", "forced"]
-    line += ["--recovery", recovery, "--", tmp_path / "enough"]
+    line += ["--", tmp_path / "enough"]
     driver = start(*line)
     try:
         wait_for(lambda: own_cluster.job("forced").get("iteration", 0) > 100)
@@ -48,4 +46,4 @@ def test_changing_captures_survive_kills(own_cluster, tmp_path, recovery):
     (tmp_path / "enough").touch()
     finish(start(*line))
     job = own_cluster.job("forced")
-    assert job["attempt"] + job["local_recoveries"] > 0
+    assert job["attempt"] > 0

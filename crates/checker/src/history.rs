@@ -89,9 +89,6 @@ pub enum JobFact {
     Workers(u32, BTreeSet<WorkerName>),
     /// A task of this attempt ran in this iteration. Only each attempt's earliest matters.
     Ran(Attempt, Iteration),
-    /// A task ran in this iteration after the event with this index, which is a local recovery, and
-    /// in the same attempt, on a worker that no earlier one had replaced. Only the earliest matters.
-    Replayed(u64, Iteration),
     /// What was on the disks when this checkpoint was acknowledged. A copy that was synced, and
     /// that the test itself destroyed, counts too.
     Acknowledged(CheckpointId, Copies),

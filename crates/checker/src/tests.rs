@@ -23,7 +23,7 @@ fn saved(machines_min: u32) -> EventKind {
 }
 
 fn resumed() -> EventKind {
-    EventKind::Resumed { attempt: Attempt(1), local: false, reason: String::new() }
+    EventKind::Resumed { attempt: Attempt(1), reason: String::new() }
 }
 
 fn machines<C: FromIterator<MachineName>>(letters: &str) -> C {
@@ -164,15 +164,6 @@ fn recovery_resumes_from_the_newest_checkpoint() {
     assert_eq!(broken_by([event(2, 4, resumed()), ran(3)]), [Checkpoints]);
     assert_eq!(broken_by([event(2, 5, saved(3)), event(3, 4, resumed())]), [Checkpoints]);
     assert_eq!(broken_by([event(2, 3, saved(3))]), [Checkpoints]);
-}
-
-#[test]
-fn so_does_a_local_recovery() {
-    let local = || EventKind::Resumed { attempt: Attempt(0), local: true, reason: String::new() };
-    let ran = |iteration| job(JobFact::Replayed(2, Iteration(iteration)));
-    assert_eq!(broken_by([event(2, 4, local()), ran(4)]), []);
-    assert_eq!(broken_by([event(2, 4, local()), ran(3)]), [Checkpoints]);
-    assert_eq!(broken_by([event(2, 3, local())]), [Checkpoints]);
 }
 
 #[test]

@@ -101,7 +101,7 @@ fn log_event(job: &Job, Event { iteration, kind, .. }: &Event) {
             text += &format!(": {}", list(job.crew.iter().map(|(_, rank)| &rank.info.name)));
             "allocation"
         }
-        EventKind::Resumed { local: false, reason, .. } => {
+        EventKind::Resumed { reason, .. } => {
             text = format!("rolled back to iteration {iteration}, since {reason}");
             "rollback"
         }

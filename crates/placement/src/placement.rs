@@ -189,20 +189,6 @@ impl Placement {
         }
     }
 
-    /// A member's place in the reduction tree.
-    pub fn branch(&self, id: MemberId) -> crate::Branch {
-        self.tree.branch(id)
-    }
-
-    /// Notes that a worker of another size has taken a member's place. Nothing moves.
-    pub fn resize(&mut self, id: MemberId, capacity: Capacity) {
-        let Some(member) = self.members.get_mut(&id) else { return };
-        let old = std::mem::replace(&mut member.capacity, capacity);
-        self.by_level.remove(&(old.level(member.fill + 1), id));
-        self.by_level.insert((capacity.level(member.fill + 1), id));
-        self.cores = self.cores - old.weight() + capacity.weight();
-    }
-
     /// Adds a member with no partitions, and notes whose branches changed.
     pub(crate) fn admit(
         &mut self,

@@ -39,6 +39,4 @@ pub enum Content {
     Piece(PartitionId, FieldId, u64),
     /// The rest of a moving partition, which follows. It comes after all the pieces.
     Handover(PartitionId),
-    /// Frames that a lost member was sent, which follow, for its heir or a guest.
-    Resent,
 }

@@ -81,8 +81,6 @@ pub struct JobStatus {
     pub spares: u32,
     /// The current attempt.
     pub attempt: Attempt,
-    /// How many local recoveries it has begun. They start no new attempt.
-    pub local_recoveries: u32,
     /// The current epoch.
     pub epoch: Epoch,
     /// The iteration of its newest saved checkpoint.
@@ -114,13 +112,6 @@ pub enum ScriptState {
     },
     /// No exit is logged, and no connected node runs it. A late report may still settle this.
     Missing,
-}
-
-impl JobStatus {
-    /// How often it has gone back to a checkpoint, as a whole or in part.
-    pub fn recoveries(&self) -> u32 {
-        self.attempt.0 + self.local_recoveries
-    }
 }
 
 /// What a job is doing.
@@ -192,9 +183,8 @@ pub enum EventKind {
     },
     /// A checkpoint was given up, or none can be saved. The one before it stays.
     CheckpointFailed { reason: String },
-    /// The job rolled back to this iteration; or only the lost partitions did, if it was `local`,
-    /// and the attempt goes on.
-    Resumed { attempt: Attempt, local: bool, reason: String },
+    /// The job rolled back to this iteration.
+    Resumed { attempt: Attempt, reason: String },
     /// Placement or graph changed, from this iteration on.
     Patched { epoch: Epoch, partitions: u64, reason: String },
     /// The job cannot resume without one of these machines.

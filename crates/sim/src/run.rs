@@ -6,7 +6,7 @@ use stencil_programs::{Call, Program};
 use stencil_protocol::client::{JobSpec, Request};
 
 use crate::faults::Storm;
-use crate::{DEAD_FIELD_SEEDS, GRAY_SEEDS, LOCAL_SEEDS, MS, Report, SECOND, Setup, World};
+use crate::{DEAD_FIELD_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, MS, Report, SECOND, Setup, World};
 
 /// One seed in this many has no faults, and only operators who shuffle the placement.
 const FAULT_FREE_EVERY: u64 = 8;
@@ -55,7 +55,7 @@ fn run_jobs(mut setup: Setup, calls: Option<&[Call]>) -> Report {
 
     let mut storm = Storm::new(&mut world.dice, has_faults, is_gray, haste);
     world.is_stormy = has_faults;
-    if has_faults && world.setup.recovery.is_some() && world.dice.one_in(2) {
+    if has_faults && world.setup.seed / LONE_LOSS_SEEDS % 2 == 1 && world.dice.one_in(2) {
         world.pick_off_workers();
     }
     let settles = is_gray && world.dice.one_in(2);
@@ -75,12 +75,7 @@ fn run_jobs(mut setup: Setup, calls: Option<&[Call]>) -> Report {
         }
     }
     let mut report = world.conclude();
-    if !has_faults
-        && report
-            .counts
-            .keys()
-            .any(|path| path.starts_with("a rollback") || path.starts_with("a local"))
-    {
+    if !has_faults && report.counts.keys().any(|path| path.starts_with("a rollback")) {
         report.problems.push("a job rolled back though nothing failed".into());
     }
     report
@@ -92,12 +87,11 @@ impl World {
     }
 
     fn add_random_job(&mut self, name: &str, calls: Option<&[Call]>) {
-        let recovery = self.setup.recovery;
         let dice = &mut self.dice;
         let program = Program {
             iterations: dice.scale(8..=100),
             partitions_max: dice.scale(4..=24) as u32,
-            has_dead_fields: self.setup.seed % LOCAL_SEEDS >= DEAD_FIELD_SEEDS,
+            has_dead_fields: self.setup.seed % LONE_LOSS_SEEDS >= DEAD_FIELD_SEEDS,
             ..Program::new(dice.any())
         };
         let all: u64 = self.machines.values().map(|machine| u64::from(machine.workers)).sum();
@@ -110,7 +104,6 @@ impl World {
             work_lost_max_ms: Some(dice.scale(1000..=20_000)),
             templates: !dice.one_in(8),
             balance: !dice.one_in(4),
-            recovery,
             // These jobs are small, so only small pages ever move to the stores.
             record_page_bytes: 1024 << (program.seed % 6),
             ..job_spec(name)

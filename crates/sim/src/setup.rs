@@ -1,17 +1,15 @@
 //! The shape and speed of a simulated cluster.
 
-use stencil_protocol::client::Recovery;
-
 use crate::{Dice, MS, Micros};
 
-/// Every other stretch of this many seeds, starting here, recovers locally.
-pub const LOCAL_SEEDS: u64 = 1_000_000;
+/// Every other stretch of this many seeds, starting here, adds lone losses of workers to its storms.
+pub const LONE_LOSS_SEEDS: u64 = 1_000_000;
 
 /// From this seed on, storms also bring slow and intermittent faults, and half of them settle into
 /// a fault that lasts.
-pub const GRAY_SEEDS: u64 = 2 * LOCAL_SEEDS;
+pub const GRAY_SEEDS: u64 = 2 * LONE_LOSS_SEEDS;
 
-/// In each stretch of [`LOCAL_SEEDS`], programs from this offset on have dead fields.
+/// In each stretch of [`LONE_LOSS_SEEDS`], programs from this offset on have dead fields.
 pub const DEAD_FIELD_SEEDS: u64 = 900_000;
 
 /// What stays the same throughout a run.
@@ -39,8 +37,6 @@ pub struct Setup {
     pub has_hot_spots: bool,
     /// Whether a restarted process listens where its predecessor did.
     pub reuses_ports: bool,
-    /// How its random jobs recover.
-    pub recovery: Option<Recovery>,
     /// Whether to print every message, entry and fault.
     pub trace: bool,
     /// Whether to print frames between workers too.
@@ -63,8 +59,6 @@ impl Setup {
             think_time: if dice.one_in(2) { 0 } else { dice.scale(MS..=200 * MS) },
             has_hot_spots: dice.one_in(2),
             reuses_ports: dice.one_in(2),
-            recovery: (seed / LOCAL_SEEDS % 2 == 1)
-                .then(|| Recovery::Local(dice.one_in(4).then(|| dice.scale(200..=200_000)))),
             trace: false,
             trace_frames: false,
         }

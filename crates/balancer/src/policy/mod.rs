@@ -129,7 +129,7 @@ impl Balancer {
         self.round_trip_ms = round_trip_ms;
     }
 
-    /// Learns of a rollback or a local recovery. Costs are kept, and any imbalance that follows
+    /// Learns of a rollback. Costs are kept, and any imbalance that follows
     /// must last for a while before it is acted on.
     pub fn on_recovery(&mut self) {
         let Self { config, costs, bytes_per_ms, barred_until_ms, .. } = std::mem::take(self);

@@ -58,7 +58,7 @@ fn check_resumes<'a>(
     verdict: &mut Verdict,
 ) {
     let mut saved = Iteration(0);
-    for &Event { index, iteration, ref kind, .. } in events {
+    for &Event { iteration, ref kind, .. } in events {
         match *kind {
             EventKind::CheckpointSaved { machines_min, .. } => {
                 verdict.require(Checkpoints, machines_min as usize >= MACHINES_MIN, || {
@@ -69,13 +69,12 @@ fn check_resumes<'a>(
                 });
                 saved = iteration;
             }
-            EventKind::Resumed { attempt, local, .. } => {
+            EventKind::Resumed { attempt, .. } => {
                 verdict.require(Checkpoints, iteration == saved, || {
                     format!("`{job}` resumed from iteration {iteration}, but had saved {saved}")
                 });
                 let ran = facts.iter().filter_map(|fact| match fact {
-                    JobFact::Ran(of, ran) if !local && *of == attempt => Some(*ran),
-                    JobFact::Replayed(after, ran) if local && *after == index => Some(*ran),
+                    JobFact::Ran(of, ran) if *of == attempt => Some(*ran),
                     _ => None,
                 });
                 if let Some(ran) = ran.min() {

@@ -1,6 +1,5 @@
 //! Options that several subcommands share.
 
-use stencil_protocol::client::Recovery;
 use stencil_protocol::{MachineName, WorkerName};
 
 use crate::ClusterArg;
@@ -12,15 +11,6 @@ pub(crate) struct JobArg {
     pub name: String,
     #[command(flatten)]
     pub cluster: ClusterArg,
-}
-
-#[derive(clap::Args)]
-pub(crate) struct RecoveryArg {
-    /// After a worker is lost, `rollback` takes every partition back to the checkpoint. `local`
-    /// replays only the lost ones, from halos that workers keep; `local:N` keeps at most N MiB on
-    /// each [default: $STENCIL_RECOVERY, or else rollback]
-    #[arg(long, value_name = "HOW")]
-    pub recovery: Option<Recovery>,
 }
 
 #[derive(clap::Args)]

@@ -8,7 +8,7 @@ use std::process::Command;
 use stencil_client::Cluster;
 use stencil_kernels::python::interpreter;
 
-use super::options::{DriverGraceArg, RecoveryArg};
+use super::options::DriverGraceArg;
 use super::resume::{ResumeArg, resume_from};
 use crate::{Error, Result, Shape, Target};
 
@@ -27,8 +27,6 @@ pub(crate) struct Args {
     submitted_from: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
-    #[command(flatten)]
-    recovery: RecoveryArg,
     #[command(flatten)]
     grace: DriverGraceArg,
     #[command(flatten)]
@@ -56,7 +54,6 @@ pub(crate) fn run(mut args: Args) -> Result<()> {
     python.args(["-P", "-m", "stencil._run"]).arg(&args.script).args(&args.args);
     python.envs(args.name.map(|name| ("STENCIL_JOB", name)));
     python.envs(args.submitted_from.map(|folder| ("STENCIL_SUBMITTED_FROM", folder)));
-    python.envs(args.recovery.recovery.map(|way| ("STENCIL_RECOVERY", way.to_string())));
     python
         .envs(args.grace.driver_grace.map(|seconds| ("STENCIL_DRIVER_GRACE", seconds.to_string())));
     let Target { cluster, reference, shape } = args.target;

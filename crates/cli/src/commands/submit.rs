@@ -5,7 +5,7 @@ use std::path::{Component, Path, PathBuf};
 use stencil_client::job_spec;
 use stencil_protocol::node::Driver;
 
-use super::options::{DriverGraceArg, RecoveryArg};
+use super::options::DriverGraceArg;
 use super::requests::KeyArg;
 use super::resume::ResumeArg;
 use super::wait;
@@ -43,8 +43,6 @@ pub(crate) struct Args {
     #[arg(long)]
     wait: bool,
     #[command(flatten)]
-    recovery: RecoveryArg,
-    #[command(flatten)]
     grace: DriverGraceArg,
     #[command(flatten)]
     resume: ResumeArg,
@@ -72,7 +70,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     }
     let mut spec = job_spec(&name);
     (spec.workers, spec.spares) = (args.workers, args.spares);
-    (spec.recovery, spec.driver_grace_ms) = (args.recovery.recovery, args.grace.ms());
+    spec.driver_grace_ms = args.grace.ms();
     let cluster = args.cluster.connect()?;
     args.resume.prepare(&cluster, &name, context)?;
     let accepted = format!("Submitted {name}. Follow it with `stencil wait` or `stencil logs`.");

@@ -44,17 +44,17 @@ fn await_decision(lab: Lab, decision: &str, words: &str) {
 }
 
 #[test]
-fn a_killed_or_stopped_worker_is_replayed_locally_and_the_answer_is_right() {
+fn a_killed_or_stopped_worker_costs_one_rollback_and_the_answer_is_right() {
     for fault in [Signal::KILL, Signal::STOP] {
         let cluster = small_cluster();
         let lab = Lab(cluster.folder());
-        let options = "--name j --checkpoint-every 1 --no-balance --recovery local";
+        let options = "--name j --checkpoint-every 1 --no-balance";
         let job = lab.start(&format!("{LONG_JOB} {options}"));
         lab.await_event("j", "checkpoint_saved");
         signal(lab.pids("worker")[1], fault);
         assert_eq!(job.digest(), reference(LONG_JOB));
         let resumed = lab.events("j", "resumed");
-        assert!(resumed.len() == 1 && resumed[0]["local"] == true, "{resumed:?}");
+        assert_eq!(resumed.len(), 1, "{resumed:?}");
     }
 }
 

@@ -93,7 +93,6 @@ impl Cluster {
     }
 
     /// Becomes the driver of a new job, or takes over the live one of that name. See [`job_spec`].
-    /// If `spec` names no way to recover, the variable `STENCIL_RECOVERY` may.
     pub fn open(&self, spec: JobSpec) -> Result<Job> {
         let expected = spec.iterations;
         let request = Request::Open(Key::Fresh.resolve(), spec::with_environment(spec));

@@ -15,7 +15,6 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         work_lost_max_ms: None,
         templates: true,
         balance: true,
-        recovery: None,
         driver_grace_ms: None,
         record_page_bytes: stencil_protocol::record::PAGE_BYTES,
         submission: None,
@@ -25,10 +24,9 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
 /// Fills in what `spec` leaves open from the variables that `stencil run` and nodes set.
 pub(super) fn with_environment(spec: JobSpec) -> JobSpec {
     let submission = spec.submission.clone().or_else(|| submission(&spec.name));
-    let recovery = spec.recovery.or_else(|| std::env::var("STENCIL_RECOVERY").ok()?.parse().ok());
     let grace_s = || std::env::var("STENCIL_DRIVER_GRACE").ok()?.parse::<f64>().ok();
     let driver_grace_ms = spec.driver_grace_ms.or_else(|| Some((grace_s()? * 1e3) as u64));
-    JobSpec { submission, recovery, driver_grace_ms, ..spec }
+    JobSpec { submission, driver_grace_ms, ..spec }
 }
 
 /// The job that a node started this process for, and that node's machine, if the job has this name.

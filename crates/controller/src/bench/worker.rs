@@ -69,7 +69,6 @@ impl InstantWorker {
             ToWorker::Explain(seat) => answers.push(FromWorker::Waits(seat, Vec::new())),
             ToWorker::NotLeader(_)
             | ToWorker::Measure(..)
-            | ToWorker::Recover(..)
             | ToWorker::Probe(_)
             | ToWorker::Pull(..)
             | ToWorker::Ping

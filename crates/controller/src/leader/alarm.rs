@@ -15,8 +15,6 @@ use crate::state::{AttemptOp, JobOp};
 pub(super) struct Alarm {
     /// The first thing that only a rollback can mend.
     pub reason: Option<String>,
-    /// Whether it is more than broken links.
-    pub is_grave: bool,
     /// Since when a rollback has been called for.
     pub since_ms: Option<u64>,
     pub next_try_ms: u64,
@@ -33,19 +31,6 @@ pub(super) struct Alarm {
 impl Alarm {
     pub fn raise(&mut self, reason: String) {
         self.reason.get_or_insert(reason);
-        self.is_grave = true;
-    }
-
-    /// Whether the loss of these members explains all that has gone wrong.
-    pub fn is_only_about(&self, lost: &BTreeSet<MemberId>) -> bool {
-        !self.is_grave && self.broken.iter().all(|(a, b)| lost.contains(a) || lost.contains(b))
-    }
-
-    /// Starts afresh once these members have heirs, unless something else has gone wrong.
-    pub fn stand_down(&mut self, lost: &BTreeSet<MemberId>) {
-        if self.is_only_about(lost) {
-            *self = Self::default();
-        }
     }
 
     pub fn is_raised(&self) -> bool {
@@ -55,10 +40,6 @@ impl Alarm {
 
 impl Conductor {
     pub fn on_trouble(&mut self, scene: &mut Scene, member: MemberId, trouble: Trouble) {
-        if matches!(trouble, Trouble::LinkBroken(peer) if self.is_about_replaced(scene, member, peer))
-        {
-            return;
-        }
         let (job, alarm) = (scene.job, &mut self.view.alarm);
         let name = |id| job.crew.get(id).map(|member| &member.info.name);
         let Some(worker) = name(member) else { return };
@@ -78,7 +59,7 @@ impl Conductor {
             Trouble::Failed(failure) => drop(scene.out.propose_for_job(job, JobOp::Fail(failure))),
             Trouble::LinkBroken(peer) => {
                 let Some(other) = name(peer) else { return };
-                alarm.reason.get_or_insert(format!("the link from {worker} to {other} broke"));
+                alarm.raise(format!("the link from {worker} to {other} broke"));
                 alarm.broken.insert((member, peer));
                 alarm.accused.insert(peer);
             }

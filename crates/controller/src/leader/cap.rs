@@ -59,7 +59,6 @@ impl Conductor {
             exposure.unsaved_ms = exposure.unsaved_ms.saturating_add(passed_ms);
             exposure.pending_ms = exposure.pending_ms.saturating_add(passed_ms);
         }
-        // A local recovery's replay counts too, since survivors go on with their orders meanwhile.
         let is_working = self.view.watermark.lowest().is_some();
         exposure.working_since = is_working.then_some((scene.now_ms, scene.out.wall_ms));
 

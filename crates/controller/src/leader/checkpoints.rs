@@ -199,8 +199,7 @@ impl Conductor {
         let has_news =
             job.run.placed && (job.run.sequenced != job.history.base || checkpoints.is_lost);
         let is_well = self.view.seats.absent.is_empty() && self.view.seats.held_back.is_empty();
-        let is_recovering = self.view.alarm.is_raised() || job.run.replaying.is_some();
-        if !(due && has_news && is_well) || is_recovering {
+        if !(due && has_news && is_well) || self.view.alarm.is_raised() {
             return;
         }
         if let Some(copysets) = scene.inventory.copysets(now) {

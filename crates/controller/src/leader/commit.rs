@@ -34,11 +34,6 @@ impl Watermark {
         self.owed.insert(batch.until, (batch.from, members));
     }
 
-    /// Counts one more member that has to finish a batch.
-    pub fn expect_again(&mut self, batch: &Batch) {
-        self.owed.entry(batch.until).or_insert((batch.from, 0)).1 += 1;
-    }
-
     /// The start of the first batch that some member has not finished.
     pub fn lowest(&self) -> Option<Position> {
         self.owed.first_key_value().map(|(_, &(from, _))| from)
@@ -109,10 +104,7 @@ impl Conductor {
     /// What commits the orders before `until`, which are finished. The caller must propose it.
     pub fn advance_to(&mut self, scene: &Scene, until: Position) -> Option<Advance> {
         let (job, from) = (scene.job, self.committing(scene.job));
-        let View { watermark: mark, pacer, alarm, local_recovery, .. } = &mut self.view;
-        if !scene.out.is_applied(local_recovery.proposal) {
-            return None;
-        }
+        let View { watermark: mark, pacer, alarm, .. } = &mut self.view;
         let finished = job.run.batches_after(from).take_while(|batch| batch.until <= until);
         let reached = finished.last()?.mark;
 

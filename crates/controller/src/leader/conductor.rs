@@ -15,7 +15,6 @@ use super::grants::Seats;
 use super::health::Health;
 use super::hosting::Hosting;
 use super::ledger::Ledger;
-use super::local_recovery::LocalRecovery;
 use super::memory_admission::MemoryAdmission;
 use super::notices::Notices;
 use super::overruns::Overruns;
@@ -81,7 +80,6 @@ pub(super) struct View {
     pub exposure: Exposure,
     pub alarm: Alarm,
     pub watchdog: Watchdog,
-    pub local_recovery: LocalRecovery,
 }
 
 impl Conductor {
@@ -115,7 +113,6 @@ impl Conductor {
         if attempt.is_some() {
             self.seat_members(scene);
             self.send_grants(scene);
-            self.follow_replay(scene);
             self.measure_exposure(scene);
         } else if scene.job.outcome.is_some() {
             self.stop_hosting(scene);
@@ -125,7 +122,6 @@ impl Conductor {
     /// What lies on the driver's round trip, and so waits for no timer.
     pub fn settle(&mut self, scene: &mut Scene) {
         if self.view.attempt.is_some() {
-            self.review_replay(scene);
             self.measure_exposure(scene);
             self.commit(scene);
         }

@@ -75,20 +75,6 @@ impl Conductor {
         }
     }
 
-    /// Starts afresh with the heir of a member's seat, who has finished the orders before `done`.
-    pub fn reseat(&mut self, scene: &Scene, id: MemberId, done: Position) {
-        let (job, seats) = (scene.job, &mut self.view.seats);
-        let (Some(heir), Some(view)) = (job.crew.get(id), seats.all.get_mut(&id)) else { return };
-        let finished = job.run.batches_after(done).take_while(|batch| batch.until <= view.done);
-        let owed = finished.filter(|batch| batch.concerns(id, heir));
-        owed.for_each(|batch| self.view.watermark.expect_again(batch));
-        (view.conn, view.granted, view.done) = (scene.roster.session(&heir.info), None, done);
-        match view.conn {
-            Some(_) => drop(seats.absent.remove(&id)),
-            None => seats.on_absent(id, scene.now_ms),
-        }
-    }
-
     /// Forgets a member that a committed patch has taken out.
     pub fn unseat(&mut self, seat: Seat) {
         let seats = &mut self.view.seats;
@@ -130,13 +116,9 @@ impl Conductor {
         conn: ConnId,
         granted: Option<Position>,
     ) {
-        let has_missed_replay = self.has_missed_replay(scene, member);
         let Some(view) = self.view.seats.all.get_mut(&member) else { return };
-        (view.conn, view.granted) = (Some(conn), granted.filter(|_| !has_missed_replay));
+        (view.conn, view.granted) = (Some(conn), granted);
         self.view.seats.absent.remove(&member);
-        if has_missed_replay {
-            return self.view.alarm.raise("a worker was away".into());
-        }
         self.refetch_from(member);
         self.catch_up(scene, member);
     }
@@ -193,8 +175,7 @@ impl Conductor {
             }
         }
         let (schema, templates) = (joining.schema.clone(), joining.templates.clone());
-        let (seat, position, log_bytes_max) = (job.seat(id), batch.from, job.log_bytes_max(id));
-        let join = Join { seat, position, schema, templates, restore, log_bytes_max };
+        let join = Join { seat: job.seat(id), position: batch.from, schema, templates, restore };
         if self.tell_member(scene, id, ToWorker::Join(Box::new(join))) {
             self.view.seats.all.entry(id).and_modify(|view| view.granted = Some(batch.from));
         }

@@ -22,11 +22,6 @@ impl Leader {
             );
             return Err(Refusal::Invalid(why));
         };
-        // A move waits for a replay to end, but this one may never.
-        if job.run.replaying.is_some() && !job.waiting.is_empty() {
-            let why = format!("the job `{name}` waits for machines; try again once it runs");
-            return Err(Refusal::Invalid(why));
-        }
         let held = |member| seats.state_bytes_of(member);
         let planner = job.placement.planner(&job.run.structure, &held);
         let plan = match moves {

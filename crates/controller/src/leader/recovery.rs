@@ -98,7 +98,8 @@ impl Conductor {
             }
             roster.node_conn(&worker.name.machine).is_some()
                 && roster.usable(&worker.name).is_none()
-                && ((waited < RESTART_MS && !quiet) || lacks_heirs(scene, lost.len()))
+                && waited < RESTART_MS
+                && !quiet
         };
         scene.job.crew.staying().any(in_doubt)
     }
@@ -144,7 +145,7 @@ impl Conductor {
             verdict = Verdict::default();
             rollback = self.plan_rollback(scene, &lost, &verdict.unfit);
         }
-        let Some(mut rollback) = rollback else {
+        let Some(rollback) = rollback else {
             let unlike = &scene.job.unlike;
             if let Some(failure) = unlike.values().next()
                 && scene.roster.nodes.keys().all(|machine| unlike.contains_key(machine))
@@ -164,12 +165,6 @@ impl Conductor {
             return false;
         };
         scene.record(incident, verdict);
-        if scene.job.run.replaying.is_some() {
-            rollback.reason += ", during a local recovery";
-        } else if scene.job.run.past.is_some() {
-            let Err(why) = self.recover_locally(scene, &rollback) else { return true };
-            rollback.reason += &format!("; every partition rolls back, since {why}");
-        }
         let rollback = AttemptOp::Rollback(Box::new(rollback));
         self.rearranging = scene.out.propose_for_attempt(scene.job, rollback);
         true
@@ -238,14 +233,4 @@ impl Conductor {
         }
         Some(Rollback { lost: gone, recruits, reason })
     }
-}
-
-/// Whether a local recovery depends on restarted workers. Those are worth a longer wait, since
-/// otherwise every partition rolls back.
-fn lacks_heirs(scene: &Scene, lost: usize) -> bool {
-    let (job, roster) = (scene.job, &*scene.roster);
-    let spares = job.crew.spares().filter_map(|name| roster.usable(name));
-    job.run.past.is_some()
-        && job.run.replaying.is_none()
-        && spares.chain(roster.idle(scene.state)).take(lost).count() < lost
 }

@@ -217,10 +217,7 @@ impl Leader {
             };
             let hasty =
                 matches!(ask, Err(Refusal::Invalid(_))) || matches!(ask, Ok(Ask::Drain(_, true)));
-            let is_replaying = |id| state.job(id).is_some_and(|job| job.run.replaying.is_some());
-            let must_wait = matches!(ask, Ok(Ask::Move(id, ..)) if is_replaying(id));
-            if must_wait || (hasty && self.inherited && self.now_ms() < self.timeouts.failure_ms())
-            {
+            if hasty && self.inherited && self.now_ms() < self.timeouts.failure_ms() {
                 return drop(self.requests.deferred.insert(conn, request));
             }
             self.out.propose(Op::Ask(key, Box::new(ask.unwrap_or_else(Ask::Refuse))));

@@ -176,7 +176,6 @@ impl Conductor {
     /// Whether the job has its shares and all its members, and no change to them is in flight.
     pub fn is_steady(&self, scene: &Scene) -> bool {
         scene.job.run.placed
-            && scene.job.run.replaying.is_none()
             && self.view.seats.absent.is_empty()
             && self.view.seats.held_back.is_empty()
             && !self.view.alarm.is_raised()

@@ -22,7 +22,6 @@ const STILL_ROUNDS_MAX: u32 = 12;
 struct Awaited {
     grant: Option<Position>,
     fetch: Option<Position>,
-    replay: bool,
 }
 
 /// Starts afresh whenever the job advances.
@@ -62,7 +61,7 @@ impl Conductor {
 
     pub fn watch_for_hang(&mut self, scene: &mut Scene) {
         let next_round_ms = scene.now_ms + Tolerances::new(scene.timeouts).probe_every_ms;
-        let awaited = self.awaited(scene);
+        let awaited = self.awaited();
         let watchdog = &mut self.view.watchdog;
         if awaited != watchdog.awaited || awaited == Awaited::default() {
             self.overruns.on_progress();
@@ -84,13 +83,12 @@ impl Conductor {
     }
 
     /// Nothing, while the leader knows of a reason for delay.
-    fn awaited(&self, scene: &Scene) -> Awaited {
+    fn awaited(&self) -> Awaited {
         let (view, seats) = (&self.view, &self.view.seats);
         if view.alarm.is_raised() || !seats.absent.is_empty() || !seats.held_back.is_empty() {
             return Awaited::default();
         }
-        let replay = scene.job.run.replaying.is_some();
-        Awaited { grant: view.watermark.lowest(), fetch: self.awaited_fetch(), replay }
+        Awaited { grant: view.watermark.lowest(), fetch: self.awaited_fetch() }
     }
 
     /// Where the job is stuck, and what to tell the user.

@@ -34,7 +34,6 @@ impl Leader {
             | FromWorker::Pulse(seat, _)
             | FromWorker::Trouble(seat, _)
             | FromWorker::Loads(seat, _)
-            | FromWorker::Recovering(seat, _)
             | FromWorker::Waits(seat, _) => *seat,
         };
         if !self.jobs.get(&seat.job).is_some_and(|job| job.is_seated(seat, conn)) {
@@ -64,9 +63,6 @@ impl Leader {
                         load.state_bytes = load.state_bytes.min(MEASURE_MAX);
                     }
                     job.balancer.on_loads(seat.member, loads);
-                }
-                FromWorker::Recovering(_, answer) => {
-                    job.on_recovery_answer(scene, seat.member, answer)
                 }
                 FromWorker::Hello(_)
                 | FromWorker::Pong

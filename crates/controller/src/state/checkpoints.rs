@@ -36,12 +36,8 @@ impl Job {
         is_whole: bool,
         cx: &Applying,
     ) {
-        if !self.run.placed || self.run.pending.is_some() || self.run.replaying.is_some() {
+        if !self.run.placed || self.run.pending.is_some() {
             return;
-        }
-        if self.run.past.is_some() {
-            // A replay begins with no halos, so all that it reads must be sent after the cut.
-            self.run.halos = Default::default();
         }
         if is_whole {
             self.manifest.mark_all_written();
@@ -114,7 +110,6 @@ impl Job {
             return;
         }
         self.advance_base(cut.mark);
-        self.run.past.iter_mut().for_each(|past| past.forget_before(cut.until));
         (self.not_saved, self.policy) = (None, policy.clone());
         let saved =
             EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
@@ -150,9 +145,8 @@ impl Job {
     }
 
     pub(super) fn forget(&mut self) {
-        if self.saved.is_none() && self.run.pending.is_none() && self.run.replaying.is_none() {
+        if self.saved.is_none() && self.run.pending.is_none() {
             self.advance_base(self.run.committed_mark);
-            self.run.past = None;
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What is written in the log, and what applying it tells the leader.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -168,10 +168,6 @@ pub enum AttemptOp {
     Acknowledge(Box<Acknowledgement>),
     /// Begin the next attempt.
     Rollback(Box<Rollback>),
-    /// Begin a local recovery.
-    Replace(Box<Replacement>),
-    /// The heirs have their partitions.
-    Replayed,
     /// It has hung in this iteration, in this way.
     Hung(Iteration, String),
     /// One of its workers was killed, by all signs for lack of memory.
@@ -245,19 +241,6 @@ pub struct Rollback {
     pub lost: BTreeSet<MemberId>,
     /// Their replacements, in the same order.
     pub recruits: Vec<WorkerInfo>,
-    /// Why.
-    pub reason: String,
-}
-
-/// Who takes the seats of lost members, and who replays their partitions.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Replacement {
-    /// The epoch that it was planned in.
-    pub base: Epoch,
-    /// The new worker for each seat.
-    pub heirs: BTreeMap<MemberId, WorkerInfo>,
-    /// The members that host guests, and the partitions that those replay.
-    pub guests: Vec<(MemberId, Vec<PartitionId>)>,
     /// Why.
     pub reason: String,
 }

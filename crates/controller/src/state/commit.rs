@@ -44,9 +44,6 @@ impl Job {
                 let seat = self.seat(member);
                 cx.effects.extend(self.crew.remove(member).map(|w| self.release(w, seat)));
             }
-            if let Some(past) = &mut self.run.past {
-                past.push(batch);
-            }
         }
         let mark = self.run.committed_mark;
         // A replay passes old marks again, and none of that is announced.

@@ -101,27 +101,6 @@ impl Crew {
         Some(info)
     }
 
-    /// Gives a member's seat to another worker, and returns the one that had it.
-    pub(super) fn replace(
-        &mut self,
-        id: MemberId,
-        heir: WorkerInfo,
-        joined: Position,
-    ) -> Option<WorkerInfo> {
-        let replaced = self.remove(id)?;
-        let next = std::mem::replace(&mut self.next, id);
-        self.add(heir, joined);
-        self.next = next;
-        Some(replaced)
-    }
-
-    /// An id that no member will have.
-    pub(super) fn take_id(&mut self) -> MemberId {
-        let id = self.next;
-        self.next = id.next();
-        id
-    }
-
     pub(super) fn dismiss(&mut self, id: MemberId, at: Position) {
         self.members.entry(id).and_modify(|member| member.left = Some(at));
     }

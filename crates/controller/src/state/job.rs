@@ -45,7 +45,6 @@ pub(crate) struct Job {
     pub crew: Crew,
     pub placement: Placement,
     pub attempt: Attempt,
-    pub local_recoveries: u32,
     pub run: Run,
     pub manifest: Manifest,
     /// The newest saved checkpoint.
@@ -98,7 +97,6 @@ impl Job {
             crew: Crew::default(),
             placement: Placement::default(),
             attempt: Attempt::default(),
-            local_recoveries: 0,
             run: Run::default(),
             manifest: Manifest::new(id, time_ms),
             saved: None,
@@ -150,7 +148,6 @@ impl Job {
             workers: self.crew.iter().map(|(id, m)| (m.info.name.clone(), held(id))).collect(),
             spares: self.crew.spares().len() as u32,
             attempt: self.attempt,
-            local_recoveries: self.local_recoveries,
             epoch: self.placement.epoch(),
             checkpoint: self.saved.as_ref().map(|cut| cut.mark.iteration),
             unsaved_since_ms: self.saved.as_ref().map_or(self.started_ms, |cut| cut.began_ms),
@@ -203,10 +200,8 @@ impl Job {
             }
             AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, cx),
             AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
-            AttemptOp::Replace(replacement) => self.replace(*replacement, cx),
             AttemptOp::Hung(iteration, reason) => self.count_hang(iteration, reason, cx),
             AttemptOp::OutOfMemory { reason } => self.count_memory_kill(&reason, cx),
-            AttemptOp::Replayed => self.run.replaying = None,
         }
     }
 

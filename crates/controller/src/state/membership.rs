@@ -5,12 +5,10 @@ use std::collections::BTreeSet;
 use stencil_model::Failure;
 use stencil_placement::Members;
 use stencil_protocol::MemberId;
-use stencil_protocol::client::Recovery;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::WorkerInfo;
 
 use super::crew::capacity;
-use super::local_recovery::Past;
 use super::orders::{Joining, Run};
 use super::{Applying, Batch, Job, Rollback};
 
@@ -43,7 +41,6 @@ impl Job {
             Err(error) => return self.fail(Failure::Unrecoverable(error.to_string()), cx),
         };
         self.run.placed = true;
-        self.run.past = matches!(self.spec.recovery, Some(Recovery::Local(_))).then(Past::default);
         let mut batch = self.open_batch();
         self.welcome(patches.keys().copied().collect(), self.saved.is_some(), &mut batch);
         self.order_patches(patches, Vec::new(), &mut batch);
@@ -75,7 +72,7 @@ impl Job {
         recruits.into_iter().for_each(|worker| self.crew.add(worker, self.run.next));
         self.manifest.roll_back();
         self.waiting.clear();
-        let resumed = EventKind::Resumed { attempt: self.attempt, local: false, reason };
+        let resumed = EventKind::Resumed { attempt: self.attempt, reason };
         self.events.push(cx.time_ms, base.iteration, resumed);
         if self.saved.is_some() {
             self.place(cx);

@@ -13,7 +13,6 @@ mod footprint;
 mod history;
 mod job;
 mod keys;
-mod local_recovery;
 mod membership;
 mod orders;
 mod patches;
@@ -33,14 +32,13 @@ use bytes::Bytes;
 pub(crate) use checkpoints::Cut;
 pub use command::{
     Acknowledgement, Advance, Ask, AttemptOp, Command, Fetch, Horizon, JobOp, Op, PlannedPatch,
-    Quarantine, QuarantineEnd, Replacement, Rollback,
+    Quarantine, QuarantineEnd, Rollback,
 };
 pub(crate) use command::{Applying, Effect};
 pub use exports::Exported;
 pub(crate) use footprint::Footprint;
 pub(crate) use job::Job;
 pub(crate) use keys::Answer;
-pub(crate) use local_recovery::{Known, Replaying};
 pub(crate) use orders::Batch;
 use serde::{Deserialize, Serialize};
 use stencil_protocol::status::EventKind;
@@ -108,9 +106,6 @@ impl State {
                 let possible = match &op {
                     AttemptOp::Patch(patch) => self.are_free(id, &patch.recruits),
                     AttemptOp::Rollback(rollback) => self.are_free(id, &rollback.recruits),
-                    AttemptOp::Replace(replacement) => {
-                        replacement.heirs.values().all(|heir| self.is_free(id, &heir.name))
-                    }
                     _ => true,
                 };
                 self.change_job(id, cx, |job, cx| {

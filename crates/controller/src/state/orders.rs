@@ -12,7 +12,6 @@ use stencil_template::{Cache, CurrentHalos, Template};
 use super::checkpoints::Cut;
 use super::crew::Member;
 use super::history::Mark;
-use super::local_recovery::{Past, Replaying};
 use super::{Fetch, Horizon};
 
 /// The state of one attempt. A rollback replaces all of it.
@@ -36,9 +35,6 @@ pub(crate) struct Run {
     pub pending: Option<Cut>,
     /// How many of the next checkpoints must not rely on later statements.
     pub self_contained_checkpoints: u32,
-    /// If the job recovers locally.
-    pub past: Option<Past>,
-    pub replaying: Option<Replaying>,
     /// As last logged.
     pub horizon: Option<Horizon>,
     /// A fetch that waits for the sequencer.

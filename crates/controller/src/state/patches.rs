@@ -16,7 +16,6 @@ impl Job {
             plan.moves.retain(|step| self.placement.owner(step.partition).is_some());
         }
         let current = self.run.placed
-            && self.run.replaying.is_none()
             && (plan.measured || base == self.placement.epoch())
             && plan.join == self.crew.capacities(&recruits)
             && recruits.iter().all(|worker| self.crew.id_of(&worker.name).is_none());

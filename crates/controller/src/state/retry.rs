@@ -54,11 +54,7 @@ impl State {
                  {SHELVED_MAX} jobs that failed after saving one can be retried"
             )));
         };
-        let resumed = EventKind::Resumed {
-            attempt: job.attempt,
-            local: false,
-            reason: "it was retried".into(),
-        };
+        let resumed = EventKind::Resumed { attempt: job.attempt, reason: "it was retried".into() };
         job.events.push(cx.time_ms, job.history.base.iteration, resumed);
         self.ended.retain(|ended| ended.id != job.id);
         cx.job = Some(job.id);

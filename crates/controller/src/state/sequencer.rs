@@ -24,7 +24,7 @@ impl Horizon {
 
 impl Job {
     pub(super) fn sequence(&mut self, cx: &mut Applying) {
-        if !self.is_running() || !self.admit_declarations() || self.run.replaying.is_some() {
+        if !self.is_running() || !self.admit_declarations() {
             return;
         }
         while let Some(blocks) = self.next_batch_blocks()

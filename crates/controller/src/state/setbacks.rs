@@ -18,7 +18,7 @@ impl Job {
         };
         let mut reasons =
             kinds.take_while(|kind| !is_progress(kind)).filter_map(|kind| match kind {
-                EventKind::Resumed { local: false, reason, .. } => Some(reason),
+                EventKind::Resumed { reason, .. } => Some(reason),
                 _ => None,
             });
         let (latest, times) = (reasons.next()?, 1 + reasons.count());

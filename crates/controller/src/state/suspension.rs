@@ -35,7 +35,7 @@ impl Job {
         self.manifest.roll_back();
         self.waiting.clear();
         let reason = "it was suspended, and goes on from here when it has workers again".into();
-        let resumed = EventKind::Resumed { attempt: self.attempt, local: false, reason };
+        let resumed = EventKind::Resumed { attempt: self.attempt, reason };
         self.events.push(cx.time_ms, self.history.base.iteration, resumed);
     }
 }

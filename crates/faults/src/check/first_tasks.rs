@@ -11,7 +11,7 @@ use stencil_client::protocol::WorkerName;
 use stencil_client::protocol::status::{Event, EventKind};
 use stencil_programs::FirstTask;
 
-/// One job's. Each is known by the count that `status` gives from then on.
+/// One job's. Each is known by the number of the attempt that it begins.
 pub(super) struct Recoveries<'a> {
     events: Vec<(u32, &'a Event)>,
     /// The job's workers each time that they or the count were seen to change.
@@ -26,11 +26,9 @@ impl<'a> Recoveries<'a> {
         lists: Vec<(u32, &'a BTreeSet<WorkerName>)>,
         skew_us: u64,
     ) -> Self {
-        let mut locals = 0;
         let counted = events.iter().filter_map(|event| {
-            let EventKind::Resumed { attempt, local, .. } = event.kind else { return None };
-            locals += u32::from(local);
-            Some((attempt.0 + locals, event))
+            let EventKind::Resumed { attempt, .. } = event.kind else { return None };
+            Some((attempt.0, event))
         });
         Self { events: counted.collect(), lists, skew_us }
     }
@@ -43,12 +41,9 @@ impl<'a> Recoveries<'a> {
             let replacement = self.replacement(worker, task.at_us, own);
             stragglers += u64::from(replacement.is_some());
             let event = replacement.or_else(|| Some(self.latest(task.at_us)?.1));
-            facts.extend(event.map(|event| match event.kind {
-                EventKind::Resumed { attempt, local: false, .. } => {
-                    JobFact::Ran(attempt, task.iteration)
-                }
-                _ => JobFact::Replayed(event.index, task.iteration),
-            }));
+            if let Some(Event { kind: EventKind::Resumed { attempt, .. }, .. }) = event {
+                facts.push(JobFact::Ran(*attempt, task.iteration));
+            }
         }
         (facts, stragglers)
     }

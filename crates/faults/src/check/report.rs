@@ -58,12 +58,7 @@ impl Report {
                 let cause = causes.into_iter().find(|cause| reason.starts_with(cause));
                 format!("patched, {}", cause.unwrap_or("workers came or went"))
             }
-            EventKind::Resumed { local, .. } => {
-                if *local {
-                    self.count("local recoveries", 1);
-                }
-                "recovered".into()
-            }
+            EventKind::Resumed { .. } => "recovered".into(),
             EventKind::CheckpointSaved { .. } => "saved".into(),
             EventKind::Finished => "finished".into(),
             _ => return,
@@ -79,7 +74,6 @@ impl Report {
             Fact::Job(_, JobFact::Value(..) | JobFact::Data(..)) => "answers".into(),
             Fact::Job(_, JobFact::Rounds(rounds)) => return self.count("solver rounds", *rounds),
             Fact::Job(_, JobFact::Ran(..)) => "first tasks after a rollback".into(),
-            Fact::Job(_, JobFact::Replayed(..)) => "first tasks after a local recovery".into(),
             _ => return,
         };
         self.count(&what, 1);

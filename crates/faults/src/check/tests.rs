@@ -20,8 +20,6 @@ struct Logs {
     wrong_days: bool,
     /// When a third checkpoint, which writes nothing, is saved.
     idle_save: Option<u64>,
-    /// Whether the job recovers locally.
-    local: bool,
     /// The count of recoveries, and the machines whose workers the leader listed.
     lists: Vec<(u32, &'static str)>,
 }
@@ -46,7 +44,6 @@ fn sound() -> Logs {
         faults: "",
         wrong_days: false,
         idle_save: None,
-        local: false,
         lists: Vec::new(),
     }
 }
@@ -62,10 +59,7 @@ fn history(logs: &Logs) -> Vec<(u64, Fact)> {
             left_out: Vec::new(),
         }
     };
-    let resumed = |attempt| {
-        let attempt = Attempt(if logs.local { 0 } else { attempt });
-        EventKind::Resumed { attempt, local: logs.local, reason: String::new() }
-    };
+    let resumed = |attempt| EventKind::Resumed { attempt: Attempt(attempt), reason: String::new() };
     let events =
         [(10, 100, saved(1)), (15, 100, resumed(1)), (20, 200, saved(2)), (30, 200, resumed(2))];
     let events = events.into_iter().chain(logs.idle_save.map(|at| (at, 300, saved(3))));
@@ -180,12 +174,11 @@ fn expect_of_m0(words: &str, lists: &[(u32, &'static str)], tasks: &[(u64, u64)]
     let line = |&(at, iteration): &(u64, u64)| {
         (at, Sighting::Printed(0, format!("FIRST TASK 7 {iteration} {}", at * SECOND)))
     };
-    for local in [false, true] {
-        expect(words, |logs| {
-            (logs.local, logs.lists) = (local, lists.to_vec());
-            logs.disks[0].splice(4..5, tasks.iter().map(line));
-        });
-    }
+
+    expect(words, |logs| {
+        logs.lists = lists.to_vec();
+        logs.disks[0].splice(4..5, tasks.iter().map(line));
+    });
 }
 
 const REPLACED: [(u32, &str); 3] = [(0, "m0 m1"), (1, "m1 m2"), (2, "m1 m2")];
@@ -207,7 +200,7 @@ fn any_other_answers_to_the_latest() {
     expect_of_m0(blamed, &[first, second], late);
     expect_of_m0(blamed, &[first, (0, "m1"), second, third], late);
     expect_of_m0(blamed, &[first, (1, "m0 m1"), third], late);
-    // It is an heir of the latest; it came back; it has straggled already.
+    // It is a replacement in the latest; it came back; it has straggled already.
     expect_of_m0(blamed, &[first, second, (2, "m0 m1")], &[(31, 110), (32, 210)]);
     expect_of_m0(blamed, &BACK, late);
     expect_of_m0(blamed, &REPLACED, &[(16, 105), (31, 110)]);

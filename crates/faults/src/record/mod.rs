@@ -19,7 +19,6 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use stencil_checker::{Client, Fact, JobFact};
 use stencil_client::Cluster;
-use stencil_client::protocol::client::Recovery;
 use stencil_client::protocol::status::Role;
 
 pub use self::drivers::LEAD_MAX;
@@ -50,9 +49,6 @@ pub struct Load {
     /// The state of each ocean partition
     #[arg(long, value_name = "MIB", default_value_t = 1.0)]
     pub state_mib: f64,
-    /// `rollback` or `local` [default: as for any job]
-    #[arg(long, value_name = "HOW")]
-    pub recovery: Option<Recovery>,
     /// The time between checkpoints
     #[arg(long, value_name = "MS", default_value_t = 1000)]
     pub checkpoint_every_ms: u64,

@@ -61,5 +61,5 @@ impl<'a> Observer<'a> {
 }
 
 fn workers_of(job: &JobStatus) -> JobFact {
-    JobFact::Workers(job.recoveries(), job.workers.iter().map(|(name, _)| name.clone()).collect())
+    JobFact::Workers(job.attempt.0, job.workers.iter().map(|(name, _)| name.clone()).collect())
 }

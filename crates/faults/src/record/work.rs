@@ -63,9 +63,7 @@ pub(super) fn ocean(load: &Load, workers: u32, number: u64) -> Plan {
 
 fn spec(load: &Load, name: String, workers: u32) -> JobSpec {
     let checkpoint_every_ms = Some(load.checkpoint_every_ms);
-    let usual = job_spec(name);
-    let recovery = load.recovery.or(usual.recovery);
-    JobSpec { workers: Some(workers), checkpoint_every_ms, recovery, ..usual }
+    JobSpec { workers: Some(workers), checkpoint_every_ms, ..job_spec(name) }
 }
 
 /// Whether a program has most of the partitions that it may, and checks many inputs in each.

@@ -117,9 +117,9 @@ impl Audit {
     /// Does `harm`, and waits until the long job has rolled back, or has done so in part.
     #[track_caller]
     pub fn roll_back<T>(&self, harm: impl FnOnce() -> T) -> T {
-        let before = self.long().recoveries();
+        let before = self.long().attempt;
         let done = harm();
-        self.await_long("rolls back", |job| job.recoveries() > before);
+        self.await_long("rolls back", |job| job.attempt > before);
         done
     }
 

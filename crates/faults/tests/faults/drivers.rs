@@ -64,7 +64,7 @@ pub fn a_driver_is_killed_and_paused() {
     // The job has to recover with no driver at all.
     let job = audit.await_job(JOB, "has workers", |job| !job.workers.is_empty());
     audit.signal_worker(&job.workers[0].0, Signal::KILL);
-    audit.await_job(JOB, "rolls back", |now| now.recoveries() > job.recoveries());
+    audit.await_job(JOB, "rolls back", |now| now.attempt > job.attempt);
 
     let mut paused = start();
     audit.signal("a driver", &[paused.id()], Signal::STOP);

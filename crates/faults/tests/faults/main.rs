@@ -45,7 +45,7 @@ const NEED_NAMESPACES: &[Scenario] = scenarios![
 const OTHERS: &[Scenario] = scenarios![
     soak::three_controllers,
     soak::five_controllers,
-    soak::local_recovery,
+    soak::workers_die_all_the_time,
     soak::many_cores_on_loopback,
     machines::workers_are_killed,
     machines::nodes_and_machines_are_killed,

@@ -21,9 +21,8 @@ const FORGETFUL: [&str; 3] = ["m0", "m3", "c1"];
 /// The seed, and how many faults.
 const USUAL: (u64, u64) = (1, 48);
 const AT_ONCE: u64 = 3;
-/// This many directed kills must end in a local recovery, of at most this many.
+/// How many lone kills follow the random ones.
 const DIRECTED: usize = 3;
-const DIRECTED_MAX: usize = 12;
 
 pub fn three_controllers() {
     soak(Shape::new(7, 2));
@@ -145,10 +144,10 @@ fn strike(audit: &Audit, host: &str, random: &mut Random) {
     }
 }
 
-/// Workers die all the time, some while others' partitions are being replayed.
-pub fn local_recovery() {
+/// Workers die all the time, some during a replay.
+pub fn workers_die_all_the_time() {
     let (seed, faults) = seed_and_faults();
-    let audit = Audit::saved(Shape::new(7, 2), &format!("--seed {seed} --recovery local"));
+    let audit = Audit::saved(Shape::new(7, 2), &format!("--seed {seed}"));
     let mut random = Random::seed_from_u64(seed);
     for _ in 0..faults {
         sleep(Duration::from_millis(*[50, 200, 500, 1000, 1500].choose(&mut random).unwrap()));
@@ -164,35 +163,15 @@ pub fn local_recovery() {
     audit.await_whole();
     audit.await_checkpoint();
     eprintln!("seed {seed}");
-    let directed = recover_long_job_locally(&audit);
-    let counts = audit.conclude().counts;
-    assert!(counts["local recoveries"] > directed, "no random fault led to a local recovery");
-    assert!(counts.contains_key("first tasks after a local recovery"));
-}
-
-/// Random faults may never do this where a witness sees it: ocean jobs have none, and the long
-/// job is moved so often that it mostly rolls back. Returns how many local recoveries began.
-fn recover_long_job_locally(audit: &Audit) -> u64 {
+    // The random faults may never strike where a witness sees the replay: ocean jobs have none.
     audit.recording.end_moves();
-    audit.await_checkpoint();
-    let earlier = audit.long().local_recoveries;
-    let is_local = |which: &usize| {
-        // A rollback is right after the balancer or the driver has changed partitions, which some
-        // seeds' drivers do all the time. So the later kills come when all has been saved.
-        if *which >= DIRECTED_MAX / 2 {
-            audit.recording.hold(true);
-            audit.await_long("is all saved", |job| job.checkpoint == Some(job.iteration));
-        }
-        let before = audit.long();
-        audit.lose_member(*which);
-        audit.recording.hold(false);
+    for which in 0..DIRECTED {
+        audit.await_checkpoint();
+        let before = audit.long().attempt;
+        audit.lose_member(which);
         audit.await_whole();
         audit.await_checkpoint();
-        audit.long().attempt == before.attempt
-    };
-    let ended = (0..DIRECTED_MAX).filter(is_local).take(DIRECTED).count();
-    let begun = (audit.long().local_recoveries - earlier) as usize;
-    assert_eq!(ended, DIRECTED, "lone kills keep ending in rollbacks: {:?}", audit.events());
-    assert!(begun < 2 * ended, "half were cut short, with no other fault: {:?}", audit.events());
-    begun as u64
+        assert_eq!(audit.long().attempt, before.next(), "{:?}", audit.events());
+    }
+    assert!(audit.conclude().counts.contains_key("first tasks after a rollback"));
 }

@@ -28,8 +28,6 @@ pub struct JobSpec {
     pub templates: bool,
     /// Whether partitions move to even out measured load.
     pub balance: bool,
-    /// How the loss of a worker is mended. If `None`, by a rollback.
-    pub recovery: Option<Recovery>,
     /// How long the driver may be gone or frozen before the job saves a checkpoint and releases its
     /// workers. If `None`, [`DRIVER_GRACE_DEFAULT_MS`].
     pub driver_grace_ms: Option<u64>,
@@ -38,38 +36,4 @@ pub struct JobSpec {
     /// For a driver that the cluster runs, the job that it was started for, and where. It can open
     /// no other job, and that one only while its machine is the job's host.
     pub submission: Option<(JobId, MachineName)>,
-}
-
-/// How a job recovers from the loss of workers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Recovery {
-    /// Every partition goes back to the saved checkpoint.
-    Rollback,
-    /// Only the lost partitions do, whenever that is possible. Each worker keeps what it has sent
-    /// since the checkpoint, up to this many bytes, or else up to an eighth of its memory.
-    Local(Option<u64>),
-}
-
-impl std::fmt::Display for Recovery {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Rollback => f.write_str("rollback"),
-            Self::Local(None) => f.write_str("local"),
-            Self::Local(Some(bytes)) => write!(f, "local:{}", bytes >> 20),
-        }
-    }
-}
-
-impl std::str::FromStr for Recovery {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mebibytes = text.strip_prefix("local:").and_then(|size| size.parse::<u32>().ok());
-        match (text, mebibytes) {
-            ("rollback", _) => Ok(Self::Rollback),
-            ("local", _) => Ok(Self::Local(None)),
-            (_, Some(mebibytes)) => Ok(Self::Local(Some(u64::from(mebibytes) << 20))),
-            _ => Err("it must be `rollback`, `local`, or `local:N` to log at most N MiB a worker"),
-        }
-    }
 }

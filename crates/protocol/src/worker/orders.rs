@@ -10,7 +10,6 @@ use stencil_model::{
 use stencil_placement::SharePatch;
 use stencil_template::{Fixup, Template, TemplateId};
 
-use crate::local_recovery::RecoveryStep;
 use crate::trace::Window;
 use crate::*;
 
@@ -33,8 +32,6 @@ pub enum ToWorker {
     Explain(Seat),
     /// Record this job's tasks, under this number, and at most this many; 0 stops the recording.
     Trace(JobId, u64, Window, u32),
-    /// Take part in local recovery.
-    Recover(Seat, RecoveryStep),
     /// Send the part that was offered of the fetch at this position.
     Pull(Seat, Position),
     /// Answer with [`super::FromWorker::Pulse`], even without this seat.
@@ -61,8 +58,6 @@ pub struct Join {
     pub templates: Vec<Arc<Template>>,
     /// Where to find the data of the partitions that its first patch brings.
     pub restore: Vec<PackRead>,
-    /// How much of what it sends it is to keep, if the job recovers locally.
-    pub log_bytes_max: Option<u64>,
 }
 
 /// Part of a saved checkpoint to read.

@@ -7,7 +7,6 @@ use stencil_model::{
     Failure, Iteration, KernelId, PartitionId, Pieces, Place, Scalar, SetId, ValueId,
 };
 
-use crate::local_recovery::RecoveryAnswer;
 use crate::trace::Trace;
 use crate::*;
 
@@ -29,8 +28,6 @@ pub enum FromWorker {
     Waits(Seat, Vec<Wait>),
     /// The trace with this number.
     Traced(u64, Box<Trace>),
-    /// How its part in a local recovery went.
-    Recovering(Seat, RecoveryAnswer),
     /// The next part of the fetch at this position has this many bytes, and waits to be pulled.
     Offer(Seat, Position, u64),
     /// Whether it is getting anywhere.

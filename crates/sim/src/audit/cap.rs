@@ -9,7 +9,7 @@ use stencil_protocol::{Attempt, JobId, Seat};
 
 use crate::{MS, Micros, World};
 
-/// A leader reads its clocks in whole milliseconds, and hears of a local recovery's end late.
+/// A leader reads its clocks in whole milliseconds.
 const TOLERANCE: Micros = 50 * MS;
 
 /// The work of a job's latest attempt.
@@ -25,12 +25,11 @@ pub(super) struct Work {
     committed: Option<Iteration>,
     /// Whether the user has been told of a failure since the last checkpoint was saved.
     is_excused: bool,
-    pub is_replaying: bool,
 }
 
 impl Work {
     pub fn note_task(&mut self, seat: Seat, iteration: Iteration, began: Micros, now: Micros) {
-        if seat.attempt == self.attempt && !self.is_replaying {
+        if seat.attempt == self.attempt {
             self.busy += now - began.max(self.until);
             self.until = now;
             self.iterations.entry(iteration).or_insert((self.busy, 0)).1 = self.busy;
@@ -44,7 +43,6 @@ impl Work {
                 (self.saved, self.is_excused) = (event.iteration, false);
             }
             EventKind::CheckpointFailed { .. } => self.is_excused = true,
-            EventKind::Resumed { local: true, .. } => self.is_replaying = true,
             EventKind::Resumed { attempt, .. } => {
                 let (saved, is_excused) = (self.saved, self.is_excused);
                 *self = Self { attempt, saved, is_excused, ..Self::default() };

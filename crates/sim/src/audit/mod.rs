@@ -3,21 +3,18 @@
 mod cap;
 mod disks;
 mod liveness;
-mod local;
-mod replays;
 mod witness;
 
 use std::collections::BTreeMap;
 
 use stencil_checker::{Fact, JobFact};
 use stencil_controller::state::Op;
-use stencil_controller::{Action, AttemptOp, Command, ConnId, Controller, Outgoing};
+use stencil_controller::{Action, Command, ConnId, Controller, Outgoing};
 use stencil_model::Iteration;
 use stencil_protocol::client::{Reply, Request, RetryKey};
 use stencil_protocol::status::{ClusterStatus, Event, EventKind, JobState, JobStatus};
-use stencil_protocol::{Attempt, JobId, MemberId, Seat};
+use stencil_protocol::{Attempt, JobId, Seat};
 
-pub(crate) use self::replays::Tenure;
 use self::witness::Witness;
 use crate::cluster::new_controller;
 use crate::{Host, Micros, Moment, Pid, World};
@@ -38,7 +35,6 @@ struct Watched {
     next_event: u64,
     has_ended: bool,
     earliest_tasks: BTreeMap<Attempt, Iteration>,
-    replays: replays::Replays,
     work: cap::Work,
     obligation: liveness::Obligation,
     tasks: u64,
@@ -105,35 +101,17 @@ impl World {
         self.audit.observer.events(job, 0)
     }
 
-    /// Call it as a task ends, with the tenure that it began in.
-    pub(crate) fn audit_task(
-        &mut self,
-        by: Tenure,
-        seat: Seat,
-        iteration: Iteration,
-        time: Micros,
-    ) {
+    /// Call it as a task ends.
+    pub(crate) fn audit_task(&mut self, seat: Seat, iteration: Iteration, time: Micros) {
         let job = &mut self.audit.jobs[seat.job.index()];
         job.work.note_task(seat, iteration, self.now - time, self.now);
         let earliest = job.earliest_tasks.entry(seat.attempt).or_insert(iteration);
         *earliest = iteration.min(*earliest);
         job.tasks += 1;
         job.wrong_tasks.extend(self.audit.witness.take_wrong());
-        if job.replays.note_task(by, seat.attempt, iteration) {
-            self.count("a replaced worker runs a task after a later local recovery");
-            self.trace(by.worker, format_args!("long replaced, runs iteration {iteration}"));
-        }
     }
 
     pub(crate) fn audit_entry(&mut self, command: Command) {
-        let lost: Vec<_> = match &command.op {
-            Op::Attempt(_, _, AttemptOp::Replace(plan)) => plan.heirs.keys().copied().collect(),
-            _ => Vec::new(),
-        };
-        if let Op::Attempt(job, _, AttemptOp::Replayed) = command.op {
-            self.audit.jobs[job.index()].work.is_replaying = false;
-            self.count("a local recovery ends");
-        }
         match &command.op {
             Op::Quarantine(_, it) if it.reason.contains("stalling") => {
                 self.count("a stuttering machine is evicted");
@@ -158,7 +136,7 @@ impl World {
         }
         for id in (0..self.audit.jobs.len() as u64).map(JobId) {
             let events = self.audit.observer.events(id, self.audit.jobs[id.index()].next_event);
-            events.into_iter().for_each(|event| self.audit_event(id, event, &lost));
+            events.into_iter().for_each(|event| self.audit_event(id, event));
             self.audit_cap(id);
         }
     }
@@ -169,7 +147,6 @@ impl World {
         for (job, status) in std::mem::take(&mut self.audit.jobs).into_iter().zip(&statuses) {
             let ran = job.earliest_tasks.into_iter().map(|(attempt, at)| JobFact::Ran(attempt, at));
             let mut facts: Vec<_> = ran.collect();
-            facts.extend(job.replays.into_facts());
             facts.push(JobFact::Inputs { checked: job.tasks, wrong: job.wrong_tasks });
             *self.counts.entry("a task's inputs are checked").or_default() += job.tasks;
             let cancels = |asked: &Asked| matches!(&asked.request, Request::Cancel(_, name) if *name == job.name);
@@ -203,13 +180,7 @@ impl World {
         self.note(job, JobFact::Reference(self.jobs[&job.name].script.answers.clone()));
     }
 
-    /// `lost` are the members whose seats the event's entry gives to heirs.
-    fn audit_event(&mut self, id: JobId, event: Event, lost: &[MemberId]) {
-        if let EventKind::Resumed { attempt, local: true, .. } = event.kind {
-            let seats = lost.iter().map(|&member| Seat { job: id, attempt, member });
-            let replaced = seats.flat_map(|seat| self.tenures_in(seat)).collect();
-            self.audit.jobs[id.index()].replays.begin(attempt, event.index, replaced);
-        }
+    fn audit_event(&mut self, id: JobId, event: Event) {
         let job = &mut self.audit.jobs[id.index()];
         job.next_event = event.index + 1;
         job.work.note_event(&event);
@@ -220,7 +191,6 @@ impl World {
             format_args!("EVENT of {label} at iteration {}: {:?}", event.iteration, event.kind),
         );
         self.count(describe(&event));
-        local::fallback(&event).into_iter().for_each(|path| self.count(path));
         if let EventKind::CheckpointSaved { checkpoint, ref left_out, .. } = event.kind {
             self.audit.packs.acknowledge(id, checkpoint, left_out);
             if !left_out.is_empty() {
@@ -236,10 +206,6 @@ impl World {
 
 fn describe(event: &Event) -> &'static str {
     match &event.kind {
-        EventKind::Resumed { local: true, reason, .. } if reason.ends_with(" on 1 worker") => {
-            "a local recovery on the heir alone"
-        }
-        EventKind::Resumed { local: true, .. } => "a local recovery spread over workers",
         EventKind::Resumed { reason, .. } if reason.contains("quarantined") => {
             "a rollback with a quarantine"
         }

@@ -5,14 +5,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use stencil_model::{KernelId, PartitionId};
-use stencil_protocol::local_recovery::RecoveryStep;
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, ToWorker, Trouble, WorkerInfo};
 use stencil_protocol::{Incarnation, Seat, Timeouts, WorkerName};
 use stencil_worker::{Action, Core, Engine, Portion};
 
 use super::store::Wanted;
-use crate::audit::Tenure;
 use crate::network::{ConnectionId, Incoming, Service, decode};
 use crate::{MS, Micros, Mishap, Moment, Pid, Role, SECOND, World};
 
@@ -23,7 +21,6 @@ pub(crate) struct WorkerProcess {
     pub engine: Engine,
     /// With the time since when each has been idle.
     idle: Vec<(Core, Micros)>,
-    tenure: Tenure,
     leader: Option<SocketAddr>,
     /// The connection to it, and whether a session has begun on that.
     session: Option<(ConnectionId, bool)>,
@@ -31,7 +28,7 @@ pub(crate) struct WorkerProcess {
     links: BTreeMap<SocketAddr, ConnectionId>,
     save: Option<Wanted>,
     restore: Option<Wanted>,
-    /// How many tasks each kernel has begun in each partition, in this tenure.
+    /// How many tasks each kernel has begun in each partition, since it last joined a job.
     tasks_begun: BTreeMap<(KernelId, PartitionId), u32>,
 }
 
@@ -43,13 +40,6 @@ impl World {
     /// A worker's seat, if it is alive and has one.
     pub fn seat_of(&self, pid: Pid) -> Option<Seat> {
         self.workers.get(&pid)?.engine.seat()
-    }
-
-    /// The workers that believe that they have this seat.
-    pub(crate) fn tenures_in(&self, seat: Seat) -> impl Iterator<Item = Tenure> {
-        let holders =
-            self.workers.values().filter(move |worker| worker.engine.seat() == Some(seat));
-        holders.map(|worker| worker.tenure)
     }
 
     /// Gives a worker a frame, now or when it wakes.
@@ -87,7 +77,6 @@ impl World {
             node,
             engine: Engine::new(info, self.audit.witness.checking_loader()),
             idle: (0..cores).map(|_| (Core::default(), self.now)).collect(),
-            tenure: Tenure { worker: pid, number: 0 },
             leader: None,
             session: None,
             links: BTreeMap::new(),
@@ -117,8 +106,7 @@ impl World {
             }
             Incoming::Data(_, bytes) if is_session => {
                 let message = decode(&bytes);
-                if let ToWorker::Join(_) | ToWorker::Recover(_, RecoveryStep::Host(..)) = message {
-                    worker.tenure.number += 1;
+                if let ToWorker::Join(_) = message {
                     worker.tasks_begun.clear();
                 }
                 if let ToWorker::TestLink { address } = message {
@@ -148,10 +136,10 @@ impl World {
             if self.is_stuck(pid, &core) {
                 continue;
             }
-            let (time, tenure) = (self.task_time(pid, &core), self.worker(pid).tenure);
+            let time = self.task_time(pid, &core);
             let job = core.seat().map(|seat| seat.job.index());
             self.note_computing(|index, _| Some(index) == job, time);
-            self.later(pid, time, move |world| world.finish_task(tenure, core, time));
+            self.later(pid, time, move |world| world.finish_task(pid, core, time));
         }
         while let Some(action) = self.worker(pid).engine.poll() {
             self.perform_for_worker(pid, action);
@@ -227,13 +215,12 @@ impl World {
         time / share + 1
     }
 
-    fn finish_task(&mut self, tenure: Tenure, mut core: Core, time: Micros) {
-        let pid = tenure.worker;
+    fn finish_task(&mut self, pid: Pid, mut core: Core, time: Micros) {
         let seat = core.seat().expect("a core with a task has a seat");
         let mut frames = Vec::new();
         core.execute(|address, header, payload| frames.push((address, [header, payload].concat())));
         if let Some((_, _, iteration)) = core.place() {
-            self.audit_task(tenure, seat, iteration, time);
+            self.audit_task(seat, iteration, time);
             if self.sabotage.is_some_and(|(at, until)| at == iteration && seat.attempt < until) {
                 frames.clear();
             }
@@ -299,9 +286,6 @@ impl World {
             }
             Action::Restore(seat, reads) => {
                 self.count("a worker reads a checkpoint");
-                if self.seat_of(pid).is_some_and(|own| own != seat) {
-                    self.count("a guest reads a checkpoint");
-                }
                 self.moments.push(Moment::Restoring(pid));
                 self.worker(pid).restore = Some(self.restore_packs(pid, seat, reads));
             }

@@ -1,4 +1,4 @@
-//! For jobs that recover locally: lone losses on top of the storm, whose faults seldom come alone.
+//! Lone losses on top of the storm, whose faults seldom come alone.
 
 use crate::{MS, Role, SECOND, World};
 

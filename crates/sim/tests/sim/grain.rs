@@ -2,7 +2,7 @@
 
 use stencil_protocol::client::Outcome;
 use stencil_protocol::status::JobState;
-use stencil_sim::{LOCAL_SEEDS, flawed_plate, plate, run_program};
+use stencil_sim::{LONE_LOSS_SEEDS, flawed_plate, plate, run_program};
 
 use crate::*;
 
@@ -42,16 +42,16 @@ fn edges_that_differ_from_their_tile_fail_the_job() {
 
 #[test]
 fn edges_and_bands_keep_every_promise_in_storms() {
-    let (mut edges, mut bands, mut local_recoveries) = (0, 0, 0);
-    for seed in (2..22).chain(LOCAL_SEEDS + 2..LOCAL_SEEDS + 42) {
+    let (mut edges, mut bands, mut recoveries) = (0, 0, 0);
+    for seed in (2..22).chain(LONE_LOSS_SEEDS + 2..LONE_LOSS_SEEDS + 42) {
         let report = run_program(Setup::new(seed), &plate([3, 2 + seed as u32 % 3]));
         assert!(report.problems.is_empty(), "seed {seed}: {:#?}", report.problems);
         edges += report.counts.get(EDGES).unwrap_or(&0);
         bands += report.counts.get(BANDS).unwrap_or(&0);
-        local_recoveries += report.counts.get("a local recovery ends").unwrap_or(&0);
+        recoveries += report.counts.get("a rollback to a checkpoint").unwrap_or(&0);
     }
     assert!(bands > 1000, "{bands} bands");
-    assert!(edges > 1000 && local_recoveries > 0, "{edges} edges, {local_recoveries} recoveries");
+    assert!(edges > 1000 && recoveries > 0, "{edges} edges, {recoveries} recoveries");
 }
 
 #[test]

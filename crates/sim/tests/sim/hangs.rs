@@ -2,7 +2,7 @@
 
 use stencil_checker::{Fact, JobFact, check};
 use stencil_model::Failure;
-use stencil_protocol::client::{Outcome, Recovery};
+use stencil_protocol::client::Outcome;
 use stencil_protocol::status::JobState;
 
 use crate::*;
@@ -78,17 +78,16 @@ fn nor_is_a_fault_among_tasks_that_outlast_the_cap() {
         |world| world.isolate(&world.machine_hosts()[..3], 150 * SECOND),
         |world| world.cut(&world.machine_hosts()[..1], &world.machine_hosts(), true, 150 * SECOND),
     ];
-    for recovery in [None, Some(Recovery::Local(None))] {
-        for fault in faults {
-            let mut world = World::new(Setup { task_time: 100 * SECOND, ..setup(0, 5) });
-            world.run_for(2 * SECOND);
-            world.add_job(JobSpec { recovery, spares: 1, ..spec(NAME) }, ring(5, 10), false);
-            assert!(world.run_until(3000 * SECOND, |world| {
-                world.moments.iter().any(|it| matches!(it, Moment::Task(_, Iteration(3))))
-            }));
-            fault(&mut world);
-            assert!(world.run_until(30_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
-            assert_eq!(conclude(world)["a job finishes"], 1);
-        }
+
+    for fault in faults {
+        let mut world = World::new(Setup { task_time: 100 * SECOND, ..setup(0, 5) });
+        world.run_for(2 * SECOND);
+        world.add_job(JobSpec { spares: 1, ..spec(NAME) }, ring(5, 10), false);
+        assert!(world.run_until(3000 * SECOND, |world| {
+            world.moments.iter().any(|it| matches!(it, Moment::Task(_, Iteration(3))))
+        }));
+        fault(&mut world);
+        assert!(world.run_until(30_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+        assert_eq!(conclude(world)["a job finishes"], 1);
     }
 }

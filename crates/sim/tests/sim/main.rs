@@ -5,7 +5,7 @@ mod fetches;
 mod grain;
 mod hangs;
 mod lasting;
-mod local;
+mod losses;
 mod regressions;
 mod restarts;
 mod scenarios;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use stencil_sim::{DEAD_FIELD_SEEDS, GRAY_SEEDS, LOCAL_SEEDS, Setup, run, sweep};
+use stencil_sim::{DEAD_FIELD_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, Setup, run, sweep};
 
 /// Rare paths, and how often the seeds must reach each: about a third of what they do.
 const PATHS: &[(&str, u64)] = &[
@@ -51,21 +51,9 @@ const PATHS: &[(&str, u64)] = &[
     ("uncommitted entries survive an election", 500),
 ];
 
-/// The same, for the seeds that recover locally.
-const LOCAL_PATHS: &[(&str, u64)] = &[
-    ("a guest reads a checkpoint", 200),
-    ("a local recovery ends", 200),
-    ("a local recovery on the heir alone", 150),
-    ("a local recovery spread over workers", 180),
-    ("a rollback, not local: a failure during the replay", 100),
-    ("a rollback, not local: a log overflowed", 10),
-    ("a rollback, not local: a patch", 600),
-    ("a rollback, not local: a second failure", 50),
-    ("a rollback, not local: no heir", 50),
-    ("a rollback, not local: no survivor", 200),
-    ("a rollback, not local: not just a loss", 50),
-    ("a rollback, not local: the leader changed", 15),
-];
+/// The same, for the seeds with lone losses of workers.
+const LONE_LOSS_PATHS: &[(&str, u64)] =
+    &[("a rollback to a checkpoint", 1_000), ("fault: pick off a worker", 400)];
 
 /// The same, for the seeds with slow, intermittent and lasting faults.
 const GRAY_PATHS: &[(&str, u64)] = &[
@@ -95,8 +83,8 @@ fn every_seed_keeps_every_promise() {
 }
 
 #[test]
-fn every_seed_keeps_every_promise_with_local_recovery() {
-    check_seeds(LOCAL_SEEDS..LOCAL_SEEDS + 1_000, LOCAL_PATHS);
+fn every_seed_keeps_every_promise_with_lone_losses() {
+    check_seeds(LONE_LOSS_SEEDS..LONE_LOSS_SEEDS + 1_000, LONE_LOSS_PATHS);
 }
 
 #[test]

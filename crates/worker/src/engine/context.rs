@@ -14,9 +14,7 @@ type Loaded = OnceLock<Result<Arc<dyn Kernel>, KernelError>>;
 #[derive(Clone)]
 pub struct Context {
     pub seat: Seat,
-    /// The worker's own seat, which is another only for a guest.
-    pub host: Seat,
-    /// Tells this run from the worker's others. An heir may have had the same seat before.
+    /// Tells this run from the worker's others.
     pub serial: u64,
     pub schema: Arc<Schema>,
     pub addresses: BTreeMap<MemberId, SocketAddr>,
@@ -27,17 +25,10 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(
-        seat: Seat,
-        host: Seat,
-        serial: u64,
-        schema: Schema,
-        loader: Arc<dyn KernelLoader>,
-    ) -> Self {
+    pub fn new(seat: Seat, serial: u64, schema: Schema, loader: Arc<dyn KernelLoader>) -> Self {
         let kernels = schema.kernels.iter().map(|_| Arc::default()).collect();
         Self {
             seat,
-            host,
             serial,
             schema: Arc::new(schema),
             addresses: BTreeMap::new(),

@@ -9,7 +9,6 @@ use stencil_model::{
     Accumulator, Buffer, Failure, Halo, Iteration, KernelError, Launch, Part, PartitionId, Place,
     Scalar, Schema, Task, depends_on_tiles, halo, messages,
 };
-use stencil_protocol::local_recovery::NOBODY;
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::Trouble;
 use stencil_protocol::{MemberId, Seat, Tick};
@@ -65,7 +64,7 @@ pub struct Core {
 impl Core {
     /// The seat whose task this is.
     pub fn seat(&self) -> Option<Seat> {
-        self.context.as_ref().map(|context| context.host)
+        self.context.as_ref().map(|context| context.seat)
     }
 
     /// Changes whenever the links that earlier tasks used may have been closed.
@@ -323,7 +322,7 @@ impl Core {
                 if was_sent || self.portion == Portion::Edges {
                     early.add(halo);
                 }
-                if !was_sent && owner != NOBODY {
+                if !was_sent {
                     let content =
                         Content::Halo { to: link.neighbour, from: halo.from, side: halo.side };
                     post(owner, stamp, content, &halo.data);
@@ -343,7 +342,7 @@ impl Core {
     }
 
     /// Whether the launch's edges have made this send already, for other workers.
-    pub(super) fn was_sent_early(&self, schema: &Schema, exchange: Exchange, tick: Tick) -> bool {
+    fn was_sent_early(&self, schema: &Schema, exchange: Exchange, tick: Tick) -> bool {
         self.sent_early.is_some_and(|(until, _)| tick <= until)
             && self.launch.as_ref().is_some_and(|l| edges::can_supply(schema, l, exchange))
     }

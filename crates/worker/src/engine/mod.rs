@@ -6,13 +6,11 @@ mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod grain;
-mod guest;
 mod handover;
 mod inbox;
 mod load;
 mod partition;
 mod run;
-mod sent_log;
 mod stages;
 mod tape;
 mod values;
@@ -31,7 +29,6 @@ use stencil_protocol::{CheckpointId, JobId, PackId, Seat, Term};
 
 pub use self::core::Core;
 pub use self::grain::Portion;
-use self::guest::Guest;
 use self::run::Run;
 use self::waiting_room::WaitingRoom;
 
@@ -75,7 +72,6 @@ pub struct Engine {
     /// Whether the current session has been welcomed. Until then nothing is told or obeyed.
     welcomed: bool,
     run: Option<Box<Run>>,
-    guest: Option<Guest>,
     /// The job whose native code this process has been given.
     dedicated_to: Option<JobId>,
     /// Rises with each run, and each [`Action::Redial`].
@@ -96,7 +92,6 @@ impl Engine {
             term: Term::default(),
             welcomed: false,
             run: None,
-            guest: None,
             dedicated_to: None,
             wiring: 0,
             deeds: 0,
@@ -146,7 +141,6 @@ impl Engine {
             ToWorker::Pull(seat, position) => self.in_seat(seat, |run| run.on_pull(position)),
             ToWorker::Ping => self.actions.push_back(Action::Tell(FromWorker::Pong)),
             ToWorker::Probe(seat) => self.tell_pulse(seat),
-            ToWorker::Recover(seat, mend) => self.on_recovery_step(seat, mend),
         }
     }
 
@@ -203,8 +197,7 @@ impl Engine {
     /// The next thing to be done.
     pub fn poll(&mut self) -> Option<Action> {
         loop {
-            let action = self.actions.pop_front().or_else(|| self.poll_guest());
-            let action = action.or_else(|| self.run.as_mut()?.poll())?;
+            let action = self.actions.pop_front().or_else(|| self.run.as_mut()?.poll())?;
             self.wiring += u64::from(matches!(action, Action::Redial(_)));
             if self.welcomed || !matches!(action, Action::Tell(_)) {
                 return Some(action);
@@ -214,8 +207,7 @@ impl Engine {
 
     /// How many tasks wait for a core.
     pub fn ready(&self) -> usize {
-        let guest = self.guest.as_ref().map_or(0, |guest| guest.run.ready());
-        guest + self.run.as_ref().map_or(0, |run| run.ready())
+        self.run.as_ref().map_or(0, |run| run.ready())
     }
 
     /// The seat, if the worker has one.
@@ -223,10 +215,8 @@ impl Engine {
         self.run.as_ref().map(|run| run.seat())
     }
 
-    /// A guest comes first, since the whole job waits for it.
     fn find_run(&mut self, is_it: impl Fn(&Run) -> bool) -> Option<&mut Run> {
-        let guest = self.guest.as_mut().map(|guest| &mut *guest.run);
-        guest.filter(|run| is_it(run)).or_else(|| self.run.as_deref_mut().filter(|run| is_it(run)))
+        self.run.as_deref_mut().filter(|run| is_it(run))
     }
 
     fn in_seat(&mut self, seat: Seat, act: impl FnOnce(&mut Run)) {
@@ -237,9 +227,8 @@ impl Engine {
     }
 
     fn tell_pulse(&mut self, seat: Seat) {
-        let (own, guest) = (self.run.as_deref(), self.guest.as_ref().map(|guest| &*guest.run));
-        let is_busy = own.into_iter().chain(guest).any(Run::is_busy);
-        let own = own.filter(|run| run.seat() == seat);
+        let is_busy = self.run.as_deref().is_some_and(Run::is_busy);
+        let own = self.run.as_deref().filter(|run| run.seat() == seat);
         let waits = own.map(Run::waits).unwrap_or_default();
         let running = own.map(Run::running_tasks).unwrap_or_default();
         let kernels = own.map(Run::kernel_history).unwrap_or_default();
@@ -261,11 +250,6 @@ impl Engine {
             return;
         }
         self.vacate();
-        self.run = Some(self.begin_run(join, seat));
-    }
-
-    fn begin_run(&mut self, join: Join, host: Seat) -> Box<Run> {
-        let seat = join.seat;
         if join.schema.has_native_kernels() {
             self.dedicated_to = Some(seat.job);
         }
@@ -273,18 +257,17 @@ impl Engine {
         self.job_loader.take_if(|(job, _)| *job != seat.job).inspect(|(_, loader)| loader.close());
         let fresh = || (seat.job, self.loader.for_job().unwrap_or_else(|| self.loader.clone()));
         let loader = self.job_loader.get_or_insert_with(fresh).1.clone();
-        let mut run = Box::new(Run::new(join, host, self.wiring, self.info.cores, loader));
+        let mut run = Box::new(Run::new(join, self.wiring, self.info.cores, loader));
         for frame in self.waiting_room.admit(seat) {
             if let Some((header, payload)) = frame::decode(&frame) {
                 run.on_peer(header, payload);
             }
         }
-        run
+        self.run = Some(run);
     }
 
     fn vacate(&mut self) {
         let Some(mut run) = self.run.take() else { return };
-        self.guest = None;
         self.actions.extend(std::iter::from_fn(|| run.poll()));
         self.actions.push_back(Action::Vacate { keep_saving: run.has_left() });
     }

@@ -127,10 +127,6 @@ impl Tape {
         self.steps.range(cursor.index() - self.first.index()..)
     }
 
-    pub fn steps(&self) -> impl Iterator<Item = &TapeStep> {
-        self.steps.iter()
-    }
-
     pub fn front(&self) -> Option<&TapeStep> {
         self.steps.front()
     }

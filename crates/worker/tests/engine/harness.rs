@@ -78,7 +78,6 @@ impl Crew {
         {
             let (seat, schema) = (self.seat(member.index()), self.structure.schema().clone());
             let join = Join {
-                log_bytes_max: None,
                 seat,
                 position: Position(0),
                 schema,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use stencil_client::{Cluster, Interrupt, job_spec};
 use stencil_protocol::client::JobSpec;
 
-use crate::commands::options::{DriverGraceArg, RecoveryArg, amount};
+use crate::commands::options::{DriverGraceArg, amount};
 use crate::{Context, Exit, Result, Target, Venue};
 
 /// How long after Ctrl-C the program may spend on ending its job.
@@ -37,8 +37,6 @@ pub(crate) struct JobArgs {
     /// Hold this many more workers idle, to replace lost ones
     #[arg(long, value_name = "N", default_value_t = 0)]
     spares: u32,
-    #[command(flatten)]
-    recovery: RecoveryArg,
     #[command(flatten)]
     grace: DriverGraceArg,
     #[command(flatten)]
@@ -73,7 +71,6 @@ impl JobArgs {
             work_lost_max_ms: self.work_lost_max.0.map(|seconds| (seconds * 1e3).ceil() as u64),
             templates: !self.no_templates,
             balance: !self.no_balance,
-            recovery: self.recovery.recovery,
             driver_grace_ms: self.grace.ms(),
             ..job_spec(self.name.clone().unwrap_or_else(unique))
         }

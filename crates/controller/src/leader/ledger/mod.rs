@@ -180,8 +180,7 @@ impl Conductor {
             return ledger.end_attempt(view.attempt.is_some());
         }
         let is_missing = is_gathered && run.placed && !view.seats.absent.is_empty();
-        ledger.open.is_troubled |=
-            is_missing || !view.seats.held_back.is_empty() || run.replaying.is_some();
+        ledger.open.is_troubled |= is_missing || !view.seats.held_back.is_empty();
         // The first patch only hands out the shares.
         let is_moving = run.patched > run.committed && view.watermark.has_advanced;
         ledger.open.is_disturbed |= is_moving || run.pending.is_some();

@@ -8,7 +8,6 @@ mod fetch;
 mod moves;
 mod ready;
 mod reduce;
-mod resend;
 mod retire;
 mod slot;
 mod task_times;
@@ -37,7 +36,6 @@ use super::context::Context;
 use super::grain::HaloLateness;
 use super::inbox::Pool;
 use super::load::Burden;
-use super::sent_log::SentLog;
 use super::tape::{Stamp, Tape};
 use super::values::Values;
 use super::{Action, Core};
@@ -63,14 +61,6 @@ pub struct Run {
     answer: Option<Answer>,
     /// `None` until the checkpoint has been read; then what partitions have not yet claimed of it.
     restored: Option<BTreeMap<PartitionId, Vec<(FieldId, Buffer)>>>,
-    /// If the job recovers locally, and this is no guest.
-    sent: Option<SentLog>,
-    /// The members whose seats have changed hands.
-    heirs: BTreeSet<MemberId>,
-    /// Frames of steps that are not on the tape yet. Only an heir or a guest is sent any.
-    early: BTreeMap<Tick, Vec<u8>>,
-    /// Frames of earlier steps are repeats.
-    wanted_from: Tick,
     /// Where links have broken.
     broken: BTreeSet<SocketAddr>,
     troubles: Vec<Trouble>,
@@ -80,17 +70,11 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(
-        join: Join,
-        host: Seat,
-        serial: u64,
-        cores: u32,
-        loader: Arc<dyn KernelLoader>,
-    ) -> Self {
-        let Join { seat, position, schema, templates, restore, log_bytes_max } = join;
+    pub fn new(join: Join, serial: u64, cores: u32, loader: Arc<dyn KernelLoader>) -> Self {
+        let Join { seat, position, schema, templates, restore } = join;
         let restores = !restore.is_empty();
         Self {
-            context: Arc::new(Context::new(seat, host, serial, schema, loader)),
+            context: Arc::new(Context::new(seat, serial, schema, loader)),
             unroller: Unroller::new(position, templates),
             tape: Tape::default(),
             values: Values::default(),
@@ -106,10 +90,6 @@ impl Run {
             watermark: Watermark::new(position),
             answer: None,
             restored: (!restores).then(BTreeMap::new),
-            sent: log_bytes_max.map(|bytes| SentLog::new(bytes as usize)),
-            heirs: BTreeSet::new(),
-            early: BTreeMap::new(),
-            wanted_from: Tick::default(),
             broken: BTreeSet::new(),
             troubles: Vec::new(),
             halted: false,
@@ -124,11 +104,6 @@ impl Run {
     /// The end of its grants.
     pub fn granted(&self) -> Position {
         self.unroller.granted
-    }
-
-    /// It has finished every order before this.
-    pub fn done(&self) -> Position {
-        self.watermark.done
     }
 
     /// Whether the core's task is one of this run's.
@@ -159,14 +134,8 @@ impl Run {
     }
 
     /// Takes a frame that is addressed to this seat.
-    pub fn on_peer(&mut self, header: Header, payload: &[u8]) {
-        self.take_frame(header, payload);
-        self.advance();
-    }
-
-    fn take_frame(&mut self, Header { to, tick, epoch, content }: Header, payload: &[u8]) {
-        let is_over = tick.position < self.watermark.done || tick < self.wanted_from;
-        if self.halted || (is_over && !matches!(content, Content::Resent)) {
+    pub fn on_peer(&mut self, Header { to, tick, epoch, content }: Header, payload: &[u8]) {
+        if self.halted || tick.position < self.watermark.done {
             return;
         }
         let stamp = Stamp { attempt: to.attempt, epoch, tick };
@@ -182,8 +151,8 @@ impl Run {
                 self.parcel(id, stamp).add_piece(field, offset, payload)
             }
             Content::Handover(id) => self.on_handover(id, stamp, payload),
-            Content::Resent => self.on_resent(payload),
         }
+        self.advance();
     }
 
     pub fn on_link_broken(&mut self, address: SocketAddr) {
@@ -236,7 +205,7 @@ impl Run {
             self.retire();
             if self.unroll() {
                 self.woken.append(&mut self.parked);
-            } else if !self.admit_early() && self.woken.is_empty() {
+            } else if self.woken.is_empty() {
                 return;
             }
         }
@@ -246,7 +215,7 @@ impl Run {
         self.actions.push_back(Action::Tell(message));
     }
 
-    pub fn complain(&mut self, trouble: Trouble) {
+    fn complain(&mut self, trouble: Trouble) {
         if !self.troubles.contains(&trouble) {
             tracing::warn!(seat = ?self.seat(), ?trouble);
             self.troubles.push(trouble.clone());

@@ -113,7 +113,6 @@ impl Run {
 
     fn take_back(&mut self, mut partition: Box<Partition>, core: &mut Core, elapsed: Duration) {
         self.count_time(&mut partition, core, elapsed);
-        self.keep_halos(&partition, core);
         // Otherwise the partition stays at the launch, for its next task.
         if core.portion.ends_launch() {
             self.deliver_local_halos(&partition, core);

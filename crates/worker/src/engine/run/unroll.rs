@@ -24,8 +24,6 @@ pub struct Unroller {
     pub granted: Position,
     /// The stamp of the next step.
     pub stamp: Stamp,
-    /// Where the orders before this one ended. A guest's last patch shares a position with one.
-    earlier_end: Tick,
     pub iteration: Iteration,
     /// How many partitions are here.
     pub population: u32,
@@ -70,7 +68,6 @@ impl Unroller {
         Self {
             granted,
             stamp: Stamp::default(),
-            earlier_end: Tick::default(),
             iteration: Iteration::default(),
             population: 0,
             branch: Branch::Outside,
@@ -90,16 +87,6 @@ impl Unroller {
             self.queue.push_back(Queued::GrantEnd { until, values_logged });
             self.granted = until;
         }
-    }
-
-    /// Whether the step at `tick` is on the tape, or has been.
-    pub fn has_passed(&self, tick: Tick) -> bool {
-        tick < self.stamp.tick.max(self.earlier_end)
-    }
-
-    /// The earliest step whose frames a step yet to be unrolled may take.
-    pub fn oldest_open(&self) -> Tick {
-        self.in_flight.iter().map(|(_, sent)| sent.tick).fold(self.stamp.tick, Tick::min)
     }
 
     pub fn has_left(&self) -> bool {
@@ -169,7 +156,6 @@ impl Run {
         if epoch < self.unroller.stamp.epoch {
             return self.inconsistent(format!("order {position} goes back to epoch {epoch}"));
         }
-        self.unroller.earlier_end = self.unroller.stamp.tick;
         self.unroller.stamp =
             Stamp { attempt: self.seat().attempt, epoch, tick: Tick { position, step: 0 } };
         match order {

@@ -1,0 +1,105 @@
+//! Lone losses of workers, which may wake again later.
+
+use stencil_checkpoint::pack;
+use stencil_protocol::client::{Moves, Request};
+use stencil_sim::fickle_ring;
+
+use crate::*;
+
+/// Five machines that run a ring of twenty partitions, and a spare.
+fn ring_with_a_spare(seed: u64) -> World {
+    let mut world = cluster(seed, 6);
+    world.add_job(JobSpec { spares: 1, ..spec(NAME) }, ring(20, 3000), false);
+    wait_for_event(&mut world, is_saved);
+    world.run_for(100 * MS);
+    world
+}
+
+/// The worker in the seat with this number.
+fn member(world: &World, id: usize) -> Pid {
+    let has_it = |pid: &Pid| world.seat_of(*pid).is_some_and(|seat| seat.member.index() == id);
+    world.pids(Role::Worker).into_iter().rfind(has_it).expect("a worker has that seat")
+}
+
+#[test]
+fn a_replaced_worker_that_wakes_at_any_moment_does_no_harm() {
+    for seed in 0..12 {
+        let mut world = ring_with_a_spare(seed);
+        let host = world.host_of(member(&world, seed as usize % 5));
+        let pids = world.pids_on(host);
+        pids.iter().for_each(|&pid| world.pause(pid));
+        wait_for_event(&mut world, is_resumed);
+        world.run_for(seed * seed * MS);
+        pids.iter().for_each(|&pid| world.resume(pid));
+        assert_eq!(conclude(world)["a rollback to a checkpoint"], 1);
+    }
+}
+
+/// It then finishes a task from before the checkpoint that the second recovery starts from.
+#[test]
+fn a_replaced_worker_that_sleeps_through_the_next_rollback_does_no_harm() {
+    for seed in 0..6 {
+        let mut world = cluster(seed, 7);
+        let spec = JobSpec { spares: 2, ..spec(NAME) };
+        world.add_job(spec, ring(20, 3000), false);
+        wait_for_event(&mut world, is_saved);
+        let sleeper = member(&world, 1);
+        wait(&mut world, |moment| {
+            matches!(*moment, Moment::Task(w, _) if w == sleeper).then_some(())
+        });
+        let pids = world.pids_on(world.host_of(sleeper));
+        pids.iter().for_each(|&pid| world.pause(pid));
+        wait_for_event(&mut world, is_resumed);
+        wait_for_event(&mut world, is_saved);
+        wait_for_event(&mut world, is_saved);
+        world.kill(member(&world, 3));
+        wait_for_event(&mut world, is_resumed);
+        world.run_for(seed * seed * MS);
+        pids.iter().for_each(|&pid| world.resume(pid));
+        let counts = conclude(world);
+        assert_eq!(counts["a rollback to a checkpoint"], 2);
+    }
+}
+
+#[test]
+fn a_replay_shows_a_kernel_that_is_not_deterministic() {
+    for victim in [0, 3] {
+        let mut world = cluster(3, 6);
+        let spec = JobSpec { spares: 1, ..spec(NAME) };
+        world.add_job(spec, fickle_ring(20, 3000), false);
+        wait_for_event(&mut world, is_saved);
+        world.run_for(100 * MS);
+        world.kill(member(&world, victim));
+        wait_for_event(&mut world, is_resumed);
+        let failed = wait_for_event(&mut world, |kind| matches!(kind, EventKind::Failed { .. }));
+        let text = format!("{failed:?}");
+        assert!(text.contains("count calls") && text.contains("deterministic"), "{text}");
+        assert_eq!(world.status().jobs[0].attempt.0, 1);
+    }
+}
+
+/// With more than 17 members, the tree has three levels, and member 1 is on the middle one.
+#[test]
+fn members_may_be_lost_together_anywhere_in_a_deep_tree() {
+    for victims in [&[0][..], &[1], &[19], &[0, 18], &[1, 17, 5], &[0, 1, 20]] {
+        let mut world = cluster(4, 21);
+        world.add_job(spec(NAME), ring(63, 1500), false);
+        wait_for_event(&mut world, is_saved);
+        world.run_for(100 * MS);
+        victims.iter().for_each(|&victim| world.kill(member(&world, victim)));
+        let counts = conclude(world);
+        assert_eq!(counts.get("a rollback to a checkpoint"), Some(&1), "{victims:?}");
+    }
+}
+
+#[test]
+fn a_move_is_refused_while_a_replay_waits_for_machines() {
+    let mut world = ring_with_a_spare(0);
+    world.kill(member(&world, 1));
+    wait_for_event(&mut world, is_resumed);
+    for (pack, holders) in world.holders(JOB) {
+        holders.into_iter().for_each(|host| world.corrupt(host, &pack::file_name(pack)));
+    }
+    world.request(|key| Request::Move(key, NAME.into(), Moves::Count(2)));
+    assert_eq!(conclude(world)["a job waits for good, since every copy was destroyed"], 1);
+}
