@@ -215,3 +215,29 @@ impl Tile {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_cover_a_tile_once_and_can_be_copied_out_and_back() {
+        for (shape, width) in [(&[23][..], 3), (&[2, 9], 1), (&[9, 10, 11], 2), (&[5, 4], 0)] {
+            let grid = Grid { width, ..Grid::new(&vec![2; shape.len()]) };
+            let tile = Tile::new(&grid, shape, 2, PartitionId(grid.count() as u32 - 1));
+            let stored: Vec<u8> = (0..tile.stored_bytes()).map(|at| (at % 251 + 1) as u8).collect();
+            let (mut rebuilt, mut bytes) = (vec![0; stored.len()], 0);
+            for cells in tile.parts() {
+                let mut copy = Buffer::default();
+                tile.visit_rows(&cells, tile.width, |row| copy.append(&stored[row]));
+                assert_eq!(copy.len(), tile.narrowed(&cells).stored_bytes());
+                tile.write_part(&cells, &mut rebuilt, &copy);
+                bytes += tile.narrowed(&cells).interior_bytes();
+            }
+            let [mut original, mut copied] = [Buffer::default(), Buffer::default()];
+            tile.read_interior(&stored, &mut original);
+            tile.read_interior(&rebuilt, &mut copied);
+            assert_eq!((copied, bytes), (original, tile.interior_bytes()), "{shape:?}");
+        }
+    }
+}

@@ -1,7 +1,9 @@
 //! Jobs whose tiles Stencil chooses.
 
+use rustix::process::Signal;
+
 use crate::Bed;
-use crate::support::reference;
+use crate::support::{reference, signal};
 
 const OCEAN: &str = "bench ocean --grid 5x4 --state-mib 0.1 --kernel wait --task-us 1000";
 
@@ -41,4 +43,16 @@ fn an_export_keeps_its_tiles_on_a_cluster_of_another_size() {
     let resume = format!("{bench} --name sea --resume-from {}", export.display());
     let report = &Bed::new(3, 3).lab().ask(&resume)[0];
     assert_eq!((&report["digest"], &report["resumed"]), (&reference(&bench), &true.into()));
+}
+
+#[test]
+fn divided_launches_survive_moves_and_a_killed_worker() {
+    // Nine tiles for sixteen cores, so that workers compute bands and edges.
+    let (bed, bench) = (Bed::new(4, 4), format!("{OCEAN} --steps 800"));
+    let run = bed.lab().start(&format!("{bench} --tiles 3x3 --name sea --checkpoint-every 0.3"));
+    bed.lab().await_event("sea", "checkpoint_saved");
+    bed.lab().ask("move sea --count 2");
+    signal(bed.lab().pids("worker")[1], Signal::KILL);
+    assert_eq!(run.digest(), reference(&format!("{bench} --tiles auto")));
+    assert!(bed.lab().count_events("sea", "resumed") > 0);
 }

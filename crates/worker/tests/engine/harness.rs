@@ -10,7 +10,7 @@ use stencil_placement::{Capacity, Placement};
 use stencil_protocol::worker::*;
 use stencil_protocol::*;
 use stencil_template::{Template, TemplateId};
-use stencil_worker::{Action, Core, Engine};
+use stencil_worker::{Action, Core, Engine, Portion};
 
 pub const FIELD: FieldId = FieldId(0);
 
@@ -43,7 +43,12 @@ fn add_halos(task: &mut Task<'_>) -> Result<(), KernelError> {
 
 impl Crew {
     pub fn new(workers: u32, topology: Topology, edit: Edit) -> Self {
-        let layout = Layout::Array { dtype: Dtype::U64, shape: vec![1] };
+        let layout = match &topology {
+            Topology::Grid(grid) if grid.auto => {
+                Layout::Tiled { dtype: Dtype::U64, grid: TopologyId(0), shape: vec![16, 16] }
+            }
+            _ => Layout::Array { dtype: Dtype::U64, shape: vec![1] },
+        };
         let kernel = KernelSpec {
             name: "add".into(),
             source: KernelSource::Builtin,
@@ -175,7 +180,10 @@ impl Worker {
             self.core.execute(|to, header, payload| {
                 self.sent.push((to.port().into(), [header, payload].concat()))
             });
-            self.engine.finish(&mut self.core, Duration::from_micros(1));
+            let is_edges = self.core.portion() == Portion::Edges;
+            self.core.set_waited(Duration::from_micros(1));
+            self.engine
+                .finish(&mut self.core, Duration::from_nanos(if is_edges { 10 } else { 1000 }));
         }
         while let Some(action) = self.engine.poll() {
             if let Action::Tell(message) = action {

@@ -124,6 +124,29 @@ fn replay_allocates_nothing_for_a_task() {
 }
 
 #[test]
+fn computing_edges_first_allocates_nothing() {
+    let grid = Grid { auto: true, corners: true, periodic: vec![true; 2], ..Grid::new(&[2, 1]) };
+    let edit = Edit { add: vec![PartitionId(0), PartitionId(1)], ..Edit::default() };
+    let mut crew = Crew::new(2, Topology::Grid(grid), edit);
+    // No task is checked in parts between a kernel's 257th and its 1,024th.
+    crew.grant(Crew::iterations(300));
+    crew.settle();
+    crew.grant(Crew::iterations(200));
+    let (mut kernels, mut allocations, mut frames) = (0, 0, 0);
+    for turn in (0..2).cycle().take(500) {
+        let worker = &mut crew.workers[turn];
+        allocations += allocation_counter::measure(|| kernels += worker.work()).count_total;
+        for (to, frame) in worker.sent.drain(..).collect::<Vec<_>>() {
+            crew.workers[to].engine.on_peer(&frame);
+            frames += 1;
+        }
+    }
+    assert!(kernels > 2 * 2 * 190, "only {kernels} tasks, so edges did not go first");
+    // The harness allocates once for each frame.
+    assert!(allocations < frames + 20, "{allocations} allocations for {frames} frames");
+}
+
+#[test]
 fn a_piece_that_no_frame_can_carry_fails_the_job() {
     let mut crew = ring(1, 1);
     let layout =
