@@ -8,9 +8,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use libtest_mimic::{Arguments, Completion, Trial};
-use rustix::process::{Signal, getpid, kill_process};
+use rustix::process::{Pid, Signal, getpid, kill_process};
 use stencil_cli::{Program, Registry, Shape, TemporaryCluster};
 use stencil_client::{Cluster, Error, Job, Launch, job_spec};
+use stencil_forensics::family;
 use stencil_model::{Dtype, Failure, Grid, Task};
 use support::*;
 
@@ -56,6 +57,9 @@ fn main() -> ExitCode {
         Trial::ignorable_test("running_out_of_memory_fails_the_job_by_name", || {
             Ok(hogs_are_named())
         }),
+        trial("a_stuck_task_is_restarted".into(), Box::new(stuck_task_is_restarted)),
+        trial("a_frozen_process_is_restarted".into(), Box::new(frozen_process_is_restarted)),
+        trial("a_memory_watchdog_fails_a_hog_and_a_leak".into(), Box::new(watchdog_fails_jobs)),
         trial("what_a_kernel_prints_is_kept".into(), Box::new(printing_is_kept)),
     ];
     libtest_mimic::run(&Arguments::from_args(), named.into_iter().chain(others).collect())
@@ -113,6 +117,27 @@ fn kernels() -> Registry {
                     std::hint::black_box(vec![1_u8; 2 * MEMORY_LIMIT]);
                 }
                 _ => {}
+            }
+            Ok(())
+        });
+    }
+    kernels.add_configured("once", |config| {
+        let marker = PathBuf::from(String::from_utf8_lossy(config).into_owned());
+        Ok(move |task: &mut Task<'_>| {
+            if (task.partition.0, task.iteration.0) == (5, 3) && std::fs::remove_file(&marker).is_ok() {
+                let script = if marker.ends_with("freeze") { "kill -STOP $$" } else { "sleep 1000" };
+                std::process::Command::new("sh").args(["-c", script]).status().unwrap();
+            }
+            task.writes[0].as_mut_slice::<f64>()[0] += 1.0;
+            Ok(())
+        })
+    });
+    // One grows within a task, and the other a little in every task.
+    for (name, rounds) in [("swell", 1000), ("leak", 1)] {
+        kernels.add(name, move |task: &mut Task<'_>| {
+            for _ in (0..rounds).filter(|_| task.partition.0 == 0) {
+                std::hint::black_box(vec![1_u8; 8 << 20].leak());
+                std::thread::sleep(Duration::from_millis(40));
             }
             Ok(())
         });
@@ -237,6 +262,62 @@ fn kills_blame_no_kernel() {
     }
     eventually("the last kill is handled", || lab.events("stall", "resumed").len() >= 4);
     assert_eq!(lab.count_events("stall", "failed"), 0);
+}
+
+/// Runs a job in which one task misbehaves the first time, and returns why the job rolled back.
+fn recover_from(misbehaviour: &str) -> String {
+    let cluster = start(3);
+    let (lab, marker) = (Lab(cluster.folder()), cluster.folder().join(misbehaviour));
+    std::fs::write(&marker, "").unwrap();
+    let mut job = Cluster::connect(lab.0).unwrap().open(job_spec("once")).unwrap();
+    job.grid(Grid::new(&[12])).unwrap();
+    let field = job.array("x", Dtype::F64, &[1]).unwrap();
+    let kernel = job.builtin_with("once", marker.display().to_string()).unwrap();
+    for _ in 0..10 {
+        job.launch(&Launch::new(kernel).writes(field)).unwrap();
+        job.end_iteration().unwrap();
+    }
+    let pieces = job.fetch(field).unwrap();
+    assert!(pieces.len() == 12 && pieces.iter().all(|piece| *piece.1 == 10_f64.to_le_bytes()));
+    job.finish().unwrap();
+    lab.events("once", "resumed").iter().map(|event| event["reason"].to_string()).collect()
+}
+
+fn stuck_task_is_restarted() {
+    let reason = recover_from("sleep");
+    assert!(reason.contains("kernel `once` in partition 5 at iteration 3 had run for"), "{reason}");
+}
+
+fn frozen_process_is_restarted() {
+    let reason = recover_from("freeze");
+    assert!(reason.contains("was frozen for"), "{reason}");
+}
+
+/// This test stands in for `earlyoom`, which leaves no trace in the system's counters.
+fn watchdog_fails_jobs() {
+    let cluster = start(1);
+    let lab = Lab(cluster.folder());
+    for (kernel, expected) in [("swell", "kernel `swell` in partition 0"), ("leak", "memory")] {
+        let mut job = Cluster::connect(lab.0).unwrap().open(job_spec(kernel)).unwrap();
+        job.grid(Grid::new(&[2])).unwrap();
+        let launch = Launch::new(job.builtin(kernel).unwrap());
+        let outcome = std::thread::scope(|scope| {
+            let driver = scope.spawn(|| {
+                (0..1000).try_for_each(|_| job.launch(&launch).and_then(|_| job.end_iteration()))?;
+                job.finish()
+            });
+            eventually("the job ends", || {
+                let is_large = |&pid: &u32| family::private_bytes(pid) > Some(320 << 20);
+                let hogs = lab.pids("worker").into_iter().filter(is_large);
+                hogs.flat_map(|pid| Pid::from_raw(pid as i32))
+                    .for_each(|pid| _ = kill_process(pid, Signal::TERM));
+                driver.is_finished()
+            });
+            driver.join().unwrap()
+        });
+        let failure = outcome.unwrap_err().to_string();
+        assert!(failure.contains(expected) && failure.contains("lack of memory"), "{failure}");
+    }
 }
 
 fn printing_is_kept() {

@@ -1,18 +1,22 @@
 //! The list of injected faults: lines of `SECONDS_SINCE_1970 WORDS`.
 //!
-//! Three kinds of line mean something. `damage MACHINE ...` goes just before that machine's copies
+//! Four kinds of line mean something. `damage MACHINE ...` goes just before that machine's copies
 //! are wiped, corrupted, replaced or destroyed. `leaderless` and `led` go inside the two ends of a
-//! time in which no controller can commit. Other lines are only counted.
+//! time in which no controller can commit. `calm` says that faults have stopped, or have settled
+//! into a state that promise 9 covers, until the next line. Other lines are only counted.
 
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use stencil_checker::Fact;
+use stencil_checker::{Fact, JobFact};
 
 use super::calendar::Calendar;
 
 /// How long after its line a damage may take place.
 const DAMAGE_LASTS_US: u64 = 10_000_000;
+
+/// The bound of promise 9.
+const STALL_MAX_US: u64 = 60_000_000;
 
 #[derive(Default)]
 pub(super) struct Faults(Vec<(u64, String)>);
@@ -36,6 +40,14 @@ impl Faults {
             "leaderless" => (*at, Fact::Leaderless(true)),
             "led" => (*at, Fact::Leaderless(false)),
             _ => (*at, Fact::Fault(words.clone())),
+        })
+    }
+
+    /// When a job that always has work and workers is due to get further.
+    pub fn obligations(&self, job: &str) -> impl Iterator<Item = (u64, Fact)> {
+        self.0.iter().map(move |(at, words)| {
+            let due = JobFact::Due { within_us: STALL_MAX_US };
+            (*at, Fact::Job(job.into(), if words == "calm" { due } else { JobFact::Excused }))
         })
     }
 

@@ -68,6 +68,11 @@ pub fn check(folders: &[PathBuf], Clocks { skew_us, wrong_days }: Clocks) -> Res
         history.facts.extend(testimony.into_iter().map(|fact| (u64::MAX, fact)));
         report.count_all(&history);
         history.facts.extend(faults.facts());
+        let long_job = history.facts.iter().find_map(|(_, fact)| match fact {
+            Fact::Job(name, _) if name.starts_with("long-") => Some(name.clone()),
+            _ => None,
+        });
+        long_job.iter().for_each(|job| history.facts.extend(faults.obligations(job)));
         history.facts.sort_by_key(|(at, _)| *at);
         report.judge(&history);
     }

@@ -40,6 +40,11 @@ impl Lab {
         processes::signal(pids, signal);
     }
 
+    /// The same, as part of a fault that is already on the list.
+    pub fn signal_quietly(&self, pids: &[u32], signal: Signal) {
+        processes::signal(pids, signal);
+    }
+
     /// The processes on a host, its controller or node first.
     pub fn pids(&self, host: &str) -> Vec<u32> {
         self.running.lock().get(host).map_or(Vec::new(), |child| processes::family(child.id()))

@@ -34,6 +34,10 @@ pub enum Loss {
     ToControllers,
     /// The first side's attempts to connect to the second. Open connections go on working.
     NewConnections,
+    /// Every packet to the other side's workers, and the sender is told that its connection is gone.
+    WorkerResets,
+    /// Whatever exceeds 50 kB/s to the other side's workers, and a fifth of the rest.
+    WorkersSlow,
 }
 
 /// A cut in the network.
@@ -112,19 +116,27 @@ impl Network {
     fn cut(&self, first: &[&str], second: &[&str], loss: Loss) -> String {
         let mut ways = vec![(first, second)];
         ways.extend(
-            matches!(loss, Loss::All | Loss::Workers | Loss::Stores).then_some((second, first)),
+            matches!(loss, Loss::All | Loss::Workers | Loss::Stores | Loss::WorkerResets | Loss::WorkersSlow).then_some((second, first)),
         );
         let ports = match loss {
             Loss::All | Loss::OneWay => String::new(),
-            Loss::Workers | Loss::WorkersOneWay => format!("tcp dport {WORKER_PORTS}"),
             Loss::ToControllers => format!("tcp dport {CONTROLLER_PORT}"),
             Loss::NewConnections => "tcp flags syn / syn,ack".to_owned(),
+            Loss::Workers | Loss::WorkersOneWay | Loss::WorkerResets | Loss::WorkersSlow => format!("tcp dport {WORKER_PORTS}"),
             Loss::Stores => format!("tcp dport {STORE_PORT}"),
+        };
+        let fates: &[&str] = match loss {
+            Loss::WorkerResets => &["reject with tcp reset"],
+            Loss::WorkersSlow => {
+                &["limit rate over 50 kbytes/second drop", "numgen random mod 5 == 0 drop"]
+            }
+            _ => &["drop"],
         };
         let (mut cut, mut heal) = (String::new(), String::new());
         for (senders, receivers) in ways {
             let senders: Vec<_> = senders.iter().map(|s| self.address(s).to_string()).collect();
-            let rule = format!("ip saddr {{ {} }} {ports} drop", senders.join(", "));
+            let rule = |fate| format!("ip saddr {{ {} }} {ports} {fate}", senders.join(", "));
+            let rule = fates.iter().map(rule).collect::<Vec<_>>().join("; ");
             for host in receivers {
                 let nft = format!("nsenter --net=/run/netns/{host} nft");
                 let table = format!("table inet cut{}", rand::random::<u64>());

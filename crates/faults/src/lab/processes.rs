@@ -1,15 +1,7 @@
 //! Finds and signals the lab's own processes, without asking the cluster.
 
 use rustix::process::{Pid, Signal, kill_process};
-
-/// A process and its descendants, parents first.
-pub fn family(pid: u32) -> Vec<u32> {
-    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let lists =
-        threads.filter_map(|task| std::fs::read_to_string(task.path().join("children")).ok());
-    let children: Vec<u32> = lists.collect::<String>().split(' ').flat_map(str::parse).collect();
-    [pid].into_iter().chain(children.into_iter().flat_map(family)).collect()
-}
+pub use stencil_forensics::family::members as family;
 
 /// Whether this is one of a process's arguments.
 pub fn has_argument(pid: u32, word: &str) -> bool {

@@ -176,13 +176,14 @@ impl Audit {
     /// Ends the load, and holds the record against the promises.
     pub fn conclude(self) -> Report {
         self.recording.hold(false);
+        self.note("calm");
         self.recording.finish();
         self.stop.store(true, Ordering::Relaxed);
         self.watchers.into_iter().for_each(|watcher| watcher.join().unwrap());
         let report = check(&[self.lab.audit_folder()], CLOCKS).unwrap();
         eprintln!("{report}");
         assert!(report.verdict.is_ok(), "a promise is broken");
-        for promise in [Promise::Results, Promise::Checkpoints, Promise::Order, Promise::Requests] {
+        for promise in [Promise::Results, Promise::Checkpoints, Promise::Order, Promise::Requests, Promise::Liveness] {
             assert!(report.verdict.checked.contains_key(&promise), "{promise:?} went unchecked");
         }
         assert!(report.counts.contains_key("answers"), "no answer was compared");

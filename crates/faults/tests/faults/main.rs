@@ -9,6 +9,7 @@ mod drivers;
 mod kernels;
 mod machines;
 mod soak;
+mod stragglers;
 
 use std::process::ExitCode;
 
@@ -37,6 +38,8 @@ const NEED_NAMESPACES: &[Scenario] = scenarios![
     cuts::a_leader_that_cannot_be_reached_steps_down,
     cuts::every_holder_is_cut_off_while_an_older_checkpoint_is_not,
     cuts::a_controller_with_an_old_disk_does_not_outvote_the_truth,
+    stragglers::links_that_are_slow_reset_or_briefly_down_cost_no_rollback,
+    stragglers::a_broken_link_costs_one_rollback_and_its_machine_returns,
     disks::a_full_disk_fails_the_checkpoint_and_keeps_the_one_before,
     disks::the_leaders_disk_fills_up,
     drivers::a_submitted_driver_finds_a_disk_with_room,
@@ -47,6 +50,7 @@ const OTHERS: &[Scenario] = scenarios![
     soak::five_controllers,
     soak::workers_die_all_the_time,
     soak::many_cores_on_loopback,
+    stragglers::a_stuttering_machine_is_evicted_and_returns,
     machines::workers_are_killed,
     machines::nodes_and_machines_are_killed,
     machines::paused_processes_wake_after_recovery,

@@ -62,6 +62,7 @@ fn soak(shape: Shape) {
             });
         }
     });
+    audit.note("calm");
     audit.await_whole();
     audit.await_checkpoint();
     eprintln!("seed {seed}");
