@@ -38,7 +38,7 @@ A poll with nothing to do takes 0.16 µs. Latency is noisy (one run of 64-byte f
 another thread holds the lock" strands a frame pushed just as the holder leaves; a counter of requests makes the holder go
 round again.
 
-**Failure detection** is the kernel's: `TCP_USER_TIMEOUT` of 4 s, with a keepalive probe each second. With loopback taken down
+A connection that fails is now [replaced](reconnecting-links.md). **Failure detection** is the kernel's: `TCP_USER_TIMEOUT` of 4 s, with a keepalive probe each second. With loopback taken down
 in a private network namespace (one run each), a 2 s cut broke neither an idle nor a busy link and lost none of 285 frames.
 A lasting cut was reported after 3.2 s on the idle link and 4.4 s on the busy one. The kernel also counts a full receive window
 as silence, so a worker must poll every second or so even when all its cores are inside long kernels.

@@ -17,11 +17,11 @@ of those. A bug that loses a message does none of them. The job would hold its m
 
 ## How it works
 
-When the job has waited 10 s for the same grant, fetch or replay, the leader probes every member, and again
-every 10 s. So a job that advances sends nothing extra. Each answers whether a task is running or ready or a
+When the job has waited 5 s for the same grant, fetch or replay, the leader probes every member, and again
+every 5 s. So a job that advances sends nothing extra. Each answers whether a task is running or ready or a
 checkpoint is being read, how many tasks and frames it has handled, and how much its links have yet to send.
-If all answer, none is busy and nothing differs for six rounds, the job has hung. That is 60 s, twice the longest
-timeout of a connection, and about 80 s after the last progress.
+If all answer, none is busy and nothing differs for twelve rounds, the job has hung. That is 60 s, twice the longest
+timeout of a connection, and about 70 s after the last progress.
 
 The hang is logged as an event that names the hindmost partition and what it waits for, and the job rolls
 back. The third in one iteration fails it. The count is in the replicated state, once for each attempt.
@@ -33,6 +33,6 @@ broken promise, in the simulator and on real processes, unless the test itself l
 
 - A member that does not answer is not counted as idle, since a large grant may be ahead of the probe. A worker
   that is deadlocked inside is therefore found only if its links time out.
-- A kernel that never returns is a long kernel.
+- A kernel that never returns is no hang. The same probes [find it](stragglers.md#stuck-tasks).
 - A link that is wedged for good, yet answers heartbeats, fails the job. Its machine is not left out.
-- A failover starts the 80 s afresh.
+- A failover starts the 70 s afresh.

@@ -23,7 +23,7 @@ These were reasoned from the targets and then tested, not tuned against rivals.
   fills it in as it sends each `Join`, and holds the `Join` back while a pack has no copy in reach.
 - **Quarantine is for the odd one out.** Three rollbacks in five minutes keep a machine out for two,
   but never more than a third of the machines: if more are failing, they are not the cause. When
-  links between live machines break in two attempts, the machine in the most broken pairs goes.
+  links between live machines [break](stragglers.md#broken-links), the machine in the most broken pairs goes.
 - **A crash counts against a task only if its iteration is not committed.** One that has once run to
   its end is not to blame for a crash during a replay.
 - **Refusals are logged too.** Otherwise an earlier sending of the same key, still on its way, could

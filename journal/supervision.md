@@ -45,7 +45,7 @@ could be a bystander. Now all of those are named. `cli/tests/crashes.rs` has rea
 A Python kernel's own process is [judged on the same evidence](python-kernels.md#when-a-host-dies), except that the
 count is compared with that at its start. So there a neighbour's kill can still turn one of an operator's into an accusation.
 
-**Still retried for ever:** kills by a user-space memory watchdog, and memory that runs out outside any task or in a replay.
+**Retried for ever at first** ([no longer](stragglers.md#kills-for-memory)): kills by a user-space memory watchdog, and memory that runs out outside any task or in a replay.
 Failing the job after so many fruitless rollbacks would let an operator's kills fail it. Counting only those with evidence
 of memory would blame a job for a neighbour that is leaking. So it is only told: after three rollbacks with no new commit and no
 saved checkpoint, the driver and `stencil why` say how often, where and why. That is read from the job's events, so it needs

@@ -120,6 +120,18 @@ def test_killed_python_processes(victim):
     victim.check()
 
 
+def test_frozen_python_processes(victim):
+    victim.drive()
+    victim.let_it_progress()
+    (worker,) = victim.cluster.pids("worker", machine="m1")
+    hosts = wait_for(lambda: children(worker))
+    for host in hosts:
+        os.kill(host, signal.SIGSTOP)
+    victim.check()
+    assert any("was frozen" in event["reason"] for event in victim.events("resumed"))
+    assert not any(map(is_running, hosts))
+
+
 def test_killing_the_python_of_one_task_again_and_again_fails_no_job(own_cluster, tmp_path):
     folder, kills = str(tmp_path), 5
 

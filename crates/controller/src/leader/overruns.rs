@@ -45,7 +45,7 @@ impl Overruns {
         for kernel in &pulse.kernels {
             let longest_ms = self.longest_ms.entry(kernel.id).or_default();
             *longest_ms = kernel.longest_ms.max(*longest_ms);
-            if let Some((_, iteration)) = kernel.second_launch {
+            if let Some(iteration) = kernel.second_launch {
                 let known_after = self.known_after.entry(kernel.id).or_insert(iteration);
                 *known_after = iteration.min(*known_after);
             }
@@ -54,14 +54,13 @@ impl Overruns {
         // A task also waits for room on a slow link, and a restart would not help with that.
         let tasks = pulse.running.iter().filter(|_| pulse.unsent_bytes == 0).map(|task| {
             let same = before.iter().find(|it| it.place == task.place && it.tick == task.tick);
-            let history = pulse.kernels.iter().find(|kernel| kernel.id == task.kernel);
             Running {
                 place: task.place.clone(),
                 kernel: task.kernel,
                 tick: task.tick,
                 first_seen_ms: same.map_or(now_ms, |same| same.first_seen_ms),
                 last_seen_ms: now_ms,
-                is_cold: history.and_then(|it| it.second_launch).is_none_or(|at| task.tick <= at.0),
+                is_cold: !task.has_history,
             }
         });
         self.running.insert(rank, tasks.collect());

@@ -57,9 +57,9 @@ pub struct Pulse {
     pub unsent_bytes: u64,
     /// What it waits for, furthest back. `None` if it lacks the seat.
     pub wait: Option<Wait>,
-    /// The tasks that its cores are in.
+    /// The job's tasks that its cores are in, from earlier attempts too.
     pub running: Vec<RunningTask>,
-    /// The kernels that it has run in this attempt.
+    /// The kernels that it has run in this attempt, and those of the earlier attempts' tasks.
     pub kernels: Vec<KernelHistory>,
 }
 
@@ -72,6 +72,8 @@ pub struct RunningTask {
     pub kernel: KernelId,
     /// Its step, which tells it from other tasks in that place.
     pub tick: Tick,
+    /// Whether the worker ran two earlier launches of the kernel in the task's attempt.
+    pub has_history: bool,
 }
 
 /// How one kernel's tasks have gone on one worker.
@@ -79,9 +81,8 @@ pub struct RunningTask {
 pub struct KernelHistory {
     /// The kernel.
     pub id: KernelId,
-    /// The step and the iteration of its second launch. A partition that is beyond it has run the
-    /// kernel before, and more than just its first time, which is often unlike the others.
-    pub second_launch: Option<(Tick, Iteration)>,
+    /// The iteration of its second launch, once a task of that has ended.
+    pub second_launch: Option<Iteration>,
     /// The time that the longest took.
     pub longest_ms: u64,
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use stencil_model::{KernelId, PartitionId};
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, ToWorker, Trouble, WorkerInfo};
-use stencil_protocol::{Incarnation, Seat, Timeouts, WorkerName};
 use stencil_worker::{Action, Core, Engine, Portion};
+use stencil_protocol::{Incarnation, JobId, Seat, Timeouts, WorkerName};
 
 use super::store::Wanted;
 use crate::network::{ConnectionId, Incoming, Service, decode};
@@ -186,7 +186,21 @@ impl World {
         let begun = self.worker(pid).tasks_begun.entry((kernel, partition)).or_default();
         *begun += 1;
         let has_history = *begun > 2;
-        self.mishap.take_if(|_| has_history).is_some()
+        let is_stuck = self.mishap.take_if(|_| has_history).is_some();
+        if let Some(seat) = core.seat().filter(|_| is_stuck) {
+            self.end_on_leaving(pid, seat.job);
+        }
+        is_stuck
+    }
+
+    /// A worker ends itself if it leaves a job while a core is still in one of its kernels.
+    fn end_on_leaving(&mut self, pid: Pid, job: JobId) {
+        self.later(pid, Timeouts::default().failure_ms() * MS, move |world| {
+            match world.seat_of(pid).is_some_and(|seat| seat.job == job) {
+                true => world.end_on_leaving(pid, job),
+                false => world.end(pid),
+            }
+        });
     }
 
     fn task_time(&mut self, pid: Pid, core: &Core) -> Micros {

@@ -44,6 +44,17 @@ fn a_stuck_task_costs_one_rollback_within_thirty_seconds() {
 }
 
 #[test]
+fn a_stuck_task_that_outlives_its_attempt_does_not_keep_its_core() {
+    for victim in 0..2 {
+        let mut world = running(0, 0);
+        world.afflict_tasks(Mishap::Stuck);
+        world.run_for(2 * SECOND);
+        world.kill(world.pids(Role::Worker)[victim]);
+        assert_eq!(conclude(world)["a job finishes"], 1);
+    }
+}
+
+#[test]
 fn a_kernel_that_is_sometimes_long_is_restarted_at_most_once_for_each_twentyfold() {
     for (partitions, seconds, expected) in [(20, 200, 0), (1, 12, 0), (1, 200, 1), (1, 1000, 2)] {
         let mut world = running(0, 0);

@@ -13,6 +13,7 @@ mod partition;
 mod run;
 mod stages;
 mod tape;
+mod task_times;
 mod values;
 mod waiting_room;
 
@@ -30,6 +31,7 @@ use stencil_protocol::{CheckpointId, JobId, PackId, Seat, Term};
 pub use self::core::Core;
 pub use self::grain::Portion;
 use self::run::Run;
+use self::task_times::Abandoned;
 use self::waiting_room::WaitingRoom;
 
 /// A shard's fields as they were at a checkpoint. A kernel that writes one gets a copy first.
@@ -78,6 +80,7 @@ pub struct Engine {
     wiring: u64,
     /// How many tasks have ended, and frames have come.
     deeds: u64,
+    abandoned: Abandoned,
     waiting_room: WaitingRoom,
     actions: VecDeque<Action>,
 }
@@ -95,6 +98,7 @@ impl Engine {
             dedicated_to: None,
             wiring: 0,
             deeds: 0,
+            abandoned: Abandoned::default(),
             waiting_room: WaitingRoom::default(),
             actions: VecDeque::new(),
         }
@@ -190,7 +194,7 @@ impl Engine {
         match self.find_run(|run| run.has_started(core)) {
             Some(run) => run.finish(core, elapsed),
             // The task slept through a rollback. All that it wrote is in the core.
-            None => *core = Core::default(),
+            None => self.abandoned.on_ended(&std::mem::take(core)),
         }
     }
 
@@ -230,8 +234,9 @@ impl Engine {
         let is_busy = self.run.as_deref().is_some_and(Run::is_busy);
         let own = self.run.as_deref().filter(|run| run.seat() == seat);
         let waits = own.map(Run::waits).unwrap_or_default();
-        let running = own.map(Run::running_tasks).unwrap_or_default();
-        let kernels = own.map(Run::kernel_history).unwrap_or_default();
+        let mut tasks = own.map(|run| (run.running_tasks(), run.kernel_history())).unwrap_or_default();
+        tasks.extend(self.abandoned.of_job(seat));
+        let (running, kernels) = tasks;
         let (deeds, wait) = (self.deeds, waits.into_iter().next());
         let pulse = Box::new(Pulse { is_busy, deeds, unsent_bytes: 0, wait, running, kernels });
         self.actions.push_back(Action::Tell(FromWorker::Pulse(seat, pulse)));
@@ -268,6 +273,7 @@ impl Engine {
 
     fn vacate(&mut self) {
         let Some(mut run) = self.run.take() else { return };
+        self.abandoned.add(run.seat(), run.running_tasks(), &run.kernel_history());
         self.actions.extend(std::iter::from_fn(|| run.poll()));
         self.actions.push_back(Action::Vacate { keep_saving: run.has_left() });
     }

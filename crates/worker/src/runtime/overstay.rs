@@ -11,8 +11,6 @@ use stencil_protocol::JobId;
 
 use super::TaskObserver;
 
-/// How long a task may run on after the worker has left its job.
-const GRACE: Duration = Duration::from_secs(3);
 const IDLE: u64 = u64::MAX;
 
 /// The job whose kernel a core is in, on a cache line of its own.
@@ -22,12 +20,14 @@ struct Running(AtomicU64);
 /// Notes which job each core works for, and passes the news on.
 pub struct Cores {
     running: Vec<Running>,
+    /// How long a task may run on after the worker has left its job.
+    grace: Duration,
     next: Arc<dyn TaskObserver>,
 }
 
 impl Cores {
-    pub fn new(cores: u32, next: Arc<dyn TaskObserver>) -> Self {
-        Self { running: (0..cores).map(|_| Running(IDLE.into())).collect(), next }
+    pub fn new(cores: u32, grace: Duration, next: Arc<dyn TaskObserver>) -> Self {
+        Self { running: (0..cores).map(|_| Running(IDLE.into())).collect(), grace, next }
     }
 
     /// Ends the process if a core has been working for another job than `seated` since too long
@@ -36,7 +36,7 @@ impl Cores {
         let mut jobs = self.running.iter().map(|running| running.0.load(Relaxed));
         let job = jobs.find(|&job| job != IDLE && Some(JobId(job)) != seated)?;
         let since = since.unwrap_or_else(Instant::now);
-        if since.elapsed() > GRACE {
+        if since.elapsed() > self.grace {
             tracing::warn!(job, "a kernel of a job that this worker has left is still running");
             // Unlike `exit`, this waits for no lock that the kernel may hold, and blames no task.
             _ = rustix::process::kill_process(

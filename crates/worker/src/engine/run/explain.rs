@@ -63,7 +63,9 @@ impl Run {
             let Work::Launch(launch, _) = &step.work else { return None };
             let kernel = self.context.schema.kernel(launch.kernel).name.clone();
             let place = Place { kernel, partition: Some(id), iteration: step.iteration };
-            Some(RunningTask { place, kernel: launch.kernel, tick: step.stamp.tick })
+            let (kernel, tick) = (launch.kernel, step.stamp.tick);
+            let has_history = self.task_times.has_history(kernel, tick);
+            Some(RunningTask { place, kernel, tick, has_history })
         });
         tasks.collect()
     }
