@@ -1,6 +1,10 @@
-"""Measures how a job fares when one machine of five keeps stopping. Prints a JSON line for each rhythm.
+"""Measures how a job fares when one machine of five straggles. Prints a JSON line for each fault.
 
-Usage: stragglers.py STENCIL FOLDER [STOPPED_S:RUNNING_S ...]
+Usage: stragglers.py STENCIL FOLDER FAULT...
+
+A fault is STOPPED_S:RUNNING_S, for a machine that keeps stopping, or else down, slow or reset, for
+the links to its worker. Those need nftables and a network namespace of their own, with the
+loopback up: unshare -rn sh -c 'ip link set lo up; stragglers.py ...'
 
 Tasks wait instead of spinning, so the figures are emulated, and a busy host hardly changes them.
 """
@@ -13,11 +17,36 @@ import sys
 import time
 from typing import Any
 
-FAULT_S, HEALED_S = 45, 20
+STUTTER_S, HEALED_S = 45, 20
+# For how long each lasts, and what becomes of packets.
+LINK_FAULTS = {
+    "down": (30, ["drop"]),
+    "slow": (45, ["limit rate over 50 kbytes/second drop", "numgen random mod 5 == 0 drop"]),
+    "reset": (1, ["reject with tcp reset"]),
+}
 JOB = "bench ring --grid 10x10 --steps 1000000 --task-us 1000 --kernel wait --name j"
 
 
-def measure(stencil: str, folder: str, stopped_s: float, running_s: float) -> dict[str, Any]:
+def inject(fault: str, processes: list[dict[str, Any]]) -> None:
+    """Harms the machine that has these processes, and returns once it is healed."""
+    if fault in LINK_FAULTS:
+        duration_s, fates = LINK_FAULTS[fault]
+        (address,) = (process["address"] for process in processes if process["role"] == "worker")
+        rules = "".join(f"tcp dport {address.split(':')[1]} {fate}; " for fate in fates)
+        chain = f"chain lose {{ type filter hook input priority 0; {rules}}}"
+        subprocess.run(["nft", f"table inet stragglers {{ {chain}; }}"], check=True)
+        time.sleep(duration_s)
+        subprocess.run(["nft", "delete table inet stragglers"], check=True)
+        return
+    until = time.time() + STUTTER_S
+    while time.time() < until:
+        for number, seconds in zip([signal.SIGSTOP, signal.SIGCONT], fault.split(":"), strict=True):
+            for process in processes:
+                os.kill(process["pid"], number)
+            time.sleep(float(seconds))
+
+
+def measure(stencil: str, folder: str, fault: str) -> dict[str, Any]:
     def command(words: str) -> list[str]:
         return [stencil, *words.split(), "--cluster", folder, "--json"]
 
@@ -28,16 +57,11 @@ def measure(stencil: str, folder: str, stopped_s: float, running_s: float) -> di
     ask("up --machines 5 --workers 1 --cores 2")
     try:
         processes = ask("status")[0]["processes"]
-        pids = [process["pid"] for process in processes if process["machine"] == "m1"]
         quiet = subprocess.DEVNULL
         job = subprocess.Popen(command(f"{JOB} --checkpoint-every 5"), stdout=quiet, stderr=quiet)
         time.sleep(8)
         began = time.time()
-        while time.time() < began + FAULT_S:
-            for number, seconds in [(signal.SIGSTOP, stopped_s), (signal.SIGCONT, running_s)]:
-                for pid in pids:
-                    os.kill(pid, number)
-                time.sleep(seconds)
+        inject(fault, [process for process in processes if process["machine"] == "m1"])
         healed = time.time()
         time.sleep(HEALED_S)
         events = ask("events j")
@@ -58,16 +82,14 @@ def measure(stencil: str, folder: str, stopped_s: float, running_s: float) -> di
         return next((round(at - since, 1) for at in times if at > since), None)
 
     return {
-        "stopped_s": stopped_s,
-        "running_s": running_s,
-        "evicted_after_s": delay("without work", began),
-        "speed_at_the_end": round(speed(healed - 12, healed) / speed(began - 5, began), 2),
+        "fault": fault,
+        "evicted_after_s": delay("without work", began) or delay("quarantined", began),
+        "speed_at_the_end": round(speed(max(healed - 12, began), healed) / speed(began - 5, began), 2),
         "returned_after_s": delay("joined", healed),
         "rollbacks": sum(event["event"] == "resumed" for event in events),
     }
 
 
 if __name__ == "__main__":
-    for rhythm in sys.argv[3:] or ["1.8:0.2", "1:1", "0.3:1.7", "0.045:0.055"]:
-        stopped, running = map(float, rhythm.split(":"))
-        print(json.dumps(measure(sys.argv[1], sys.argv[2], stopped, running)), flush=True)
+    for each in sys.argv[3:]:
+        print(json.dumps(measure(sys.argv[1], sys.argv[2], each)), flush=True)
