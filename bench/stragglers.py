@@ -27,12 +27,22 @@ LINK_FAULTS = {
 JOB = "bench ring --grid 10x10 --steps 1000000 --task-us 1000 --kernel wait --name j"
 
 
-def inject(fault: str, processes: list[dict[str, Any]]) -> None:
-    """Harms the machine that has these processes, and returns once it is healed."""
+def link_ports(workers: list[dict[str, Any]], victim: dict[str, Any]) -> set[str]:
+    """The port that a worker listens on, and its ends of the connections that it dialled."""
+    table = subprocess.run(["ss", "-Htnp"], check=True, capture_output=True, text=True).stdout
+    rows = [row.split() for row in table.splitlines() if f"pid={victim['pid']}," in row]
+    ends = [row[3] for row in rows if any(row[4] == worker["address"] for worker in workers)]
+    return {address.split(":")[1] for address in [victim["address"], *ends]}
+
+
+def inject(fault: str, everyone: list[dict[str, Any]]) -> None:
+    """Harms one machine, and returns once it is healed."""
+    processes = [process for process in everyone if process["machine"] == "m1"]
     if fault in LINK_FAULTS:
         duration_s, fates = LINK_FAULTS[fault]
-        (address,) = (process["address"] for process in processes if process["role"] == "worker")
-        rules = "".join(f"tcp dport {address.split(':')[1]} {fate}; " for fate in fates)
+        workers = [process for process in everyone if process["role"] == "worker"]
+        ports = ", ".join(link_ports(workers, next(it for it in workers if it in processes)))
+        rules = "".join(f"tcp dport {{ {ports} }} {fate}; " for fate in fates)
         chain = f"chain lose {{ type filter hook input priority 0; {rules}}}"
         subprocess.run(["nft", f"table inet stragglers {{ {chain}; }}"], check=True)
         time.sleep(duration_s)
@@ -61,7 +71,7 @@ def measure(stencil: str, folder: str, fault: str) -> dict[str, Any]:
         job = subprocess.Popen(command(f"{JOB} --checkpoint-every 5"), stdout=quiet, stderr=quiet)
         time.sleep(8)
         began = time.time()
-        inject(fault, [process for process in processes if process["machine"] == "m1"])
+        inject(fault, processes)
         healed = time.time()
         time.sleep(HEALED_S)
         events = ask("events j")

@@ -22,6 +22,7 @@ use super::pace::Pacer;
 use super::printing::Transcript;
 use super::record::Archiver;
 use super::roster::Roster;
+use super::slow_eviction::SlowEviction;
 use super::staffing::Staffing;
 use super::survey::Gauge;
 use super::watchdog::Watchdog;
@@ -80,6 +81,7 @@ pub(super) struct View {
     pub exposure: Exposure,
     pub alarm: Alarm,
     pub watchdog: Watchdog,
+    pub slow_eviction: SlowEviction,
 }
 
 impl Conductor {
@@ -142,6 +144,9 @@ impl Conductor {
         if self.view.attempt.is_some() {
             self.review_checkpoints(scene);
             self.watch_for_hang(scene);
+            if let Some(reason) = self.view.slow_eviction.review(scene) {
+ self.view.alarm.raise(reason);
+}
             self.recover(scene);
             self.mention_setbacks(scene.job);
             self.balance(scene);

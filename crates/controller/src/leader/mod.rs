@@ -34,6 +34,7 @@ mod record;
 mod recovery;
 mod requests;
 mod roster;
+mod slow_eviction;
 mod staffing;
 mod status;
 mod stutter;

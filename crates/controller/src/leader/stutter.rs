@@ -112,6 +112,11 @@ impl StutterDetector {
         shares.into_iter().filter(is_unsteady).map(|(machine, _)| machine).collect()
     }
 
+    /// The share of the latest window that a machine lost.
+    pub fn latest_share(&self, machine: &MachineName, now_ms: u64) -> f64 {
+        self.lost_share(machine, 0, now_ms)
+    }
+
     /// Each machine's share less the median, in rising order.
     fn excess<'a>(
         &self,

@@ -39,6 +39,14 @@ impl World {
         }
     }
 
+    /// Whether other jobs hold every worker there is, as they may once a job has lost all its own.
+    fn are_all_workers_held(&self, job: &JobStatus, all: &[JobStatus]) -> bool {
+        let others = all.iter().filter(|other| other.id != job.id);
+        let live = others.filter(|other| !matches!(other.state, JobState::Ended(_)));
+        let held: usize = live.map(|other| other.workers.len() + other.spares as usize).sum();
+        held > 0 && held >= self.workers.len()
+    }
+
     fn review_obligation(&mut self, job: &JobStatus, all: &[JobStatus], began: Micros) {
         let user = &self.jobs[&job.name];
         let is_live = |job: &&JobStatus| !matches!(job.state, JobState::Ended(_));
@@ -47,7 +55,7 @@ impl World {
             _ if self.sabotage.is_some() || (user.is_held && user.has_reached_hold) => false,
             JobState::Queued => all.iter().filter(is_live).count() == 1 && self.lasting.is_none(),
             JobState::WaitingForMachines(_) => self.last_holders(job.id).is_empty(),
-            _ => true,
+            _ => !self.are_all_workers_held(job, all),
         };
         let obligation = &mut self.audit.jobs[job.id.index()].obligation;
         let us = obligation.computes_until.min(self.now).saturating_sub(began);

@@ -15,7 +15,9 @@ use crate::{Host, MS, Micros, Moment, Pid, SECOND, World};
 const TCP_PATIENCE: Micros = 30 * SECOND;
 /// A link replaces a connection that has been silent for about 4 s, and gives up 12 s later. One
 /// simulated connection stands for all of a link's. A paused peer answers none of them.
-const MESH_PATIENCE: std::ops::RangeInclusive<Micros> = 15 * SECOND..=16_200 * MS;
+pub(crate) const MESH_PATIENCE: std::ops::RangeInclusive<Micros> = 15 * SECOND..=16_200 * MS;
+/// In a storm, some links cannot resend what their first connection lost, and so break with it.
+const FRAIL_MESH_PATIENCE: std::ops::RangeInclusive<Micros> = 3 * SECOND..=4500 * MS;
 
 id_type! {
     /// Never reused.
@@ -133,6 +135,9 @@ impl World {
             ends: [end(self.host_of(pid), Some(pid)), end(Host::of(address), None)],
             is_accepted: false,
             patience: match service {
+                Service::Mesh if self.is_stormy && !self.dice.one_in(3) => {
+ self.dice.within(FRAIL_MESH_PATIENCE)
+}
                 Service::Mesh => self.dice.within(MESH_PATIENCE),
                 _ => TCP_PATIENCE,
             },

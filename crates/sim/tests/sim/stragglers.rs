@@ -102,6 +102,19 @@ fn a_stuttering_machine_is_evicted_with_no_rollback_and_returns_once_it_is_stead
 }
 
 #[test]
+fn a_stuttering_machine_that_is_too_slow_to_leave_is_dropped_by_one_rollback() {
+    let mut world = World::new(Setup { task_time: 2 * SECOND, cores_max: 1, ..setup(0, 5) });
+    world.run_for(2 * SECOND);
+    world.add_job(spec(NAME), ring(100, 15), false);
+    wait_for_task(&mut world, 0);
+    let host = world.machine_hosts()[0];
+    world.stutter(host, [2500 * MS, 100 * MS], FOR_EVER);
+    assert!(within(&mut world, 60 * SECOND, |world| !has_work(world, host)));
+    assert_eq!(rollbacks(&world), 1);
+    conclude(world);
+}
+
+#[test]
 fn a_machine_is_evicted_only_if_that_makes_the_job_faster() {
     let is_evicted = |spares, machines: usize, off: Micros, duration| {
         let mut world = running(0, spares);

@@ -1,0 +1,45 @@
+//! Gives up on moving partitions off a stuttering machine, when a rollback would be quicker.
+//!
+//! The machine must first finish what it was granted, and then send its partitions, all at its own
+//! poor pace. How long that will take is unknown, so the job waits until the wait has cost as much as
+//! a rollback would. It then loses at most twice what the better choice would have lost.
+
+use super::Scene;
+use super::tolerances::Tolerances;
+
+/// What one attempt has lost while it waits for a stuttering machine to leave.
+#[derive(Default)]
+pub(super) struct SlowEviction(Option<Wait>);
+
+struct Wait {
+    /// The work that a rollback would have undone when the wait began.
+    unsaved_ms: u64,
+    lost_ms: f64,
+    reviewed_ms: u64,
+}
+
+impl SlowEviction {
+    /// Returns a reason to roll back, once there is one.
+    pub fn review(&mut self, scene: &Scene) -> Option<String> {
+        let (job, now) = (scene.job, scene.now_ms);
+        let quarantined = scene.state.excluded.keys().filter(|name| !scene.state.is_drained(name));
+        let leaving = quarantined.filter(|machine| {
+            let ranks = job.crew.members_on(machine).filter_map(|worker| job.crew.member(worker));
+            ranks.filter_map(|rank| job.crew.get(rank)).any(|rank| rank.left.is_some())
+        });
+        let shares = leaving.map(|machine| (machine, scene.health.stutter.latest_share(machine, now)));
+        let Some((machine, share)) = shares.max_by(|a, b| a.1.total_cmp(&b.1)) else {
+            self.0 = None;
+            return None;
+        };
+        let wait = self.0.get_or_insert_with(|| {
+            let saved_ms = job.saved.as_ref().map_or(job.started_ms, |saved| saved.began_ms);
+            let unsaved_ms = scene.out.wall_ms.saturating_sub(saved_ms);
+            Wait { unsaved_ms, lost_ms: 0.0, reviewed_ms: now }
+        });
+        wait.lost_ms += share * (now - std::mem::replace(&mut wait.reviewed_ms, now)) as f64;
+        let rollback_ms = wait.unsaved_ms + Tolerances::new(scene.timeouts).rollback_overhead_ms;
+        (wait.lost_ms >= rollback_ms as f64 && job.can_replay())
+            .then(|| format!("{machine} keeps stalling, and was too slow to hand over its partitions"))
+    }
+}
