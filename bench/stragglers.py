@@ -94,7 +94,9 @@ def measure(stencil: str, folder: str, fault: str) -> dict[str, Any]:
     return {
         "fault": fault,
         "evicted_after_s": delay("without work", began) or delay("quarantined", began),
-        "speed_at_the_end": round(speed(max(healed - 12, began), healed) / speed(began - 5, began), 2),
+        "speed_at_the_end": round(
+            speed(max(healed - 12, began), healed) / speed(began - 5, began), 2
+        ),
         "returned_after_s": delay("joined", healed),
         "rollbacks": sum(event["event"] == "resumed" for event in events),
     }

@@ -124,8 +124,11 @@ fn kernels() -> Registry {
     kernels.add_configured("once", |config| {
         let marker = PathBuf::from(String::from_utf8_lossy(config).into_owned());
         Ok(move |task: &mut Task<'_>| {
-            if (task.partition.0, task.iteration.0) == (5, 3) && std::fs::remove_file(&marker).is_ok() {
-                let script = if marker.ends_with("freeze") { "kill -STOP $$" } else { "sleep 1000" };
+            if (task.partition.0, task.iteration.0) == (5, 3)
+                && std::fs::remove_file(&marker).is_ok()
+            {
+                let script =
+                    if marker.ends_with("freeze") { "kill -STOP $$" } else { "sleep 1000" };
                 std::process::Command::new("sh").args(["-c", script]).status().unwrap();
             }
             task.writes[0].as_mut_slice::<f64>()[0] += 1.0;
@@ -303,7 +306,8 @@ fn watchdog_fails_jobs() {
         let launch = Launch::new(job.builtin(kernel).unwrap());
         let outcome = std::thread::scope(|scope| {
             let driver = scope.spawn(|| {
-                (0..1000).try_for_each(|_| job.launch(&launch).and_then(|_| job.end_iteration()))?;
+                (0..1000)
+                    .try_for_each(|_| job.launch(&launch).and_then(|_| job.end_iteration()))?;
                 job.finish()
             });
             eventually("the job ends", || {

@@ -145,8 +145,8 @@ impl Conductor {
             self.review_checkpoints(scene);
             self.watch_for_hang(scene);
             if let Some(reason) = self.view.slow_eviction.review(scene) {
- self.view.alarm.raise(reason);
-}
+                self.view.alarm.raise(reason);
+            }
             self.recover(scene);
             self.mention_setbacks(scene.job);
             self.balance(scene);

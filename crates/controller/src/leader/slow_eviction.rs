@@ -27,7 +27,8 @@ impl SlowEviction {
             let ranks = job.crew.members_on(machine).filter_map(|worker| job.crew.member(worker));
             ranks.filter_map(|rank| job.crew.get(rank)).any(|rank| rank.left.is_some())
         });
-        let shares = leaving.map(|machine| (machine, scene.health.stutter.latest_share(machine, now)));
+        let shares =
+            leaving.map(|machine| (machine, scene.health.stutter.latest_share(machine, now)));
         let Some((machine, share)) = shares.max_by(|a, b| a.1.total_cmp(&b.1)) else {
             self.0 = None;
             return None;
@@ -39,7 +40,8 @@ impl SlowEviction {
         });
         wait.lost_ms += share * (now - std::mem::replace(&mut wait.reviewed_ms, now)) as f64;
         let rollback_ms = wait.unsaved_ms + Tolerances::new(scene.timeouts).rollback_overhead_ms;
-        (wait.lost_ms >= rollback_ms as f64 && job.can_replay())
-            .then(|| format!("{machine} keeps stalling, and was too slow to hand over its partitions"))
+        (wait.lost_ms >= rollback_ms as f64 && job.can_replay()).then(|| {
+            format!("{machine} keeps stalling, and was too slow to hand over its partitions")
+        })
     }
 }

@@ -116,13 +116,19 @@ impl Network {
     fn cut(&self, first: &[&str], second: &[&str], loss: Loss) -> String {
         let mut ways = vec![(first, second)];
         ways.extend(
-            matches!(loss, Loss::All | Loss::Workers | Loss::Stores | Loss::WorkerResets | Loss::WorkersSlow).then_some((second, first)),
+            matches!(
+                loss,
+                Loss::All | Loss::Workers | Loss::Stores | Loss::WorkerResets | Loss::WorkersSlow
+            )
+            .then_some((second, first)),
         );
         let ports = match loss {
             Loss::All | Loss::OneWay => String::new(),
             Loss::ToControllers => format!("tcp dport {CONTROLLER_PORT}"),
             Loss::NewConnections => "tcp flags syn / syn,ack".to_owned(),
-            Loss::Workers | Loss::WorkersOneWay | Loss::WorkerResets | Loss::WorkersSlow => format!("tcp dport {WORKER_PORTS}"),
+            Loss::Workers | Loss::WorkersOneWay | Loss::WorkerResets | Loss::WorkersSlow => {
+                format!("tcp dport {WORKER_PORTS}")
+            }
             Loss::Stores => format!("tcp dport {STORE_PORT}"),
         };
         let fates: &[&str] = match loss {

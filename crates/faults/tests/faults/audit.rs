@@ -183,7 +183,13 @@ impl Audit {
         let report = check(&[self.lab.audit_folder()], CLOCKS).unwrap();
         eprintln!("{report}");
         assert!(report.verdict.is_ok(), "a promise is broken");
-        for promise in [Promise::Results, Promise::Checkpoints, Promise::Order, Promise::Requests, Promise::Liveness] {
+        for promise in [
+            Promise::Results,
+            Promise::Checkpoints,
+            Promise::Order,
+            Promise::Requests,
+            Promise::Liveness,
+        ] {
             assert!(report.verdict.checked.contains_key(&promise), "{promise:?} went unchecked");
         }
         assert!(report.counts.contains_key("answers"), "no answer was compared");

@@ -19,9 +19,7 @@ fn start() -> (Audit, String) {
 }
 
 fn rollbacks_for_links(audit: &Audit) -> usize {
-    let is_one = |event: &&EventKind| {
-        matches!(event, EventKind::Resumed { reason, .. } if reason.contains("link"))
-    };
+    let is_one = |event: &&EventKind| matches!(event, EventKind::Resumed { reason, .. } if reason.contains("link"));
     audit.events().iter().filter(is_one).count()
 }
 

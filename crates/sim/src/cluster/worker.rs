@@ -7,8 +7,8 @@ use std::time::Duration;
 use stencil_model::{KernelId, PartitionId};
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, ToWorker, Trouble, WorkerInfo};
-use stencil_worker::{Action, Core, Engine, Portion};
 use stencil_protocol::{Incarnation, JobId, Seat, Timeouts, WorkerName};
+use stencil_worker::{Action, Core, Engine, Portion};
 
 use super::store::Wanted;
 use crate::network::{ConnectionId, Incoming, Service, decode};

@@ -136,8 +136,8 @@ impl World {
             is_accepted: false,
             patience: match service {
                 Service::Mesh if self.is_stormy && !self.dice.one_in(3) => {
- self.dice.within(FRAIL_MESH_PATIENCE)
-}
+                    self.dice.within(FRAIL_MESH_PATIENCE)
+                }
                 Service::Mesh => self.dice.within(MESH_PATIENCE),
                 _ => TCP_PATIENCE,
             },

@@ -234,7 +234,8 @@ impl Engine {
         let is_busy = self.run.as_deref().is_some_and(Run::is_busy);
         let own = self.run.as_deref().filter(|run| run.seat() == seat);
         let waits = own.map(Run::waits).unwrap_or_default();
-        let mut tasks = own.map(|run| (run.running_tasks(), run.kernel_history())).unwrap_or_default();
+        let mut tasks =
+            own.map(|run| (run.running_tasks(), run.kernel_history())).unwrap_or_default();
         tasks.extend(self.abandoned.of_job(seat));
         let (running, kernels) = tasks;
         let (deeds, wait) = (self.deeds, waits.into_iter().next());

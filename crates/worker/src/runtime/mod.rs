@@ -111,7 +111,11 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         mesh,
         Transfers::new(access.clone(), config.timeouts, cores as usize)?,
     );
-    let observer = Arc::new(overstay::Cores::new(cores, Duration::from_millis(config.timeouts.failure_ms()), observer));
+    let observer = Arc::new(overstay::Cores::new(
+        cores,
+        Duration::from_millis(config.timeouts.failure_ms()),
+        observer,
+    ));
     let tracer = Arc::new(tracer::Tracer::new(observer.clone()));
     let pins = pin::Pins::new();
     if !config.cpus.is_empty() {

@@ -29,13 +29,13 @@ use self::ready::ReadyQueue;
 use self::reduce::Reduction;
 use self::retire::Watermark;
 use self::slot::Slot;
-use super::task_times::TaskTimes;
 use self::unroll::Unroller;
 use super::context::Context;
 use super::grain::HaloLateness;
 use super::inbox::Pool;
 use super::load::Burden;
 use super::tape::{Stamp, Tape};
+use super::task_times::TaskTimes;
 use super::values::Values;
 use super::{Action, Core};
 

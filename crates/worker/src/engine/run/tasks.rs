@@ -132,7 +132,7 @@ impl Run {
         partition.luggage.load.add(core.iteration, kernel, elapsed);
         self.burden.add(partition.load());
         self.tape.get_mut(partition.cursor).expect("a task is at a step").busy += elapsed;
-        if let Some(kernel) = kernel {
+        if let Some(kernel) = core.kernel() {
             self.task_times.add(kernel, core.stamp.tick, core.iteration, elapsed);
         }
         let slot = self.slots.get_mut(&core.id).expect("a running partition has a slot");
