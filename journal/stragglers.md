@@ -66,7 +66,16 @@ The leader waits 1.5 s for the other breaks of the same fault, since they show w
 length. Workers at both ends open test connections each second, and the machine returns when those have worked for 2 s. A second
 quarantine asks for 30 s, and each further one for twice as much, which bounds the cost of a link that keeps failing.
 
-LINKS
+Measured in the same way, with nftables on the links to one worker.
+
+| Fault | First version | Now |
+|---|---|---|
+| Down for 30 s | 2 rollbacks, by 8.7 s. The machine was not back 20 s after healing | 1 rollback, after 18.1 to 18.3 s. Back after 3.2 to 4.3 s |
+| Connections reset for 1 s | 2 rollbacks, and the machine excluded | No rollback |
+| 50 kB/s and a fifth of packets lost, for 45 s | 0 or 1 rollbacks | No rollback. The job crawls meanwhile, as before |
+
+The price is that a link which is really dead stalls the job for 18 s, where it used to be 9 s. At real size a needless rollback
+costs more than that.
 
 ## Kills for memory
 
