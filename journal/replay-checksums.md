@@ -24,7 +24,7 @@ So `read` now waits, which makes that script right rather than refused. The driv
 million items, in case machines have different files under one path.
 
 The wait has a price. A loop that does nothing but read a 0.8 MB file into 24 tiles took 1.4-1.7 ms a read, and now takes 7-11 ms,
-since the driver no longer runs ahead. A read followed by a fetch went from 14-17 ms to 21-27 ms (real, three runs each, on 6 workers).
+since the driver no longer runs ahead. A read followed by a fetch went from 14-17 ms to 21-27 ms (real, three runs each, on 6 workers, with `bench/python/native_checks.py` of af31dcc).
 A model that reads forcing every hundred steps will not notice; one that reads at every short step will.
 
 **What remains.**
