@@ -16,8 +16,9 @@ transfer of leadership, in three cases (`consensus/src/handover.rs`).
 | A client cannot reach it | After 3 s of failed dials the client tells a follower | That follower is reached by as many nodes as the leader |
 
 A leader weighs none of this during its first failure timeout, when it is busy with reconnections. After handing over, a
-controller reports no stranded callers for ten failure timeouts. So two clients that each reach a different controller
-cost a failover every 15 s or so at worst, and a failover rolls nothing back.
+controller does not report the same kind of stranded caller for ten failure timeouts. So two clients that each reach a different controller
+cost a failover every 15 s or so at worst, and a failover rolls nothing back. At first it reported no kind at all, and a test
+that moved a different fault from leader to leader then waited 21 s for its fourth handover.
 
 Options that we rejected:
 

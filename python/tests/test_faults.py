@@ -112,6 +112,15 @@ def test_killed_and_paused_workers_and_moves(victim):
     assert victim.events("resumed") and victim.events("patched")
 
 
+def test_a_job_whose_script_is_killed_releases_its_workers_and_is_resumed(victim):
+    victim.drive("--driver-grace", 1)
+    victim.let_it_progress()
+    victim.driver.kill()
+    wait_for(lambda: victim.cluster.job(NAME)["state"] == "suspended")
+    victim.drive()
+    victim.check()
+
+
 def test_killed_python_processes(victim):
     victim.drive()
     for _ in range(2):

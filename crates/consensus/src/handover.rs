@@ -19,8 +19,8 @@ use crate::types::{Raft, RunId};
 
 /// One failed dial may be chance.
 const FAILED_DIALS_TO_COMPLAIN: u32 = 2;
-/// For this many failure timeouts after handing over, a member does not ask to lead again. This
-/// bounds how often leadership moves when no member is reachable by everyone.
+/// For this many failure timeouts after handing over, a member does not ask to lead again for the
+/// reason that it gave way. This bounds how often leadership moves when no member is reachable by everyone.
 const RESERVE_IN_FAILURE_TIMEOUTS: u32 = 10;
 
 /// What the owner knows of the nodes and clients that call on this member.
@@ -44,20 +44,28 @@ pub(crate) struct Complaint {
     pub connected_nodes: usize,
 }
 
+/// Who cannot reach the leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Unreached {
+    MostControllers,
+    MostNodes,
+    AClient,
+}
+
 /// Whom to hand over to and why, given the latest complaints of the other voters that are up.
-pub(crate) fn successor(
+fn successor(
     complaints: &BTreeMap<MemberId, Complaint>,
     voters: usize,
     served_nodes: usize,
-) -> Option<(MemberId, &'static str)> {
+) -> Option<(MemberId, Unreached)> {
     let is_refusing = 2 * complaints.values().filter(|c| c.cannot_dial).count() > voters;
     let reason = |complaint: &Complaint| match complaint.callers {
-        _ if is_refusing => Some("most controllers cannot connect to this one"),
+        _ if is_refusing => Some(Unreached::MostControllers),
         Callers { stranded_nodes, .. } if stranded_nodes > served_nodes => {
-            Some("most nodes cannot reach this controller")
+            Some(Unreached::MostNodes)
         }
         Callers { has_stranded_client: true, .. } if complaint.connected_nodes >= served_nodes => {
-            Some("a client cannot reach this controller")
+            Some(Unreached::AClient)
         }
         _ => None,
     };
@@ -74,8 +82,8 @@ pub(crate) struct Handover {
 struct Evidence {
     callers: Callers,
     failed_dials: u32,
-    /// Until then this member reports no stranded callers.
-    reserved_until: Option<Instant>,
+    /// Until when this member does not report each kind of stranded caller.
+    reserved_until: BTreeMap<Unreached, Instant>,
     /// On the leader: each follower's latest complaint, and when it came.
     received: BTreeMap<MemberId, (Complaint, Instant)>,
 }
@@ -88,8 +96,12 @@ impl Handover {
     /// What this member has to say to the leader.
     pub fn complaint(&self, connected_nodes: usize) -> Complaint {
         let state = self.state.lock();
-        let is_reserved = state.reserved_until.is_some_and(|until| Instant::now() < until);
-        let callers = if is_reserved { Callers::default() } else { state.callers };
+        let is_reserved = |kind| state.reserved_until.get(&kind).is_some_and(|&t| Instant::now() < t);
+        let mut callers = state.callers;
+        callers.has_stranded_client &= !is_reserved(Unreached::AClient);
+        if is_reserved(Unreached::MostNodes) {
+            callers.stranded_nodes = 0;
+        }
         let cannot_dial = state.failed_dials >= FAILED_DIALS_TO_COMPLAIN;
         Complaint { cannot_dial, callers, connected_nodes }
     }
@@ -147,9 +159,15 @@ impl Handover {
         };
         let Some((successor, reason)) = chosen else { return false };
         let address = membership.get_node(&successor).map(|node| node.addr.as_str());
-        tracing::warn!(to = address, reason, "handing over leadership");
+        let by = match reason {
+            Unreached::MostControllers => "most controllers",
+            Unreached::MostNodes => "most nodes",
+            Unreached::AClient => "a client",
+        };
+        let text = format!("this controller hands over, since {by} cannot reach it");
+        tracing::warn!(decision = "leadership", to = address, "{text}");
         let reserve = RESERVE_IN_FAILURE_TIMEOUTS * timing.failure;
-        self.state.lock().reserved_until = Some(Instant::now() + reserve);
+        self.state.lock().reserved_until.insert(reason, Instant::now() + reserve);
         raft.trigger().transfer_leader(successor).await.is_ok()
     }
 }

@@ -9,37 +9,53 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use openraft::BasicNode;
 use openraft::storage::RaftLogStorage;
+use tokio::sync::watch;
 
 use crate::admission::{Floor, Survey};
 use crate::member::{Fault, Member};
 use crate::rpc::{Joined, Request};
 use crate::types::{Lineage, Raft, Vote};
 use crate::witness::Testimony;
-use crate::{MemberId, Waiting};
+use crate::{Address, MemberId, Waiting};
 
 /// Waits until a restarted member may run Raft, and prepares its vote and floor.
 pub(crate) async fn readmit(member: &Member) -> Result<(), Fault> {
+    // Side by side, since a leader that needs this member for its quorum takes long to fail a fence.
+    let (leaders, leader) = watch::channel(None);
+    let floor = tokio::select! {
+        floor = floor_from_reports(member, leaders) => floor?,
+        floor = floor_from_fence(member, leader) => floor,
+    };
+    resume(member, floor).await
+}
+
+/// Meanwhile keeps `leaders` up to date with whoever reports that it leads.
+async fn floor_from_reports(member: &Member, leaders: watch::Sender<Option<Address>>) -> Result<Floor, Fault> {
     let mut pace = Pace::new();
     loop {
         let survey = survey(member).await?;
-        let absent = survey.absent();
         let waiting = match sound_floor(member, &survey).await {
-            Ok(floor) => return resume(member, floor).await,
+            Ok(floor) => return Ok(floor),
             Err(waiting) => waiting,
         };
-        if let Some(leader) = survey.leader()
-            && let Ok(fence) = member.dialer.link(leader).call(&Request::Fence).await
-        {
-            return resume(member, Floor::at_fence(fence)).await;
-        }
         if member.disk_trusted.load(Ordering::Relaxed) {
-            tracing::warn!(?absent, "trusting this disk, as told");
-            return resume(member, survey.floor()).await;
+            tracing::warn!(absent = ?survey.absent(), "trusting this disk, as told");
+            return Ok(survey.floor());
         }
-        let to_form = survey.missing_to_form().map(Waiting::ToForm);
-        member.set_waiting(to_form.or(Some(waiting)));
+        leaders.send_replace(survey.leader().cloned());
+        member.set_waiting(survey.missing_to_form().map(Waiting::ToForm).or(Some(waiting)));
         pace.wait().await;
     }
+}
+
+async fn floor_from_fence(member: &Member, mut leader: watch::Receiver<Option<Address>>) -> Floor {
+    while leader.changed().await.is_ok() {
+        let Some(address) = leader.borrow_and_update().clone() else { continue };
+        if let Ok(fence) = member.dialer.link(&address).call(&Request::Fence).await {
+            return Floor::at_fence(fence);
+        }
+    }
+    std::future::pending().await
 }
 
 /// The floor that follows from `survey`, with the witnesses' help if some voters are absent.

@@ -7,7 +7,7 @@ use stencil_controller::{Config, ServeError};
 use super::{Common, runtime};
 use crate::{Error, Result, address, host};
 
-/// Enough for a small cluster. It takes one more for each node, worker and client.
+/// Enough for a small cluster. It takes two more for each node, and one for each worker and client.
 const FILES_MIN: u64 = 256;
 
 #[derive(clap::Args)]

@@ -19,7 +19,7 @@ pub(crate) struct WitnessList {
 }
 
 impl WitnessList {
-    /// More would make no quorum easier to reach.
+    /// While a controller is down, every witness syncs a record for every commit.
     pub const SIZE_MAX: usize = 7;
     /// A list of this size can afford to assume that any one witness has an old disk.
     const SIZE_TO_DISTRUST_ONE: usize = 5;
@@ -31,7 +31,7 @@ impl WitnessList {
         let shares_machines = machines.values().any(|machine| machine == own_machine);
         let write_quorum = match machines.len() {
             4 if shares_machines => 3,
-            size => size.div_ceil(2).min(3),
+            size => size.div_ceil(2),
         };
         Self { machines, write_quorum }
     }

@@ -1,0 +1,97 @@
+# Witnesses: restarting a majority of controllers without the rest
+
+## The problem
+
+Any restarted controller [may be on an old disk](old-disks.md), and the first version let it vote only once *all* the others had
+reported, or a leader had committed without it. So a power cut from which one controller never returned
+stopped the cluster until an operator came, and so did one dead controller and one restart.
+
+## No design is free
+
+Say that A leads, A and B have synced x, and a client has been told. The power fails before C has synced x. A never returns, and B's disk
+comes back from before x. Now suppose instead that x never left A, and B's disk is intact. B and C see exactly the same in both cases.
+They must go on in the second, so they lose x in the first.
+
+Therefore **a commit needs a third durable record before anyone is told of it.** We had hoped to leave the healthy
+commit path alone, and that is impossible. The record can be the third controller's copy, or a note somewhere else. A note cannot be written
+ahead of time, since B and C would then wait for an entry that may never have left A.
+
+## What we do
+
+The leader hides each vote and acknowledgement from Raft until it is *certified* (`consensus/src/certify`). To Raft, one that
+never is looks like a lost message, so Raft's own argument is untouched. There are two certificates.
+
+1. **Unanimous.** Every voter has made the promise. This is the healthy case, and it adds no message and no write. A commit waits for the
+   slowest of the three syncs, which run in parallel, instead of the second.
+2. **Witnessed.** If the last voter is 10 ms late, the leader has a quorum of *witnesses* sync the term and log position that a
+   majority holds. It then asks the follower whether it is still the same process. While the last voter stays behind, the 10 ms are skipped.
+
+A witness is a node with a 512-byte file. Nodes dial every controller, and the leader lists up to seven of them in the log. It replaces one
+that has been silent for the failure timeout, in two steps as in joint consensus. A node that loses its file draws a new identity, and so
+counts as absent. With no nodes the list is empty, and everything is as before.
+
+A restarted controller that cannot hear all the others takes its floor from a majority of reports, and from the
+witnesses named in the newest of those logs. It waits if a witness knows of an entry beyond all of them.
+
+| Witnesses | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| A write needs | 1 | 1 | 2 | 2 | 3 | 3 | 4 |
+| A read needs | 1 | 2 | 2 | 3 | 4 | 5 | 5 |
+| Any one may have an old disk | no | no | no | no | yes | yes | yes |
+
+A reader never counts the witness on its own machine, which may have been restored with it. Four witnesses that share
+machines with controllers therefore write to three and read from two. Writes go to all and reads wait a second for all, so each witness that is up beyond these
+numbers makes up for one more old disk.
+
+## Why it is safe
+
+We assume, as before, that only a minority of controllers forgets before catching up again. The claim is that a restarted
+member's floor bounds every promise of its that Raft has counted or ever will.
+
+- *A unanimous promise* is on every intact disk, and a majority of reports includes one. If the member restarted before the others had made it, then those
+  others are a quorum by themselves, and forgetting it does no harm.
+- *A witnessed promise* was recorded, and then the member was seen in the same run. So its restart, and its read, came after the record. Read and write
+  quorums share a witness that has not forgotten.
+- *The reader asks the right witnesses.* Consecutive configurations share a list, a mark goes to a quorum of each list in force, and a step is proposed only when the last is
+  committed. If the cluster is two steps beyond the newest reported log, the first step was committed on the list that the reader
+  knows, so it finds a mark beyond that log, and waits. A candidate or leader that is two steps behind lacks a committed entry, and gets no quorum.
+- *Votes need this too.* Otherwise B forgets that it elected A, and elects C in the same term or an earlier one.
+
+## What must wait
+
+Each of these looks, to those who are up, exactly like a case in which going on would undo a commit. The status names the controllers and machines that would end the wait.
+
+1. **One controller is absent, one is old, and the third lacks a commit.** The only copy is with the absent one.
+2. **One is absent, another restarts, and too few witnesses answer.** Those that are away may be the ones that know of a commit.
+3. **One is absent, and a write quorum of witnesses fails before it can be replaced.** The first version went on here, so this is the price of the new cases. If two controllers could commit
+   without any record, the third and the witnesses could never vouch for a restart.
+
+Three machines that each run a controller and a node are in case 2 whenever one is lost and another restarts. The restarted machine may be old
+as a whole, and the third may have been cut off, so no design can do better. A fourth machine is enough.
+
+## What it costs
+
+@@COST
+
+## Options that we rejected
+
+- *Witnesses that are told after the commit,* in the heartbeats that nodes get anyway. This leaves the commit path alone, and loses a commit whenever the last
+  controller lags at the moment of the fault and the backup is younger than the last heartbeat. The model check finds such losses at once when acknowledgements are not certified.
+- *An in-sync set,* as in Kafka: the witnesses record once that C is left out. It would be faster with one dead. But a controller that was slow
+  just before a power cut could then not help the cluster to restart, although it had every commit.
+- *Replacing a dead controller automatically,* on a node's machine. It needs a quorum, so it cannot help after a power cut.
+- *Witnesses for each member, outside the log.* Ordering the changes of a list needed version numbers, and an old disk reuses those. The log already orders things.
+
+## What went wrong
+
+With one controller dead, three of ten restarts of a second took over 10 s, and the rest half a second. The restarted member had asked before its witnesses had
+dialled again, and then turned to the leader for a fence. That leader needed this very member for its quorum, and took 10 s to give up. Every test passed, since tests
+have no tight deadlines; only timing it showed the stall. The two ways to a floor now run side by side.
+
+## Checked by
+
+`consensus/src/tests/model.rs` runs a small Raft on the production rules, over messages that are lost, repeated and delayed without bound. Members
+and a witness get old disks, and the list changes all the time. @@MODEL It finds a violation when any one of five rules is taken out: certifying votes, certifying
+acknowledgements, asking whether the follower has restarted, the limit on old witnesses, and changing lists in two steps. It does not model wiped members or changes of voters.
+
+Those are in the random test of real members on loopback (`chaos.rs`) and the named scenarios of `witnesses.rs`. `crates/faults` has the same faults on real processes under load.
