@@ -20,6 +20,9 @@ controller does not report the same kind of stranded caller for ten failure time
 cost a failover every 15 s or so at worst, and a failover rolls nothing back. At first it reported no kind at all, and a test
 that moved a different fault from leader to leader then waited 21 s for its fourth handover.
 
+On real processes under load, another controller led 6.2 s after the leader stopped accepting connections, 3.1 s after the nodes lost it, and 6.2 s after
+the clients did. Those times include up to 2 s in which the status waited for the old leader.
+
 Options that we rejected:
 
 - *Step down whenever no node is connected.* A cluster with no nodes, or whose nodes are booting, would hold elections for ever.

@@ -71,12 +71,32 @@ as a whole, and the third may have been cut off, so no design can do better. A f
 
 ## What it costs
 
-@@COST
+Three members on loopback, timed by `consensus/examples/timings.rs` with no witnesses, which is the old commit rule, and with five. Three alternating runs of an optimised
+development build; real, but on a very busy host, with one disk for all eight files.
+
+| | No witnesses | Five witnesses |
+|---|---|---|
+| One commit at a time: median, ms | 1.6, 1.7, 1.5 | 1.4, 2.8, 2.5 |
+| 256 in flight: thousands a second | 40, 38, 41 | 32, 29, 30 |
+| One member dead, one at a time: median, ms | 1.0, 3.6, 3.5 | 3.9, 3.9, 3.9 |
+| One member dead, 256 in flight: thousands a second | 42, 31, 27 | 25, 27, 13 |
+
+So the healthy path did get slower, by up to a millisecond a commit and a quarter of the peak rate. A job that runs ahead of its commits should not notice, and one
+that reads a value at every step pays it twice a step. On that host we could not separate the effect on whole jobs from the noise. It has not been measured on a quiet host, or with
+witnesses whose disks are busy with large checkpoints.
+
+The time until a request is accepted again, on a local cluster of four machines on the same busy host:
+
+| Fault | Runs | Seconds |
+|---|---|---|
+| One controller is dead, and another restarts | 20 | 0.3 to 0.8 |
+| Everything is killed under load, and one controller does not return | 6 | 0.7 to 0.9 |
+| The same, but that one does not even refuse connections | 6 | 2.8 to 3.0 |
 
 ## Options that we rejected
 
 - *Witnesses that are told after the commit,* in the heartbeats that nodes get anyway. This leaves the commit path alone, and loses a commit whenever the last
-  controller lags at the moment of the fault and the backup is younger than the last heartbeat. The model check finds such losses at once when acknowledgements are not certified.
+  controller lags at the moment of the fault and the backup is younger than the last heartbeat. We did not build it, since the model check finds such losses at once when acknowledgements are not certified.
 - *An in-sync set,* as in Kafka: the witnesses record once that C is left out. It would be faster with one dead. But a controller that was slow
   just before a power cut could then not help the cluster to restart, although it had every commit.
 - *Replacing a dead controller automatically,* on a node's machine. It needs a quorum, so it cannot help after a power cut.
@@ -91,7 +111,7 @@ have no tight deadlines; only timing it showed the stall. The two ways to a floo
 ## Checked by
 
 `consensus/src/tests/model.rs` runs a small Raft on the production rules, over messages that are lost, repeated and delayed without bound. Members
-and a witness get old disks, and the list changes all the time. @@MODEL It finds a violation when any one of five rules is taken out: certifying votes, certifying
+and a witness get old disks, and the list changes all the time. In 40,000 runs of 4,000 steps, with over 200,000 commits and 700,000 restarts admitted by witnesses, it found no violation. It finds a violation when any one of five rules is taken out: certifying votes, certifying
 acknowledgements, asking whether the follower has restarted, the limit on old witnesses, and changing lists in two steps. It does not model wiped members or changes of voters.
 
 Those are in the random test of real members on loopback (`chaos.rs`) and the named scenarios of `witnesses.rs`. `crates/faults` has the same faults on real processes under load.

@@ -96,7 +96,8 @@ impl Handover {
     /// What this member has to say to the leader.
     pub fn complaint(&self, connected_nodes: usize) -> Complaint {
         let state = self.state.lock();
-        let is_reserved = |kind| state.reserved_until.get(&kind).is_some_and(|&t| Instant::now() < t);
+        let is_reserved =
+            |kind| state.reserved_until.get(&kind).is_some_and(|&t| Instant::now() < t);
         let mut callers = state.callers;
         callers.has_stranded_client &= !is_reserved(Unreached::AClient);
         if is_reserved(Unreached::MostNodes) {

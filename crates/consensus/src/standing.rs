@@ -30,7 +30,10 @@ pub(crate) async fn readmit(member: &Member) -> Result<(), Fault> {
 }
 
 /// Meanwhile keeps `leaders` up to date with whoever reports that it leads.
-async fn floor_from_reports(member: &Member, leaders: watch::Sender<Option<Address>>) -> Result<Floor, Fault> {
+async fn floor_from_reports(
+    member: &Member,
+    leaders: watch::Sender<Option<Address>>,
+) -> Result<Floor, Fault> {
     let mut pace = Pace::new();
     loop {
         let survey = survey(member).await?;

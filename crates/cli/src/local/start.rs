@@ -57,7 +57,9 @@ pub(crate) fn up(
     let census = Census::take(&cluster);
     layout.fit(shape, |name| census.has(name))?;
     // The leader inherits this limit. It has a connection to everyone, and two to each node.
-    host::require_files(SPARE_FILES + 2 * layout.machines.len() as u64 + u64::from(layout.workers()))?;
+    host::require_files(
+        SPARE_FILES + 2 * layout.machines.len() as u64 + u64::from(layout.workers()),
+    )?;
     layout.write(&cluster)?;
 
     let mut startup = Startup { program, cluster, lifetime, children: Vec::new() };

@@ -455,7 +455,7 @@ fn the_check_fails_without_any_one_rule() {
         (VotesAreNotCertified, 220),
         (AcknowledgementsAreNotCertified, 196),
         (RestartsAreNotCheckedFor, 1744),
-        (EveryWitnessMayBeOld, 748),
+        (EveryWitnessMayBeOld, 1425),
         (ListsChangeInOneStep, 3452),
     ] {
         let violation = (first_seed..100_000).find_map(|seed| {
