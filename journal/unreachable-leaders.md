@@ -51,3 +51,6 @@ The surviving log may lack the last commits, and the rest of the cluster has act
 later orders, and stores hold packs under ids that the log would give out again. So terms, job ids, checkpoint ids and attempts all jump to
 the wall clock, and every running job rolls back (`controller/src/state/refounding.rs`). A fixed jump would
 give the same ids twice if the same backup were used twice.
+
+Pages of a driver's record are named by their offset, and cannot jump. If the surviving log was behind, stores may still hold later pages from the lost history. A driver that
+is run again unchanged writes the same ones. Recovery from a log that lags has no test on real processes yet.
