@@ -7,11 +7,11 @@
 
 use std::sync::Arc;
 
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::{
     Accumulator, Buffer, Kernel, KernelError, KernelId, Launch, PartitionId, Rectangle, Scalar,
-    Task,
+    Schema, Task,
 };
 
 /// A task on a part of a tile: copies of its inputs, and then its results. Reusing one for parts
@@ -89,8 +89,10 @@ pub fn depends_on_tiles(evidence: &str) -> KernelError {
     .into()
 }
 
-/// Decides which of one partition's tasks are compared with the same task done in parts: each
-/// kernel's first, then ever fewer, down to one in [`Self::INTERVAL_MAX`].
+/// Decides which of one partition's tasks are compared with the same task done in parts.
+///
+/// A kernel's first two launches have such a check, and then ever fewer, down to one in
+/// [`Self::INTERVAL_MAX`]. On a grid of many tiles, the tiles take turns at them.
 #[derive(Default)]
 pub struct RectangleChecks {
     /// How many tasks each kernel has run, by [`KernelId`].
@@ -100,32 +102,53 @@ pub struct RectangleChecks {
 impl RectangleChecks {
     /// A check costs a little more than the task, so this bounds the loss to about 0.1%.
     const INTERVAL_MAX: u64 = 1024;
+    /// A check covers at least this many tiles, or all of them,
+    const TILES_MIN: u32 = 64;
+    /// and at least one tile in this many.
+    const TURNS_MAX: u32 = 8;
 
     /// Runs `task`. If it is on automatic tiles and its turn has come, also runs it in parts, and
     /// fails unless those give the same bits.
     pub fn run(&mut self, task: &mut Task<'_>, kernel: &dyn Kernel) -> Result<(), KernelError> {
-        let Task { launch, schema, .. } = *task;
+        let Task { launch, schema, partition, .. } = *task;
+        if schema.auto_tiles().is_none() || launch.whole_tiles {
+            return task.run(kernel);
+        }
+        let is_due = self.is_due(schema, launch.kernel, partition);
+        self.count(launch.kernel);
         let first_field = launch.writes.iter().chain(&launch.reads).next();
-        match first_field.filter(|&&field| !launch.whole_tiles && schema.auto_grid(field).is_some())
-        {
-            Some(&field) if !self.skip(launch.kernel) => {
-                self.runs[launch.kernel.index()] += 1;
-                run_twice(task, kernel, &task.tile(field).expect("it is tiled").parts())
-            }
-            _ => task.run(kernel),
+        match first_field.filter(|_| is_due).and_then(|&field| task.tile(field)) {
+            Some(tile) => run_twice(task, kernel, &tile.parts()),
+            None => task.run(kernel),
         }
     }
 
-    /// Counts a task that does not go through [`Self::run`], unless its turn to be checked has
-    /// come. Returns whether it did.
-    pub fn skip(&mut self, kernel: KernelId) -> bool {
-        self.runs.resize(self.runs.len().max(kernel.index() + 1), 0);
-        let earlier = self.runs[kernel.index()];
-        let is_power_of_four = earlier.is_power_of_two() && earlier.ilog2().is_multiple_of(2);
-        let is_due = is_power_of_four || earlier.is_multiple_of(Self::INTERVAL_MAX);
-        self.runs[kernel.index()] += u64::from(!is_due);
-        !is_due
+    /// Whether the next task of `kernel` in `partition`, which is on automatic tiles, is checked.
+    pub fn is_due(&self, schema: &Schema, kernel: KernelId, partition: PartitionId) -> bool {
+        let earlier = self.runs.get(kernel.index()).copied().unwrap_or(0);
+        let check = match earlier {
+            0 => 0,
+            _ if earlier.is_multiple_of(Self::INTERVAL_MAX) => 5 + earlier / Self::INTERVAL_MAX,
+            _ if earlier.is_power_of_two() && earlier.ilog2().is_multiple_of(2) => {
+                1 + u64::from(earlier.ilog2() / 2)
+            }
+            _ => return false,
+        };
+        let turns = (tile_count(schema) / Self::TILES_MIN).clamp(1, Self::TURNS_MAX);
+        // By a hash, since the tile's number alone could pick whole columns of the grid.
+        let own_turn = xxh3_64(&partition.0.to_le_bytes()) >> 1;
+        (own_turn + check).is_multiple_of(turns.into())
     }
+
+    /// Counts a task of `kernel` that does not go through [`Self::run`].
+    pub fn count(&mut self, kernel: KernelId) {
+        self.runs.resize(self.runs.len().max(kernel.index() + 1), 0);
+        self.runs[kernel.index()] += 1;
+    }
+}
+
+fn tile_count(schema: &Schema) -> u32 {
+    schema.auto_tiles().into_iter().flatten().product()
 }
 
 /// What a task wrote, as a hash for each field, and what it contributed to reductions.
@@ -151,8 +174,7 @@ impl Results {
     ) -> Result<Self, KernelError> {
         let (mut results, mut part) = (Self::new(whole), Part::default());
         // Under another tile's number, a kernel whose result depends on that number shows it.
-        let tiles: u32 = whole.schema.auto_tiles().into_iter().flatten().product();
-        let partition = PartitionId((whole.partition.0 + 1) % tiles);
+        let partition = PartitionId((whole.partition.0 + 1) % tile_count(whole.schema));
         let aliased = Task { partition, writes: &mut [], reductions: &mut [], ..*whole };
         for cells in parts {
             part.copy_from(whole, whole.stored(), cells.clone());
@@ -235,4 +257,30 @@ fn run_twice(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Grid, Topology};
+
+    #[test]
+    fn a_small_grid_checks_every_tile_and_a_large_one_each_in_turn() {
+        let checked_runs = |tiles: u32, partition| {
+            let grid = Topology::Grid(Grid { auto: true, ..Grid::new(&[tiles]) });
+            let (schema, kernel) =
+                (Schema { topologies: vec![grid], ..Schema::default() }, KernelId(0));
+            let mut checks = RectangleChecks::default();
+            let is_checked = |_: &u32| {
+                let is_due = checks.is_due(&schema, kernel, PartitionId(partition));
+                checks.count(kernel);
+                is_due
+            };
+            (0..3000).filter(is_checked).collect::<Vec<_>>()
+        };
+        assert_eq!(checked_runs(100, 7), [0, 1, 4, 16, 64, 256, 1024, 2048]);
+        let large: Vec<_> = (0..800).map(|partition| checked_runs(800, partition)).collect();
+        assert!(large.iter().all(|runs| runs.len() == 1));
+        assert!(large.iter().filter(|runs| runs[0] == 0).count() >= 64);
+    }
 }

@@ -66,6 +66,8 @@ pub struct Grain {
 enum Progress {
     #[default]
     Unplanned,
+    /// The whole task is to be compared with its parts.
+    Checked,
     /// The kernel failed on a part. The whole task will show whether that is the part's doing.
     Abandoned,
     EdgesPlanned,
@@ -124,11 +126,11 @@ pub fn plan(
         )),
         false => 1,
     };
-    // Bands would take the place of the whole task, which a check needs.
-    let progress = if count > 1
-        && is_affordable(&mut costs.join, costs.whole.mul_f32(TUNING.join_cost_max))
-        && partition.checks.skip(launch.kernel)
+    let progress = if partition.checks.is_due(schema, launch.kernel, partition.id) {
+        Progress::Checked
+    } else if count > 1 && is_affordable(&mut costs.join, costs.whole.mul_f32(TUNING.join_cost_max))
     {
+        partition.checks.count(launch.kernel);
         Progress::BandsPlanned { count }
     } else if may_send_early
         && is_affordable(&mut costs.edges, costs.whole.mul_f32(TUNING.edge_cost_max))
@@ -195,6 +197,7 @@ impl Grain {
         self.swap_memory(portion, part);
         let (progress, costs) = (self.progress, self.costs_mut(launch.kernel));
         self.progress = match (portion, progress) {
+            (Portion::Whole, Progress::Checked) if !costs.whole.is_zero() => Progress::Unplanned,
             (Portion::Whole, _) => {
                 remeasure(&mut costs.whole, elapsed);
                 Progress::Unplanned
@@ -220,6 +223,17 @@ impl Grain {
             }
             _ => unreachable!("a launch's tasks end in the order that it planned"),
         };
+    }
+
+    /// What to count as the partition's load for a task that has not [ended](Self::end) yet, and
+    /// took `elapsed`. A check is left out, since it says nothing about the tasks to come.
+    pub fn load(&self, kernel: KernelId, elapsed: Duration) -> Duration {
+        match self.latest(kernel, Portion::Whole) {
+            Some(usual) if self.progress == Progress::Checked && !usual.is_zero() => {
+                usual.min(elapsed)
+            }
+            _ => elapsed,
+        }
     }
 
     /// Gives up dividing this launch, since its kernel has failed on a part.

@@ -129,7 +129,8 @@ impl Run {
     /// Adds a task's time to every measure, and its partition's new load to the worker's.
     fn count_time(&mut self, partition: &mut Partition, core: &mut Core, elapsed: Duration) {
         let kernel = core.kernel().filter(|_| core.portion == Portion::Whole);
-        partition.luggage.load.add(core.iteration, kernel, elapsed);
+        let load = kernel.map_or(elapsed, |kernel| partition.grain.load(kernel, elapsed));
+        partition.luggage.load.add(core.iteration, kernel, load);
         self.burden.add(partition.load());
         self.tape.get_mut(partition.cursor).expect("a task is at a step").busy += elapsed;
         if let Some(kernel) = core.kernel() {
@@ -137,7 +138,7 @@ impl Run {
         }
         let slot = self.slots.get_mut(&core.id).expect("a running partition has a slot");
         let stage = core.launch.as_ref().map(|l| Stage { kernel: l.kernel, over: l.over });
-        slot.stages.add(core.iteration, stage, elapsed.as_nanos() as u64, !core.sends.is_empty());
+        slot.stages.add(core.iteration, stage, load.as_nanos() as u64, !core.sends.is_empty());
         if let Some(launch) = &core.launch
             && self.context.schema.auto_tiles().is_some()
         {
