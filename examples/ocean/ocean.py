@@ -45,8 +45,8 @@ def tsunami(kernels, degrees, hours, store):
             attrs={"eta": {"units": "m"}, "time": {"units": "s"}},
             overwrite=True,
         )
-        # With these saved, a driver that is run again, or resumed, skips the finished steps.
-        state = stencil.State(time=model.time, solver_rounds=model.solver_rounds)
+        # With this saved, a driver that is run again, or resumed, skips the finished steps.
+        state = stencil.State(model=model)
         for step in job.steps(state=state):
             # The driver looks at the clock once in ten steps. In between, workers are alone.
             if step % 10 == 0:

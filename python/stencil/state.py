@@ -30,6 +30,7 @@ _PERIOD_S = 0.25
 _COST_SHARE = 0.02
 # Exports hold these pickles, so the protocol must not follow Python's default.
 _PICKLE_PROTOCOL = 5
+_PICKLING_HOOKS = ("__new__", "__reduce_ex__", "__reduce__", "__getstate__")
 
 
 class State(SimpleNamespace):
@@ -43,12 +44,30 @@ class State(SimpleNamespace):
     these variables as they were there.
 
     It may hold anything that can be pickled, and also fields, values and variables. A `Variable`,
-    list, dict, set, deque, array or random generator that is given here is restored in place, so
-    other names for it stay valid. The global generators of `random` and NumPy are saved unasked.
+    list, dict, set, deque, array, random generator or plain object that is given here is restored
+    in place, so other names for it stay valid. Such an object, like a model's, may also refer to
+    the job, its grids and its libraries. The generators of `random` and NumPy are saved unasked.
     """
 
     def __delattr__(self, name: str) -> NoReturn:
         raise BadInput(f"`{name}` cannot be deleted from the state; set it to None")
+
+
+def _is_plain_object(item: Any) -> bool:
+    """Whether its attributes are all that there is to it, as with most classes of a script."""
+    kind = type(item)
+    return kind is SimpleNamespace or (
+        hasattr(item, "__dict__")
+        and not any(hasattr(base, "__slots__") for base in kind.__mro__)
+        and kind.__module__.partition(".")[0] != "stencil"
+        and all(getattr(kind, hook) is getattr(object, hook) for hook in _PICKLING_HOOKS)
+    )
+
+
+def _is_fixture(item: Any) -> bool:
+    """Whether it is a part of the job that the script's set-up makes again, such as a grid."""
+    is_ours = type(item).__module__.partition(".")[0] == "stencil"
+    return is_ours and not isinstance(item, Field | Value | State)
 
 
 def _contents(holder: Any) -> Any:
@@ -63,6 +82,8 @@ def _contents(holder: Any) -> Any:
         return holder.getstate()
     if type(holder) is np.ndarray and holder.flags.writeable:
         return holder.view()
+    if _is_plain_object(holder):
+        return dict(vars(holder))
     if isinstance(holder, dict):
         return [*holder.items()]
     return [*holder] if isinstance(holder, list | set | deque) else NotImplemented
@@ -82,6 +103,11 @@ def _refill(name: str, holder: Any, contents: Any) -> None:
             was = f"{contents.dtype} {contents.shape}"
             raise BadInput(f"`state.{name}` was saved as {was}; declare it so, or rename it")
         holder[...] = contents
+    elif _is_plain_object(holder):
+        attributes, deleted = contents
+        vars(holder).update(attributes)
+        for attribute in deleted:
+            vars(holder).pop(attribute, None)
     elif isinstance(holder, dict):
         holder.clear()
         for key, item in contents:
@@ -104,7 +130,17 @@ class _Codec:
         self.holders = {name: it for name, it in declared if _contents(it) is not NotImplemented}
         """The objects that are restored in place, by the names that they were declared under."""
         self._names = {id(holder): name for name, holder in self.holders.items()}
+        plain = (name for name, holder in self.holders.items() if _is_plain_object(holder))
+        self._first_attributes = {name: _contents(self.holders[name]) for name in plain}
         self._generators = _global_generators()
+
+    def _saved_contents(self, name: str) -> Any:
+        contents, first = _contents(self.holders[name]), self._first_attributes.get(name)
+        if first is None:
+            return contents
+        fixed = {key for key, it in contents.items() if _is_fixture(it) and it is first.get(key)}
+        attributes = {key: it for key, it in contents.items() if key not in fixed}
+        return attributes, sorted(first.keys() - contents.keys())
 
     def encode(self, step: int) -> tuple[bytes, list[Any]]:
         scalars: list[Any] = []
@@ -123,7 +159,7 @@ class _Codec:
         saved = {
             "step": step,
             "variables": vars(self._state),
-            "contents": {name: _contents(holder) for name, holder in self.holders.items()},
+            "contents": {name: self._saved_contents(name) for name in self.holders},
             "generators": None if generators == self._generators else generators,
             "outputs": {
                 output._identity + output.path: output._counts for output in self._job._outputs

@@ -328,3 +328,34 @@ def test_a_driver_never_skips_steps_that_changed_an_undeclared_variable(cluster)
         job, late = drive(42)
     job.finish()
     assert late == 4 * 37
+
+
+class Simulation:
+    def __init__(self, job):
+        self.job, self.grid = job, job.grid((4,), (2,))
+        self.u, self.time, self.draws = self.grid.field("u", 1.0), job.variable(0), []
+
+    def step(self):
+        self.time += self.u.sum()
+        self.draws.append(np.random.random())
+
+
+def test_a_model_object_and_the_global_generator_are_restored_in_place(cluster):
+    def drive(steps):
+        np.random.seed(3)
+        job = stencil.Job("object", cluster=cluster.folder)
+        model = Simulation(job)
+        state = stencil.State(model=model, driver=os.urandom(8))
+        own = state.driver
+        for _ in job.steps(steps, state):
+            model.step()
+        job.wait()
+        return job, model, state.driver != own
+
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        abandon(drive(30)[0])
+        job, model, has_skipped = drive(40)
+    assert has_skipped and float(model.time) == 160
+    assert model.draws == np.random.RandomState(3).random(40).tolist()
+    job.finish()

@@ -38,7 +38,7 @@ impl Compactor {
         let entries = metrics.last_applied.next_index().saturating_sub(self.newest.next_index());
         let snapshot_bytes = self.snapshots.newest().map_or(0, |s| s.snapshot.state.len() as u64);
         let bytes = self.bytes_since_snapshot.load(Ordering::Relaxed);
-        if entries > self.limits.entries || bytes > self.limits.bytes.max(snapshot_bytes) {
+        if self.limits.is_due(entries, bytes, snapshot_bytes) {
             // Ignored while one is being built.
             let _ = raft.trigger().snapshot().await;
         }

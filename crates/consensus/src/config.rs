@@ -100,7 +100,8 @@ impl Timing {
     }
 }
 
-/// A snapshot is taken when the log since the last one passes either limit. The log back to the
+/// A snapshot is taken when the log since the last one passes either limit, or both a fiftieth of
+/// the entries and a sixteenth of the bytes. The log back to the
 /// snapshot before is kept, in memory too, for followers that lag.
 #[derive(Clone, Copy, Debug)]
 pub struct Compaction {
@@ -109,6 +110,19 @@ pub struct Compaction {
     /// The limit in bytes; raised to the size of the last snapshot, which keeps its cost in
     /// proportion.
     pub bytes: u64,
+}
+
+impl Compaction {
+    /// Whether a log of this size since a snapshot of `snapshot_bytes` should be replaced.
+    ///
+    /// A job's steady stream of small entries is replaced long before either limit, so that the disk
+    /// stays small. A burst of large ones is not, since followers lag by many bytes during it, and
+    /// would each need the snapshot.
+    pub(crate) fn is_due(&self, entries: u64, bytes: u64, snapshot_bytes: u64) -> bool {
+        let is_steady = entries > self.entries / 50;
+        let bytes_max = if is_steady { self.bytes / 16 } else { self.bytes };
+        entries > self.entries || bytes > bytes_max.max(snapshot_bytes)
+    }
 }
 
 impl Default for Compaction {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use stencil_model::Place;
-use stencil_protocol::node::{ErrandId, FromNode, ToNode, WorkerEnd};
+use stencil_protocol::node::{ErrandId, ErrandTarget, FromNode, ToNode, WorkerEnd};
 use stencil_protocol::worker::ToWorker;
 use stencil_protocol::{JobId, PackId, RollCallId};
 
@@ -127,6 +127,9 @@ impl World {
     pub fn run_errands(&mut self) {
         for index in 0..self.machines.len() {
             for id in std::mem::take(&mut self.machines[index].errands) {
+                if let (ErrandTarget::Pack(page), "") = (id.target, &*id.folder) {
+                    self.store_pack(index, page);
+                }
                 self.node_says(index, FromNode::ErrandDone(id, Ok(())));
             }
         }

@@ -155,3 +155,22 @@ fn a_driver_that_is_run_again_is_fed_the_record() {
     first.connect(&mut world);
     second.finish(&mut world);
 }
+
+#[test]
+fn the_replicated_state_does_not_grow_with_the_iterations() {
+    let (mut world, mut driver) = running(3, |spec| spec.record_page_bytes = 16 << 10);
+    let mut size_after = |iterations: u64| {
+        for _ in 0..iterations / 2000 {
+            driver.iterate(&mut world, 2000);
+            world.run(1500);
+            world.run_errands();
+            driver.listen(&mut world);
+        }
+        let state = world.controller.snapshot();
+        let job = state.live.values().next().unwrap();
+        stencil_protocol::encoded_len(&job.history)
+    };
+    let (early, late) = (size_after(20_000), size_after(40_000));
+    // Each of the later iterations has a value, which alone takes 9 bytes.
+    assert!(late < early + 40_000, "it grew from {early} to {late} bytes");
+}

@@ -10,6 +10,8 @@ const PATHS: &[(&str, u64)] = &[
     ("a controller starts from its snapshot", 2_000),
     ("a copy is rebuilt", 1_500),
     ("a deposed leader proposes", 800),
+    ("a driver skips to a restart point", 50),
+    ("a page of a record is read back", 50),
     ("a driver is run again, and catches up", 700),
     ("a follower is sent a snapshot", 6_000),
     ("a frame arrives from before a rollback", 1_200),
