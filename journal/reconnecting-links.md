@@ -31,3 +31,17 @@ count again. Since a broken link now means a lasting fault, the controller [acts
 
 A proxy that acknowledges bytes and then loses them defeats the copy. The receiver's count then shows the gap, the link breaks,
 and the job rolls back as it always did.
+
+## What it costs
+
+One more copy of each byte. Real, on loopback, on a very busy host, three runs of each in turn (`mesh_cost`). The figures are
+µs of CPU for a frame, at both ends together.
+
+| Frame | Alone, before | Alone, after | 8 to a flush, before | 8 to a flush, after |
+|---|---|---|---|---|
+| 1 KiB | 3.7–5.5 | 3.6–4.4 | 0.9–1.1 | 0.9–1.1 |
+| 8 KiB | 6.5–8.3 | 7.2–7.3 | 4.4–5.2 | 5.0–5.5 |
+
+So small frames show no difference, and large ones cost about a tenth more. The copy takes about 200 KiB for each link. After a
+partition has moved over a link, it keeps room for a few times the socket's send buffer until the link is closed.
+[stragglers.md](stragglers.md#broken-links) has what faults cost.
