@@ -39,12 +39,18 @@ impl World {
         }
     }
 
-    /// Whether other jobs hold every worker there is, as they may once a job has lost all its own.
-    fn are_all_workers_held(&self, job: &JobStatus, all: &[JobStatus]) -> bool {
+    /// Whether other jobs hold every worker that is not drained, as they may once a job has lost all
+    /// its own.
+    fn are_all_workers_held(&mut self, job: &JobStatus, all: &[JobStatus]) -> bool {
         let others = all.iter().filter(|other| other.id != job.id);
         let live = others.filter(|other| !matches!(other.state, JobState::Ended(_)));
         let held: usize = live.map(|other| other.workers.len() + other.spares as usize).sum();
-        held > 0 && held >= self.workers.len()
+        held > 0 && {
+            let mut drained = self.status().excluded;
+            drained.retain(|(_, why)| why == "drained");
+            let machines = self.workers.keys().map(|&pid| self.host_of(pid).machine_name());
+            held >= machines.filter(|machine| drained.iter().all(|it| it.0 != *machine)).count()
+        }
     }
 
     fn review_obligation(&mut self, job: &JobStatus, all: &[JobStatus], began: Micros) {
