@@ -26,7 +26,29 @@ and a place in the record is a sum that every mark already carries. Appending at
 Comparing moved from the controllers to the client. Catching up therefore writes nothing to the log, and the controllers can forget old values:
 a driver sends any value that it already knows as a literal, and digests are taken after that substitution, so they do not depend on timing.
 
-FIGURES
+### Measured
+
+Real processes on one busy host, three machines, a C kernel with a sum in each iteration, and a checkpoint every 2 s
+(`bench/restart.py`; [all runs](../bench/results/restart.jsonl)). Each cell gives the range of 2 runs at 100,000, 500,000 and 1,000,000 iterations. The three builds ran side by side.
+
+| | A controller's disk, MiB | Its memory, MiB | A new driver catches up, s |
+|---|---|---|---|
+| 80b0278 | 4, 24, 66-67 | 47-49, 90, 143-147 | 0.7-0.9, 3.5-4.9, 6.3-7.6 |
+| Nothing declared | 5, 15-16, 16 | 52-55, 88-91, 107-109 | 0.8-0.9, 2.9-4.2, 4.9-5.8 |
+| Declared state | 4-5, 15, 17-18 | 51-52, 85-89, 97-110 | 0.3-0.4, 0.4, 0.5-0.6 |
+
+At 4,000,000 iterations with declared state, the figures were 17 MiB, 123 MiB and 0.4 s. Without it, the stores gain 63 bytes an iteration, and catching up goes at the speed of the Python loop.
+
+After all this, the controllers' disks still grew by 45 bytes an iteration. Most of the original growth had never been the record: it was the log, which was compacted only at 64 MiB.
+A steady stream of small entries is now compacted at 4 MiB.
+
+| One run each, unless there is a range | 80b0278 | Now |
+|---|---|---|
+| A fetch of 12 MB in a loop | 0.03 s, unrecorded | 0.23 s |
+| A new driver after 40 such fetches | Refused from the sixth on | 2.7 s; the controllers' disks level off at 270 MiB |
+| Checkpoint and export of 1,200 MiB, even tiles | 5.3 s | 5.9-15 s, the longest when the host was busiest |
+| The same, uneven tiles | 7.0 s | 20 s |
+| Resuming from it | 6.7-7.8 s | 1.6-1.9 s, since nothing is copied to the stores first |
 
 ## Restart points
 
