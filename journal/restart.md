@@ -29,13 +29,13 @@ a driver sends any value that it already knows as a literal, and digests are tak
 ### Measured
 
 Real processes on one busy host, three machines, a C kernel with a sum in each iteration, and a checkpoint every 2 s
-(`bench/restart.py`; [all runs](../bench/results/restart.jsonl)). Each cell gives the range of 2 runs at 100,000, 500,000 and 1,000,000 iterations. The three builds ran side by side.
+(`bench/restart.py`; [all runs](../bench/results/restart.jsonl)). Each cell gives the range of three runs at 100,000, 500,000 and 1,000,000 iterations. The three builds ran side by side.
 
 | | A controller's disk, MiB | Its memory, MiB | A new driver catches up, s |
 |---|---|---|---|
-| 80b0278 | 4, 24, 66-67 | 47-49, 90, 143-147 | 0.7-0.9, 3.5-4.9, 6.3-7.6 |
-| Nothing declared | 5, 15-16, 16 | 52-55, 88-91, 107-109 | 0.8-0.9, 2.9-4.2, 4.9-5.8 |
-| Declared state | 4-5, 15, 17-18 | 51-52, 85-89, 97-110 | 0.3-0.4, 0.4, 0.5-0.6 |
+| 80b0278 | 4, 24, 66-67 | 44-49, 90, 141-147 | 0.7-1.2, 3.5-10.5, 6.3-27.4 |
+| Nothing declared | 5, 15-16, 16-17 | 50-55, 83-91, 107-109 | 0.8-1.3, 2.9-4.6, 4.9-5.8 |
+| Declared state | 4-5, 15, 16-18 | 51-52, 85-89, 97-110 | 0.3-0.5, 0.4-0.6, 0.5-0.7 |
 
 At 4,000,000 iterations with declared state, the figures were 17 MiB, 123 MiB and 0.4 s. Without it, the stores gain 63 bytes an iteration, and catching up goes at the speed of the Python loop.
 
