@@ -22,6 +22,7 @@ pub(crate) fn register(registry: &mut Registry) {
     let calls = AtomicU32::new(0);
     registry.add(FICKLE, move |task: &mut Task<'_>| {
         let calls = f64::from(calls.fetch_add(1, Ordering::Relaxed));
+        task.writes[0].as_mut_slice()[0] = calls;
         task.reductions.iter_mut().for_each(|sum| sum.add(calls));
         Ok(())
     });

@@ -168,6 +168,33 @@ fn spares_take_over_whole_from_a_drained_and_from_a_dead_machine() {
 }
 
 #[test]
+fn live_moves_cross_edits_and_a_kill_and_give_the_same_answers() {
+    let bed = Bed::new(5, 1);
+    let spec = JobSpec { workers: Some(3), spares: 1, live_move_bytes_min: 0, ..spec() };
+    let mut twins = Twins::new(&bed, spec);
+    let busy: Vec<_> = held(&bed).into_keys().collect();
+    bed.lab().ask(&format!("drain {}", busy[0]));
+    twins.replace([4, 5, 6], 100);
+    eventually("the drained machine is idle", || {
+        twins.step_and_compare();
+        !held(&bed).contains_key(&busy[0])
+    });
+    let is_wave = |event: &&serde_json::Value| {
+        event["partitions"] == 1 && event["reason"].as_str().unwrap().contains("without work")
+    };
+    assert!(bed.lab().events("j", "patched").iter().filter(is_wave).count() >= 7);
+    assert_eq!(rollbacks(&bed), 0);
+
+    let most = Vec::from_iter((6..PARTITIONS).map(|p| p.to_string())).join(",");
+    bed.lab().ask(&format!("move j --partitions {most} --to {}/0", busy[1]));
+    twins.step_and_compare();
+    kill(&bed, "worker", &busy[2]);
+    eventually("it has rolled back", || rollbacks(&bed) == 1);
+    twins.step_and_compare();
+    assert!(held(&bed)[&busy[1]] >= 18, "the rollback lost moves: {:?}", held(&bed));
+}
+
+#[test]
 fn bad_moves_and_drains_are_refused_with_the_reason_and_change_nothing() {
     let (bed, data) = (Bed::new(3, 1), tempfile::tempdir().unwrap());
     let lab = bed.lab();

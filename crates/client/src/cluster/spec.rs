@@ -15,6 +15,7 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         work_lost_max_ms: None,
         templates: true,
         balance: true,
+        live_move_bytes_min: stencil_protocol::live_move::MoveTuning::DEFAULT.live_bytes_min,
         driver_grace_ms: None,
         record_page_bytes: stencil_protocol::record::PAGE_BYTES,
         submission: None,

@@ -116,6 +116,7 @@ impl InstantWorker {
             Order::Declare(_)
             | Order::Instantiate(_)
             | Order::Upload(..)
+            | Order::Wave(_)
             | Order::Checkpoint(_) => {}
         }
         None

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use stencil_balancer::{Advice, Situation, Width};
 use stencil_protocol::worker::ToWorker;
 
+use super::live_moves::planned_patch;
 use super::{Conductor, Scene};
-use crate::state::{AttemptOp, Job, PlannedPatch};
+use crate::state::{AttemptOp, Job};
 
 /// A sentence that says on how few machines `job` would run nearly as fast.
 pub(super) fn sizing_advice(job: &Job, width: Option<Width>) -> Option<String> {
@@ -53,8 +54,8 @@ impl Conductor {
                 }
             }
             Some(Advice::Rearrange { plan, reason }) => {
-                let base = job.placement.epoch();
-                let patch = Box::new(PlannedPatch { base, plan, recruits: Vec::new(), reason });
+                let patch =
+                    Box::new(planned_patch(job, &self.view.seats, plan, Vec::new(), reason));
                 self.rearranging = scene.out.propose_for_attempt(job, AttemptOp::Patch(patch));
             }
         }

@@ -15,6 +15,7 @@ use super::grants::Seats;
 use super::health::Health;
 use super::hosting::Hosting;
 use super::ledger::Ledger;
+use super::live_moves::WaveProgress;
 use super::memory_admission::MemoryAdmission;
 use super::notices::Notices;
 use super::overruns::Overruns;
@@ -82,6 +83,7 @@ pub(super) struct View {
     pub alarm: Alarm,
     pub watchdog: Watchdog,
     pub slow_eviction: SlowEviction,
+    pub wave: WaveProgress,
 }
 
 impl Conductor {
@@ -115,6 +117,7 @@ impl Conductor {
         if attempt.is_some() {
             self.seat_members(scene);
             self.send_grants(scene);
+            self.view.wave.follow_state(scene);
             self.measure_exposure(scene);
         } else if scene.job.outcome.is_some() {
             self.stop_hosting(scene);
@@ -149,6 +152,7 @@ impl Conductor {
             }
             self.recover(scene);
             self.mention_setbacks(scene.job);
+            self.view.wave.review(scene, &self.view.seats);
             self.balance(scene);
         }
     }

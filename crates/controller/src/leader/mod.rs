@@ -21,6 +21,7 @@ mod judge;
 mod ledger;
 mod limits;
 mod links;
+mod live_moves;
 mod memory_admission;
 mod nodes;
 mod notices;

@@ -23,9 +23,12 @@ impl SlowEviction {
     pub fn review(&mut self, scene: &Scene) -> Option<String> {
         let (job, now) = (scene.job, scene.now_ms);
         let quarantined = scene.state.excluded.keys().filter(|name| !scene.state.is_drained(name));
+        // An eviction also waits for any live moves that are under way.
         let leaving = quarantined.filter(|machine| {
             let ranks = job.crew.members_on(machine).filter_map(|worker| job.crew.member(worker));
-            ranks.filter_map(|rank| job.crew.get(rank)).any(|rank| rank.left.is_some())
+            ranks
+                .filter_map(|rank| job.crew.get(rank))
+                .any(|rank| rank.left.is_some() || job.run.live_moves.is_some())
         });
         let shares =
             leaving.map(|machine| (machine, scene.health.stutter.latest_share(machine, now)));

@@ -32,6 +32,14 @@ pub enum FromWorker {
     Offer(Seat, Position, u64),
     /// Whether it is getting anywhere.
     Pulse(Seat, Box<Pulse>),
+    /// Each partition that it was to copy has a shadow that has caught up, or will have none. Sent
+    /// again in each new session.
+    CaughtUp {
+        /// Its seat.
+        seat: Seat,
+        /// The position of the order.
+        wave: Position,
+    },
     /// It was pinged.
     Pong,
     /// Its process has just been unable to run, and not for lack of a CPU.

@@ -101,10 +101,12 @@ impl World {
         self.audit.observer.events(job, 0)
     }
 
-    /// Call it as a task ends.
-    pub(crate) fn audit_task(&mut self, seat: Seat, iteration: Iteration, time: Micros) {
+    /// Call it as a task ends, with its time unless it was a shadow's, which makes no progress.
+    pub(crate) fn audit_task(&mut self, seat: Seat, iteration: Iteration, time: Option<Micros>) {
         let job = &mut self.audit.jobs[seat.job.index()];
-        job.work.note_task(seat, iteration, self.now - time, self.now);
+        if let Some(time) = time {
+            job.work.note_task(seat, iteration, self.now - time, self.now);
+        }
         let earliest = job.earliest_tasks.entry(seat.attempt).or_insert(iteration);
         *earliest = iteration.min(*earliest);
         job.tasks += 1;

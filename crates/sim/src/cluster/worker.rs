@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use stencil_model::{KernelId, PartitionId};
+use stencil_protocol::live_move::{DropReason, FromShadow, ToShadow};
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, ToWorker, Trouble, WorkerInfo};
 use stencil_protocol::{Incarnation, JobId, Seat, Timeouts, WorkerName};
-use stencil_worker::{Action, Core, Engine, Portion};
+use stencil_worker::{Action, Core, Engine, Portion, Snapshot};
 
 use super::store::Wanted;
 use crate::network::{ConnectionId, Incoming, Service, decode};
@@ -205,7 +206,10 @@ impl World {
 
     fn task_time(&mut self, pid: Pid, core: &Core) -> Micros {
         let Some((_, partition, iteration)) = core.place() else { return self.dice.scale(2..=200) };
-        self.moments.push(Moment::Task(pid, iteration));
+        match core.is_replay() {
+            true => self.count("a shadow runs a task"),
+            false => self.moments.push(Moment::Task(pid, iteration)),
+        }
         if let Some(Mishap::Long { partitions, every, time }) = self.mishap
             && partition.0 < partitions
             && iteration.0.is_multiple_of(every.0)
@@ -234,7 +238,7 @@ impl World {
         let mut frames = Vec::new();
         core.execute(|address, header, payload| frames.push((address, [header, payload].concat())));
         if let Some((_, _, iteration)) = core.place() {
-            self.audit_task(seat, iteration, time);
+            self.audit_task(seat, iteration, (!core.is_replay()).then_some(time));
             if self.sabotage.is_some_and(|(at, until)| at == iteration && seat.attempt < until) {
                 frames.clear();
             }
@@ -267,13 +271,41 @@ impl World {
         if self.setup.trace_frames {
             self.trace(pid, format_args!("c{link} to {address}: {header:?}"));
         }
-        if let Content::Handover(_) = header.content
+        let path = match header.content {
+            Content::Handover(_) => Some("a partition moves"),
+            Content::ToShadow { message: ToShadow::SnapshotEnd, .. } => Some("a shadow is sent"),
+            Content::FromShadow { message: FromShadow::Adopted, .. } => Some("a shadow is adopted"),
+            Content::FromShadow { message: FromShadow::Dropped(why), .. } => Some(match why {
+                DropReason::Cancelled => "a shadow is cancelled",
+                DropReason::TooSlow => "a shadow is too slow",
+                DropReason::Failed | DropReason::Differs => "a shadow goes wrong",
+            }),
+            _ => None,
+        };
+        if let Some(path) = path
             && let Some(&receiver) = self.network.listeners.get(&address)
         {
-            self.count("a partition moves");
-            self.moments.push(Moment::Handover(pid, receiver));
+            self.count(path);
+            if path == "a shadow is adopted" {
+                self.count("a partition moves");
+            }
+            self.moments.push(match header.content {
+                Content::FromShadow { .. } => Moment::Handover(receiver, pid),
+                _ => Moment::Handover(pid, receiver),
+            });
         }
         self.send_bytes(pid, link, frame);
+    }
+
+    /// A snapshot takes from no time to that of hundreds of tasks.
+    fn copy_snapshot(&mut self, pid: Pid, snapshot: Snapshot) {
+        let (seat, delay) = (self.seat_of(pid), self.dice.scale(1..=200 * self.setup.task_time));
+        self.later(pid, delay.min(5 * SECOND), move |world| {
+            let address = snapshot.address();
+            if world.seat_of(pid) == seat {
+                snapshot.send(|head, tail| world.send_frame(pid, address, [head, tail].concat()));
+            }
+        });
     }
 
     fn perform_for_worker(&mut self, pid: Pid, action: Action) {
@@ -288,6 +320,7 @@ impl World {
             }
             Action::HangUp => self.hang_up(pid, REDIAL),
             Action::Send(address, frame) => self.send_frame(pid, address, frame),
+            Action::Copy(snapshot) => self.copy_snapshot(pid, *snapshot),
             Action::Redial(address) => {
                 self.worker(pid)
                     .links

@@ -5,6 +5,7 @@ mod fetches;
 mod grain;
 mod hangs;
 mod lasting;
+mod live_moves;
 mod losses;
 mod regressions;
 mod restarts;

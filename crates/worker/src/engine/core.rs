@@ -16,6 +16,7 @@ use stencil_protocol::{MemberId, Seat, Tick};
 use super::context::Context;
 use super::grain::edges::{self, HaloHash};
 use super::grain::{Portion, bands};
+use super::live_move::Duty;
 use super::load::TIGHT_SLACK;
 use super::partition::Partition;
 use super::tape::{Exchange, Stamp};
@@ -33,6 +34,7 @@ const HALO_BYTES_MAX: usize = 1000 << 20;
 pub struct Core {
     pub(super) context: Option<Arc<Context>>,
     pub(super) wiring: u64,
+    pub(super) duty: Duty,
     pub(super) id: PartitionId,
     pub(super) partition: Option<Box<Partition>>,
     pub(super) stamp: Stamp,
@@ -76,6 +78,19 @@ impl Core {
     pub fn place(&self) -> Option<(&str, PartitionId, Iteration)> {
         let (context, launch) = (self.context.as_ref()?, self.launch.as_ref()?);
         Some((&context.schema.kernel(launch.kernel).name, self.id, self.iteration))
+    }
+
+    /// Whether the task repeats one of another worker, on the shadow of a partition that is moving.
+    pub fn is_replay(&self) -> bool {
+        matches!(self.duty, Duty::Replay(_))
+    }
+
+    /// Sets up a task that is on no tape, and so far does nothing.
+    pub(super) fn assign(&mut self, duty: Duty, partition: Box<Partition>, stamp: Stamp) {
+        (self.duty, self.id, self.stamp) = (duty, partition.id, stamp);
+        (self.launch, self.departs_to, self.sent_early) = (None, None, None);
+        (self.partition, self.portion, self.slack) = (Some(partition), Portion::Whole, TIGHT_SLACK);
+        self.sends.clear();
     }
 
     /// What the task does of its launch.
@@ -149,9 +164,20 @@ impl Core {
             frame::encode(&Header { to: context.seat_of(to), tick, epoch, content }, &mut header);
             send(context.addresses[&to], &header, payload);
         };
-        if let Some(to) = self.departs_to {
-            handover::send(*partition, |content, payload| post(to, self.stamp, content, payload));
-        } else {
+        if let Duty::Verify(_, switch) = &mut self.duty {
+            self.partition = switch.complete(&mut partition, &context.schema).then_some(partition);
+        } else if let Some(to) = self.departs_to {
+            let send = |content, payload: &[u8]| post(to, self.stamp, content, payload);
+            match partition.recorder.take() {
+                None => handover::send(*partition, send),
+                Some(mut recorder) => {
+                    recorder.record_switch(&mut partition, send);
+                    partition.recorder = Some(recorder);
+                    self.partition = Some(partition);
+                }
+            }
+        } else if !matches!(self.duty, Duty::Dispose) {
+            self.record_launch(&mut partition, &mut post);
             let count =
                 self.sends.iter().map(|&(exchange, _)| partition.links(exchange).0.len()).sum();
             self.outgoing.resize_with(self.outgoing.len().max(count), Halo::default);
@@ -168,6 +194,22 @@ impl Core {
         (self.header, self.context) = (header, Some(context));
     }
 
+    /// Forwards the launch's inputs to the partition's shadow, if it has one.
+    fn record_launch(
+        &self,
+        partition: &mut Partition,
+        mut post: impl FnMut(MemberId, Stamp, Content, &[u8]),
+    ) {
+        if let Some(launch) = self.launch.as_ref().filter(|_| self.portion.ends_launch())
+            && let Some(mut recorder) = partition.recorder.take()
+        {
+            let to = recorder.destination();
+            let send = |content, payload: &[u8]| post(to, self.stamp, content, payload);
+            recorder.record_launch(partition, (launch, &self.params, self.iteration), send);
+            partition.recorder = Some(recorder);
+        }
+    }
+
     /// Gives a band the fields to copy its rows from: the launch's reads, and then its writes.
     pub(super) fn share_fields(&mut self, from: &mut Partition, launch: &Launch, schema: &Schema) {
         let fields = launch.reads.iter().chain(&launch.writes);
@@ -182,6 +224,7 @@ impl Core {
             partition: self.id,
             part: None,
             iteration: self.iteration,
+            is_replay: false,
             params: &self.params,
             reads: &[],
             writes: &mut [],
@@ -216,6 +259,7 @@ impl Core {
             partition: id,
             part: None,
             iteration,
+            is_replay: self.is_replay(),
             params: &self.params,
             reads: &self.reads,
             writes: &mut self.writes,

@@ -13,6 +13,7 @@ use stencil_protocol::{Attempt, MemberId, Tick};
 
 use super::grain::Grain;
 use super::inbox::Pool;
+use super::live_move::Recorder;
 use super::load::Load;
 use super::stages::StageCosts;
 use super::tape::{Cursor, Exchange, Stamp};
@@ -25,13 +26,15 @@ pub struct Partition {
     /// Its last task has already made the sends before this.
     pub sent_until: Cursor,
     /// By [`FieldId`]; `None`, or missing, while a field is as declared. Shared only with
-    /// checkpoints and fetches.
+    /// checkpoints, fetches and snapshots.
     pub fields: Vec<Option<Arc<Buffer>>>,
     /// By [`FieldId`], the buffer that was last lent to a checkpoint or a fetch.
     lent: Vec<Option<Arc<Buffer>>>,
     pub luggage: Luggage,
     pub grain: Grain,
     pub checks: RectangleChecks,
+    /// Present while it has a shadow on another worker.
+    pub recorder: Option<Box<Recorder>>,
     routes: Routes,
     /// The part of `routes` that the latest patch added.
     new_routes: Routes,
@@ -40,7 +43,7 @@ pub struct Partition {
 }
 
 /// What a partition takes along when it moves, besides its fields.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Luggage {
     pub held: Vec<Held>,
     /// The last step that could have written each field, here or in any other partition.
@@ -51,10 +54,10 @@ pub struct Luggage {
 }
 
 /// The halos last received on one channel.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Held {
-    channel: Channel,
-    stamp: Stamp,
+    pub channel: Channel,
+    pub stamp: Stamp,
     pub halos: Vec<Halo>,
 }
 
@@ -156,10 +159,12 @@ impl Partition {
     pub fn discard_messages_over_changed_links(&mut self, new: &Routes, schema: &Schema) {
         let fields = self.fields.iter_mut().map(Option::as_mut);
         messages::follow_edit(schema, fields, &self.routes.links, &new.links);
+        self.recorder.iter_mut().for_each(|recorder| recorder.on_relinked(schema));
     }
 
     /// Keeps the messages that `launch` would deliver if it ran here. `None` if a stamp is wrong.
     pub fn keep_messages(&mut self, launch: &Launch, attempt: Attempt) -> Option<()> {
+        self.recorder.iter_mut().for_each(|it| it.on_changed(launch.receives.iter().copied()));
         for &channel in launch.halos.iter().filter(|c| launch.receives.contains(&c.field)) {
             let index = self.current_halos(channel, attempt)?;
             let mailbox = grown(&mut self.fields, channel.field).get_or_insert_default();

@@ -5,6 +5,7 @@
 
 mod coalesce;
 mod compute;
+mod copier;
 mod hunger;
 mod links;
 mod mail;
@@ -110,6 +111,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         cores as usize,
         mesh,
         Transfers::new(access.clone(), config.timeouts, cores as usize)?,
+        copier::Copier::start()?,
     );
     let observer = Arc::new(overstay::Cores::new(
         cores,

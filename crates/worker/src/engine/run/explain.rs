@@ -52,7 +52,8 @@ impl Run {
     /// Whether it will get further without another message.
     pub fn is_busy(&self) -> bool {
         let has_task = |slot: &Slot| matches!(slot.state, State::Running(..) | State::Ready);
-        self.restored.is_none() || self.slots.values().any(has_task)
+        let has_move_task = self.shadows.is_busy() || self.outgoing.ready() > 0;
+        self.restored.is_none() || has_move_task || self.slots.values().any(has_task)
     }
 
     /// The tasks that are in a kernel.

@@ -68,7 +68,10 @@ impl Run {
                 let values = std::mem::take(&mut self.watermark.unreported);
                 self.watermark.unlogged.extend(&values);
                 self.watermark.done = until;
-                self.context.drop_discarded(until);
+                // A shadow may have yet to run a kernel that these orders discard.
+                if self.shadows.is_empty() {
+                    self.context.drop_discarded(until);
+                }
                 self.report(values);
             }
             Work::Fetch(fetch) => self.answer_fetch(step.stamp.tick.position, *fetch),

@@ -10,26 +10,34 @@ use super::Run;
 use super::slot::State;
 use crate::engine::Core;
 use crate::engine::grain::{Portion, edges};
+use crate::engine::live_move::Duty;
 use crate::engine::partition::Partition;
 use crate::engine::tape::{Amendment, Cursor, Tape, Work};
 
 impl Run {
     pub fn ready(&self) -> usize {
-        if self.halted { 0 } else { self.ready.len() }
+        if self.halted {
+            0
+        } else {
+            self.ready.len() + self.shadows.ready() + self.outgoing.ready()
+        }
     }
 
     pub fn start(&mut self, core: &mut Core) -> bool {
         if self.ready() == 0 {
             return false;
         }
-        let Some((id, cursor)) = self.ready.pop() else { return false };
-        let slot = self.slots.get_mut(&id).expect("a ready partition has a slot");
-        let mut partition = slot.partition.take().expect("a ready partition is here");
-        slot.state = State::Running(cursor, partition.load());
         // Comparing first spares every core a write to the same reference count.
         if !core.context.as_ref().is_some_and(|context| Arc::ptr_eq(context, &self.context)) {
             core.context = Some(self.context.clone());
         }
+        if self.start_live_move(core) {
+            return true;
+        }
+        let Some((id, cursor)) = self.ready.pop() else { return false };
+        let slot = self.slots.get_mut(&id).expect("a ready partition has a slot");
+        let mut partition = slot.partition.take().expect("a ready partition is here");
+        slot.state = State::Running(cursor, partition.load());
         let step = self.tape.get(cursor).expect("a ready partition is at a step");
         (core.id, core.stamp, core.iteration) = (id, step.stamp, step.iteration);
         (core.launch, core.departs_to) = (None, None);
@@ -71,11 +79,15 @@ impl Run {
             }
             _ => partition.sent_until = list_sends(&self.tape, cursor, core),
         }
+        self.review_recorder(&mut partition, core.departs_to);
         core.partition = Some(partition);
         true
     }
 
     pub fn finish(&mut self, core: &mut Core, elapsed: Duration) {
+        if !matches!(core.duty, Duty::Partition) {
+            return self.finish_live_move(core);
+        }
         if let Some(trouble) = core.trouble.take() {
             *core = Core::default();
             return self.halt(trouble);
@@ -88,8 +100,15 @@ impl Run {
         };
         self.burden.remove(before);
         match core.partition.take() {
-            Some(partition) => self.take_back(partition, core, elapsed),
-            None => {
+            Some(partition) if core.departs_to.is_none() => {
+                self.take_back(partition, core, elapsed)
+            }
+            departed => {
+                if let Some(mut partition) = departed
+                    && let Some(recorder) = partition.recorder.take()
+                {
+                    self.outgoing.keep(recorder.id(), partition, core.stamp);
+                }
                 self.count_passed(cursor);
                 self.on_departed(core.id);
             }
