@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import dis
+import itertools
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
@@ -51,6 +52,27 @@ def of_with_block(code: CodeType, entered_at: int) -> Names:
     # The block is the code whose exceptions reach the handler that calls `__exit__`.
     own = handlers(later[0].offset)[:1]
     return _scan(each for each in later if not own or own[0] in handlers(each.offset))
+
+
+@lru_cache(maxsize=4096)
+def copies(code: CodeType) -> tuple[tuple[str, str], ...]:
+    """The pairs of variables in the statements `first = second` and `first.append(second)`."""
+    steps = [step for step in dis.get_instructions(code) if step.opname != "EXTENDED_ARG"]
+    flat: list[tuple[str, str]] = []
+    for step in steps:
+        verbs = [word for word in step.opname.split("_") if word in ("LOAD", "STORE")]
+        if verbs and any(kind in step.opname for kind in _VARIABLE_KINDS):
+            variables = step.argval if isinstance(step.argval, tuple) else (step.argval,)
+            flat += zip(verbs, variables, strict=False)
+        else:
+            flat.append(("APPEND" if step.argval == "append" else step.opname, ""))
+    found = []
+    for at, ((verb, source), (then, target)) in enumerate(itertools.pairwise(flat)):
+        if verb == "LOAD" and then == "STORE" and source != target:
+            found.append((target, source))
+        elif verb == "LOAD" and "CALL" in then and at > 1 and flat[at - 1][0] == "APPEND":
+            found.append((flat[at - 2][1], source))
+    return tuple(found)
 
 
 def _scan(instructions: Iterable[dis.Instruction]) -> Names:

@@ -1,9 +1,10 @@
 """What the user's code outside a kernel can read, and so would miss the kernel's changes to."""
 
 from collections.abc import Iterator
+from functools import lru_cache
 from itertools import islice
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -15,6 +16,17 @@ from stencil._shipping import Pickler
 _DEPTH = 3
 _ITEMS = 32
 """How deep, and through how many items of a container, to search the driver's variables."""
+
+
+class Reads(NamedTuple):
+    """The variables and objects of a kernel that other code uses."""
+
+    exposed: tuple[str, ...]
+    """The variables that it may read, and so would miss a change to."""
+    shared: tuple[str, ...]
+    """Those that other kernels use. Unless they are exposed, they may be scratch space for all."""
+    objects: tuple[tuple[str, Any], ...]
+    """Objects, each with the name of the driver's variable that leads to it."""
 
 
 class Driver:
@@ -32,10 +44,9 @@ class Driver:
         for scope in scopes.values():
             self.code.update(_functions(scope))
 
-    def reads(self, kernel: Pickler) -> tuple[tuple[str, ...], tuple[tuple[str, Any], ...]]:
-        """What other code may yet read of `kernel`'s: variables by name, and objects with the name
-        of the driver's variable that leads to each."""
-        loads = self._loads(kernel.codes)
+    def reads(self, kernel: Pickler) -> Reads:
+        """What other code may yet read of `kernel`'s."""
+        loads, of_kernels = self._loads(kernel.codes)
         as_attributes = {("attribute", name) for kind, name in kernel.bound if kind == "global"}
         names = {name for _, name in loads & (kernel.bound | as_attributes)}
         given = [a for each in kernel.partials for a in (*each.args, *each.keywords.values())]
@@ -53,21 +64,50 @@ class Driver:
                     for part in _parts(value, loads, _DEPTH):
                         if id(part) in kernel.mutable:
                             objects.setdefault(id(part), (name, kernel.mutable[id(part)]))
-        return tuple(sorted(names)), tuple(objects.values())
+        shared = {name for _, name in of_kernels & (kernel.bound | as_attributes)}
+        return Reads(tuple(sorted(names)), tuple(sorted(shared)), tuple(objects.values()))
 
-    def _loads(self, kernel: set[CodeType]) -> set[tuple[str, str]]:
+    def _loads(self, kernel: set[CodeType]) -> tuple[set[tuple[str, str]], set[tuple[str, str]]]:
+        """What other code reads. What other kernels seem to use as scratch space is set apart."""
         running = {frame.f_code: frame.f_lasti for frame in self._frames}
         found: set[tuple[str, str]] = set()
+        of_kernels: set[tuple[str, str]] = set()
+        launched = _only_launched(frozenset(self.code)) - running.keys()
         for top in self.code:
             # A closure's variables are seen only in the function that makes it.
             is_around_kernel = not kernel.isdisjoint(_names.nested(top))
             for code in (code for code in _names.nested(top) if code not in kernel):
                 ahead = _names.loads(code, running.get(code, -1))
-                found.update(each for each in ahead if is_around_kernel or each[0] != "cell")
+                seen = {each for each in ahead if is_around_kernel or each[0] != "cell"}
+                if code in launched:
+                    of_kernels |= seen
+                    seen = {each for each in seen if each[1] not in _names.may_write(code)}
+                found |= seen
                 # A function that is running may be called again.
                 if code in running and code.co_name != "<module>":
                     found.update(each for each in _names.loads(code) if each[0] != "cell")
+        return found, of_kernels
+
+
+@lru_cache(maxsize=64)
+def _only_launched(tops: frozenset[CodeType]) -> frozenset[CodeType]:
+    """The functions that are named only as kernels of launches, or by such kernels."""
+    codes = {code for top in tops for code in _names.nested(top)}
+    by_name: dict[str, set[CodeType]] = {}
+    for code in codes:
+        by_name.setdefault(code.co_name, set()).update(_names.nested(code))
+
+    def closure(found: set[CodeType]) -> set[CodeType]:
+        pending = [*found]
+        while pending:
+            for name in _names.uses(pending.pop()).other:
+                pending += by_name.get(name, found) - found
+                found |= by_name.get(name, found)
         return found
+
+    named = (by_name.get(name, ()) for code in codes for name in _names.uses(code).launched)
+    kernels = closure(set().union(*named))
+    return frozenset(kernels - closure(codes - kernels))
 
 
 def _functions(scope: dict[str, Any]) -> Iterator[CodeType]:

@@ -5,12 +5,13 @@ so the change is allowed only if it is a scratch buffer or a cache. That means t
 reads it, that it is no counter or flag, and that a task gives the same results with it as without.
 """
 
+import copy
 import functools
 import gc
 import random
 import sys
 import time
-from collections.abc import Iterator, Sized
+from collections.abc import Iterable, Iterator, Sized
 from contextlib import suppress
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NoReturn
@@ -20,6 +21,7 @@ from numpy.random import SeedSequence
 
 from stencil._guards import Guards, class_scope, is_cache, is_flat, is_plain, root, slots
 from stencil._origin import SHIPPED, is_users_class
+from stencil._reruns import Budget
 from stencil._restoring import Withheld
 from stencil._shipping import IMMUTABLE, is_compiled
 from stencil.errors import BadInput
@@ -32,34 +34,12 @@ _STATELESS = (
 )
 _GENERATORS = (np.random.BitGenerator, random.Random)
 _QUICK_BYTES = 64 << 10
-_ALWAYS_AFFORDABLE_S = 20e-6
-_FIRST_TASKS = 8
-_SHARE_OF_TIME = 0.05
 
 _KEEP_STATE = "keep state in a field, return results with reduce=, or make the variable local"
 _DRAW_NUMBERS = (
     "to draw random numbers, launch with the argument `stencil.random(seed)`, which gives each "
     "task a generator of its own"
 )
-
-
-class Budget:
-    """Allows a costly check on the first tasks, and then for a small share of the time."""
-
-    def __init__(self) -> None:
-        self._checks = 0
-        self._next = 0.0
-
-    def allows(self) -> bool:
-        """Whether to check now."""
-        return self._checks < _FIRST_TASKS or time.monotonic() >= self._next
-
-    def spend(self, started: float) -> None:
-        """Records a check that began at this monotonic time."""
-        now = time.monotonic()
-        self._checks += 1
-        is_free = now - started < _ALWAYS_AFFORDABLE_S
-        self._next = 0.0 if is_free else now + (now - started) / _SHARE_OF_TIME
 
 
 class Watch:
@@ -87,10 +67,10 @@ class Watch:
         for thing in (*objects, vars(np.random)["get_bit_generator"](), vars(random)["_inst"]):
             self._watch(thing)
 
-    def sees_new_change(self) -> bool:
-        """Whether an object has changed that had not changed before."""
+    def sees_new_change(self, task_s: float) -> bool:
+        """Whether an object has changed that had not before, after a task that took so long."""
         holds, budget = self._quick.hold(), self._slow_budget
-        if holds and budget and budget.allows():
+        if holds and budget and budget.allows(task_s):
             started = time.monotonic()
             holds = self._slow.hold()
             budget.spend(started)
@@ -102,6 +82,30 @@ class Watch:
         """The sizes of the changed containers, and the contents of the changed arrays."""
         sized = [each for each in self.changed if isinstance(each, Sized)]
         return [each.tobytes() if type(each) is np.ndarray else len(each) for each in sized]
+
+    def leftovers(self, names: Iterable[str]) -> dict[str, Any]:
+        """What is now in those of the variables `names` that the kernel has changed."""
+        changed = {name for thing in self.changed for name in self._names(thing)}
+        found = {}
+        for name, owner, before in self._variables:
+            if name in names and ((now := _value(owner, name)) is not before or name in changed):
+                found[name] = now
+        return found
+
+    def overwrite(self, leftovers: dict[str, Any]) -> None:
+        """Gives the kernel what another has left in variables of the same names."""
+        for name, owner, own in self._variables:
+            if name not in leftovers:
+                continue
+            left = copy.deepcopy(leftovers[name])
+            if type(own) is type(left) is np.ndarray and own.shape == left.shape:
+                own[...] = left
+            elif type(owner) is dict:
+                owner[name] = left
+            else:
+                object.__setattr__(
+                    owner, "cell_contents" if type(owner) is CellType else name, left
+                )
 
     def _slow_guards(self) -> Guards:
         self._slow_budget = self._slow_budget or Budget()
@@ -191,6 +195,10 @@ class Watch:
                     self.refuse_carrying()
                 if read:
                     _refuse(f"changed `{min(read)}`, which other code reads too")
+
+    def refuse_reading(self, name: str, writer: str) -> NoReturn:
+        """Refuses a kernel whose results depend on what the kernel `writer` left in a variable."""
+        _refuse(f"reads what the kernel `{writer}` has put in `{name}`")
 
     def refuse_carrying(self) -> NoReturn:
         """Refuses a kernel whose results depend on its earlier tasks."""

@@ -7,13 +7,12 @@ import os
 import signal
 import sys
 import traceback
-from collections.abc import Iterator
-from contextlib import contextmanager, redirect_stderr, redirect_stdout
 from typing import Any
 
 import numpy as np
 
 from stencil import _native
+from stencil._land import at_sea
 from stencil._loading import Kernels, Loaded
 from stencil._platform import UnlikeMachine
 from stencil.errors import BadInput
@@ -51,7 +50,7 @@ def serve(host: _native.Host, printer: Labelled) -> None:
         key, printer.place, printer.is_muted, arguments, reductions, sized = host.next()
         try:
             try:
-                result = kernels.call(key, arguments, muted)
+                result = kernels.call(key, printer.place[0], arguments, reductions > 0)
             finally:
                 _native.reset_float_modes()
                 if printer.unfinished:
@@ -64,13 +63,6 @@ def serve(host: _native.Host, printer: Labelled) -> None:
             host.failed(str(mistake))
         except BaseException as error:
             host.failed(describe(error, kernels.active))
-
-
-@contextmanager
-def muted() -> Iterator[None]:
-    """Discards what Python prints."""
-    with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
-        yield
 
 
 def missing(error: ModuleNotFoundError) -> str:
@@ -95,18 +87,6 @@ def terms(result: Any, reductions: int, host: _native.Host) -> list[Any]:
     if coast := host.coast():
         results = tuple(at_sea(each, *coast) for each in results)
     return [each if isinstance(each, float) else flat(each) for each in results]
-
-
-def at_sea(result: Any, sea: Any, subtotal_advice: str | None) -> Any:
-    """Leaves out the terms of land cells."""
-    array = np.asanyarray(result)
-    if array.shape[: sea.ndim] == sea.shape:
-        return array[sea]
-    if array.shape == (sea.size,):
-        return array[sea.ravel()]
-    if subtotal_advice and array.size:
-        raise BadInput(subtotal_advice)
-    return result
 
 
 def flat(result: Any) -> Any:

@@ -1,6 +1,7 @@
 """The other half of shipping: a kernel's process rebuilds snapshots, and switches between them."""
 
 import functools
+import io
 import linecache
 import os
 import pickle
@@ -14,8 +15,9 @@ from typing import Any
 
 import numpy as np
 
-from stencil import _native, _settings
-from stencil._effects import Budget, Watch
+from stencil import _land, _native, _settings
+from stencil._effects import Watch
+from stencil._reruns import Budget, Stopped, without_effects
 from stencil._restoring import PYTHON, Unpickler
 from stencil.errors import BadInput
 from stencil.task import Array, List, Outbox
@@ -25,6 +27,8 @@ _SNAPSHOTS_KEPT = 256
 _ARRAY_BYTES_KEPT = 256 << 20
 """Beyond this many bytes of arrays, a process keeps only the few snapshots that it used last."""
 _SNAPSHOTS_KEPT_MIN = 8
+_TASK_OVERHEAD_S = 10e-6
+"""About what a task takes besides its kernel."""
 
 
 class Loaded:
@@ -41,7 +45,8 @@ class Loaded:
         unpickler = Unpickler(image[end:], kernels.fetch, arrays)
         self.function: Callable[..., Any] = unpickler.load()
         self.assignments = unpickler.load()
-        self._source, modules, exposed, arguments, self.is_suspect = unpickler.load()
+        self._source, modules, exposed, self.shared, arguments, self.is_suspect = unpickler.load()
+        self.has_run = False
         self.modules = {module.__name__: module for module in modules}
         self.watch = Watch(unpickler.objects(), exposed, arguments)
 
@@ -57,14 +62,28 @@ class _Declared:
     """A kernel as the job declares it: a base image, and where a launch's words go in it."""
 
     def __init__(self, manifest: bytes) -> None:
-        python, self.pieces, self.offsets = pickle.loads(manifest)
+        parts = io.BytesIO(manifest)
+        python, self.pieces, self.offsets = pickle.load(parts)
         if python != PYTHON:
             raise BadInput(
                 f"the driver runs Python {python}, but {sys.executable} on "
                 f"{os.uname().nodename} is {PYTHON}; use one version everywhere"
             )
         self.arrays: MutableMapping[Any, Array] = weakref.WeakValueDictionary()
-        self.rerun_budget = Budget()
+        self.rerun_budget, self.settings_budget, self.land_budget = Budget(), Budget(), Budget()
+        self._types = [
+            (at, bool if is_python else np.dtype(name).type)
+            for at, name, is_python in pickle.load(parts)
+        ]
+
+    def own(self, arguments: Sequence[Any]) -> Sequence[Any]:
+        """The kernel's own arguments, with each number in the type that the driver gave it."""
+        own = arguments[: len(arguments) - len(self.offsets)]
+        if self._types:
+            own = [*own]
+            for at, kind in self._types:
+                own[at] = kind(own[at])
+        return own
 
 
 class Kernels:
@@ -77,55 +96,122 @@ class Kernels:
         """The snapshot whose settings and modules the process has."""
         self._declared: OrderedDict[bytes, _Declared] = OrderedDict()
         self._loaded: OrderedDict[tuple[Any, ...], Loaded] = OrderedDict()
+        # What kernels have left in scratch variables that others use too, by variable and kernel.
+        self._leftovers: dict[str, dict[str, Any]] = {}
 
     def fetch(self, hashes: bytes) -> bytes:
         """Joins the pieces of the job's code that have these hashes."""
         starts = range(0, len(hashes), _HASH_BYTES)
         return b"".join(self._host.piece(hashes[at : at + _HASH_BYTES]) for at in starts)
 
-    def call(self, key: bytes, arguments: tuple[Any, ...], mute: Callable[[], Any]) -> Any:
-        """Calls the kernel whose manifest has the hash `key`. Reruns happen inside `mute()`."""
+    def call(self, key: bytes, name: str, given: tuple[Any, ...], does_reduce: bool) -> Any:
+        """Calls the kernel whose manifest has the hash `key`, and now and then checks it."""
         declared = self._declared.get(key) or self._declare(key)
-        count = len(arguments) - len(declared.offsets)
-        identity = (key, arguments[count:])
+        arguments = declared.own(given)
+        identity = (key, given[len(arguments) :])
         loaded = self._loaded.get(identity) or self._load(declared, identity)
         if loaded is not self.active:
             self._loaded.move_to_end(identity)
             self._activate(loaded)
         # An import, or an earlier task, may have changed them.
         _native.reset_float_modes()
-        result = loaded.function(*arguments[:count])
-        if loaded.watch.sees_new_change():
-            loaded.watch.refuse_state()
-            loaded.is_suspect = True
-        elif loaded.assignments and not self.process.assigned.hold():
-            loaded.is_suspect = True
-        if not (loaded.is_suspect and declared.rerun_budget.allows()):
-            return result
-        # The result may be a view of an argument, or of a scratch buffer.
-        result, started = _copied(result), time.monotonic()
-        for each in arguments[:count]:
-            if isinstance(each, List) and each.items is not each._stored:
-                each.items = _copied(each.items)
-        with mute():
-            self._rerun(loaded, count)
-        declared.rerun_budget.spend(started)
+        started = time.monotonic()
+        try:
+            result = loaded.function(*arguments)
+        except Exception:
+            if self._left_for(loaded, name):
+                with without_effects():
+                    self._try_leftovers(declared, loaded, name, self._outcome(declared, loaded))
+            raise
+        task_s = time.monotonic() - started + _TASK_OVERHEAD_S
+        is_news = self._notice_changes(declared, loaded, name, task_s)
+        if is_news or (loaded.is_suspect and declared.rerun_budget.allows(task_s)):
+            result, started = _detached(result, arguments), time.monotonic()
+            with without_effects():
+                self._rerun(declared, loaded, name)
+            declared.rerun_budget.spend(started)
+        if does_reduce and self._host.has_land() and declared.land_budget.allows(task_s):
+            result, started = _detached(result, arguments), time.monotonic()
+            self._check_land(loaded, arguments, result)
+            declared.land_budget.spend(started)
         return result
 
-    def _rerun(self, used: Loaded, count: int) -> None:
+    def _notice_changes(self, declared: _Declared, used: Loaded, name: str, task_s: float) -> bool:
+        """Marks a kernel that has, or may read, state. Returns whether that needs a rerun now."""
+        is_news = False
+        if used.watch.sees_new_change(task_s):
+            used.watch.refuse_state()
+            for variable, value in used.watch.leftovers(used.shared).items():
+                self._leftovers.setdefault(variable, {})[name] = value
+            # Each new snapshot finds its scratch space changed on its first task.
+            is_news, used.is_suspect = used.has_run, True
+        used.has_run = True
+        if not self.process.unchanged.hold() or declared.settings_budget.allows(task_s):
+            started = time.monotonic()
+            is_news |= self.process.notice_changes()
+            declared.settings_budget.spend(started)
+        if not used.is_suspect:
+            has_assigned = used.assignments and not self.process.assigned.hold()
+            has_leftovers = self._leftovers and self._left_for(used, name)
+            used.is_suspect = bool(self.process.altered or has_assigned or has_leftovers)
+        return is_news
+
+    def _left_for(self, loaded: Loaded, name: str) -> list[tuple[str, str, Any]]:
+        """The variables of this kernel that another has changed, with its name and their values."""
+        return [
+            (variable, writer, value)
+            for variable in loaded.shared
+            for writer, value in self._leftovers.get(variable, {}).items()
+            if writer != name
+        ]
+
+    def _rerun(self, declared: _Declared, used: Loaded, name: str) -> None:
         """Refuses the kernel unless a fresh copy of it gives the same results as the used one."""
         used.watch.refuse_state()
-        outcome = functools.partial(self._outcome, count=count)
+        outcome = functools.partial(self._outcome, declared)
         first, extent = outcome(used), used.watch.extent()
         is_steady = outcome(used) == first and used.watch.extent() == extent
-        if not is_steady or outcome(Loaded(used.image, self, {})) != first:
+        if not is_steady or outcome(self._fresh(used)) != first:
             used.watch.refuse_carrying()
+        self._try_leftovers(declared, used, name, first)
+        if altered := self.process.altered:
+            fresh = self._fresh(used)
+            with self.process.as_sent():
+                is_same = outcome(fresh) == first
+            if not is_same:
+                raise BadInput(
+                    f"its results depend on a change that a kernel made to {altered[0]}, which "
+                    "reaches only the process that ran it; make the change in the driver instead"
+                )
 
-    def _outcome(self, loaded: Loaded, count: int) -> list[Any]:
+    def _try_leftovers(self, declared: _Declared, used: Loaded, name: str, wanted: Any) -> None:
+        for variable, writer, value in self._left_for(used, name):
+            fresh = self._fresh(used)
+            fresh.watch.overwrite({variable: value})
+            if self._outcome(declared, fresh) != wanted:
+                used.watch.refuse_reading(variable, writer)
+
+    def _fresh(self, used: Loaded) -> Loaded:
+        self._activate(fresh := Loaded(used.image, self, {}))
+        return fresh
+
+    def _check_land(self, loaded: Loaded, arguments: Sequence[Any], result: Any) -> None:
+        sea, advice = self._host.coast() or (np.ones(0, bool), "")
+        results = result if isinstance(result, tuple) else (result,)
+        if advice is not None or len(results) != len(kinds := self._host.reductions()):
+            return
+        pairs = zip(kinds, results, strict=True)
+        reductions = [kind if _land.is_subtotal(each, sea) else None for kind, each in pairs]
+        if any(reductions):
+            self._activate(loaded)
+            with without_effects(), suppress(Stopped):
+                _land.check_subtotals(loaded.function, arguments, sea, reductions)
+
+    def _outcome(self, declared: _Declared, loaded: Loaded) -> list[Any]:
         """All that the task would produce from its arguments as they are now, which it restores."""
         if loaded is not self.active:
             self._activate(loaded)
-        arguments = self._host.arguments()[:count]
+        arguments = declared.own(self._host.arguments())
         arrays = [each.items if isinstance(each, List) else each for each in arguments]
         arrays = [
             each.view() for each in arrays if type(each) is np.ndarray and each.flags.writeable
@@ -133,7 +219,9 @@ class Kernels:
         before = [each.copy() for each in arrays]
         try:
             _native.reset_float_modes()
-            result = loaded.function(*arguments)
+            result = None
+            with suppress(Stopped):
+                result = loaded.function(*arguments)
             results = result if isinstance(result, tuple) else (result,)
             outcome = [np.asarray(each).tobytes() for each in (*results, *arrays)]
             return outcome + [
@@ -172,6 +260,14 @@ class Kernels:
             sys.modules.update(loaded.modules)
             self.process.adopt(loaded.settings, loaded.settings_digest)
             self.process.assign(loaded.assignments)
+
+
+def _detached(result: Any, arguments: Sequence[Any]) -> Any:
+    """Copies a task's outputs, which may be views of an argument or of a scratch buffer."""
+    for each in arguments:
+        if isinstance(each, List) and each.items is not each._stored:
+            each.items = _copied(each.items)
+    return _copied(result)
 
 
 def _copied(result: Any) -> Any:

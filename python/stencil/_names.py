@@ -20,6 +20,8 @@ _LOADS: dict[str, Kind] = {
     "IMPORT_FROM": "attribute",
 }
 _GLOBALS = {"LOAD_GLOBAL", "LOAD_NAME", "STORE_GLOBAL", "DELETE_GLOBAL"}
+_SETTERS = {"setattr", "patch", "__dict__", "vars"}
+_LAUNCHES = ("launch", "map_overlap")
 _CALLS = {"PRECALL", "CALL"}
 
 
@@ -55,6 +57,9 @@ def names(code: CodeType) -> Names:
                 variables.add(step.argval)
             if step.opname == "IMPORT_NAME":
                 imports.append((step.argval, steps[at - 2].argval, steps[at - 1].argval or ()))
+            if step.opname == "MATCH_CLASS" and step.arg:
+                # Positional patterns read attributes that only the class names.
+                words.add("getattr")
             if step.opname == "STORE_ATTR":
                 assigned.add(step.argval)
             elif step.opcode in dis.hasname:
@@ -62,6 +67,8 @@ def names(code: CodeType) -> Names:
                 if step.argval in ("environ", "environb", "getenv", "expandvars"):
                     reads_any |= not _is_literal_lookup(steps[at + 1 : at + 6])
         words.update(_identifiers(each.co_consts))
+        if not _SETTERS.isdisjoint(each.co_names):
+            assigned.update(_identifiers(each.co_consts))
     return Names(
         tuple(sorted(variables)), frozenset(words), frozenset(assigned), tuple(imports), reads_any
     )
@@ -83,6 +90,61 @@ def loads(code: CodeType, after: int = -1) -> Counter[tuple[Kind, str]]:
             variables = step.argval if isinstance(step.argval, tuple) else (step.argval,)
             found.update(("local", name) for name in variables)
     return found
+
+
+class Uses(NamedTuple):
+    """The names that one code object reads."""
+
+    launched: frozenset[str]
+    """Those that are the first argument of a launch, by themselves or in a `partial`."""
+    other: frozenset[str]
+
+
+@lru_cache(maxsize=8192)
+def uses(code: CodeType) -> Uses:
+    """Tells the names of the kernels that `code` launches from those that it may call itself."""
+    steps = [s for s in dis.get_instructions(code) if s.opname not in ("EXTENDED_ARG", "PUSH_NULL")]
+    launched: set[str] = set()
+    other: set[str] = set()
+    is_first_argument = False
+    inner = {each.co_name for each in nested(code)[1:]}
+    for step, after in itertools.pairwise(steps):
+        if step.opname not in _LOADS and "LOAD_FAST" not in step.opname:
+            is_first_argument = False
+            continue
+        read = step.argval if isinstance(step.argval, tuple) else (step.argval,)
+        goes_on = _LOADS.get(after.opname) == "attribute" or step.argval == "partial"
+        for at, name in enumerate(read):
+            if step.opname in _LOADS or name in inner:
+                (launched if is_first_argument and not (goes_on or at) else other).add(name)
+        is_first_argument = step.argval in _LAUNCHES or (is_first_argument and goes_on)
+    return Uses(frozenset(launched), frozenset(other))
+
+
+@lru_cache(maxsize=8192)
+def may_write(code: CodeType) -> frozenset[str]:
+    """The variables and attributes that `code` assigns, stores into, or hands to other code."""
+    steps = list(dis.get_instructions(code))
+    found = {s.argval for s in steps if s.opname in ("STORE_GLOBAL", "STORE_DEREF", "STORE_ATTR")}
+    found |= {
+        s.argval for at, s in enumerate(steps) if s.opname in _LOADS and _is_target(steps, at)
+    }
+    return frozenset(found)
+
+
+def _is_target(steps: list[dis.Instruction], at: int) -> bool:
+    """Follows what `steps[at]` loads, and views of it, to the instruction that takes it."""
+    above = 0
+    for step in itertools.islice(steps, at + 1, None):
+        if (step.opname, above) in (("STORE_SUBSCR", 1), ("STORE_SLICE", 2)):
+            return True
+        if above == 0 and _LOADS.get(step.opname) == "attribute":
+            return step.argval in ("fill", "setdefault", "reshape", "view")
+        effect = dis.stack_effect(step.opcode, step.arg, jump=False)
+        above += effect
+        if above < 0 or (above == 0 and effect < 0 and step.opname == "BINARY_OP"):
+            return step.opname in _CALLS or step.opname.startswith(("CALL", "STORE_FAST"))
+    return False
 
 
 def _identifiers(constants: tuple[object, ...] | frozenset[object]) -> Iterator[str]:

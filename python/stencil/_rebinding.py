@@ -8,13 +8,12 @@ So this notes everything that the body can reach when it begins, and compares wh
 from __future__ import annotations
 
 import contextlib
-import itertools
-import operator
+import gc
 import random
 import sys
 import sysconfig
 from argparse import Namespace
-from collections import deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator
 from functools import lru_cache, partial
 from numbers import Number
@@ -24,10 +23,11 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stencil import _bytecode
+from stencil._guards import Guards, is_flat, root
 from stencil.fields import Field
 
-_ARRAY_BYTES_MAX = 1 << 20
-"""Larger arrays are not compared, since that would slow every loop that names one."""
+_HOLD_ARRAYS = ("pandas.core", "pandas.Series", "pandas.DataFrame", "xarray.core", "scipy.sparse")
+"""The beginnings of the names of libraries' classes whose arrays are watched."""
 _LIBRARY_FOLDERS = tuple(sysconfig.get_path(each) for each in ("stdlib", "purelib", "platlib"))
 _IMMUTABLE = frozenset((type(None), bool, int, float, complex, str, bytes, np.float64))
 _IMPLICIT = (".__call__", ".__getitem__", ".__setitem__", ".__iter__", ".__next__", ".__iadd__")
@@ -60,6 +60,8 @@ class Bindings:
         """Attributes that no code has named so far, with their owners."""
         self._foreign: list[tuple[str, Any]] = []
         """Objects and modules of libraries. Only what the driver assigns to them is watched."""
+        self.copies: list[Any] = []
+        """The copies of the arrays that it watches."""
         for each in _driver_frames(frame):
             self._add_block(each)
         while self._pending:
@@ -98,7 +100,9 @@ class Bindings:
             return uses != before._uses or id(before) in moved  # type: ignore[attr-defined]
         if before is _ABSENT:
             # A new entry is a cache or a result, unless it is a count.
-            return place.name is None and type(now) is int
+            has_default = not self._names.read_first.isdisjoint((".get", ".setdefault"))
+            is_count = type(now) is int or (isinstance(now, Number) and has_default)
+            return place.name is None and is_count
         if before is None:
             return isinstance(now, Number | Field | self._value_class)
         return True
@@ -145,6 +149,16 @@ class Bindings:
         for name in getattr(type(owner), "__slots__", ()):
             self._add_place(f"{label}.{name}", f".{name}", partial(getattr, owner, name, _ABSENT))
 
+    def _add_array(self, label: str, array: Any) -> None:
+        array = np.asarray(array)
+        if not root(array).flags.writeable:
+            return
+        if is_flat(array):
+            self.copies.append(memory := Guards().memory(array))
+            self._add_place(label, None, memory.is_unchanged)
+        else:
+            self._add_place(label, None, array.tobytes)
+
     def _visit(self, label: str, thing: Any) -> None:
         if type(thing) in _IMMUTABLE or id(thing) in self._seen:
             return
@@ -185,9 +199,37 @@ class Bindings:
             self._foreign.append((label, thing))
             # A Numba function keeps its Python function here.
             self._pending.append((label, vars(thing).get("py_func")))
-        if _state(thing) is not None:
+        if isinstance(thing, np.ndarray):
+            self._add_array(label, thing)
+        elif _state(thing) is not None:
             self._add_place(label, None, partial(_state, thing))
+        elif isinstance(thing, Iterator) and type(thing).__module__ in ("builtins", "itertools"):
+            guards = Guards()
+            guards.inline_state(thing)
+            self._add_place(label, None, guards.hold)
+            self._pending += [(label, part) for part in gc.get_referents(thing)]
+        elif f"{type(thing).__module__}.{type(thing).__name__}".startswith(_HOLD_ARRAYS):
+            self._pending += [(label, array) for array in _arrays_in(thing)]
+        if isinstance(thing, defaultdict | Counter):
+            self._names.read_first.add(".get")
         self._pending += [(label, part) for part in _parts(thing) if type(part) not in _IMMUTABLE]
+
+
+def alias(variable: Any) -> str | None:
+    """Describes a name that was meant to keep an old value of `variable`, which is being set."""
+    frame = sys._getframe(1)
+    while frame.f_globals.get("__package__") == __package__ and frame.f_back:
+        frame = frame.f_back
+    for target, source in _bytecode.copies(frame.f_code):
+        if _variable(frame, source) is variable:
+            held = _variable(frame, target)
+            is_history = type(held) is list and len(held) > 1 and held[-1] is held[-2] is variable
+            if held is variable or is_history:
+                return (
+                    f"`{target}` holds the variable `{source}` itself, so it would change with it; "
+                    f"to keep the value as it is at that line, write `{source}.get()` there"
+                )
+    return None
 
 
 def _driver_frames(frame: FrameType | None) -> Iterator[FrameType]:
@@ -227,8 +269,10 @@ def _state(thing: Any) -> Any:
         return dict(thing)
     if isinstance(thing, list | deque):
         return list(thing)
-    if isinstance(thing, np.ndarray):
-        return thing.tobytes() if thing.nbytes <= _ARRAY_BYTES_MAX else None
+    if isinstance(thing, set):
+        return frozenset(thing)
+    if isinstance(thing, bytearray):
+        return bytes(thing)
     if isinstance(thing, np.random.Generator):
         return _state(thing.bit_generator)
     if isinstance(thing, np.random.BitGenerator):
@@ -240,9 +284,19 @@ def _state(thing: Any) -> Any:
     if isinstance(thing, GeneratorType):
         frame = thing.gi_frame
         return (frame.f_lasti, *frame.f_locals.values()) if frame else ()
-    if isinstance(thing, itertools.count):
-        return repr(thing)
-    return operator.length_hint(thing, -1) if type(thing).__name__.endswith("iterator") else None
+    return None
+
+
+def _arrays_in(thing: Any) -> Iterator[Any]:
+    """The arrays that a library's object is made of."""
+    pending, seen = [thing], set()
+    while pending:
+        part = pending.pop()
+        if isinstance(part, np.ndarray):
+            yield part
+        elif id(part) not in seen and not callable(part) and not isinstance(part, ModuleType):
+            seen.add(id(part))
+            pending += gc.get_referents(part)
 
 
 def _flattened(state: Any) -> Any:
@@ -284,4 +338,4 @@ def _same(before: Any, now: Any) -> bool:
         return before is now
     if isinstance(before, tuple):
         return len(before) == len(now) and all(map(_same, before, now))
-    return isinstance(before, Number | str | bytes) and bool(before == now)
+    return isinstance(before, Number | str | bytes | frozenset) and bool(before == now)

@@ -156,10 +156,6 @@ def view(base: Array, offset: int, dtype: Any, shape: Any, strides: Any) -> Arra
     return np.ndarray(shape, dtype, base.ravel("K").view(np.uint8), offset, strides)
 
 
-def cached(wrapped: Callable[..., Any], size: int | None, typed: bool) -> Any:
-    return functools.lru_cache(size, typed)(wrapped)
-
-
 def single_dispatch(registry: Any) -> Any:
     made = functools.singledispatch(registry[object])
     for kind, implementation in registry.items():

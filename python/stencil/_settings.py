@@ -18,7 +18,7 @@ import sys
 import time
 import warnings
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -54,6 +54,8 @@ _SIMPLE = (type(None), bool, int, float, complex, str, bytes, np.number, np.bool
 
 Assignment = tuple[str, tuple[str, ...], Any]
 """An installed module, a path of attributes in it, and the value there."""
+_Key = tuple[str, str]
+"""A kind of setting (`variable`, `library` or `folder`), and its name."""
 
 
 class Settings(NamedTuple):
@@ -193,6 +195,11 @@ def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
     return Settings(environment, ANY_VARIABLE in words, folder, tuple(libraries))
 
 
+def may_use_files(settings: Settings) -> bool:
+    """Whether the kernel that has these settings seems to use files."""
+    return settings.folder != _NO_FILES
+
+
 def _uses_files(words: set[str]) -> bool:
     return any(word in _FILE_READERS or _FILE_WORDS.fullmatch(word) for word in words)
 
@@ -249,6 +256,10 @@ def assignments(
             named |= names.words | names.assigned
             if names.words & {"environ", "getenv"}:
                 words |= {ANY_VARIABLE} if names.reads_any_variable else names.words
+    for module in unknown:
+        words |= _variables_in(vars(module).get("__file__") or "") & os.environ.keys()
+    if words & _RUNS_OTHER_CODE:
+        words.add(ANY_VARIABLE)
     chosen: list[Assignment] = []
     for module in modules:
         if module in unknown:
@@ -260,6 +271,15 @@ def assignments(
     return tuple(chosen)
 
 
+@functools.cache
+def _variables_in(path: str) -> frozenset[str]:
+    """The strings in a compiled module that may name environment variables, if it reads any."""
+    code = pathlib.Path(path).read_bytes() if path.endswith(".so") else b""
+    found = re.findall(rb"[A-Z][A-Z0-9_]{2,}(?=\0)", code) if b"getenv" in code else ()
+    return frozenset(name for name in map(bytes.decode, found) if is_sent_unasked(name))
+
+
+_RUNS_OTHER_CODE = {"subprocess", "Popen", "popen", "CDLL", "cdll", "load_library", "dlopen"}
 _CALL_DEPTH = 4
 _ATTRIBUTE_DEPTH = 3
 
@@ -339,41 +359,109 @@ def _fields(record: Any) -> dict[str, Any]:
 
 
 class Process:
-    """The settings of a kernel's process."""
+    """The settings of a kernel's process.
+
+    As in plain Python, a change that a kernel makes lasts until the driver changes that setting.
+    But other processes may lack it, so no result may depend on it.
+    """
 
     def __init__(self) -> None:
         self._adopted: bytes | None = None
+        self._settings = Settings((), False, _NO_FILES, ())
         self._environment = dict(os.environ)
         self._undo: list[tuple[Any, str, Any]] = []
+        self._wanted: dict[_Key, Any] = {}
+        # Each setting that a kernel has changed, with the driver's value and the kernel's.
+        self._changes: dict[_Key, tuple[Any, Any]] = {}
+        self.altered: list[str] = []
+        """Describes the settings of the current kernel that are not as the driver sent them."""
+        self.unchanged = Guards()
+        """Guards on those settings that are cheap enough to check after each task."""
         self.assigned = Guards()
         """Guards on the variables of installed packages that the current kernel was sent."""
 
     def adopt(self, settings: Settings, digest: bytes) -> None:
         """Takes on `settings`, unless it has those with this digest already."""
-        if digest == self._adopted:
-            return
-        self._adopted = None
-        wanted = dict(self._environment)
+        if digest != self._adopted:
+            self._adopted, self._settings = None, settings
+            self._write(self._changes)
+            _platform.check(settings.machine)
+            self._adopted = digest
+
+    @contextmanager
+    def as_sent(self) -> Iterator[None]:
+        """Undoes kernels' changes for a while."""
+        self._write({})
+        try:
+            yield
+        finally:
+            self._write(self._changes)
+
+    def notice_changes(self) -> bool:
+        """Notes what the last task changed. Returns whether it altered a setting anew."""
+        now: dict[_Key, Any] = {("variable", name): value for name, value in os.environ.items()}
+        now["folder", ""] = os.getcwd()
+        for name, _ in self._settings.libraries:
+            if name != "sys.argv":
+                now["library", name] = (_ALWAYS | _LIBRARIES)[name].read(sys.modules[name])
+        before = len(self.altered)
+        for key in now.keys() | self._wanted.keys() - {("library", "sys.argv")}:
+            if not _is_same_setting(self._wanted.get(key), now.get(key)):
+                self._changes[key] = self._wanted.get(key), now.get(key)
+            elif key in self._changes and are_equal(self._changes[key][0], self._wanted.get(key)):
+                del self._changes[key]
+        self._review(self._changes)
+        return len(self.altered) > before
+
+    def _write(self, changes: dict[_Key, tuple[Any, Any]]) -> None:
+        settings, variables = self._settings, dict(self._environment)
         if settings.is_whole_environment:
-            wanted = {name: wanted[name] for name in wanted if not is_sent_unasked(name)}
-        wanted |= dict(settings.environment)  # type: ignore[arg-type]
-        for name in os.environ.keys() | wanted.keys():
-            if wanted.get(name) is None:
+            variables = {name: variables[name] for name in variables if not is_sent_unasked(name)}
+        variables |= dict(settings.environment)  # type: ignore[arg-type]
+        libraries = {("library", name): value for name, value in settings.libraries}
+        self._wanted = {("variable", name): value for name, value in variables.items()} | libraries
+        kept = {k: new for k, (old, new) in changes.items() if are_equal(old, self._wanted.get(k))}
+        variables |= {name: value for (kind, name), value in kept.items() if kind == "variable"}
+        for name in os.environ.keys() | variables.keys():
+            if variables.get(name) is None:
                 os.environ.pop(name, None)
-            elif os.environ.get(name) != wanted[name]:
-                os.environ[name] = wanted[name]
+            elif os.environ.get(name) != variables[name]:
+                os.environ[name] = variables[name]
         time.tzset()
         try:
             os.chdir(settings.folder)
         except OSError:
             os.chdir(_NO_FILES)
-        for name, value in settings.libraries:
-            if name == "sys.argv":
+        self._wanted["folder", ""] = os.getcwd()
+        old, new = changes.get(("folder", ""), (None, None))
+        if old == os.getcwd():
+            with suppress(OSError):
+                os.chdir(new)
+        for key, value in libraries.items():
+            if (name := key[1]) == "sys.argv":
                 sys.argv = list(value)
             else:
-                (_ALWAYS | _LIBRARIES)[name].write(importlib.import_module(name), value)
-        _platform.check(settings.machine)
-        self._adopted = digest
+                library = (_ALWAYS | _LIBRARIES)[name]
+                library.write(importlib.import_module(name), kept.get(key, value))
+        self._review(changes)
+
+    def _review(self, changes: dict[_Key, tuple[Any, Any]]) -> None:
+        settings, self.altered = self._settings, []
+        for (kind, name), (sent, _) in changes.items():
+            if not are_equal(sent, self._wanted.get((kind, name))):
+                continue
+            if kind == "library":
+                self.altered.append(f"the settings of `{name}`")
+            elif kind == "folder":
+                self.altered.append("the working directory")
+            elif settings.is_whole_environment or name in dict(settings.environment):
+                self.altered.append(f"the environment variable `{name}`")
+        self.unchanged = Guards()
+        # A kernel may make the same change in every task, which need be noticed only once.
+        if not any(kind == "variable" for kind, _ in changes):
+            self.unchanged.items(vars(os.environ)["_data"])
+        if ("library", "numpy") not in changes:
+            self.unchanged.returns(np, contextvars.copy_context, contextvars.copy_context())
 
     def assign(self, assignments: tuple[Assignment, ...]) -> None:
         """Sets variables of installed packages, and restores those that the last kernel set."""
@@ -399,6 +487,15 @@ class Process:
                 if not are_equal(present, value) or name not in vars(owner):
                     _set(owner, name, value)
                 self.assigned.attributes(owner, name)
+
+
+def _is_same_setting(sent: Any, now: Any) -> bool:
+    """A library may have more named options in one process than in another."""
+    with suppress(TypeError, ValueError):
+        if type(sent) is tuple and all(type(name) is str for name, _ in sent):
+            present = dict(now)
+            return bool(sent or not now) and all(present.get(k, v) == v for k, v in sent)
+    return sent is now or sent == now or are_equal(sent, now)
 
 
 def _set(owner: Any, name: str, value: Any) -> None:

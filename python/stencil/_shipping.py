@@ -34,7 +34,7 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
-from stencil import _names, _native, _restoring
+from stencil import _caches, _names, _native, _restoring
 from stencil._guards import Guards, class_scope, is_flat, is_plain, root, slots
 from stencil._names import Kind
 from stencil._origin import is_importable, is_users, is_users_class
@@ -46,7 +46,7 @@ _WHOLE_BASE_BYTES = 64 << 10
 
 _REFLECTION = {
     *("getattr", "vars", "dir", "__dict__", "__getattribute__", "attrgetter", "methodcaller"),
-    *("asdict", "astuple", "getmembers", "dumps", "eval", "exec", "globals"),
+    *("asdict", "astuple", "getmembers", "dumps", "eval", "exec", "globals", "hasattr"),
 }
 _ANY_GLOBAL = {"globals", "eval", "exec"}
 _ANY_MODULE = {"import_module", "__import__", "modules"}
@@ -110,6 +110,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Each function that Numba or JAX compiles, with a digest of all that it reaches."""
         self.modules: dict[str, ModuleType] = {}
         self.globals: list[dict[str, Any]] = []
+        self.files: frozenset[str] = frozenset()
         self.is_complete = False
         """Whether the kernel has been pickled, and only facts about it follow."""
         self.has_classes = self.has_hidden_state = False
@@ -128,6 +129,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         words = self._reach.words
         missed = words & self._left_out or (self._is_sliced and words & _REFLECTION)
         return not missed and not self._copied & self._reach.shared_bases
+
+    def file_names(self) -> frozenset[str]:
+        """The strings that the user's code can reach and that may name files, without folders."""
+        strings = (each for each in self._strings if type(each) is str and "." in each)
+        names = map(os.path.basename, strings if self.codes else ())
+        return frozenset(name for name in names if not name.endswith(".py"))
 
     def persistent_id(self, obj: Any) -> Any:
         """Sees every object. It replaces those whose identity or order is an accident."""
@@ -212,7 +219,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _restoring.installed, ("os", "environ")
         if kind is _CACHED:
             self.has_hidden_state = True
-            return _restoring.cached, (obj.__wrapped__, *obj.cache_parameters().values())
+            return self._cached(obj)
         if kind is functools.cached_property:
             return _restoring.cached_property, (obj.func, obj.attrname)
         if _is_numba(obj):
@@ -233,6 +240,14 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._instance(obj)
         self.mutable[id(obj)] = obj
         return self.guards.reduced(obj)
+
+    def _cached(self, function: Any) -> Any:
+        """A function of `functools.lru_cache` travels with the results that it holds."""
+        table, entries = _caches.entries(function)
+        self.guards.items(table)
+        state = tuple(each for each in entries if self._is_trial or self._can_pickle(each))
+        made = (function.__wrapped__, *function.cache_parameters().values())
+        return _caches.restore, made, state, None, None, _caches.fill
 
     def _compiled(self, obj: Any, parts: tuple[Any, ...]) -> Any:
         """A kernel's process keeps compiled functions by digest, so it compiles each only once."""

@@ -8,7 +8,6 @@ that changes at every step declares nothing, and the step's template is used aga
 
 import functools
 import pickle
-import warnings
 import weakref
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -17,7 +16,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil import _native, _platform, _settings
+from stencil import _frozen, _native, _platform, _settings
 from stencil._driver_code import Driver
 from stencil._guards import Guards
 from stencil._restoring import PYTHON
@@ -27,7 +26,6 @@ from stencil.errors import BadInput
 _PIECE_BYTES = 1 << 20
 _WORDS_MAX = 600
 """How many words of an image may travel as parameters. Any array that is inline fits."""
-_CALLERS_LEVEL = 6
 _SPARE_BYTES = 16 << 20
 """How much may be shipped between two sweeps for superseded pieces."""
 _HELD_BYTES_MAX = 224 << 20
@@ -45,6 +43,8 @@ class Snapshot(NamedTuple):
     pieces: frozenset[bytes]
     """The hashes of all the pieces that it needs."""
     is_current: Callable[[], bool]
+    files: frozenset[str]
+    """The names, without their folders, of the files that it may open."""
 
 
 @dataclass
@@ -65,7 +65,6 @@ class Shipper:
         self._words: dict[Any, set[str]] = {}
         self._arrays: weakref.WeakKeyDictionary[_native.Memory, list[bytes]]
         self._arrays = weakref.WeakKeyDictionary()
-        self._compiled: weakref.WeakKeyDictionary[Any, bytes] = weakref.WeakKeyDictionary()
         # The size of each piece that the job holds, by its hash.
         self._held: dict[bytes, int] = {}
         self._held_bytes = self._swept_bytes = 0
@@ -87,13 +86,13 @@ class Shipper:
             raise BadInput(f"cannot ship the kernel `{name}`: {error}") from error
         if code is not None:
             self._words[code] = reach.words
-        self._warn_of_recompiling(pickler.compiled)
         words = np.frombuffer(image + bytes(-len(image) % 8), np.int64)
         family = self._family(name, words)
         manifest = (PYTHON, b"".join(family.pieces), tuple(family.offsets.tolist()))
         changed = words[family.offsets].tolist()
         pieces = frozenset(used.union(family.pieces))
-        return Snapshot(name, pickle.dumps(manifest, 5), changed, pieces, pickler.guards.hold)
+        is_current = pickler.guards.hold
+        return Snapshot(name, pickle.dumps(manifest, 5), changed, pieces, is_current, pickler.files)
 
     def _family(self, name: str, words: Any) -> _Family:
         family = self._families.get((name, len(words)))
@@ -159,16 +158,6 @@ class Shipper:
             del self._arrays[memory]
         return [kept.issuperset(snapshot.pieces) for snapshot in snapshots]
 
-    def _warn_of_recompiling(self, compiled: list[tuple[Any, bytes]]) -> None:
-        for function, digest in compiled:
-            if self._compiled.setdefault(function, digest) != digest:
-                warnings.warn(
-                    f"something that the compiled function `{function.__name__}` reads from "
-                    "outside has changed, so it is compiled again with the new value. That is "
-                    "slow, and outside Stencil it would keep the old value; pass it as an argument",
-                    stacklevel=_CALLERS_LEVEL,
-                )
-
 
 def image_of(
     kernel: Callable[..., Any], reach: Reach, ship: Callable[[_native.Memory], bytes]
@@ -184,15 +173,17 @@ def image_of(
         pickler.dump(_settings.assignments(pickler.packages, words, driver.code, pickler.guards))
         if pickler.is_final():
             break
-    exposed, arguments = driver.reads(pickler)
+    _frozen.check(pickler.compiled, driver.code)
+    reads, files = driver.reads(pickler), pickler.file_names()
     pickler.is_complete = True
     source = tuple((file, *sorted(lines.items())) for file, lines in pickler.source.items())
     has_hidden_state = pickler.has_hidden_state
     has_hidden_state |= bool(pickler.compiled) and "random" in reach.words
-    pickler.dump((source, tuple(pickler.modules.values()), exposed, arguments, has_hidden_state))
+    pickler.dump((source, tuple(pickler.modules.values()), *reads, has_hidden_state))
     first = Pickler(Reach(), ship, Guards())
     uses = _platform.Uses(reach.words | pickler.numerics, pickler.packages, pickler.codes)
     read = _settings.read(words | reach.words, pickler.packages, pickler.guards)
     first.dump(tuple(read._replace(machine=_platform.facts(uses))))
     settings = first.out.getvalue()
+    pickler.files = files if _settings.may_use_files(read) else frozenset()
     return len(settings).to_bytes(8, "little") + settings + pickler.out.getvalue(), pickler

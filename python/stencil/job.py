@@ -91,6 +91,7 @@ class Job:
         self._fields: dict[str, Field] = {}
         self._subsets: dict[frozenset[int], Subset] = {}
         self._axes: dict[tuple[int, ...], Axes] = {}  # Grids of one shape share them.
+        self._loop_copies: builtins.list[Any] = []
         self._tiles = 0  # In the grid that has most.
         self._is_open = True
         _unfinished.add(self)
@@ -262,7 +263,7 @@ class Job:
         variables or objects which it also reads is refused. Loops nest. The job fails if
         `max_rounds` are not enough. If the block raises, what it launched before that runs once.
         """
-        return Loop(self._native, max_rounds)
+        return Loop(self._native, max_rounds, self._loop_copies)
 
     def variable(self, initial: Value | float) -> Variable:
         """A value that a `repeat` loop can carry from one round to the next."""
@@ -371,6 +372,7 @@ class Job:
         self._is_open = False
         _unfinished.discard(self)
         self._launcher.close()
+        self._loop_copies.clear()
         interrupted = isinstance(error, KeyboardInterrupt)
         try:
             blamed = error is not None and not interrupted

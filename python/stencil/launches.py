@@ -4,15 +4,17 @@ from __future__ import annotations
 
 import itertools
 import operator
+import pickle
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import lru_cache, partial
-from numbers import Integral, Real
+from numbers import Integral, Number
 from types import FunctionType, MethodType
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 
 import numpy as np
 
-from stencil import _native
+from stencil import _files, _native
 from stencil._snapshots import Shipper, Snapshot
 from stencil.draws import Draws, Form
 from stencil.errors import BadInput
@@ -82,6 +84,29 @@ def _use(field: Field | Use, caller: str) -> Use:
     raise BadInput(f"{caller}() takes a field, not {type(field).__name__}")
 
 
+class _Parameter(NamedTuple):
+    """A kind of argument that travels as one number."""
+
+    convert: Any
+    restore: type | None = None
+    """The type that a Python kernel gets, if that is not a plain `int` or `float`."""
+
+
+_VALUE, _CONDITION = _Parameter(Value), _Parameter(Value, np.bool_)
+
+
+@dataclass(frozen=True)
+class _Insert:
+    """Calls a kernel with one more argument, a number that no parameter can hold."""
+
+    position: int
+    kind: type
+    number: Any
+
+    def __call__(self, kernel: Callable[..., Any], *arguments: Any) -> Any:
+        return kernel(*arguments[: self.position], self.number, *arguments[self.position :])
+
+
 class _Known:
     """A kernel, its latest snapshot, and the launches that have been prepared with that."""
 
@@ -113,11 +138,19 @@ class Launcher:
                 key.append(argument.form)
                 params += argument.seed, self._job.next_random_stream()
                 continue
-            key.append(kind or argument)
-            if kind is Value:
+            if kind is None:
+                key.append(argument)
+            elif kind is _VALUE:
+                key.append(_CONDITION if argument._is_condition else kind)
                 params.append(argument._operand())
-            elif kind:
-                params.append(kind(argument))
+            elif kind is not Number:
+                key.append(kind)
+                params.append(kind.convert(argument))
+            elif isinstance(kernel, NativeKernel):
+                key.append(kind := _Parameter(int if isinstance(argument, Integral) else float))
+                params.append(kind.convert(argument))
+            else:
+                kernel = Adapted(_Insert(len(key) - 2, type(argument), argument), kernel)
         identity = kernel if type(kernel) is FunctionType else _identity(kernel)
         known = self._known.get(identity)
         if known is None or not known.is_current():
@@ -129,17 +162,22 @@ class Launcher:
             launch = known.launches[tuple(key)] = self._prepare(known, *key)
         if known.snapshot:
             params += known.snapshot.words
+            if known.snapshot.files:
+                _files.note(self._job, known.snapshot.files)
         return self._job.launch(launch, params)
 
     def close(self) -> None:
         """Lets go of the kernels, and of the copies of what they captured."""
         self._known.clear()
+        _files.forget(self._job)
 
     def _learn(self, identity: Any, kernel: Kernel) -> _Known:
         if isinstance(kernel, NativeKernel):
             known = _Known(kernel, kernel.name, None)
         else:
-            function = kernel.function if isinstance(kernel, Adapted) else kernel
+            function = kernel
+            while isinstance(function, Adapted):
+                function = function.function
             if not callable(function):
                 raise BadInput(f"a kernel must be a function, not {type(function).__name__}")
             named = function.func if isinstance(function, partial) else function
@@ -174,13 +212,15 @@ class Launcher:
             elif isinstance(kind, TaskMark):
                 launch.task(kind.whole_tiles)
             else:
-                launch.param(integer=kind is int)
+                launch.param(integer=kind.convert is int)
         if isinstance(known.kernel, NativeKernel):
             known.is_current = known.kernel._declare(self._job, launch)
         elif known.snapshot:
             for _ in known.snapshot.words:
                 launch.param(integer=True)
-            self._job.declare(launch, known.name, known.snapshot.manifest)
+            types = [kind.restore if type(kind) is _Parameter else None for kind in kinds]
+            typed = tuple((at, np.dtype(t).name, t is bool) for at, t in enumerate(types) if t)
+            self._job.declare(launch, known.name, known.snapshot.manifest + pickle.dumps(typed, 5))
         return launch
 
 
@@ -194,14 +234,20 @@ def _identity(kernel: Any) -> Any:
 
 @lru_cache
 def _kind(kind: type) -> Any:
-    """What sort of parameter an argument of this type is, or None if it is no parameter."""
+    """How an argument of this type travels: as a `_Parameter`, as `Draws`, or as a `Number` that
+    is part of the kernel. None stands for fields and `TASK`."""
     if issubclass(kind, Field | Use | TaskMark):
         return None
     if kind is Draws:
         return Draws
-    for parent, sort in ((Value, Value), (Integral, int), (np.bool_, int), (Real, float)):
-        if issubclass(kind, parent):
-            return sort
+    if issubclass(kind, Value):
+        return _VALUE
+    if kind is int or kind is float:
+        return _Parameter(kind)
+    if kind is bool or (kind.__module__ == "numpy" and np.dtype(kind).char in "?bBhHiIlLqQefd"):
+        return _Parameter(float if issubclass(kind, np.floating) else int, kind)
+    if issubclass(kind, Number):
+        return Number
     raise BadInput(
         f"a launch takes fields, numbers, values and TASK, not {kind.__name__}; "
         "put data in a field, or bind it with functools.partial"

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import math
+import operator
 import sys
 from contextlib import suppress
 from numbers import Integral, Real
@@ -11,7 +13,7 @@ from typing import Any, NoReturn
 import numpy as np
 
 from stencil import _native
-from stencil._rebinding import Bindings
+from stencil._rebinding import Bindings, alias
 from stencil.errors import BadInput, Error
 
 
@@ -19,12 +21,12 @@ class Value:
     """A number that the workers will have: an exact integer, or a float.
 
     Passing it to a launch, comparing it or computing with it costs the driver no wait. `float()`,
-    `if`, `while` and formatting wait for it. As in Python, arithmetic on integers gives an integer,
+    `if`, `while`, formatting, rounding, `//`, `%`, and most powers and NumPy functions wait for it.
+    As in Python, arithmetic on integers gives an integer,
     except for `/`. One that outgrows 64 bits can be read only as a float.
     """
 
     __slots__ = ("_handle", "_is_condition", "_job", "_uses")
-    __array_ufunc__ = None
     __hash__ = None  # type: ignore[assignment]
 
     def __init__(self, job: _native.Job, handle: _native.Value) -> None:
@@ -65,6 +67,8 @@ class Value:
                 "this value comes from an integer that has overflowed 64 bits, so it is not "
                 "known exactly; take float() of it, or multiply it by 1.0"
             )
+        if self._is_condition:
+            return bool(nearest)
         return nearest if exact is None else exact
 
     def __float__(self) -> float:
@@ -72,6 +76,26 @@ class Value:
 
     def __int__(self) -> int:
         return int(self._number())
+
+    def __index__(self) -> int:
+        return int(operator.index(self._number()))  # type: ignore[arg-type]
+
+    def __round__(self, digits: int | None = None) -> float:
+        return round(self._number(), digits)
+
+    def __floor__(self) -> int:
+        return math.floor(self._number())
+
+    def __ceil__(self) -> int:
+        return math.ceil(self._number())
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
+        """NumPy's functions wait for the value, unless the workers can compute them."""
+        are_numbers = all(isinstance(each, Value | Real | np.bool_) for each in inputs)
+        if ufunc in _WITHOUT_WAITING and method == "__call__" and are_numbers and not options:
+            plain = (each.item() if isinstance(each, np.generic) else each for each in inputs)
+            return _WITHOUT_WAITING[ufunc](*plain)
+        return getattr(ufunc, method)(*map(_awaited, inputs), **options)
 
     def __bool__(self) -> bool:
         return self._number() != 0
@@ -106,6 +130,31 @@ class Value:
 
     __radd__ = __add__
     __rmul__ = __mul__
+
+    def __pow__(self, other: Value | float) -> Any:
+        if type(other) is int and other == 2:
+            return self * self
+        if type(other) is float and other == 0.5:
+            return self.sqrt()
+        return self._number() ** _awaited(other)
+
+    def __rpow__(self, other: float) -> Any:
+        return other ** self._number()
+
+    def __floordiv__(self, other: Value | float) -> Any:
+        return self._number() // _awaited(other)
+
+    def __rfloordiv__(self, other: float) -> float:
+        return other // self._number()
+
+    def __mod__(self, other: Value | float) -> Any:
+        return self._number() % _awaited(other)
+
+    def __rmod__(self, other: float) -> float:
+        return other % self._number()
+
+    def __pos__(self) -> Value:
+        return self * 1
 
     def __neg__(self) -> Value:
         return self * -1
@@ -156,6 +205,28 @@ class Value:
     __ror__ = __or__
 
 
+_WITHOUT_WAITING: dict[np.ufunc, Any] = {
+    np.add: operator.add,
+    np.subtract: operator.sub,
+    np.multiply: operator.mul,
+    np.divide: operator.truediv,
+    np.absolute: abs,
+    np.sqrt: Value.sqrt,
+    np.less: operator.lt,
+    np.less_equal: operator.le,
+    np.greater: operator.gt,
+    np.greater_equal: operator.ge,
+    np.equal: operator.eq,
+    np.not_equal: operator.ne,
+    np.bitwise_and: operator.and_,
+    np.bitwise_or: operator.or_,
+}
+
+
+def _awaited(value: Any) -> Any:
+    return value._number() if isinstance(value, Value) else value
+
+
 class Variable(Value):
     """A value that can be set again, to carry it from one round of a loop to the next.
 
@@ -183,6 +254,8 @@ class Variable(Value):
 
     def set(self, value: Value | float) -> None:
         """Makes it hold `value` from here on."""
+        if mistake := alias(self):
+            raise BadInput(mistake)
         self._job.assign(self._variable, operand(value))
 
     def __iadd__(self, other: Value | float) -> Variable:
@@ -205,10 +278,10 @@ class Variable(Value):
 class Loop:
     """A loop that runs on the workers; see `Job.repeat`."""
 
-    def __init__(self, job: _native.Job, max_rounds: int) -> None:
+    def __init__(self, job: _native.Job, max_rounds: int, copies: list[Any]) -> None:
         if not 0 < max_rounds < 2**32:
             raise BadInput(f"max_rounds must be from 1 to 2**32 - 1, not {max_rounds}")
-        self._job, self._max_rounds = job, max_rounds
+        self._job, self._max_rounds, self._copies = job, max_rounds, copies
         self._done: _native.Value | float | None = None
 
     def until(self, done: Value) -> None:
@@ -223,6 +296,8 @@ class Loop:
 
     def __enter__(self) -> Loop:
         self._bindings = Bindings(sys._getframe(1), Value)
+        # The next loop need not copy the same large arrays again.
+        self._copies[:] = self._bindings.copies
         self._job.begin_repeat()
         return self
 

@@ -18,6 +18,7 @@ import numba
 import numpy as np
 import pandas as pd
 import pytest
+import scipy.constants
 import scipy.sparse
 import xarray as xr
 from support import is_running, run, wait_for
@@ -242,6 +243,42 @@ def a_new_closure_at_every_launch():
 
 
 @case
+def results_that_are_cached_already():
+    for cache in (functools.cache, functools.lru_cache(4), functools.lru_cache(4, typed=True)):
+        options = cache(lambda name, level=0: {"dt": 1.0})
+        yield (kernel := lambda of=options: of("sea")["dt"] + 10 * of("ice", level=2)["dt"])
+        options("sea")["dt"] = 2.0
+        options("ice", level=2)["dt"] = 3.0
+        yield kernel
+        options.cache_clear()
+        yield kernel
+
+
+@case
+def attributes_that_no_code_names():
+    class Tide:
+        __match_args__ = ("".join(["hei", "ght"]),)
+
+    def kernel():
+        match tide:
+            case Tide(None):
+                return 1
+        return 2
+
+    tide = Tide()
+    for tide.height in (None, 1):
+        yield kernel
+
+
+@case
+def a_constant_that_is_set_by_name():
+    yield (kernel := lambda: scipy.constants.g)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(scipy.constants, "g", 3.7)
+        yield kernel
+
+
+@case
 def numpy_error_handling():
     def kernel():
         try:
@@ -408,7 +445,7 @@ def test_the_64_bit_switch_of_jax(tmp_path):
     run("run", tmp_path / "model.py", "--reference")
 
 
-def test_a_change_that_numba_would_ignore_is_not_silent():
+def test_a_change_that_numba_would_ignore_is_refused():
     table, step = np.ones(3), 0
 
     @numba.njit
@@ -420,8 +457,8 @@ def test_a_change_that_numba_would_ignore_is_not_silent():
         for step in range(3):
             assert job.launch(lambda: fast(step), reduce="sum") == step + 1  # noqa: B023
         table[1] = 2
-        with pytest.warns(match=r"`fast`.*pass it as an argument"):
-            assert job.launch(fast, 1, reduce="sum") == 3
+        with pytest.raises(stencil.BadInput, match=r"`fast`.*pass it as an argument"):
+            job.launch(fast, 1, reduce="sum")
 
 
 def test_attributes_that_only_the_driver_uses(job):

@@ -1,6 +1,7 @@
 """Corners, masks, tilings and named axes: no answer may depend on the tiling."""
 
 import math
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -64,6 +65,25 @@ def test_a_subtotal_that_must_include_land_is_refused(library, is_native):
         u = job.grid((4,), (2,), mask=[1, 1, 0, 1]).field("u", np.ones(4, int))
         kernel = library.c_add_integers if is_native else lambda u, _: (u, u.sum())
         job.launch(kernel, u, 1, reduce=("sum", "sum"))
+
+
+@pytest.mark.parametrize(
+    ("kernel", "reduce", "wanted"),
+    [
+        (lambda u: u.min(), "min", None),
+        (lambda u: u[u < 9], "min", None),
+        (lambda u: (u < 9).sum(), "sum", None),
+        (lambda u: abs(u).max(), "max", 63),
+        (lambda u: (u * 0).max(), "max", 0),
+        (lambda u: u[u > 0], "min", 3),
+        (lambda u: np.where(u > 0, u, np.inf).min(), "min", 3),
+    ],
+)
+def test_the_zeros_of_land_do_not_slip_into_a_subtotal(kernel, reduce, wanted):
+    outcome = pytest.raises(stencil.JobFailed, match="includes land")
+    with outcome if wanted is None else nullcontext(), stencil.Job(reference=True) as job:
+        u = job.grid((8, 8), (2, 2), mask=SEA).field("u", START * SEA)
+        assert float(job.launch(kernel, u, reduce=reduce)) == wanted
 
 
 @pytest.mark.parametrize(

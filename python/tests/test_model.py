@@ -50,7 +50,7 @@ def test_land_comes_and_goes(job):
 
 def test_a_task_knows_its_place(job):
     def mark(u, task, whole, real):
-        assert type(whole) is int and type(real) is float
+        assert type(whole) is np.int64 and type(real) is np.float32
         u[...] = np.arange(35).reshape(5, 7)[task.index] + 100 * task.iteration + whole
 
     grid = job.grid((5, 7), (2, 3))

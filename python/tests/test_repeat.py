@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import numba
 import numpy as np
+import pandas
 import pytest
 
 import stencil
@@ -74,6 +75,15 @@ BODIES = {
     "job.launch(add, write(a), np.random.random())": "`np.random`",
     "job.launch(add, write(a), next(counter))": "`counter`",
     "job.launch(add, write(a), next(rates))": "`rates`",
+    "seen.add(len(seen))": "`seen`",
+    "large[5] += 1": "`large`",
+    "series[0] += 1": "`series`",
+    "job.launch(add, write(a), next(turns))": "`turns`",
+    "job.launch(add, write(a), next(mapped))": "`mapped`",
+    "nested['time'] = nested.get('time', 0.0) + 0.5": "`nested`",
+    "before = rounds; rounds += 1": "rounds.get",
+    "before = rounds.get(); rounds += 1": None,
+    "job.launch(add, write(a), large[5] + series[0] + len(seen))": None,
     "total = a.sum(); job.launch(add, write(a), total)": None,
     "k = 3; k += 1": None,
     "for k in range(2): job.launch(add, write(a), k)": None,
@@ -90,6 +100,8 @@ pair, history, weights = [a, b], [], np.ones(2)
 nested = {"fields": [a, b], "k": 0, "error": a.sum()}
 foreign, compiled = logging.Logger("of a library"), numba.njit(lambda: STEPS)
 chance, counter, rates = np.random.default_rng(0), itertools.count(), iter([1, 2])
+seen, large, series = set(), np.zeros(300_000), pandas.Series([0.0])
+turns, mapped = itertools.cycle([1, 2]), map(float, [1, 2])
 with job.repeat(2) as loop:
     BODY
     loop.until(a.sum() >= 0)
@@ -105,7 +117,7 @@ def test_state_that_the_workers_cannot_carry_is_refused(body, in_function):
     with stencil.Job(reference=True) as job, ExitStack() as stack:
         if BODIES[body]:
             stack.enter_context(pytest.raises(stencil.BadInput, match=BODIES[body]))
-        modules = {each.__name__: each for each in (itertools, logging, numba)}
+        modules = {each.__name__: each for each in (itertools, logging, numba, pandas)}
         exec(
             source,
             {**globals(), **modules, "job": job, "SimpleNamespace": SimpleNamespace, "np": np},

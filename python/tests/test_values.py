@@ -1,8 +1,10 @@
 """Reductions and arithmetic on values, against Python's own."""
 
+import enum
 import itertools
 import math
 import operator
+from fractions import Fraction
 
 import numpy as np
 import pytest
@@ -69,7 +71,32 @@ def test_arithmetic_is_pythons(job):
         results += [(each(value, b), each(a, b)) for each in operations + extra]
         results += [(value.min(b), min(a, b)), (value.max(b), max(a, b))]
         results += [(-value, -a), (abs(value), abs(a))]
-    assert [str(got) for got, _ in results] == [str(wanted * 1) for _, wanted in results]
+    assert [str(got) for got, _ in results] == [str(wanted) for _, wanted in results]
+
+
+def test_the_rest_of_arithmetic_and_numpys_functions(job):
+    total = job.grid((4,), (2,)).field("u", np.arange(4) + 3).sum()
+    for compute in (
+        *(lambda n: n**2, lambda n: n**0.5, lambda n: n**3, lambda n: 2**n, lambda n: +n),
+        *(lambda n: n // 4, lambda n: 40 // n, lambda n: n % 4, lambda n: round(n / 7, 2)),
+        *(np.sqrt, np.isfinite, np.log2, math.floor, lambda n: len(range(n))),
+        *(lambda n: np.float64(3) / n, lambda n: np.int64(3) < n, lambda n: (np.ones(2) / n)[1]),
+    ):
+        assert float(compute(total)) == compute(18)
+
+
+class Scheme(enum.IntEnum):
+    UPWIND = 2
+
+
+def test_a_number_reaches_a_python_kernel_in_its_own_type(job):
+    numbers = [1, 0.1, True, np.True_, np.float64(0.1), np.float32(0.1), np.uint8(200)]
+    numbers += [np.uint64(2**64 - 1), Scheme.UPWIND, Fraction(1, 10), np.timedelta64(2, "h"), 1j]
+    wanted = list(map(repr, numbers))
+    u = job.grid((2,), (2,)).field("u")
+    for at, number in enumerate(numbers):
+        assert job.launch(lambda n, u, at: repr(n) == wanted[at], number, u, at, reduce="min")
+    assert job.launch(lambda is_zero: is_zero is np.True_, u.sum() == 0, reduce="min")
 
 
 def test_formatting(job):

@@ -112,6 +112,16 @@ impl Host {
         self.coast.as_ref().map(|coast| Ok((self.views.sea(py, coast)?, advice))).transpose()
     }
 
+    /// Whether the task's tile has land.
+    fn has_land(&self) -> bool {
+        self.coast.is_some()
+    }
+
+    /// What each of the current task's reductions is: `sum`, `min` or `max`.
+    fn reductions(&self) -> Vec<String> {
+        self.reductions.iter().map(|reduce| format!("{reduce:?}").to_lowercase()).collect()
+    }
+
     fn failed(&mut self, why: &str) -> PyResult<()> {
         self.mailbox.post(&Reply::Failed(why)).map_err(broken)
     }

@@ -1,0 +1,128 @@
+"""What a kernel leaves in variables, settings and files, for other kernels and the driver."""
+
+import decimal
+import os
+import subprocess
+import time
+
+import numpy as np
+import pytest
+from support import run
+
+import stencil
+from stencil import write
+
+
+def test_kernels_may_share_scratch_space(job):
+    work = np.zeros(2)
+
+    def triple(u):
+        np.multiply(u, 2, out=work)
+        u += work
+
+    def add_one(u):
+        work[:] = 1
+        u += work
+
+    u = job.grid((4,), (2,)).field("u", 1.0)
+    for _ in job.steps(2):
+        job.launch(triple, write(u))
+        job.launch(add_one, write(u))
+    assert u.fetch().tolist() == [13] * 4
+
+
+def test_but_not_pass_results_through_it():
+    passed = np.zeros(2)
+
+    def produce(u):
+        passed[:] = 1
+
+    def consume(u):
+        np.add(u, passed, out=u)
+
+    refusal = pytest.raises(stencil.JobFailed, match="`produce` has put in `passed`")
+    with refusal, stencil.Job(reference=True) as job:
+        u = job.grid((4,), (2,)).field("u")
+        job.launch(produce, u)
+        job.launch(consume, write(u))
+
+
+def is_division_an_error():
+    try:
+        return float(np.float64(1) / 0 < 0)
+    except FloatingPointError:
+        return 1.0
+
+
+@pytest.mark.parametrize(
+    ("change", "use", "reason"),
+    [
+        (lambda: np.seterr(divide="raise"), is_division_an_error, "settings of `numpy`"),
+        (lambda: os.environ.update(GAIN="3"), lambda: float(os.getenv("GAIN", 1)), "`GAIN`"),
+        (
+            lambda: setattr(decimal.getcontext(), "prec", 2),
+            lambda: float(decimal.Decimal(1) / 3),
+            "settings of `decimal`",
+        ),
+    ],
+)
+def test_no_result_may_depend_on_a_setting_that_a_kernel_made(change, use, reason):
+    with pytest.raises(stencil.JobFailed, match=reason), stencil.Job(reference=True) as job:
+        job.graph(1)
+        job.launch(lambda: change() and None)
+        job.launch(use, reduce="max")
+
+
+def test_a_kernel_may_make_settings_for_itself(job):
+    def invert(u):
+        np.seterr(all="ignore")
+        os.environ["LIMIT"] = "9"
+        u[...] = np.minimum(1 / u, float(os.environ["LIMIT"]))
+
+    u = job.grid((4,), (2,)).field("u", np.arange(4.0))
+    for _ in job.steps(2):
+        job.launch(invert, write(u))
+        assert float(u.min()) > 0
+    assert u.fetch().tolist() == [1 / 9, 1, 2, 3]
+
+
+def test_checks_do_not_repeat_what_a_kernel_writes(job, tmp_path):
+    squares = np.zeros(2)
+
+    def report(u):
+        squares[:] = u * u
+        with open(tmp_path / "log.txt", "a") as log:
+            log.write("open\n")
+        subprocess.run(f"echo shell >> {tmp_path}/log.txt", shell=True, check=True)
+
+    job.launch(report, job.grid((4,), (2,)).field("u", 2.0))
+    assert sorted((tmp_path / "log.txt").read_text().split()) == ["open"] * 2 + ["shell"] * 2
+
+
+def test_a_file_that_the_driver_rewrites_between_launches(job, tmp_path):
+    path = tmp_path / "forcing.npy"
+
+    def force(u):
+        time.sleep(0.02)
+        u += np.load(path)
+
+    u = job.grid((4,), (2,)).field("u")
+    for step in job.steps(3):
+        np.save(path, 10.0**step)
+        job.launch(force, write(u))
+    assert u.fetch().tolist() == [111] * 4
+
+
+INHERITS = """
+import subprocess, stencil
+with stencil.Job() as job:
+    job.graph(1)
+    ask = lambda: float(subprocess.check_output("echo 0$SALINITY", shell=True))
+    assert job.launch(ask, reduce="max") == 35
+"""
+
+
+def test_an_inherited_variable_that_no_python_code_reads(cluster, tmp_path):
+    (tmp_path / "model.py").write_text(INHERITS)
+    variables = {**os.environ, "SALINITY": "35"}
+    run("run", tmp_path / "model.py", "--cluster", cluster.folder, env=variables)
