@@ -84,17 +84,16 @@ fn the_interval_follows_the_measured_cost_and_the_failures() {
 }
 
 #[test]
-fn three_saves_longer_than_the_cap_earn_a_rest_which_a_rollback_ends() {
+fn saves_longer_than_the_cap_earn_a_rest_which_a_rollback_does_not_prolong() {
     let mut schedule = Schedule::new(&spec(None, 2_000), 0, 0);
-    for began_ms in [1_000, 4_000, 7_000] {
+    for began_ms in [2_000, 7_000, 12_000] {
         assert!(schedule.is_due(began_ms));
         schedule.begin(began_ms);
         schedule.on_saved(began_ms + 3_000);
     }
-    assert!(!schedule.is_due(11_999) && schedule.is_due(12_000));
-    schedule.on_rollback(10_500);
-    assert!(schedule.is_due(10_500 + schedule.policy().interval_ms));
-    assert!(schedule.policy().interval_ms <= 100);
+    assert!(!schedule.is_due(16_999) && schedule.is_due(17_000));
+    schedule.on_rollback(15_500);
+    assert!(schedule.is_due(17_500));
 }
 
 #[test]
