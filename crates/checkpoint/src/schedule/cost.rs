@@ -40,13 +40,20 @@ impl CostMeter {
         }
     }
 
+    /// Leaves the time since the latest commit out of the comparison, since the job is held back.
+    pub fn skip(&mut self) {
+        self.last = None;
+    }
+
     /// Takes a sample from the checkpoint that was just saved after `duration_ms`.
     pub fn sample(&mut self, duration_ms: u64) {
         let (quiet, saving) = (self.quiet, self.saving);
         if quiet.iterations > 0 && saving.iterations > 0 {
             let usual_ms = saving.iterations as f64 * quiet.ms as f64 / quiet.iterations as f64;
-            let limit_ms = duration_ms as f64;
-            let sample_ms = (saving.ms as f64 - usual_ms).clamp(-limit_ms, limit_ms);
+            let (limit_ms, seen_ms) = (duration_ms as f64, saving.ms.max(1) as f64);
+            // Any part of the save that was left out would have slowed the job as much as the rest.
+            let whole = (limit_ms / seen_ms).max(1.0);
+            let sample_ms = ((seen_ms - usual_ms) * whole).clamp(-limit_ms, limit_ms);
             let before_ms = self.cost_ms.unwrap_or(sample_ms);
             self.cost_ms = Some(before_ms + SMOOTHING * (sample_ms - before_ms));
         }

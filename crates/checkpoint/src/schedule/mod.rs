@@ -28,6 +28,10 @@ const DEFAULT_LIMIT_MS: u64 = 60_000;
 const DEFAULT_LIMIT_COST_SHARE: f64 = 0.03;
 /// The share of the job's time that may be spent on saving earlier than a cap needs.
 const MARGIN_COST_SHARE: f64 = 0.01;
+/// A save takes this many times as long beside a running job as while the job is held back.
+const OVERLAP_SLOWDOWN: f64 = 1.3;
+/// A job pauses for its checkpoints only if that saves this share of its time.
+const PAUSE_GAIN_MIN: f64 = 0.03;
 /// The user is warned of a limit that costs more than this share of the job's time.
 const WARNING_COST_SHARE: f64 = 0.05;
 const INTERVAL_MIN_MS: u64 = 100;
@@ -43,10 +47,14 @@ pub struct Load {
     pub cores: u32,
     /// The size of all its fields.
     pub state_bytes: u64,
+    /// The most that one machine has of that. A save lasts as long as the fullest machine needs.
+    pub machine_bytes_max: u64,
     /// How many iterations are committed.
     pub iterations: Iteration,
     /// How long its workers take to reach an order that is sequenced now.
     pub lag_ms: u64,
+    /// Whether it is held back until a checkpoint is saved.
+    pub is_held: bool,
 }
 
 /// How often a job checkpoints, and why.
@@ -69,6 +77,9 @@ pub fn binding_cap_ms(spec: &JobSpec) -> Option<u64> {
 
 /// Times one job's checkpoints: at the user's interval, or else at Young and Daly's, shortened so
 /// that each is saved before the one before it is as old as the most work that may be lost.
+///
+/// Work done during a save is unsaved until the next one ends, so two saves must fit in a cap. If
+/// they hardly do, the job is faster when it runs for the whole cap and then pauses for each save.
 #[derive(Clone, Debug)]
 pub struct Schedule {
     fixed_ms: Option<u64>,
@@ -78,13 +89,14 @@ pub struct Schedule {
     /// Since when the job's progress is unsaved. That may be before the clock's zero.
     unsaved_since_ms: i128,
     pending_began_ms: Option<u64>,
-    /// The durations and state sizes of the latest checkpoints.
+    /// Whether the job was meant to pause for the pending checkpoint.
+    is_pausing: bool,
+    /// For the latest checkpoints: how long each took beside the running job, or would have, and
+    /// what the fullest machine held.
     recent: [Option<(u64, u64)>; 3],
     /// How many checkpoints in a row have failed, and when the next may begin.
     misses: u32,
     retry_at_ms: u64,
-    /// Until then the job uses up its cap, since a checkpoint would only hold it back.
-    rest_until_ms: u64,
     rollbacks: u32,
     /// How many of them have come since a checkpoint was last saved.
     rollbacks_unsaved: u32,
@@ -105,7 +117,7 @@ impl Schedule {
             recent: [None; 3],
             misses: 0,
             retry_at_ms: 0,
-            rest_until_ms: 0,
+            is_pausing: false,
             rollbacks: 0,
             rollbacks_unsaved: 0,
             now_ms,
@@ -116,7 +128,10 @@ impl Schedule {
     /// Takes in the job's state. Call it regularly.
     pub fn observe(&mut self, now_ms: u64, load: Load) {
         (self.now_ms, self.load) = (now_ms, load);
-        self.meter.observe(now_ms, load.iterations, self.pending_began_ms.is_some());
+        match load.is_held {
+            true => self.meter.skip(),
+            false => self.meter.observe(now_ms, load.iterations, self.pending_began_ms.is_some()),
+        }
     }
 
     /// Whether a checkpoint should begin.
@@ -124,7 +139,7 @@ impl Schedule {
         // A job that fails more often than its interval must still gain ground.
         let interval_ms = self.interval_ms() >> self.rollbacks_unsaved.saturating_sub(1).min(16);
         self.pending_began_ms.is_none()
-            && now_ms >= self.retry_at_ms.max(self.rest_until_ms)
+            && now_ms >= self.retry_at_ms
             && i128::from(now_ms) - self.unsaved_since_ms >= i128::from(interval_ms)
     }
 
@@ -135,7 +150,7 @@ impl Schedule {
 
     /// Notes that a checkpoint begins, and returns how many milliseconds its writing may take.
     pub fn begin(&mut self, now_ms: u64) -> u32 {
-        (self.pending_began_ms, self.rest_until_ms) = (Some(now_ms), 0);
+        (self.pending_began_ms, self.is_pausing) = (Some(now_ms), self.should_pause());
         self.deadline_ms()
     }
 
@@ -157,15 +172,16 @@ impl Schedule {
         (self.misses, self.rollbacks_unsaved) = (0, 0);
         let Some(began_ms) = self.pending_began_ms.take() else { return };
         let duration_ms = now_ms.saturating_sub(began_ms);
-        self.unsaved_since_ms = began_ms.into();
         self.recent.rotate_right(1);
-        self.recent[0] = Some((duration_ms, self.load.state_bytes));
-        self.meter.sample(duration_ms);
-        // One that began now would save next to nothing, and keep the one that matters waiting.
-        if let Some(cap_ms) = self.cap_ms
-            && self.recent.iter().all(|it| it.is_some_and(|(ms, _)| ms > cap_ms))
-        {
-            self.rest_until_ms = now_ms + cap_ms;
+        let bytes = self.load.machine_bytes_max;
+        if self.is_pausing {
+            self.unsaved_since_ms = now_ms.into();
+            self.recent[0] = Some(((duration_ms as f64 * OVERLAP_SLOWDOWN) as u64, bytes));
+            self.meter.restart();
+        } else {
+            self.unsaved_since_ms = began_ms.into();
+            self.recent[0] = Some((duration_ms, bytes));
+            self.meter.sample(duration_ms);
         }
     }
 
@@ -181,7 +197,7 @@ impl Schedule {
     /// Notes a rollback, which ends any pending checkpoint. Nothing is unsaved now, so the interval
     /// starts afresh.
     pub fn on_rollback(&mut self, now_ms: u64) {
-        (self.now_ms, self.pending_began_ms, self.rest_until_ms) = (now_ms, None, 0);
+        (self.now_ms, self.pending_began_ms) = (now_ms, None);
         self.unsaved_since_ms = now_ms.into();
         self.rollbacks += 1;
         self.rollbacks_unsaved += 1;
@@ -194,35 +210,71 @@ impl Schedule {
         Policy { interval_ms, timeout_ms, reason: self.reason() }
     }
 
-    /// Whether a checkpoint's cost has been measured, and not only guessed.
+    /// Whether a checkpoint has been timed, so that its cost is more than a guess.
     pub fn has_measured_cost(&self) -> bool {
-        self.meter.cost_ms().is_some()
+        self.recent[0].is_some()
+    }
+
+    /// The share of the job's time that checkpoints are expected to take.
+    pub fn cost_share(&self) -> f64 {
+        match self.cap_ms {
+            Some(cap_ms) if self.should_pause() => self.pause_share(cap_ms),
+            _ => self.overlap_share(self.interval_ms()),
+        }
     }
 
     /// What the user's limit on lost work costs, if that is enough to tell them of.
     pub fn cost_warning(&self) -> Option<String> {
-        let (cap_ms, duration_ms) = (self.cap_ms?, self.duration_ms());
+        let (cap_ms, share) = (self.cap_ms?, self.cost_share());
         let is_binding = self.fixed_ms != Some(self.interval_ms())
             && self.longest_ms(cap_ms) < self.optimum_ms();
-        // Time that does not fit under the cap is spent held back, at most for the whole save.
-        let held_ms = (2 * duration_ms).saturating_sub(cap_ms).min(duration_ms) as f64;
-        let share = self.cost_ms().max(held_ms) / self.interval_ms().max(duration_ms) as f64;
         (is_binding && share > WARNING_COST_SHARE).then(|| {
             format!(
-                "keeping lost work under {} {} about {:.0}% of this job's time, since each machine \
-                 takes about {} to save its {} MiB; allow more lost work, or set no limit",
+                "keeping lost work under {} {} about {:.0}% of this job's time, since it takes \
+                 about {} to save a machine's {} MiB; allow more lost work, or set no limit",
                 span(cap_ms),
                 if self.has_measured_cost() { "costs" } else { "is expected to cost" },
-                100.0 * share.min(0.99),
-                span(duration_ms),
-                self.per_machine(self.load.state_bytes) >> 20,
+                100.0 * share,
+                span(self.latest_duration_ms()),
+                self.load.machine_bytes_max >> 20,
             )
+        })
+    }
+
+    /// The share of its time that the job loses if it runs on during saves at this interval.
+    fn overlap_share(&self, interval_ms: u64) -> f64 {
+        let duration_ms = self.latest_duration_ms().max(1) as f64;
+        let cap_ms = self.cap_ms.map_or(f64::INFINITY, |ms| ms as f64);
+        let cycle_ms = duration_ms.max(interval_ms as f64);
+        // For the rest of a save that is longer than half the cap, the job is held back.
+        let overlap_ms = duration_ms.min(cap_ms / 2.0);
+        let running_ms = cycle_ms.min(cap_ms - overlap_ms);
+        let slowed_ms = overlap_ms * (self.cost_ms() / duration_ms).min(1.0);
+        1.0 - (running_ms - slowed_ms) / cycle_ms
+    }
+
+    /// The share of its time that the job loses if it pauses for each save.
+    fn pause_share(&self, cap_ms: u64) -> f64 {
+        let pause_ms = self.latest_duration_ms().max(1) as f64 / OVERLAP_SLOWDOWN;
+        pause_ms / (cap_ms as f64 + pause_ms)
+    }
+
+    fn should_pause(&self) -> bool {
+        self.cap_ms.is_some_and(|cap_ms| match self.fixed_ms {
+            // The user's interval stands for as long as saves can be of any use at it.
+            Some(_) => self.has_measured_cost() && self.latest_duration_ms() > cap_ms,
+            None => {
+                let longest_ms = cap_ms.saturating_sub(self.latest_duration_ms());
+                longest_ms <= self.optimum_ms()
+                    && self.pause_share(cap_ms) + PAUSE_GAIN_MIN < self.overlap_share(longest_ms)
+            }
         })
     }
 
     fn interval_ms(&self) -> u64 {
         let longest_ms = |cap_ms| self.longest_ms(cap_ms).max(INTERVAL_MIN_MS);
         match (self.fixed_ms, self.cap_ms) {
+            (_, Some(cap_ms)) if self.should_pause() => cap_ms.max(INTERVAL_MIN_MS),
             (Some(fixed_ms), None) => fixed_ms,
             (Some(fixed_ms), Some(cap_ms)) => fixed_ms.min(longest_ms(cap_ms)),
             (None, Some(cap_ms)) => self.optimum_ms().clamp(INTERVAL_MIN_MS, longest_ms(cap_ms)),
@@ -254,19 +306,28 @@ impl Schedule {
         room_ms.saturating_sub((cheap_ms as u64).clamp(duration_ms / 20, duration_ms / 2))
     }
 
-    /// How long the next checkpoint is expected to take, from its order to its acknowledgement.
+    /// How long the next checkpoint may take, from its order to its acknowledgement.
     fn duration_ms(&self) -> u64 {
-        let Load { state_bytes, lag_ms, .. } = self.load;
-        let guess_ms = |bytes| self.per_machine(bytes) / SAVE_BYTES_PER_MS;
-        let recent = self.recent.iter().flatten();
-        let worst_ms = recent.map(|&(ms, then)| ms + guess_ms(state_bytes.saturating_sub(then)));
-        let first_ms = SAVE_FIXED_MS + guess_ms(state_bytes).max(self.deadline_ms().into());
-        worst_ms.max().unwrap_or(first_ms).max(lag_ms)
+        let forecasts = self.recent.iter().flatten().map(|&earlier| self.forecast_ms(earlier));
+        let latest_ms = self.latest_duration_ms();
+        // An earlier save that was much slower met a fault that has passed.
+        forecasts.fold(latest_ms, u64::max).min(latest_ms.saturating_mul(3) / 2)
+    }
+
+    /// How long the next checkpoint will take if it goes as the latest did.
+    fn latest_duration_ms(&self) -> u64 {
+        let sending_ms = self.load.machine_bytes_max / SAVE_BYTES_PER_MS;
+        let first_ms = SAVE_FIXED_MS + sending_ms.max(self.deadline_ms().into());
+        self.recent[0].map_or(first_ms, |latest| self.forecast_ms(latest)).max(self.load.lag_ms)
+    }
+
+    fn forecast_ms(&self, (earlier_ms, earlier_bytes): (u64, u64)) -> u64 {
+        earlier_ms + self.load.machine_bytes_max.saturating_sub(earlier_bytes) / SAVE_BYTES_PER_MS
     }
 
     /// Under a cap, two saves must fit in it: the saved checkpoint's own, and the next.
     fn deadline_ms(&self) -> u32 {
-        let gentle_ms = self.per_machine(self.load.state_bytes) / DEADLINE_BYTES_PER_MS;
+        let gentle_ms = self.load.machine_bytes_max / DEADLINE_BYTES_PER_MS;
         let limits_ms = [self.cap_ms.map(|ms| ms / 5 * 2), self.fixed_ms.map(|ms| ms / 2)];
         // A retry is late already.
         let deadline_ms = limits_ms.into_iter().flatten().fold(gentle_ms, u64::min);
@@ -285,7 +346,7 @@ impl Schedule {
         let gib = self.load.state_bytes as f64 / f64::from(1 << 30);
         let least_ms =
             COST_FIXED_MS + gib * COST_CORE_MS_PER_GIB / f64::from(self.load.cores.max(1));
-        let sending_ms = self.per_machine(self.load.state_bytes) / SAVE_BYTES_PER_MS;
+        let sending_ms = self.load.machine_bytes_max / SAVE_BYTES_PER_MS;
         self.meter.cost_ms().unwrap_or(COST_GUESS_SHARE * sending_ms as f64).max(least_ms)
     }
 
@@ -297,10 +358,6 @@ impl Schedule {
         ((PRIOR_WEIGHT * prior_ms + watched_ms) / failures).min(prior_ms)
     }
 
-    fn per_machine(&self, bytes: u64) -> u64 {
-        bytes / u64::from(self.load.machines.max(1))
-    }
-
     fn reason(&self) -> String {
         let every = span(self.interval_ms());
         if self.fixed_ms == Some(self.interval_ms()) {
@@ -310,7 +367,13 @@ impl Schedule {
         let (cap, takes) = (span(cap_ms), span(self.duration_ms()));
         let (cost, optimum) = (span(self.cost_ms() as u64), span(self.optimum_ms()));
         let basis = format!("a cost of {cost} and a failure every {}", span(self.mtbf_ms() as u64));
-        if self.cap_ms.is_some() && self.longest_ms(cap_ms) < self.duration_ms() {
+        if self.should_pause() {
+            format!(
+                "after every {cap} of progress: saving takes {takes} beside the job, so the job is \
+                 paused for each save, and held back to keep within the {cap} that a failure may \
+                 undo; allow more, or use more machines"
+            )
+        } else if self.cap_ms.is_some() && self.longest_ms(cap_ms) < self.duration_ms() {
             format!(
                 "as often as possible: saving takes {takes}, so the job may be held back to keep \
                  within the {cap} that a failure may undo; allow more, or use more machines"

@@ -31,6 +31,33 @@ fn copysets_are_even_and_stable() {
     assert_eq!(changed.count(), 2);
 }
 
+#[test]
+fn uneven_states_are_spread_so_that_no_disk_gets_much_more_than_the_mean() {
+    for count in [3, 4, 5, 24, 25, 26, 1200] {
+        let mut sets = copysets(0..count).unwrap();
+        sets.balance(|_| 7);
+        assert_eq!(Some(&sets), copysets(0..count).as_ref(), "even states keep the usual ring");
+        let bytes = |name: &MachineName| {
+            1400 + 2600 * name.0[1..].parse::<u64>().unwrap() / u64::from(count)
+        };
+        sets.balance(bytes);
+        let mut disks = BTreeMap::<_, (u32, u64)>::new();
+        for owner in 0..count {
+            let set = set_of(&sets, owner);
+            assert_eq!((&set[0], set.iter().collect::<BTreeSet<_>>().len()), (&machine(owner), 3));
+            for holder in set {
+                let disk = disks.entry(holder).or_default();
+                *disk = (disk.0 + 1, disk.1 + bytes(&machine(owner)));
+            }
+        }
+        let mean = disks.values().map(|disk| disk.1).sum::<u64>() / u64::from(count);
+        assert!(
+            disks.values().all(|&(shards, held)| shards == 3 && held < mean * 5 / 4),
+            "{disks:?}"
+        );
+    }
+}
+
 /// Begins a checkpoint of one member, beside one with no partitions, and gives its fields.
 fn begin(manifest: &mut Manifest) -> (CheckpointId, Vec<u32>) {
     let members = [(&machine(0), vec![]), (&machine(1), vec![PartitionId(0)])];

@@ -25,7 +25,16 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
 
 fn load(machines: u32, bytes_each: u64) -> Load {
     let state_bytes = u64::from(machines) * bytes_each;
-    Load { machines, cores: 8 * machines, state_bytes, iterations: Iteration(0), lag_ms: 400 }
+    let (cores, iterations) = (8 * machines, Iteration(0));
+    Load {
+        machines,
+        cores,
+        state_bytes,
+        machine_bytes_max: bytes_each,
+        iterations,
+        lag_ms: 400,
+        is_held: false,
+    }
 }
 
 /// Runs for an hour, at half speed during checkpoints if `slowed`. Returns the greatest age of the
@@ -153,4 +162,21 @@ fn a_rollback_starts_the_interval_afresh_and_repeated_ones_shorten_it() {
     schedule.begin(245_000);
     schedule.on_saved(246_000);
     assert!(!schedule.is_due(344_999));
+}
+
+#[test]
+fn a_job_pauses_for_its_saves_only_while_that_is_faster() {
+    let mut schedule = Schedule::new(&spec(None, 60_000), 0, 0);
+    schedule.observe(0, load(8, 2_500_000_000));
+    let mut now_ms = 0;
+    let mut pauses_after = |duration_ms| {
+        now_ms = (now_ms..).step_by(100).find(|&ms| schedule.is_due(ms)).unwrap();
+        schedule.begin(now_ms);
+        now_ms += duration_ms;
+        schedule.on_saved(now_ms);
+        assert!(schedule.cost_share() < 0.4, "{}", schedule.cost_share());
+        schedule.policy().reason.contains("paused for each save")
+    };
+    let pauses = [22_000, 45_000, 35_000, 10_000].map(&mut pauses_after);
+    assert_eq!(pauses, [false, true, true, false]);
 }

@@ -1,14 +1,15 @@
 //! Decides when a checkpoint begins, and when it is saved or given up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_checkpoint::{Attendance, Load, RollCall, Safety, Schedule};
 use stencil_protocol::node::ToNode;
 use stencil_protocol::{CheckpointId, MachineName, RollCallId};
 
+use super::conductor::View;
 use super::notices::Topic;
 use super::{Conductor, Proposal, Scene};
-use crate::state::{Acknowledgement, Advance, AttemptOp, Cut, JobOp};
+use crate::state::{Acknowledgement, Advance, AttemptOp, Cut, Job, JobOp};
 
 /// A history this large is worth a checkpoint before one is due.
 const HISTORY_BYTES_EARLY: u64 = 256 << 20;
@@ -202,7 +203,9 @@ impl Conductor {
         if !(due && has_news && is_well) || self.view.alarm.is_raised() {
             return;
         }
-        if let Some(copysets) = scene.inventory.copysets(now) {
+        if let Some(mut copysets) = scene.inventory.copysets(now) {
+            let bytes = bytes_by_machine(job, &self.view);
+            copysets.balance(|machine| bytes.get(machine).copied().unwrap_or(0));
             let is_whole = std::mem::take(&mut checkpoints.is_lost);
             // One that begins late must hurry.
             let room_ms = self.view.exposure.room_ms(job).map_or(u64::MAX, |ms| ms - ms / 6);
@@ -294,6 +297,11 @@ impl Conductor {
                 machines: job.crew.iter().len().min(scene.roster.node_conns().len()) as u32,
                 cores: job.crew.cores,
                 state_bytes: self.view.seats.state_bytes,
+                machine_bytes_max: bytes_by_machine(job, &self.view)
+                    .into_values()
+                    .max()
+                    .unwrap_or(0),
+                is_held: self.view.exposure.is_held,
                 iterations: job.run.committed_mark.iteration,
                 lag_ms: job.run.blocks_ahead() * self.view.pacer.block_us().unwrap_or(0) / 1000,
             };
@@ -305,4 +313,14 @@ impl Conductor {
             }
         }
     }
+}
+
+/// The size of the job's state on each of its machines, as their workers last reported it.
+fn bytes_by_machine<'a>(job: &'a Job, view: &View) -> BTreeMap<&'a MachineName, u64> {
+    let mut bytes = BTreeMap::<_, u64>::new();
+    for (rank, worker) in job.crew.staying() {
+        let total = bytes.entry(&worker.name.machine).or_default();
+        *total = total.saturating_add(view.seats.state_bytes_of(rank));
+    }
+    bytes
 }
