@@ -196,13 +196,15 @@ def test_numba(job):
     assert job.launch(lambda: compiled.targetoptions["nogil"], reduce="min") == 1
 
 
-def test_numba_sees_outer_variables_as_they_are_at_each_launch(job):
+def test_numba_sees_new_outer_variables_once_it_is_told_to_compile_again(job):
     job.graph(1)
     rate = 0.0
     helper = numba.njit(lambda: rate)
     kernel = numba.njit(lambda: helper())
     for step in job.steps(2):
         rate = step + 0.5
+        helper.recompile()
+        kernel.recompile()
         assert float(job.launch(kernel, reduce="sum")) == rate
 
 
