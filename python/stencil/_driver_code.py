@@ -95,7 +95,8 @@ def _only_launched(tops: frozenset[CodeType]) -> frozenset[CodeType]:
     codes = {code for top in tops for code in _names.nested(top)}
     by_name: dict[str, set[CodeType]] = {}
     for code in codes:
-        by_name.setdefault(code.co_name, set()).update(_names.nested(code))
+        unnamed = (each for each in _names.nested(code) if each.co_name.startswith("<"))
+        by_name.setdefault(code.co_name, set()).update((code, *unnamed))
 
     def closure(found: set[CodeType]) -> set[CodeType]:
         pending = [*found]

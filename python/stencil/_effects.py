@@ -22,7 +22,7 @@ from numpy.random import SeedSequence
 from stencil._guards import Guards, class_scope, is_cache, is_flat, is_plain, root, slots
 from stencil._origin import SHIPPED, is_users_class
 from stencil._reruns import Budget
-from stencil._restoring import Withheld
+from stencil._restoring import ARRAY_LABEL, Withheld
 from stencil._shipping import IMMUTABLE, is_compiled
 from stencil.errors import BadInput
 
@@ -33,6 +33,8 @@ _STATELESS = (
     *(classmethod, staticmethod, functools.cached_property, *IMMUTABLE),
 )
 _GENERATORS = (np.random.BitGenerator, random.Random)
+_READ_ON_DEMAND = ("xarray.backends", "xarray.core.indexing", "xarray.coding")
+"""The modules of objects that open files and keep what they have read."""
 _QUICK_BYTES = 64 << 10
 
 _KEEP_STATE = "keep state in a field, return results with reduce=, or make the variable local"
@@ -45,12 +47,15 @@ _DRAW_NUMBERS = (
 class Watch:
     """Notices changes to the objects of a loaded kernel."""
 
-    def __init__(self, objects: list[Any], exposed: tuple[str, ...], shared: Any) -> None:
+    def __init__(
+        self, objects: list[Any], exposed: tuple[str, ...], shared: Any, arrays: dict[str, Any]
+    ) -> None:
         self._objects, self._exposed, self._shared = objects, set(exposed), shared
         self._quick, self._slow = Guards(), Guards()
         self._slow_budget: Budget | None = None
         # Each variable's name, its dictionary or cell or object, and its first value.
         self._variables: list[tuple[str, Any, Any]] = []
+        self._variables += [(label, arrays, array) for label, array in arrays.items()]
         self._containers: list[tuple[Any, Any]] = []
         self._labels: dict[int, Any] = {}
         self.changed: list[Any] = []
@@ -63,6 +68,8 @@ class Watch:
             if type(each) is dict or (is_plain(type(each)) and type(each).__dictoffset__)
         ]
         caches = {id(state[key]) for state in states for key in state if is_cache(key)}
+        lazy = (each for each in objects if type(each).__module__.startswith(_READ_ON_DEMAND))
+        caches |= {id(p) for each in lazy for p in _parts(each) if type(p) is not np.ndarray}
         objects = [each for each in objects if id(each) not in caches]
         for thing in (*objects, vars(np.random)["get_bit_generator"](), vars(random)["_inst"]):
             self._watch(thing)
@@ -198,7 +205,9 @@ class Watch:
 
     def refuse_reading(self, name: str, writer: str) -> NoReturn:
         """Refuses a kernel whose results depend on what the kernel `writer` left in a variable."""
-        _refuse(f"reads what the kernel `{writer}` has put in `{name}`")
+        values = [value for each, _, value in self._variables if each == name]
+        where = self._describe(values) if name.startswith(ARRAY_LABEL) else f"`{name}`"
+        _refuse(f"reads what the kernel `{writer}` has put in {where}")
 
     def refuse_carrying(self) -> NoReturn:
         """Refuses a kernel whose results depend on its earlier tasks."""
@@ -213,6 +222,7 @@ class Watch:
     def _describe(self, changed: list[Any], nameless: str = "something that it captured") -> str:
         names = {name for thing in changed for name in self._names(thing)}
         names |= {name for name, owner, was in self._variables if _value(owner, name) is not was}
+        names = {name for name in names if not str(name).startswith(ARRAY_LABEL)}
         return ", ".join(f"`{name}`" for name in sorted(names)[:3]) or nameless
 
     def _is_rearranged(self, thing: Any) -> bool:

@@ -46,6 +46,7 @@ def _wait_for_users(event: str, details: tuple[Any, ...]) -> None:
         return
     paths = (each for each in details[: _EVENTS[event]] if not isinstance(each, int))
     names = {os.path.basename(os.fsdecode(path)) for path in paths}
+    names |= {os.path.splitext(name)[1] for name in names}
     for job, (driver, used) in [*_in_use.items()]:
         if names & used and driver == _here() and not job.is_in_loop():
             forget(job)

@@ -136,8 +136,13 @@ def is_plain(kind: type) -> bool:
     bases = kind.__mro__[:-1]
     if kind in copyreg.dispatch_table or any(_PICKLING & vars(base).keys() for base in bases):
         return False
+    return has_only_attributes(kind)
+
+
+def has_only_attributes(kind: type) -> bool:
+    """Whether an instance's state is just its attributes."""
     pointers = len(slots(kind)) + (kind.__weakrefoffset__ > 0) + (kind.__dictoffset__ > 0)
-    return bool(bases) and kind.__basicsize__ == object.__basicsize__ + 8 * pointers
+    return kind is not object and kind.__basicsize__ == object.__basicsize__ + 8 * pointers
 
 
 def are_equal(first: Any, second: Any) -> bool:

@@ -27,6 +27,7 @@ _SNAPSHOTS_KEPT = 256
 _ARRAY_BYTES_KEPT = 256 << 20
 """Beyond this many bytes of arrays, a process keeps only the few snapshots that it used last."""
 _SNAPSHOTS_KEPT_MIN = 8
+_LEFTOVERS_KEPT = 64
 _TASK_OVERHEAD_S = 10e-6
 """About what a task takes besides its kernel."""
 
@@ -45,10 +46,12 @@ class Loaded:
         unpickler = Unpickler(image[end:], kernels.fetch, arrays)
         self.function: Callable[..., Any] = unpickler.load()
         self.assignments = unpickler.load()
-        self._source, modules, exposed, self.shared, arguments, self.is_suspect = unpickler.load()
+        self._source, modules, exposed, shared, arguments, held, self.is_suspect = unpickler.load()
+        self.shared = dict.fromkeys((*shared, *dict(held)))
+        """The variables, and the labels of the arrays, that other kernels may use too."""
         self.has_run = False
         self.modules = {module.__name__: module for module in modules}
-        self.watch = Watch(unpickler.objects(), exposed, arguments)
+        self.watch = Watch(unpickler.objects(), exposed, arguments, dict(held))
 
     def show_source(self) -> None:
         """Lets tracebacks quote the source, whose files are not on this machine."""
@@ -143,6 +146,8 @@ class Kernels:
             used.watch.refuse_state()
             for variable, value in used.watch.leftovers(used.shared).items():
                 self._leftovers.setdefault(variable, {})[name] = value
+            while len(self._leftovers) > _LEFTOVERS_KEPT:
+                del self._leftovers[next(iter(self._leftovers))]
             # Each new snapshot finds its scratch space changed on its first task.
             is_news, used.is_suspect = used.has_run, True
         used.has_run = True

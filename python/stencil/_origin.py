@@ -36,9 +36,11 @@ def is_users(module: object) -> bool:
 def is_importable(thing: object) -> bool:
     """Whether a function or class can be found by its name in an installed module."""
     found = module = sys.modules.get(getattr(thing, "__module__", None) or "")
+    if is_users(module):
+        return False
     for part in getattr(thing, "__qualname__", "").split("."):
         found = getattr(found, part, None)
-    return found is thing and not is_users(module)
+    return found is thing
 
 
 def is_users_class(kind: type) -> bool:

@@ -29,6 +29,7 @@ class Budget:
     def __init__(self) -> None:
         self._checks = 0
         self._spent_s = self._debt_s = 0.0
+        self._is_free = False
 
     def allows(self, task_s: float) -> bool:
         """Whether to check now, after a task that took so long."""
@@ -41,7 +42,9 @@ class Budget:
         self._checks += 1
         self._spent_s += cost_s
         first = _FIRST_CHECKS_MAX if self._spent_s < _FIRST_CHECKS_S else _FIRST_CHECKS_MIN
-        self._debt_s = 0.0 if self._checks < first or cost_s < _ALWAYS_AFFORDABLE_S else cost_s
+        # A check that was quick once is slow only when its process is kept waiting.
+        self._is_free |= cost_s < _ALWAYS_AFFORDABLE_S
+        self._debt_s = 0.0 if self._checks < first or self._is_free else cost_s
 
 
 class Stopped(BaseException):

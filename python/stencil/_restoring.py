@@ -22,6 +22,8 @@ TUPLE, SET, FROZENSET, MEMORY = range(4)
 """The first item of a persistent id."""
 ANY_VARIABLE = "<any environment variable>"
 """Counts among the words of a kernel that computes the names of environment variables."""
+ARRAY_LABEL = "#"
+"""Begins the label of an array, which stands beside the names of variables."""
 
 _COMPILED_MAX = 1024
 _compiled: dict[bytes, Any] = {}

@@ -35,7 +35,7 @@ import cloudpickle
 import numpy as np
 
 from stencil import _caches, _names, _native, _restoring
-from stencil._guards import Guards, class_scope, is_flat, is_plain, root, slots
+from stencil._guards import Guards, class_scope, has_only_attributes, is_flat, is_plain, root, slots
 from stencil._names import Kind
 from stencil._origin import is_importable, is_users, is_users_class
 
@@ -105,6 +105,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """The variables and attributes that the kernel has."""
         self.mutable: dict[int, Any] = {}
         """The containers and arrays that were sent, by the id of each or of the array's base."""
+        self.arrays: list[Any] = []
+        """The arrays that were sent whole, and not as views or copies."""
         self.partials: list[functools.partial[Any]] = []
         self.compiled: list[tuple[Any, bytes]] = []
         """Each function that Numba or JAX compiles, with a digest of all that it reaches."""
@@ -131,10 +133,14 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return not missed and not self._copied & self._reach.shared_bases
 
     def file_names(self) -> frozenset[str]:
-        """The strings that the user's code can reach and that may name files, without folders."""
+        """The strings that the user's code can reach and that may name files, without folders.
+
+        Of a name that seems to be computed, only the extension is given.
+        """
         strings = (each for each in self._strings if type(each) is str and "." in each)
         names = map(os.path.basename, strings if self.codes else ())
-        return frozenset(name for name in names if not name.endswith(".py"))
+        known = (re.sub(r"^(.*[{%*].*|[_-].*)(?=\.\w+$)", "", name) for name in names)
+        return frozenset(name for name in known if not name.endswith((".py", ".pyc")))
 
     def persistent_id(self, obj: Any) -> Any:
         """Sees every object. It replaces those whose identity or order is an accident."""
@@ -236,10 +242,22 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self.guards.reduced(obj, self._dispatch_table[kind])
         if kind in self._dispatch_table:
             return NotImplemented
-        if is_plain(kind):
+        if is_plain(kind) or self._needs_no_own_pickling(obj):
             return self._instance(obj)
         self.mutable[id(obj)] = obj
+        if isinstance(obj, np.ndarray) and is_users_class(kind) and kind.__dictoffset__:
+            # NumPy would drop the attributes of a subclass.
+            self.guards.items(vars(obj))
+            made, state = (_Call(self.guards.reduced(obj)),), tuple(vars(obj).items())
+            return _restoring.itself, made, state, None, None, _restoring.fill_instance
         return self.guards.reduced(obj)
+
+    def _needs_no_own_pickling(self, obj: Any) -> bool:
+        """Whether a user's object can be copied exactly, which its `__getstate__` may not do."""
+        kind = type(obj)
+        if self._is_trial or not (_is_all_users(kind) and has_only_attributes(kind)):
+            return False
+        return bool(kind.__dictoffset__) and all(map(self._can_pickle, vars(obj).values()))
 
     def _cached(self, function: Any) -> Any:
         """A function of `functools.lru_cache` travels with the results that it holds."""
@@ -280,6 +298,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._copied.add(id(base))
         if is_flat(array):
             memory, strides = self.guards.memory(array), array.strides
+            self.arrays.append(array)
         else:
             copy = np.array(array, order="K")
             memory, strides = _native.Memory(copy.ravel("K").view(np.uint8), False), copy.strides

@@ -7,6 +7,7 @@ that changes at every step declares nothing, and the step's template is used aga
 """
 
 import functools
+import itertools
 import pickle
 import weakref
 from collections.abc import Callable
@@ -19,7 +20,7 @@ import numpy as np
 from stencil import _frozen, _native, _platform, _settings
 from stencil._driver_code import Driver
 from stencil._guards import Guards
-from stencil._restoring import PYTHON
+from stencil._restoring import ARRAY_LABEL, PYTHON
 from stencil._shipping import Pickler, Reach
 from stencil.errors import BadInput
 
@@ -56,12 +57,29 @@ class _Family:
     offsets: Any = field(default_factory=lambda: np.zeros(0, np.intp))
 
 
+class Labels:
+    """Gives each array a label of its own, by which processes see that two kernels share it."""
+
+    def __init__(self) -> None:
+        self._known: dict[int, tuple[weakref.ref[Any], str]] = {}
+        self._count = itertools.count()
+
+    def of(self, array: Any) -> str:
+        """The label of `array`. All have one length, so a new one moves nothing in an image."""
+        known, key = self._known, id(array)
+        if key not in known:
+            label = f"{ARRAY_LABEL}{next(self._count):012}"
+            known[key] = weakref.ref(array, lambda _: known.pop(key)), label
+        return known[key][1]
+
+
 class Shipper:
     """Takes the snapshots of one job, and keeps their pieces with it."""
 
     def __init__(self, job: _native.Job) -> None:
         self._job = job
         self._families: dict[tuple[str, int], _Family] = {}
+        self._labels = Labels()
         self._words: dict[Any, set[str]] = {}
         self._arrays: weakref.WeakKeyDictionary[_native.Memory, list[bytes]]
         self._arrays = weakref.WeakKeyDictionary()
@@ -78,7 +96,7 @@ class Shipper:
         used: set[bytes] = set()
         try:
             image, pickler = image_of(
-                kernel, reach, functools.partial(self._ship_array, name, used)
+                kernel, reach, functools.partial(self._ship_array, name, used), self._labels
             )
         except BadInput:
             raise
@@ -160,7 +178,10 @@ class Shipper:
 
 
 def image_of(
-    kernel: Callable[..., Any], reach: Reach, ship: Callable[[_native.Memory], bytes]
+    kernel: Callable[..., Any],
+    reach: Reach,
+    ship: Callable[[_native.Memory], bytes],
+    labels: Labels,
 ) -> tuple[bytes, Pickler]:
     """Pickles the settings, and then the kernel with what its process must know about it."""
     while True:
@@ -179,7 +200,8 @@ def image_of(
     source = tuple((file, *sorted(lines.items())) for file, lines in pickler.source.items())
     has_hidden_state = pickler.has_hidden_state
     has_hidden_state |= bool(pickler.compiled) and "random" in reach.words
-    pickler.dump((source, tuple(pickler.modules.values()), *reads, has_hidden_state))
+    arrays = tuple((labels.of(array), array) for array in pickler.arrays)
+    pickler.dump((source, tuple(pickler.modules.values()), *reads, arrays, has_hidden_state))
     first = Pickler(Reach(), ship, Guards())
     uses = _platform.Uses(reach.words | pickler.numerics, pickler.packages, pickler.codes)
     read = _settings.read(words | reach.words, pickler.packages, pickler.guards)

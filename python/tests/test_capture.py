@@ -271,6 +271,25 @@ def attributes_that_no_code_names():
 
 
 @case
+def objects_that_pickle_would_not_copy_exactly():
+    class Quantity(np.ndarray):
+        pass
+
+    class Forgetful:
+        rate = 1.0
+
+        def __getstate__(self):
+            return {}
+
+    class Options(dict):
+        __getattr__ = dict.__getitem__
+
+    length, model, options = np.ones(2).view(Quantity), Forgetful(), Options(gain=1)
+    for length.unit, model.rate in ((1, 1), (10, 1), (10, 2)):
+        yield lambda: length.unit * model.rate * options.gain
+
+
+@case
 def a_constant_that_is_set_by_name():
     yield (kernel := lambda: scipy.constants.g)
     with pytest.MonkeyPatch.context() as patch:

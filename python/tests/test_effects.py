@@ -4,9 +4,11 @@ import decimal
 import os
 import subprocess
 import time
+from functools import partial
 
 import numpy as np
 import pytest
+import xarray as xr
 from support import run
 
 import stencil
@@ -45,6 +47,25 @@ def test_but_not_pass_results_through_it():
         u = job.grid((4,), (2,)).field("u")
         job.launch(produce, u)
         job.launch(consume, write(u))
+
+
+def test_not_even_under_other_names():
+    def kernels(passed):
+        return partial(np.copyto, passed), partial(np.add, passed)
+
+    refusal = pytest.raises(stencil.JobFailed, match="`copyto` has put in")
+    with refusal, stencil.Job(reference=True) as job:
+        u = job.grid((2,), (1,)).field("u", 1.0)
+        for kernel, reduce in zip(kernels(np.zeros(2)), (None, "sum"), strict=True):
+            job.launch(kernel, u, reduce=reduce)
+
+
+def test_a_dataset_that_is_read_on_demand(job, tmp_path):
+    xr.Dataset({"wind": ("x", np.arange(2.0))}).to_netcdf(tmp_path / "wind.nc")
+    u = job.grid((4,), (2,)).field("u", 1.0)
+    with xr.open_dataset(tmp_path / "wind.nc") as data:
+        assert float(job.launch(lambda u: u * data.wind.values, u, reduce="sum")) == 2
+        assert data.wind.size == 2
 
 
 def is_division_an_error():

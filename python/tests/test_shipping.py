@@ -36,7 +36,7 @@ with stencil.Job(reference=True) as job:
     job.graph(1)
     assert job.launch(kernel, reduce="sum") == 3.5
 library = stencil.build("kernels.c", "kernels.f90")
-image, _ = _snapshots.image_of(kernel, _shipping.Reach(), lambda memory: memory.copy)
+image, _ = _snapshots.image_of(kernel, _shipping.Reach(), lambda m: m.copy, _snapshots.Labels())
 print(hashlib.sha256(image + library.any.code).hexdigest())
 """
 
