@@ -70,7 +70,7 @@ pub struct Config {
     /// How long a job is assumed to go on, if its driver has not said.
     pub run_assumed_ms: f64,
     /// About how many iterations pass between a survey and the patch that follows from it.
-    pub lag_iterations: f64,
+    pub lag_iterations: u64,
     /// A placement pays until the pattern of costs has moved by this share of its own depth.
     pub drift_tolerated: f64,
     /// The least share that a move must promise to save.
@@ -85,6 +85,8 @@ pub struct Config {
     pub proof_max_ms: f64,
     /// The share of the job's time that may be spent on moves that turn out to save nothing.
     pub waste_max: f64,
+    /// The allowance for this much time can be saved up, and a job starts with it.
+    pub waste_credit_ms: f64,
     /// A move is reversed if iterations stay longer than before by this share.
     pub harm_min: f64,
     /// A job is said to run nearly as fast on fewer machines if it slows by at most this share.
@@ -128,7 +130,7 @@ impl Default for Config {
 
             transfer_bytes_per_ms: 150e3,
             run_assumed_ms: 60e3,
-            lag_iterations: 24.0,
+            lag_iterations: 24,
             drift_tolerated: 0.5,
             gain_min: 0.02,
             gain_min_while_saving: 0.15,
@@ -136,6 +138,7 @@ impl Default for Config {
             proof_per_stall: 1.0,
             proof_max_ms: 2e3,
             waste_max: 0.015,
+            waste_credit_ms: 15e3,
             harm_min: 0.03,
             narrowing_slowdown: 0.1,
         }

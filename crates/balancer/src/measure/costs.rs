@@ -31,7 +31,7 @@ struct Episode {
 /// The answers to one survey.
 pub(crate) struct Sample {
     pub time_ms: f64,
-    iteration: u64,
+    pub iteration: u64,
     pub partitions: BTreeMap<PartitionId, Observation>,
     pub ranks: BTreeMap<MemberId, Machine>,
     /// How many times an average partition sends halos in an iteration.
@@ -123,6 +123,11 @@ impl Costs {
         };
         let count = self.samples.iter().take_while(is_recent).count();
         &self.samples[..count.max(2).min(self.samples.len())]
+    }
+
+    /// Forgets all but the newest `count` surveys.
+    pub fn truncate(&mut self, count: usize) {
+        self.samples.truncate(count);
     }
 
     /// The time from the first of the recent surveys to the last.

@@ -41,7 +41,7 @@ pub(super) fn infer(samples: &mut [Sample], now: &Situation, config: &Config) {
     compare_surveys(samples, now, config);
     if config.infers_speed_from_borders {
         let borders = compare_neighbours(&samples[0], now.structure);
-        correct(samples, borders, BORDER_STEP_MIN * config.agreement, config);
+        correct(samples, borders, |steps| common_step(steps, BORDER_STEP_MIN * config.agreement));
     }
 }
 
@@ -94,7 +94,8 @@ fn compare_surveys(samples: &mut [Sample], now: &Situation, config: &Config) {
         let expected = new.slowness(migration.to) / old.slowness(migration.from);
         migration.surprise -= common + expected.ln();
     }
-    correct(samples, moved, config.agreement / 2.0, config);
+    let is_large = |error: &f64| error.abs() > config.agreement / 2.0;
+    correct(samples, moved, |errors| consensus(errors, config).filter(is_large));
 }
 
 /// The logarithm of the factor by which each rank's tasks changed, if that can be put down to its
@@ -122,9 +123,9 @@ fn uniform_changes(
     owns.into_iter().filter(is_its_own).collect()
 }
 
-/// Corrects the slowness of each rank whose comparisons all show one error of over `error_min`.
+/// Corrects the slowness of each rank in whose comparisons `estimate` finds an error.
 /// Only differences between ranks can be seen, so those with the most comparisons are blamed first.
-fn correct(samples: &mut [Sample], mut all: Vec<Comparison>, error_min: f64, config: &Config) {
+fn correct(samples: &mut [Sample], mut all: Vec<Comparison>, estimate: impl Fn(&[f64]) -> Option<f64>) {
     let mut witnesses = BTreeMap::<_, Vec<_>>::new();
     for (index, comparison) in all.iter().enumerate() {
         witnesses.entry(comparison.to).or_default().push((index, 1.0));
@@ -135,7 +136,7 @@ fn correct(samples: &mut [Sample], mut all: Vec<Comparison>, error_min: f64, con
     witnesses.sort_by_key(|(_, own)| std::cmp::Reverse(own.len()));
     for (rank, own) in witnesses {
         let errors: Vec<_> = own.iter().map(|&(at, sign)| sign * all[at].surprise).collect();
-        let Some(error) = consensus(&errors, config).filter(|e| e.abs() > error_min) else {
+        let Some(error) = estimate(&errors) else {
             continue;
         };
         own.iter().for_each(|&(at, sign)| all[at].surprise -= sign * error);
@@ -149,6 +150,12 @@ fn consensus(values: &[f64], config: &Config) -> Option<f64> {
     let at = |share| quantile(values.iter().copied(), share);
     let (low, median, high) = (at(0.1)?, at(0.5)?, at(0.9)?);
     (high - low <= config.agreement * (1.0 + median.abs())).then_some(median)
+}
+
+/// The median of some logarithms, if nearly all of them are beyond `least` on the same side.
+fn common_step(values: &[f64], least: f64) -> Option<f64> {
+    let at = |share| quantile(values.iter().copied(), share);
+    (at(0.1)? > least || at(0.9)? < -least).then_some(at(0.5)?)
 }
 
 fn bounded(slowness: f64) -> f64 {

@@ -76,6 +76,8 @@ pub struct Balancer {
     /// Whether the job had committed iterations when the balancer first saw it, or has rolled back.
     has_past: Option<bool>,
     trial: Option<Trial>,
+    /// Whether the last verdict was [`Verdict::Outdated`].
+    was_outdated: bool,
     /// After a reversal, nothing is moved before this time.
     barred_until_ms: f64,
     /// The rate at which a rank transfers partitions, once a patch has shown it.
@@ -206,8 +208,13 @@ impl Balancer {
         if let Some(trial) = &mut self.trial {
             let verdict = trial.judge(window, &self.config)?;
             self.trial = None;
+            self.was_outdated = matches!(verdict, Verdict::Outdated { .. });
             match verdict {
-                Verdict::Keep { pause_ms } => self.trigger.pause(now.time_ms + pause_ms, window),
+                Verdict::Outdated { pause_ms } => {
+                    self.trigger.pause(pause_ms, window, &self.config);
+                    self.trigger.begin_burst();
+                }
+                Verdict::Keep { pause_ms } => self.trigger.pause(pause_ms, window, &self.config),
                 Verdict::Misjudged => self.barred_until_ms = 0.0,
                 Verdict::Reverse { pause_ms, moves, trial, before_ms, after_ms } => {
                     self.barred_until_ms = now.time_ms + pause_ms;
@@ -234,26 +241,38 @@ impl Balancer {
 
     fn begin_search(&mut self, now: &Situation) -> Option<Box<Search>> {
         let (window, config) = (self.window.as_ref()?, &self.config);
-        let surveyed =
-            &self.costs.recent(config).first().filter(|_| self.trigger.has_enough())?.ranks;
-        let others = window.loads_ms.iter().filter(|(rank, _)| !surveyed.contains_key(rank));
+        let samples = Some(self.costs.recent(config)).filter(|_| self.trigger.has_enough())?;
+        let newest = samples.first()?;
+        let others = window.loads_ms.iter().filter(|(rank, _)| !newest.ranks.contains_key(rank));
         let floor_ms = crate::quantile(others.map(|(_, &load_ms)| load_ms), 0.5);
-        let problem =
-            Problem::new(&self.costs, now, floor_ms.unwrap_or(0.0), self.round_trip_ms, config)?;
-        let moved_per_ms = problem.drift() / self.costs.span_ms(config).max(1.0);
-        let lag_ms = config.lag_iterations * self.pace.iteration_ms();
-        self.fit_lasts_ms = config.drift_tolerated / moved_per_ms - lag_ms;
+        let pose = |costs: &Costs| Problem::new(costs, now, floor_ms.unwrap_or(0.0), self.round_trip_ms, config);
+        let mut problem = pose(&self.costs)?;
+
+        // Costs that changed once and have held since then make the surveys before that obsolete.
+        let has_held = |&age: &usize| {
+            newest.iteration.saturating_sub(samples[age].iteration) >= 2 * config.lag_iterations
+                && problem.drift(age) < config.drift_tolerated / 2.0
+        };
+        if let Some(age) = (1..samples.len()).rfind(has_held).filter(|age| age + 1 < samples.len()) {
+            self.costs.truncate(age + 1);
+            problem = pose(&self.costs)?;
+        }
+        let drift = problem.drift(self.costs.recent(config).len() - 1);
+        self.fit_lasts_ms = config.drift_tolerated / drift * self.costs.span_ms(config).max(1.0) - self.lag_ms();
+
         let starts = [
             (Start::Present, true),
             (Start::Compact, config.tries_compact && floor_ms.is_none()),
-            (Start::Scattered, config.tries_scattered && floor_ms.is_none() && moved_per_ms > 0.0),
+            (Start::Scattered, config.tries_scattered && floor_ms.is_none() && drift > 0.0),
         ];
         let starts = starts.into_iter().filter_map(|(start, is_tried)| is_tried.then_some(start));
-        let byte_share = |start| self.transfer_ms(1) / self.horizon_ms(start, now);
-        Some(Box::new(Search::new(
-            problem,
-            starts.map(|start| (start, byte_share(start))).collect(),
-        )))
+        let priced = starts.map(|start| (start, self.transfer_ms(1) / self.horizon_ms(start, now)));
+        Some(Box::new(Search::new(problem, priced.collect())))
+    }
+
+    /// The time from a survey to the patch that follows from it.
+    fn lag_ms(&self) -> f64 {
+        self.config.lag_iterations as f64 * self.pace.iteration_ms()
     }
 
     /// How long a placement that was found from `start` is expected to pay. An imbalance that the
@@ -303,7 +322,13 @@ impl Balancer {
             let profit_ms = saved_ms - config.payback_factor * stall_ms;
             (gain > gain_min && profit_ms > 0.0).then_some((profit_ms, gain, stall_ms, candidate))
         });
-        let (_, gain, stall_ms, best) = judged.max_by(|a, b| a.0.total_cmp(&b.0))?;
+        let Some((_, gain, stall_ms, best)) = judged.max_by(|a, b| a.0.total_cmp(&b.0)) else {
+            if self.fit_lasts_ms.is_finite() {
+                // What looks like a drift may be one change that is not over yet.
+                self.trigger.look_again(now.time_ms + 2.0 * self.lag_ms());
+            }
+            return None;
+        };
         // The dearer the moves, the longer the costs must have been seen to hold still.
         let proof_ms = (config.proof_per_stall * stall_ms).min(config.proof_max_ms);
         if self.costs.span_ms(config) < proof_ms - config.window_ms {
@@ -322,7 +347,7 @@ impl Balancer {
             best.moves.len(),
             gain * 100.0,
         );
-        let trial = Trial::new(&best.moves, gain, stall_ms, self.pace);
+        let trial = Trial::new(&best.moves, gain, stall_ms, self.pace, !self.was_outdated);
         self.patch(&best.moves, best.transfer_bytes, trial, reason, now)
     }
 

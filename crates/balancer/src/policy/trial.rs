@@ -57,6 +57,11 @@ impl Pace {
         self.peak_ms / self.wall_ms
     }
 
+    /// The busiest rank's load over the mean.
+    fn peak(&self) -> f64 {
+        self.peak_ms / self.mean_ms
+    }
+
     /// The share of the time that all ranks waited for the driver or the controller.
     pub fn ungranted(&self) -> f64 {
         self.ungranted_ms / self.wall_ms
@@ -71,6 +76,8 @@ pub(super) struct Trial {
     /// The share of an iteration that it promised to save, and the stall that it causes.
     gain: f64,
     stall_ms: f64,
+    /// False if the patch before this one was [`Verdict::Outdated`] too.
+    may_be_followed: bool,
     before: Pace,
     after: Pace,
 }
@@ -80,6 +87,8 @@ pub(super) struct Trial {
 pub(super) enum Verdict {
     /// It stays.
     Keep { pause_ms: f64 },
+    /// The load is as uneven as before, so the costs have moved on. One more patch may follow at once.
+    Outdated { pause_ms: f64 },
     /// It slowed the job, and `moves` reverse it. They get a trial of their own.
     Reverse {
         pause_ms: f64,
@@ -94,10 +103,10 @@ pub(super) enum Verdict {
 
 impl Trial {
     /// Begins the trial of `moves`, each of which comes with the rank that the partition leaves.
-    pub fn new(moves: &[(MemberId, Move)], gain: f64, stall_ms: f64, before: Pace) -> Self {
+    pub fn new(moves: &[(MemberId, Move)], gain: f64, stall_ms: f64, before: Pace, may_be_followed: bool) -> Self {
         let back = |&(from, step): &(MemberId, Move)| (step.to, Move { to: from, ..step });
         let reversal = Some(moves.iter().map(back).collect());
-        Self { reversal, gain, stall_ms, before, after: Pace::default() }
+        Self { reversal, gain, stall_ms, may_be_followed, before, after: Pace::default() }
     }
 
     /// Takes a window from after the patch, and gives the verdict if there is enough evidence.
@@ -115,6 +124,11 @@ impl Trial {
         let saved = if is_obscured { self.gain / 2.0 } else { by_time.max(by_utilisation) };
         if self.reversal.is_none() && saved < self.gain / 4.0 {
             return Some(Verdict::Misjudged);
+        }
+        let is_as_uneven = self.after.peak() > config.urgent_change.max(0.9 * self.before.peak());
+        if is_as_uneven && self.may_be_followed {
+            let lost_ms = -by_time.min(0.0) * self.after.wall_ms;
+            return Some(Verdict::Outdated { pause_ms: (self.stall_ms + lost_ms) / config.waste_max });
         }
         if saved > -config.harm_min {
             let pause_ms = self.stall_ms / (saved.max(0.0) + config.waste_max);

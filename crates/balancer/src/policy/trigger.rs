@@ -26,11 +26,12 @@ pub(super) struct Trigger {
     burst: Option<u32>,
     /// The burst makes no survey before this time.
     resumes_ms: f64,
+    has_looked_again: bool,
     /// The iteration at which the last burst ended, and how many must pass before the next.
     rested_since: u64,
     rest: u64,
     /// No burst begins before this time, so that the last patch can pay for itself.
-    paused_until_ms: f64,
+    paused_until_ms: Option<f64>,
     /// The lowest and highest loads that have been put up with since that patch. Only a load far
     /// outside them cuts a rest or a pause short.
     tolerated: Option<(f64, f64)>,
@@ -65,12 +66,13 @@ impl Trigger {
         match self.burst {
             Some(surveys) if surveys >= BURST_SURVEYS[usize::from(is_uneven)] => {
                 (self.burst, self.rested_since) = (None, now.iterations);
+                self.has_looked_again = false;
                 self.rest = rest_min.max(2 * self.rest);
                 self.tolerated = Some((lowest.min(window.trough()), highest.max(peak)));
             }
             Some(_) => {}
             None if is_uneven && is_urgent => self.burst = Some(0),
-            None if now.time_ms < self.paused_until_ms => {}
+            None if Some(now.time_ms) < self.paused_until_ms => {}
             None if is_uneven && rested >= self.rest => self.burst = Some(0),
             None if is_idle && rested >= self.rest.max(rest_min) => self.burst = Some(0),
             None if rested >= 2 * self.rest && !is_idle => (self.rest, self.tolerated) = (0, None),
@@ -107,20 +109,36 @@ impl Trigger {
         self.burst >= Some(BURST_SURVEYS[0])
     }
 
+    /// Begins a burst, whatever the rests and pauses.
+    pub fn begin_burst(&mut self) {
+        self.burst = Some(0);
+    }
+
     /// Adds a survey to the current burst, to be made after `time_ms`.
     pub fn prolong(&mut self, time_ms: f64) {
         (self.burst, self.resumes_ms) = (Some(BURST_SURVEYS[0] - 1), time_ms);
     }
 
+    /// The same, but at most once between two rests.
+    pub fn look_again(&mut self, time_ms: f64) {
+        if !std::mem::replace(&mut self.has_looked_again, true) {
+            self.prolong(time_ms);
+        }
+    }
+
     /// Starts afresh after a patch. The next burst may begin at once.
     pub fn on_patch(&mut self, iterations: u64) {
         (self.previous_peak, self.burst, self.tolerated) = (None, None, None);
-        (self.rested_since, self.rest) = (iterations, 0);
+        (self.rested_since, self.rest, self.has_looked_again) = (iterations, 0, false);
     }
 
-    /// Begins no burst before `until_ms`, unless the loads change greatly from those in `window`.
-    pub fn pause(&mut self, until_ms: f64, window: &Window) {
-        (self.paused_until_ms, self.tolerated) = (until_ms, Some((window.trough(), window.peak())));
+    /// Begins no burst for `pause_ms`, unless the loads change greatly from those in `window`. Time
+    /// in which nothing was paused counts toward it, up to [`Config::waste_credit_ms`].
+    pub fn pause(&mut self, pause_ms: f64, window: &Window, config: &Config) {
+        let earliest_ms = window.opened_ms - config.waste_credit_ms;
+        let from_ms = self.paused_until_ms.unwrap_or(earliest_ms).max(earliest_ms);
+        self.paused_until_ms = Some(from_ms + pause_ms);
+        self.tolerated = Some((window.trough(), window.peak()));
     }
 
     /// The ranks to survey now, if any: the busy ones, their neighbours, and enough of the idlest to

@@ -155,17 +155,17 @@ impl Problem {
         flat
     }
 
-    /// How far the pattern of costs has moved from the oldest survey to the newest, as a share of
+    /// How far the pattern of costs has moved between the survey of this `age` and the newest, as a share of
     /// its own depth. Only changes that neighbours on different ranks share count, since noise in
     /// tasks and machines is independent across such links.
-    pub fn drift(&self) -> f64 {
+    pub fn drift(&self, age: usize) -> f64 {
         let pattern = |scenario: &Scenario| {
             let totals: Vec<f64> = scenario.costs.iter().map(|cost| cost.iter().sum()).collect();
             let centre = mean(totals.iter().copied());
             let depth = mean(totals.iter().map(|ms| (ms - centre).powi(2))).sqrt();
             Vec::from_iter(totals.iter().map(|ms| (ms - centre) / depth.max(f64::MIN_POSITIVE)))
         };
-        let [new, old] = [0, self.scenarios.len() - 1].map(|age| pattern(&self.scenarios[age]));
+        let [new, old] = [0, age].map(|age| pattern(&self.scenarios[age]));
         let shared = |(a, b): (usize, usize)| (new[a] - old[a]) * (new[b] - old[b]);
         let products: Vec<_> = self.cut(&self.homes()).filter(|(a, b)| a < b).map(shared).collect();
         let squares = mean(products.iter().map(|product| product * product));

@@ -130,6 +130,28 @@ impl World {
                 self.has_barriers = true;
                 self.work = Box::new(move |p, _, s| 2.0 + 1.5 * sign(s) * (TAU * at[p].0).sin());
             }
+            "jumps" => {
+                // One hot region, which reappears somewhere else every 30 steps.
+                let at = self.positions();
+                let centre = move |i: u64| (chance(&[seed, 14, i / 30]), chance(&[seed, 15, i / 30]));
+                self.work = Box::new(move |p, i, _| if distance(at[p], centre(i)) < 0.25 { 3.8 } else { 1.55 });
+            }
+            "coast" => {
+                // Costly tiles along a wavy line, as where a model resolves a coast.
+                let at = self.positions();
+                let offset = move |p: usize| at[p].1 - 0.5 - 0.2 * (TAU * (at[p].0 + chance(&[seed]))).sin();
+                self.work = Box::new(move |p, _, _| if offset(p).abs() < 0.12 { 3.9 } else { 1.4 });
+            }
+            "blast" => {
+                // A ring of costly tiles that spreads from a point, and starts again every 700 steps.
+                let (at, centre) = (self.positions(), (chance(&[seed, 16]), chance(&[seed, 17])));
+                let offset = move |p: usize, i: u64| distance(at[p], centre) - 0.1 - (i % 700) as f64 / 1750.0;
+                self.work = Box::new(move |p, i, _| 1.4 + 2.4 * (-(offset(p, i) / 0.08).powi(2)).exp());
+            }
+            "tail" => {
+                // Costs with a long tail and no pattern, as with particles.
+                self.work = Box::new(move |p, _, _| 1.0 + 3.0 * chance(&[seed, 18, p as u64]).powi(2));
+            }
             "jitter" => {
                 self.work = Box::new(move |p, i, _| 1.0 + 2.0 * chance(&[seed, p as u64, i / 3]))
             }
