@@ -25,7 +25,8 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [first-placement.md](first-placement.md): strips and bisection beat a Hilbert curve; try several orders and keep the best.
 - [patch-cost.md](patch-cost.md): what a patch costs beside a rebuild, and where the time goes.
-- [balancer.md](balancer.md): direct trades with the idlest workers beat diffusion and recutting a curve.
+- [measured-balancer.md](measured-balancer.md): the present balancer; costs by iteration and stage, three starting points, and what each heuristic is worth.
+- [balancer.md](balancer.md): the first balancer; direct trades with the idlest workers beat diffusion and recutting a curve.
 - [wary-balancer.md](wary-balancer.md): on noisy machines, wait out slow spells, price borders, and undo a patch that does harm.
 - [long-partitions.md](long-partitions.md): an even load left cores idle; spread costly partitions, and run them first.
 

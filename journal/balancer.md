@@ -1,5 +1,7 @@
 # The balancer: trade directly with the idlest workers
 
+This describes the balancer of commit 80b0278, whose code and tests are in that commit. [Another](measured-balancer.md) has replaced it.
+
 **Problem.** An iteration takes as long as its busiest worker. With costs from 0.5 to 2 in a few hot
 regions, a placement by count leaves that worker at 1.4 to 2 times the mean. Moves are dear (a 16 MiB
 partition is a tenth of a second at 150 MB/s, and the job soon waits for it), and a hot partition is a

@@ -28,6 +28,13 @@ costs 5% of the run, and its answer would have to be the same on every controlle
 than the winner, so it was removed. Its other virtue, that it can be cut again by cost, lost too: see
 [balancer.md](balancer.md).
 
+## Weights and components
+
+Counts were the wrong measure for graphs with hubs, and a worker could get nothing but one component of a coupled model.
+All the methods now cut by weight (`layout/division.rs`), from the driver's hints or from degree, and each component is
+placed by itself (`layout/estimates.rs`). That took the coupled benchmark from 0.52 to 0.75 with no move at all. Degree
+gained nothing measurable on the benchmark of hubs, since the balancer corrects that job within a second either way.
+
 ## Later moves that know no costs
 
 A lost or drained worker's partitions are spread by water level: nobody rises above the level that a

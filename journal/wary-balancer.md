@@ -1,5 +1,7 @@
 # A balancer that doubts what it measures
 
+This describes the balancer of commit 80b0278, whose code and tests are in that commit. [Another](measured-balancer.md) has replaced it.
+
 **Problem.** On separate virtual machines (**real**) the first balancer did harm. Each packet there costs about 150 µs of
 CPU, and machines lose 10 to 40% of theirs in spells of 5 to 60 s. On an even ring it patched every ten seconds,
 chasing spells and checkpoints, and frayed the tiles for good. With 20 workers a machine (**emulated** tasks) it ran away:

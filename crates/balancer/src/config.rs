@@ -128,7 +128,7 @@ impl Default for Config {
             tight_link_surcharge: 6.0,
             crowding_delay: 0.15,
 
-            transfer_bytes_per_ms: 150e3,
+            transfer_bytes_per_ms: 110e3,
             run_assumed_ms: 60e3,
             lag_iterations: 24,
             drift_tolerated: 0.5,
@@ -136,7 +136,7 @@ impl Default for Config {
             gain_min_while_saving: 0.15,
             payback_factor: 2.0,
             proof_per_stall: 1.0,
-            proof_max_ms: 2e3,
+            proof_max_ms: 1e3,
             waste_max: 0.015,
             waste_credit_ms: 15e3,
             harm_min: 0.03,

@@ -10,7 +10,7 @@
 //! - `policy` moves partitions only if that saves more time than the move takes. It then checks the
 //!   result against the clock, and makes no further move until the last one has paid for itself.
 //!
-//! Every tuning constant is in [`Config`]. `journal/balancer.md` has the evidence for them.
+//! Every tuning constant is in [`Config`]. `journal/measured-balancer.md` has the evidence for them.
 
 mod config;
 mod measure;

@@ -41,6 +41,8 @@ pub struct Situation<'a> {
     pub is_saving: bool,
     /// The size of all its partitions.
     pub state_bytes: u64,
+    /// The share of its time that checkpoints would take if every rank held the same bytes.
+    pub checkpoint_share: f64,
 }
 
 /// What the balancer wants done.
@@ -243,6 +245,15 @@ impl Balancer {
         let (window, config) = (self.window.as_ref()?, &self.config);
         let samples = Some(self.costs.recent(config)).filter(|_| self.trigger.has_enough())?;
         let newest = samples.first()?;
+        // The dearer moves are, the longer the costs must have been seen to hold still. A large
+        // patch moves about half of a rank's bytes.
+        let stall_ms = self.transfer_ms(now.state_bytes / (2 * window.loads_ms.len() as u64));
+        let proof_ms = (config.proof_per_stall * stall_ms).min(config.proof_max_ms);
+        let missing_ms = proof_ms - config.window_ms - self.costs.span_ms(config);
+        if missing_ms > 0.0 {
+            self.trigger.prolong(now.time_ms + missing_ms);
+            return None;
+        }
         let others = window.loads_ms.iter().filter(|(rank, _)| !newest.ranks.contains_key(rank));
         let floor_ms = crate::quantile(others.map(|(_, &load_ms)| load_ms), 0.5);
         let pose = |costs: &Costs| Problem::new(costs, now, floor_ms.unwrap_or(0.0), self.round_trip_ms, config);
@@ -319,8 +330,8 @@ impl Balancer {
             let gain = if fades { gain / 2.0 } else { gain };
             let stall_ms = self.transfer_ms(candidate.transfer_bytes) + iteration_ms;
             let saved_ms = gain * self.horizon_ms(candidate.start, now);
-            let profit_ms = saved_ms - config.payback_factor * stall_ms;
-            (gain > gain_min && profit_ms > 0.0).then_some((profit_ms, gain, stall_ms, candidate))
+            let pays = gain > gain_min && saved_ms > config.payback_factor * stall_ms;
+            pays.then_some((saved_ms - stall_ms, gain, stall_ms, candidate))
         });
         let Some((_, gain, stall_ms, best)) = judged.max_by(|a, b| a.0.total_cmp(&b.0)) else {
             if self.fit_lasts_ms.is_finite() {
@@ -329,12 +340,6 @@ impl Balancer {
             }
             return None;
         };
-        // The dearer the moves, the longer the costs must have been seen to hold still.
-        let proof_ms = (config.proof_per_stall * stall_ms).min(config.proof_max_ms);
-        if self.costs.span_ms(config) < proof_ms - config.window_ms {
-            self.trigger.prolong(now.time_ms + proof_ms / 2.0 - config.window_ms);
-            return None;
-        }
         let manner = match best.start {
             Start::Present => "",
             Start::Compact => " to compact regions",

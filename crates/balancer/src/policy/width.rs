@@ -6,7 +6,7 @@ use crate::{Config, Situation};
 /// The estimate needs this much evidence.
 const EVIDENCE_MS: f64 = 3e3;
 /// An iteration is modelled as a norm of its compute time and its waiting, since they overlap in
-/// part. This exponent fits the ocean on 56 and on 32 machines (`journal/balancer.md`).
+/// part. This exponent fits the ocean on 56 and on 32 machines (`journal/measured-balancer.md`).
 const OVERLAP: f64 = 3.0;
 /// Fewer workers are mentioned only if they are at most this share of the present ones.
 const SHARE_MAX: f64 = 0.8;

@@ -2,7 +2,7 @@
 //!
 //! The predicted time of an iteration is a maximum over the ranks, which most changes leave alone.
 //! So the search lowers a smooth stand-in for it, the *price*: the sum of the squares of the ranks'
-//! excess loads, plus their traffic and their moves. Its unit is one rank's time for one iteration.
+//! excess loads and bytes, plus their traffic and their moves. Its unit is one rank's time for one iteration.
 
 use rustc_hash::FxHashMap;
 
@@ -129,12 +129,14 @@ impl Assignment {
             *load += sign * cost * machine.slowness / machine.cores;
         }
         share.long += sign * problem.length(chain_ms);
+        let saving_before = problem.saving_excess(share.bytes);
         share.bytes = if sign > 0.0 { share.bytes + item.bytes } else { share.bytes - item.bytes };
         let excess = |ms: f64| (ms / problem.target_ms - 1.0).max(0.0);
         let before = share.excess;
         share.excess = excess(problem.rank_ms(rank, &share.load, share.long));
         // A partition's tasks run one after another, so a slow rank can be too slow for just one.
         let squares = share.excess.powi(2) - before.powi(2) + sign * excess(0.9 * chain_ms).powi(2);
+        let squares = squares + problem.saving_excess(share.bytes).powi(2) - saving_before.powi(2);
         let moving = self.weights.per_move + self.weights.per_byte * item.bytes as f64;
         self.weights.load * squares + if rank == self.anchors[vertex] { 0.0 } else { sign * moving }
     }

@@ -76,6 +76,9 @@ pub(crate) struct Problem {
     plain_link_ms: f64,
     /// What an iteration takes at best, given that delay.
     period_ms: f64,
+    /// The bytes of an average rank, and the share of the time that checkpoints take at that size.
+    mean_bytes: f64,
+    checkpoint_share: f64,
     config: Config,
 }
 
@@ -128,6 +131,8 @@ impl Problem {
         let delay_ms = samples[0].exchanges * halo_ms;
         let degree = mean((0..graph.len()).map(|vertex| graph.neighbours(vertex).len() as f64));
         let plain_link_ms = delay_ms * config.link_time_per_delay * (DEGREE / degree).min(1.0);
+        let mean_bytes = items.iter().map(|item| item.bytes as f64).sum::<f64>() / ranks.len() as f64;
+        let checkpoint_share = now.checkpoint_share;
         let (period_ms, config) = (target_ms.max(longest_ms + delay_ms), config.clone());
         let problem = Self {
             graph,
@@ -138,9 +143,7 @@ impl Problem {
             target_ms,
             delay_ms,
             plain_link_ms,
-            period_ms,
-            config,
-        };
+            period_ms, mean_bytes, checkpoint_share, config };
         (longest_ms > 0.0).then_some(problem)
     }
 
@@ -187,6 +190,12 @@ impl Problem {
         let crowding = ((long - room) / (full - room)).max(0.0);
         let staged: f64 = load.iter().zip(&self.levels).map(|(load, level)| load.max(*level)).sum();
         staged.max(self.target_ms * (1.0 + self.config.crowding_delay * crowding.min(2.0)))
+    }
+
+    /// The share by which a rank with this many bytes slows the job, since a checkpoint takes as
+    /// long as the fullest rank needs.
+    pub(super) fn saving_excess(&self, bytes: u64) -> f64 {
+        self.checkpoint_share * (bytes as f64 / self.mean_bytes.max(1.0) - 1.0).max(0.0)
     }
 
     /// How far a partition whose tasks take `chain_ms` counts as long, from 0 to 1. Such a partition
@@ -239,7 +248,10 @@ impl Problem {
             let path_ms = self.critical_path_ms(owners, &chains);
             (cores_ms.powf(SMOOTHNESS) + path_ms.powf(SMOOTHNESS)).powf(1.0 / SMOOTHNESS)
         };
-        mean(self.scenarios.iter().map(scenario_ms)) + self.traffic_ms(owners)
+        let mut bytes = vec![0; self.ranks.len()];
+        self.items.iter().zip(owners).for_each(|(item, &owner)| bytes[owner] += item.bytes);
+        let saving = self.saving_excess(bytes.into_iter().max().unwrap_or(0));
+        (mean(self.scenarios.iter().map(scenario_ms)) + self.traffic_ms(owners)) * (1.0 + saving)
     }
 
     /// The bound on an iteration with any number of cores: a partition's tasks run one after

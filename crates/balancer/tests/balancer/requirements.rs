@@ -111,6 +111,16 @@ fn r7_no_worker_is_filled_beyond_its_memory() {
 }
 
 #[test]
+fn r7_dear_checkpoints_keep_the_bytes_of_the_fullest_worker_near_the_mean() {
+    let mut run = start("ocean+shared+large", 24);
+    run.world.iterations = 40_000;
+    assert!(run.until(240).moves() > 0);
+    let fullest = run.placement.members().map(|rank| run.placement.partitions(rank).len()).max();
+    let slowdown = run.world.checkpoint_share() * (fullest.unwrap() as f64 / 20.0 - 1.0);
+    assert!(slowdown <= 0.06, "{fullest:?} after {:?}", run.patches);
+}
+
+#[test]
 fn r8_an_even_job_is_asked_nothing() {
     assert_eq!(start("ring", 8).until(1000).surveyed, 0);
 }

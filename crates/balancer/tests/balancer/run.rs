@@ -311,6 +311,7 @@ impl Run {
             iterations: self.committed,
             iterations_left: self.world.iterations.checked_sub(self.committed),
             is_steady: true,
+            checkpoint_share: self.world.checkpoint_share(),
             is_saving: self.world.is_saving(self.now_ms / 1e3),
             state_bytes: self.world.partition_bytes * self.partitions.len() as u64,
         };

@@ -1,4 +1,4 @@
-//! Prints the tables in `journal/balancer.md`. Run these with `--release -- --ignored --nocapture`.
+//! Prints the tables in `journal/measured-balancer.md`. Run these with `--release -- --ignored --nocapture`.
 
 use stencil_balancer::Config;
 

@@ -39,6 +39,7 @@ impl Conductor {
             iterations_left: job.spec.iterations.map(|all| all.0.saturating_sub(iterations)),
             is_steady: self.is_steady(scene),
             is_saving: run.pending.is_some(),
+            checkpoint_share: self.checkpoints.schedule.as_ref().map_or(0.0, |s| s.cost_share()),
             state_bytes: self.view.seats.state_bytes,
         };
         if !job.spec.balance {
