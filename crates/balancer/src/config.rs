@@ -60,6 +60,8 @@ pub struct Config {
     pub link_time_per_delay: f64,
     /// The same for each rank that a rank exchanges halos with.
     pub peer_time_per_delay: f64,
+    /// The rate at which one core sends halos and receives as many. It is assumed, not measured.
+    pub halo_bytes_per_ms: f64,
     /// A cut link whose tasks and delay fill an iteration costs this many times more.
     pub tight_link_surcharge: f64,
     /// How much longer an iteration takes on a rank with more long partitions than cores.
@@ -125,6 +127,7 @@ impl Default for Config {
             delay_per_round_trip: 2.0,
             link_time_per_delay: 0.06,
             peer_time_per_delay: 0.15,
+            halo_bytes_per_ms: 700e3,
             tight_link_surcharge: 6.0,
             crowding_delay: 0.15,
 

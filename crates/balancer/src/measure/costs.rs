@@ -36,6 +36,8 @@ pub(crate) struct Sample {
     pub ranks: BTreeMap<MemberId, Machine>,
     /// How many times an average partition sends halos in an iteration.
     pub exchanges: f64,
+    /// How many bytes it sends each time.
+    pub exchange_bytes: f64,
 }
 
 /// One partition's task time in an iteration on the rank that held it, without stolen time.
@@ -59,6 +61,7 @@ impl Sample {
     fn new(answers: BTreeMap<MemberId, Loads>, now: &Situation, config: &Config) -> Self {
         let exchanges = answers.values().filter(|loads| !loads.partitions.is_empty());
         let exchanges = mean(exchanges.map(|loads| f64::from(loads.exchanges_per_mille) / 1e3));
+        let exchange_bytes = mean(answers.values().map(|loads| loads.exchange_bytes as f64));
         let (mut partitions, mut ranks) = (BTreeMap::new(), BTreeMap::new());
         for (rank, loads) in answers {
             let stolen = (f64::from(loads.stolen_per_mille) / 1e3).min(STOLEN_MAX);
@@ -75,7 +78,14 @@ impl Sample {
                 partitions.insert(load.partition, observation);
             }
         }
-        Self { time_ms: now.time_ms, iteration: now.iterations, partitions, ranks, exchanges }
+        Self {
+            time_ms: now.time_ms,
+            iteration: now.iterations,
+            partitions,
+            ranks,
+            exchanges,
+            exchange_bytes,
+        }
     }
 
     /// The slowness of `rank` without stolen time, or 1 if it was not surveyed.

@@ -125,7 +125,11 @@ fn uniform_changes(
 
 /// Corrects the slowness of each rank in whose comparisons `estimate` finds an error.
 /// Only differences between ranks can be seen, so those with the most comparisons are blamed first.
-fn correct(samples: &mut [Sample], mut all: Vec<Comparison>, estimate: impl Fn(&[f64]) -> Option<f64>) {
+fn correct(
+    samples: &mut [Sample],
+    mut all: Vec<Comparison>,
+    estimate: impl Fn(&[f64]) -> Option<f64>,
+) {
     let mut witnesses = BTreeMap::<_, Vec<_>>::new();
     for (index, comparison) in all.iter().enumerate() {
         witnesses.entry(comparison.to).or_default().push((index, 1.0));

@@ -256,7 +256,9 @@ impl Balancer {
         }
         let others = window.loads_ms.iter().filter(|(rank, _)| !newest.ranks.contains_key(rank));
         let floor_ms = crate::quantile(others.map(|(_, &load_ms)| load_ms), 0.5);
-        let pose = |costs: &Costs| Problem::new(costs, now, floor_ms.unwrap_or(0.0), self.round_trip_ms, config);
+        let pose = |costs: &Costs| {
+            Problem::new(costs, now, floor_ms.unwrap_or(0.0), self.round_trip_ms, config)
+        };
         let mut problem = pose(&self.costs)?;
 
         // Costs that changed once and have held since then make the surveys before that obsolete.
@@ -264,12 +266,14 @@ impl Balancer {
             newest.iteration.saturating_sub(samples[age].iteration) >= 2 * config.lag_iterations
                 && problem.drift(age) < config.drift_tolerated / 2.0
         };
-        if let Some(age) = (1..samples.len()).rfind(has_held).filter(|age| age + 1 < samples.len()) {
+        if let Some(age) = (1..samples.len()).rfind(has_held).filter(|age| age + 1 < samples.len())
+        {
             self.costs.truncate(age + 1);
             problem = pose(&self.costs)?;
         }
         let drift = problem.drift(self.costs.recent(config).len() - 1);
-        self.fit_lasts_ms = config.drift_tolerated / drift * self.costs.span_ms(config).max(1.0) - self.lag_ms();
+        self.fit_lasts_ms =
+            config.drift_tolerated / drift * self.costs.span_ms(config).max(1.0) - self.lag_ms();
 
         let starts = [
             (Start::Present, true),

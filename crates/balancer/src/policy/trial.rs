@@ -103,7 +103,13 @@ pub(super) enum Verdict {
 
 impl Trial {
     /// Begins the trial of `moves`, each of which comes with the rank that the partition leaves.
-    pub fn new(moves: &[(MemberId, Move)], gain: f64, stall_ms: f64, before: Pace, may_be_followed: bool) -> Self {
+    pub fn new(
+        moves: &[(MemberId, Move)],
+        gain: f64,
+        stall_ms: f64,
+        before: Pace,
+        may_be_followed: bool,
+    ) -> Self {
         let back = |&(from, step): &(MemberId, Move)| (step.to, Move { to: from, ..step });
         let reversal = Some(moves.iter().map(back).collect());
         Self { reversal, gain, stall_ms, may_be_followed, before, after: Pace::default() }
@@ -128,7 +134,9 @@ impl Trial {
         let is_as_uneven = self.after.peak() > config.urgent_change.max(0.9 * self.before.peak());
         if is_as_uneven && self.may_be_followed {
             let lost_ms = -by_time.min(0.0) * self.after.wall_ms;
-            return Some(Verdict::Outdated { pause_ms: (self.stall_ms + lost_ms) / config.waste_max });
+            return Some(Verdict::Outdated {
+                pause_ms: (self.stall_ms + lost_ms) / config.waste_max,
+            });
         }
         if saved > -config.harm_min {
             let pause_ms = self.stall_ms / (saved.max(0.0) + config.waste_max);

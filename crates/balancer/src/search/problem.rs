@@ -74,6 +74,8 @@ pub(crate) struct Problem {
     delay_ms: f64,
     /// The core time that a cut link between two cheap partitions takes, at each end.
     plain_link_ms: f64,
+    /// What any cut link takes on top of that, to encrypt and copy its halos.
+    copying_ms: f64,
     /// What an iteration takes at best, given that delay.
     period_ms: f64,
     /// The bytes of an average rank, and the share of the time that checkpoints take at that size.
@@ -131,7 +133,10 @@ impl Problem {
         let delay_ms = samples[0].exchanges * halo_ms;
         let degree = mean((0..graph.len()).map(|vertex| graph.neighbours(vertex).len() as f64));
         let plain_link_ms = delay_ms * config.link_time_per_delay * (DEGREE / degree).min(1.0);
-        let mean_bytes = items.iter().map(|item| item.bytes as f64).sum::<f64>() / ranks.len() as f64;
+        let link_bytes = samples[0].exchanges * samples[0].exchange_bytes / degree.max(1.0);
+        let copying_ms = link_bytes / config.halo_bytes_per_ms;
+        let mean_bytes =
+            items.iter().map(|item| item.bytes as f64).sum::<f64>() / ranks.len() as f64;
         let checkpoint_share = now.checkpoint_share;
         let (period_ms, config) = (target_ms.max(longest_ms + delay_ms), config.clone());
         let problem = Self {
@@ -143,7 +148,12 @@ impl Problem {
             target_ms,
             delay_ms,
             plain_link_ms,
-            period_ms, mean_bytes, checkpoint_share, config };
+            copying_ms,
+            period_ms,
+            mean_bytes,
+            checkpoint_share,
+            config,
+        };
         (longest_ms > 0.0).then_some(problem)
     }
 
@@ -210,7 +220,7 @@ impl Problem {
         let busy_ms = self.items[a].total_ms.midpoint(self.items[b].total_ms) + self.delay_ms;
         let tightness = (busy_ms / self.period_ms).min(1.0).powi(6);
         let surcharge = 1.0 + self.config.tight_link_surcharge * tightness;
-        self.plain_link_ms * surcharge
+        self.plain_link_ms * surcharge + self.copying_ms
     }
 
     /// The core time that each of a rank's peers takes in an iteration.

@@ -354,6 +354,7 @@ impl Run {
             partitions: held().map(load).collect(),
             stages: (0..if self.world.has_barriers { STAGES } else { 0 }).map(stage).collect(),
             exchanges_per_mille: 1000 * STAGES as u32,
+            exchange_bytes: self.world.exchange_bytes,
             stolen_per_mille: (self.world.stolen(rank.index(), self.now_ms / 1e3).1 * 1e3) as u16,
         }
     }

@@ -30,8 +30,10 @@ pub struct World {
     pub is_shared: bool,
     /// For how many seconds in each minute a checkpoint is being written.
     pub saving_s: f64,
-    /// What a cut link costs that the round trip does not show, as with very large halos.
+    /// What a cut link costs that the round trip does not show, and the size of the halos that a
+    /// partition reports, which may or may not explain that.
     pub hidden_link_ms: f64,
+    pub exchange_bytes: u64,
 }
 
 /// A number in [0, 1) that depends only on `words`.
@@ -86,21 +88,15 @@ impl World {
             is_shared: false,
             saving_s: 0.0,
             hidden_link_ms: 0.0,
+            exchange_bytes: 0,
         };
         name.split('+').for_each(|word| world.change(word));
         world
     }
 
     fn change(&mut self, word: &str) {
-        let (seed, victim) = (self.seed, (self.seed % u64::from(self.workers)) as usize);
+        let seed = self.seed;
         let count = self.structure.partitions().len();
-        let slow_during = move |from: f64, to: f64, factor: f64| {
-            Box::new(
-                move |worker, s| {
-                    if worker == victim && (from..to).contains(&s) { factor } else { 1.0 }
-                },
-            )
-        };
         match word {
             "ring" => {}
             "ocean" => self.ocean(0.0),
@@ -133,29 +129,52 @@ impl World {
             "jumps" => {
                 // One hot region, which reappears somewhere else every 30 steps.
                 let at = self.positions();
-                let centre = move |i: u64| (chance(&[seed, 14, i / 30]), chance(&[seed, 15, i / 30]));
-                self.work = Box::new(move |p, i, _| if distance(at[p], centre(i)) < 0.25 { 3.8 } else { 1.55 });
+                let centre =
+                    move |i: u64| (chance(&[seed, 14, i / 30]), chance(&[seed, 15, i / 30]));
+                self.work = Box::new(
+                    move |p, i, _| if distance(at[p], centre(i)) < 0.25 { 3.8 } else { 1.55 },
+                );
             }
             "coast" => {
                 // Costly tiles along a wavy line, as where a model resolves a coast.
                 let at = self.positions();
-                let offset = move |p: usize| at[p].1 - 0.5 - 0.2 * (TAU * (at[p].0 + chance(&[seed]))).sin();
+                let offset =
+                    move |p: usize| at[p].1 - 0.5 - 0.2 * (TAU * (at[p].0 + chance(&[seed]))).sin();
                 self.work = Box::new(move |p, _, _| if offset(p).abs() < 0.12 { 3.9 } else { 1.4 });
             }
             "blast" => {
                 // A ring of costly tiles that spreads from a point, and starts again every 700 steps.
                 let (at, centre) = (self.positions(), (chance(&[seed, 16]), chance(&[seed, 17])));
-                let offset = move |p: usize, i: u64| distance(at[p], centre) - 0.1 - (i % 700) as f64 / 1750.0;
-                self.work = Box::new(move |p, i, _| 1.4 + 2.4 * (-(offset(p, i) / 0.08).powi(2)).exp());
+                let offset = move |p: usize, i: u64| {
+                    distance(at[p], centre) - 0.1 - (i % 700) as f64 / 1750.0
+                };
+                self.work =
+                    Box::new(move |p, i, _| 1.4 + 2.4 * (-(offset(p, i) / 0.08).powi(2)).exp());
             }
             "tail" => {
                 // Costs with a long tail and no pattern, as with particles.
-                self.work = Box::new(move |p, _, _| 1.0 + 3.0 * chance(&[seed, 18, p as u64]).powi(2));
+                self.work =
+                    Box::new(move |p, _, _| 1.0 + 3.0 * chance(&[seed, 18, p as u64]).powi(2));
             }
             "jitter" => {
                 self.work = Box::new(move |p, i, _| 1.0 + 2.0 * chance(&[seed, p as u64, i / 3]))
             }
             "ramp" => self.work = Box::new(move |p, _, _| 0.8 + 2.4 * p as f64 / count as f64),
+            _ => self.change_setting(word),
+        }
+    }
+
+    /// Changes anything but the work.
+    fn change_setting(&mut self, word: &str) {
+        let (seed, victim) = (self.seed, (self.seed % u64::from(self.workers)) as usize);
+        let slow_during = move |from: f64, to: f64, factor: f64| {
+            Box::new(
+                move |worker, s| {
+                    if worker == victim && (from..to).contains(&s) { factor } else { 1.0 }
+                },
+            )
+        };
+        match word {
             "edited" => self.is_edited = true,
             "slowed" => self.slowness = slow_during(10.0, 20.0, 3.0),
             "slow" => self.slowness = slow_during(0.0, f64::MAX, 3.0),
@@ -168,6 +187,7 @@ impl World {
             }
             "large" => (self.partition_bytes, self.saving_s) = (119 << 20, 35.0),
             "saving" => self.saving_s = 60.0,
+            "bulky" => (self.hidden_link_ms, self.exchange_bytes) = (0.6, 4 * 400_000),
             "wide" => self.hidden_link_ms = 0.6,
             _ => panic!("no world is called {word}"),
         }

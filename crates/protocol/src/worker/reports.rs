@@ -170,6 +170,8 @@ pub struct Loads {
     pub stages: Vec<StageLoads>,
     /// How many times an average partition sends halos in a thousand iterations.
     pub exchanges_per_mille: u32,
+    /// How many bytes it sends to all its neighbours each time.
+    pub exchange_bytes: u64,
     /// The thousandths of these times that went to other programs or virtual machines.
     pub stolen_per_mille: u16,
 }

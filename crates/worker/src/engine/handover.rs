@@ -46,7 +46,7 @@ fn lengths(fields: &[Option<Arc<Buffer>>]) -> Vec<Option<usize>> {
 #[derive(Default)]
 pub struct Parcel {
     fields: Vec<(FieldId, Buffer)>,
-    closing: Option<Closing>,
+    closing: Option<Box<Closing>>,
 }
 
 impl From<Partition> for Parcel {
@@ -55,7 +55,7 @@ impl From<Partition> for Parcel {
         let lengths = lengths(&fields);
         let made = (0..).map(FieldId).zip(fields).filter_map(|(id, field)| Some((id, field?)));
         let fields = made.map(|(id, buffer)| (id, Arc::unwrap_or_clone(buffer))).collect();
-        Self { fields, closing: Some(Closing { lengths, luggage }) }
+        Self { fields, closing: Some(Box::new(Closing { lengths, luggage })) }
     }
 }
 
@@ -84,7 +84,7 @@ impl Parcel {
 
     /// Puts the contents in `partition`, unless some are missing.
     pub fn open(mut self, partition: &mut Partition) -> Option<()> {
-        let Closing { lengths, luggage } = self.closing?;
+        let Closing { lengths, luggage } = *self.closing?;
         for (field, length) in (0..).map(FieldId).zip(lengths) {
             let Some(length) = length else { continue };
             let found = self.fields.iter_mut().find(|(other, _)| *other == field);

@@ -20,6 +20,8 @@ pub struct StageCosts {
     stages: Vec<Record>,
     /// How many times it has sent halos.
     exchanges: u64,
+    /// The size of all those halos.
+    halo_bytes: u64,
 }
 
 /// A *run* is all of a stage's tasks in one iteration.
@@ -37,14 +39,21 @@ struct Record {
 }
 
 impl StageCosts {
-    /// Counts a task, which ran a stage or else only sent halos.
-    pub fn add(&mut self, iteration: Iteration, stage: Option<Stage>, ns: u64, sends: bool) {
+    /// Counts a task, which ran a stage, sent halos of this size, or did both.
+    pub fn add(
+        &mut self,
+        iteration: Iteration,
+        stage: Option<Stage>,
+        ns: u64,
+        sent_bytes: Option<u64>,
+    ) {
         let (first, current) = *self.span.get_or_insert((iteration, iteration));
         if iteration != current {
             self.stages.iter_mut().for_each(|record| record.close(current));
             self.span = Some((first, iteration));
         }
-        self.exchanges += u64::from(sends);
+        self.exchanges += u64::from(sent_bytes.is_some());
+        self.halo_bytes += sent_bytes.unwrap_or(0);
         let Some(stage) = stage else { return };
         if let Some(record) = self.stages.iter_mut().find(|record| record.stage == stage) {
             return record.open_ns += ns;
@@ -78,6 +87,11 @@ impl StageCosts {
             let is_live = last_run > first && since(last_run) <= TURNS_MISSED_MAX * (gap + 1.0);
             is_live.then_some((record.stage, (record.mean_ns / gap.max(1.0)) as u64))
         })
+    }
+
+    /// How many bytes it sends to all its neighbours at an average exchange.
+    pub fn bytes_per_exchange(&self) -> u64 {
+        self.halo_bytes / self.exchanges.max(1)
     }
 
     /// How many times it sends halos in an average iteration.
@@ -114,11 +128,11 @@ mod tests {
     fn a_stage_costs_the_same_between_its_runs_and_nothing_once_it_has_ended() {
         let stage = |kernel| Stage { kernel: KernelId(kernel), over: None };
         let mut costs = StageCosts::default();
-        costs.add(Iteration(0), Some(stage(0)), 1 << 30, false);
+        costs.add(Iteration(0), Some(stage(0)), 1 << 30, None);
         for iteration in 0..200 {
-            (0..4).for_each(|_| costs.add(Iteration(iteration), Some(stage(1)), 25, true));
+            (0..4).for_each(|_| costs.add(Iteration(iteration), Some(stage(1)), 25, Some(64)));
             if iteration % 10 == 0 && iteration <= 100 {
-                costs.add(Iteration(iteration), Some(stage(2)), 3000, false);
+                costs.add(Iteration(iteration), Some(stage(2)), 3000, None);
             }
             let seen: Vec<_> = costs.per_iteration().collect();
             match iteration {
@@ -128,5 +142,6 @@ mod tests {
             }
         }
         assert!((costs.exchanges_per_iteration() - 4.0).abs() < 0.1);
+        assert_eq!(costs.bytes_per_exchange(), 64);
     }
 }

@@ -27,10 +27,11 @@ impl Run {
         partitions.sort_unstable_by_key(|load| (Reverse(load.iteration_ns), load.partition));
         partitions.truncate(most);
 
-        let (mut columns, mut exchanges) = (BTreeMap::new(), 0.0);
+        let (mut columns, mut exchanges, mut exchange_bytes) = (BTreeMap::new(), 0.0, 0);
         for (row, load) in partitions.iter().enumerate() {
             let costs = &self.slots[&load.partition].stages;
             exchanges += costs.exchanges_per_iteration() / partitions.len() as f32;
+            exchange_bytes += costs.bytes_per_exchange() / partitions.len() as u64;
             for (stage, ns) in costs.per_iteration() {
                 columns.entry(stage).or_insert_with(|| vec![0; partitions.len()])[row] = ns;
             }
@@ -41,7 +42,8 @@ impl Run {
         stages.sort_by_cached_key(|stage| Reverse(stage.iteration_ns.iter().sum::<u64>()));
         stages.truncate(STAGES_MAX);
         let exchanges_per_mille = (exchanges * 1e3) as u32;
-        let loads = Loads { partitions, stages, exchanges_per_mille, stolen_per_mille: 0 };
+        let loads =
+            Loads { partitions, stages, exchanges_per_mille, exchange_bytes, stolen_per_mille: 0 };
         self.tell(FromWorker::Loads(self.seat(), loads));
     }
 

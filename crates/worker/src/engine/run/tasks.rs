@@ -157,7 +157,10 @@ impl Run {
         }
         let slot = self.slots.get_mut(&core.id).expect("a running partition has a slot");
         let stage = core.launch.as_ref().map(|l| Stage { kernel: l.kernel, over: l.over });
-        slot.stages.add(core.iteration, stage, load.as_nanos() as u64, !core.sends.is_empty());
+        let links = core.sends.iter().map(|&(exchange, _)| partition.links(exchange).0.len()).sum();
+        let halos = core.outgoing.iter().take(links).map(|halo| halo.data.len() as u64);
+        let sent_bytes = halos.reduce(|a, b| a + b);
+        slot.stages.add(core.iteration, stage, load.as_nanos() as u64, sent_bytes);
         if let Some(launch) = &core.launch
             && self.context.schema.auto_tiles().is_some()
         {
