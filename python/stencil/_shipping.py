@@ -35,6 +35,7 @@ import cloudpickle
 import numpy as np
 
 from stencil import _caches, _names, _native, _restoring
+from stencil._floats import Floats
 from stencil._guards import Guards, class_scope, has_only_attributes, is_flat, is_plain, root, slots
 from stencil._names import Kind
 from stencil._origin import is_importable, is_users, is_users_class
@@ -95,6 +96,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.out = io.BytesIO()
         super().__init__(self.out, protocol=5)
         self.guards = guards or Guards()
+        self.floats = Floats(self.guards)
         self.source: dict[str, dict[int, str]] = {}
         self.codes: set[CodeType] = set()
         self.packages: set[str] = set()
@@ -193,6 +195,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is CellType:
             self.guards.cell(obj)
             with suppress(ValueError):
+                self.floats.add(obj, [("", obj.cell_contents)])
                 return _restoring.cell, (), (obj.cell_contents,), None, None, _restoring.fill_cell
             return _restoring.cell, ()
         if kind in (np.ndarray, np.memmap) and not obj.dtype.hasobject and obj.nbytes:
@@ -322,6 +325,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             for name in names.globals:
                 self.guards.entry(scope, name)
             variables = tuple((n, scope[n]) for n in names.globals if n in scope)
+            self.floats.add(scope, variables)
             self.bound.update(("global", name) for name in names.globals)
             if names.words & _ANY_GLOBAL:
                 variables += self._attributes(scope)
@@ -435,6 +439,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 members[name] = object.__getattribute__(thing, name)
         state = self._select(members, is_whole=not _is_all_users(kind))
         self.guards.instance(thing, [name for name, value in state if type(value) is not _Call])
+        if kind.__dictoffset__:
+            self.floats.add(vars(thing), (each for each in state if each[0] in vars(thing)))
         return _restoring.instance, (kind,), state, None, None, _restoring.fill_instance
 
     def _attributes(self, scope: dict[str, Any]) -> tuple[tuple[str, Any], ...]:
@@ -450,6 +456,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         for name, _ in chosen:
             self.bound.add(("global", name))
             self.guards.entry(scope, name)
+        self.floats.add(scope, chosen)
         if "__getattr__" in scope:
             chosen.append(("__getattr__", scope["__getattr__"]))
         return tuple(chosen)

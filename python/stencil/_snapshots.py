@@ -19,6 +19,7 @@ import numpy as np
 
 from stencil import _frozen, _native, _platform, _settings
 from stencil._driver_code import Driver
+from stencil._floats import Floats
 from stencil._guards import Guards
 from stencil._restoring import ARRAY_LABEL, PYTHON
 from stencil._shipping import Pickler, Reach
@@ -46,6 +47,10 @@ class Snapshot(NamedTuple):
     is_current: Callable[[], bool]
     files: frozenset[str]
     """The names, without their folders, of the files that it may open."""
+    image: bytes
+    arrays: frozenset[bytes]
+    """Those of its pieces that hold arrays."""
+    floats: Floats | None
 
 
 @dataclass
@@ -104,18 +109,43 @@ class Shipper:
             raise BadInput(f"cannot ship the kernel `{name}`: {error}") from error
         if code is not None:
             self._words[code] = reach.words
+        # The digest of a compiled function depends on the floats that it reaches.
+        floats = None if pickler.compiled else pickler.floats
+        blank = Snapshot(
+            name,
+            b"",
+            [],
+            frozenset(),
+            pickler.guards.hold,
+            pickler.files,
+            image,
+            frozenset(used),
+            floats,
+        )
+        return self._send(blank)
+
+    def refresh(self, stale: Snapshot) -> Snapshot | None:
+        """A current snapshot, if that takes only new values of floats. `stale` is used up."""
+        image = stale.floats and stale.floats.patch(stale.image)
+        return self._send(stale._replace(image=image)) if image else None
+
+    def _send(self, snapshot: Snapshot) -> Snapshot:
+        image = snapshot.image
         words = np.frombuffer(image + bytes(-len(image) % 8), np.int64)
-        family = self._family(name, words)
+        family = self._family(snapshot.name, words)
         manifest = (PYTHON, b"".join(family.pieces), tuple(family.offsets.tolist()))
-        changed = words[family.offsets].tolist()
-        pieces = frozenset(used.union(family.pieces))
-        is_current = pickler.guards.hold
-        return Snapshot(name, pickle.dumps(manifest, 5), changed, pieces, is_current, pickler.files)
+        return snapshot._replace(
+            manifest=pickle.dumps(manifest, 5),
+            words=words[family.offsets].tolist(),
+            pieces=snapshot.arrays.union(family.pieces),
+        )
 
     def _family(self, name: str, words: Any) -> _Family:
         family = self._families.get((name, len(words)))
         if family is not None:
-            offsets = np.union1d(family.offsets, np.flatnonzero(family.base != words))
+            differs = family.base != words
+            differs[family.offsets] = True
+            offsets = np.flatnonzero(differs)
             if len(offsets) <= _WORDS_MAX:
                 family.offsets = offsets
                 return family

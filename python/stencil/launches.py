@@ -172,8 +172,11 @@ class Launcher:
         _files.forget(self._job)
 
     def _learn(self, identity: Any, kernel: Kernel) -> _Known:
+        stale = self._known.pop(identity, None)
         if isinstance(kernel, NativeKernel):
             known = _Known(kernel, kernel.name, None)
+        elif stale and stale.snapshot and (snapshot := self._shipper.refresh(stale.snapshot)):
+            known = _Known(kernel, stale.name, snapshot)
         else:
             function = kernel
             while isinstance(function, Adapted):
@@ -184,7 +187,6 @@ class Launcher:
             name = str(getattr(named, "__name__", type(named).__name__))
             snapshot = self._shipper.take(name, kernel, getattr(named, "__code__", None))
             known = _Known(kernel, name, snapshot)
-        self._known.pop(identity, None)
         self._known[identity] = known
         if len(self._known) > _KERNELS_MAX:
             del self._known[next(iter(self._known))]

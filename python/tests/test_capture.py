@@ -290,6 +290,23 @@ def objects_that_pickle_would_not_copy_exactly():
 
 
 @case
+def floats_that_change_to_and_from_each_others_values():
+    model, fixed, chance = SimpleNamespace(rate=1.0), [2.0], random.Random(0)
+    first = second = 1.0
+
+    def kernel():
+        return 1000 * first + 100 * second + 10 * model.rate + fixed[0] + 3.0
+
+    for _ in range(150):
+        value, which = chance.choice([1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7]), chance.randrange(7)
+        first = value if which in (0, 3, 4) else first
+        second = value if which in (1, 3) else second
+        model.rate = value if which in (2, 5) else model.rate
+        fixed[0] = value if which in (4, 6) else fixed[0]
+        yield kernel
+
+
+@case
 def a_constant_that_is_set_by_name():
     yield (kernel := lambda: scipy.constants.g)
     with pytest.MonkeyPatch.context() as patch:

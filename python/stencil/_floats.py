@@ -1,0 +1,56 @@
+"""Brings an image up to date without pickling again, if only floats in variables have changed."""
+
+import pickle
+import struct
+from collections import Counter
+from collections.abc import Iterable
+from types import CellType
+from typing import Any
+
+from stencil._guards import Guards
+
+
+class Floats:
+    """The variables of a kernel that hold floats. Each has one guard and one place in the image."""
+
+    def __init__(self, guards: Guards) -> None:
+        self._guards = guards
+        self._held: list[list[Any]] = []
+
+    def add(self, owner: dict[str, Any] | CellType, variables: Iterable[tuple[str, Any]]) -> None:
+        """Notes variables that are being guarded and pickled."""
+        self._held += [[owner, name, value] for name, value in variables if type(value) is float]
+
+    def patch(self, image: bytes) -> bytes | None:
+        """The image with their new values, or None, after which the guards are of no more use."""
+        changed = [(each, now) for each in self._held if (now := _read(*each[:2])) is not each[2]]
+        if any(type(now) is not float for _, now in changed):
+            return None
+        if len(self._guards.take_broken()) != len(changed):
+            return None
+        counts = Counter((_pickled(each[2]), _pickled(now)) for each, now in changed)
+        patched = bytearray(image)
+        for (old, new), count in counts.items():
+            places = [at := image.find(old)]
+            while at >= 0 and len(places) <= count:
+                places.append(at := image.find(old, at + 1))
+            if places.pop() >= 0 or len(places) != count:
+                # Something else has the same bytes.
+                return None
+            for at in places:
+                patched[at : at + len(new)] = new
+        for each, now in changed:
+            owner, name, each[2] = *each[:2], now
+            self._guards.cell(owner) if type(owner) is CellType else self._guards.entry(owner, name)
+        return bytes(patched)
+
+
+def _read(owner: Any, name: str) -> Any:
+    try:
+        return owner.cell_contents if type(owner) is CellType else owner.get(name)
+    except ValueError:
+        return None
+
+
+def _pickled(value: float) -> bytes:
+    return pickle.BINFLOAT + struct.pack(">d", value)
