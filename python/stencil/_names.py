@@ -96,7 +96,8 @@ class Uses(NamedTuple):
     """The names that one code object reads."""
 
     launched: frozenset[str]
-    """Those that are the first argument of a launch, by themselves or in a `partial`."""
+    """Those that are the first argument of a launch, by themselves or in a `partial`, or are
+    listed in code that launches, as in `for stage in (advect, diffuse)`."""
     other: frozenset[str]
 
 
@@ -108,15 +109,18 @@ def uses(code: CodeType) -> Uses:
     other: set[str] = set()
     is_first_argument = False
     inner = {each.co_name for each in nested(code)[1:]}
-    for step, after in itertools.pairwise(steps):
+    for place, (step, after) in enumerate(itertools.pairwise(steps)):
         if step.opname not in _LOADS and "LOAD_FAST" not in step.opname:
             is_first_argument = False
             continue
         read = step.argval if isinstance(step.argval, tuple) else (step.argval,)
         goes_on = _LOADS.get(after.opname) == "attribute" or step.argval == "partial"
+        taker = next(s.opname for s in steps[place:] if not s.opname.startswith("LOAD_"))
+        is_listed = taker in ("BUILD_TUPLE", "BUILD_LIST") and "launch" in code.co_names
         for at, name in enumerate(read):
             if step.opname in _LOADS or name in inner:
-                (launched if is_first_argument and not (goes_on or at) else other).add(name)
+                is_kernel = not goes_on and (is_listed or (is_first_argument and not at))
+                (launched if is_kernel else other).add(name)
         is_first_argument = step.argval in _LAUNCHES or (is_first_argument and goes_on)
     return Uses(frozenset(launched), frozenset(other))
 

@@ -157,7 +157,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is tuple:
             return (_restoring.TUPLE, *obj)
         if kind is frozenset:
-            return (_restoring.FROZENSET, *sorted(obj, key=repr))
+            return (_restoring.FROZENSET, *_in_order(obj))
         if kind is _native.Memory:
             self._arrays += 1
             return (_restoring.MEMORY, self._arrays, self._ship(obj))
@@ -173,7 +173,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.guards.returns(obj, obj.copy, bytes(obj))
             return None
         self.guards.items(obj)
-        return (_restoring.SET, *sorted(obj, key=repr)) if type(obj) is set else None
+        return (_restoring.SET, *_in_order(obj)) if type(obj) is set else None
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
@@ -497,6 +497,19 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         for number in {number for _, _, number in code.co_lines() if number}:
             lines[number] = linecache.getline(code.co_filename, number)
         return name
+
+
+def _in_order(members: Any) -> list[Any]:
+    """A set's members, in an order that is the same in every run of the script.
+
+    A set of numbers has such an order of its own, which a sum of floats over it depends on. It is
+    kept if inserting them in some simple order gives it again.
+    """
+    orders, own = [sorted(members, key=repr)], list(members)
+    if all(isinstance(each, int | float | np.integer | np.floating) for each in own):
+        orders += own, sorted(own), own[::-1]
+        return next((order for order in orders if list(set(order)) == own), orders[0])
+    return orders[0]
 
 
 def _is_special(name: object) -> bool:

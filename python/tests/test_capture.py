@@ -307,6 +307,12 @@ def floats_that_change_to_and_from_each_others_values():
 
 
 @case
+def the_order_of_a_set_of_numbers():
+    for order in ([8, 16, 24], [24, 8, 16]):
+        yield lambda levels=set(order): next(iter(levels))
+
+
+@case
 def a_constant_that_is_set_by_name():
     yield (kernel := lambda: scipy.constants.g)
     with pytest.MonkeyPatch.context() as patch:

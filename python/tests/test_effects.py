@@ -27,9 +27,10 @@ def test_kernels_may_share_scratch_space(job):
         u += work
 
     u = job.grid((4,), (2,)).field("u", 1.0)
-    for _ in job.steps(2):
-        job.launch(triple, write(u))
-        job.launch(add_one, write(u))
+    job.launch(triple, write(u))
+    job.launch(add_one, write(u))
+    for stage in (triple, add_one):
+        job.launch(stage, write(u))
     assert u.fetch().tolist() == [13] * 4
 
 
