@@ -35,7 +35,7 @@ A field that is only read is not changed: the task gets a copy, and only if its 
 constant field differ from its checkpoint. The mask is stored as runs, so its size follows the coast.
 
 A subtotal such as `u.sum()` cannot be taken apart. It is refused when none of the kernel's fields is zero on land and it was not given its task,
-because it then cannot have left land out. That is the one rule here that is not airtight: `u.min()` of a field that is zero on land still counts the zeros.
+because it then cannot have left land out. That rule is not airtight, so Python kernels are also [tried on tiles of land](shared-mistakes.md#a-second-hunt).
 
 ## Integers
 
@@ -59,7 +59,7 @@ For the ocean example's solver that costs the driver 0.23 ms each time the loop 
 
 We wanted to carry `new, old = old, new` by exchanging contents. But after an even number of rounds Python has `old` and any other name for the
 first buffer as one object, and the driver does not know the number of rounds. So it is refused, and `job.swap` is the fix. The check does not see
-changes to sets or to arrays over 1 MiB, nor those that an installed library makes to its own objects.
+changes that an installed library makes to its own objects, apart from the arrays of pandas, xarray and sparse matrices.
 
 ## Named axes and tilings
 
@@ -74,5 +74,4 @@ NumPy has the same generator, which gives the tests an independent answer.
 
 ## Left as it is
 
-Parameters reach Python kernels as `int` and `float`, so NumPy scalars lose their dtype. A `variable` is mutable, like an array with no axes, so `before = total`
-does not copy it. The minimum of no terms is infinity. A NaN in a reduction fails the job.
+The minimum of no terms is infinity. A NaN in a reduction fails the job.

@@ -57,6 +57,49 @@ Eighty random jobs with halos of depth 1 to 3, subsets, nested loops, two graphs
 added again all matched plain Python on a cluster. `python/tests/test_against_numpy.py` keeps the kind with grids. Resuming an
 export, running a driver again and `retry` gave right fields, values and output, and refused each driver that had changed too early.
 
+## A second hunt
+
+After the rewrite of the Python half, a reviewer who had written none of it ran 166 new scripts in three ways: in the reference run, on a cluster, and
+against a stand-in of 30 lines that calls each kernel on each tile in turn. The first 115 gave 44 silent wrong answers. The other 51 were written
+after those were fixed, and gave 8 more. One more showed only on the cluster. The scripts are heavy on what kernels capture, parameters, values, `repeat` and masks. None
+covers named axes, corners, messages, edits or automatic tiles.
+
+| It was silently wrong | Now |
+|---|---|
+| `True`, a comparison of values, NumPy scalars, enums and fractions reached kernels as `int` or `float`. So `u[(u > 2) & flag] = 0` cleared cells 0 and 1 | They keep their types |
+| A `functools.cache` arrived empty, so a cached dict that the driver had changed, or a cached random draw, was computed anew | Its entries travel with it |
+| `hasattr`, `match`, `setattr(module, ...)`, a lossy `__getstate__`, and attributes of an array's subclass | Right |
+| A changed constant of a Numba or JAX function gave the new value | Refused, unless the script asks for recompiling. Keeping the old value would have matched plain Python, but only until a new shape or type compiled it again |
+| One kernel's `np.seterr`, environment variable or JAX switch was lost to the next | It lasts in that process. A rerun without it must give the same results, or the job fails. Refusing every change would have broken kernels that begin with `np.seterr` |
+| One kernel passed data to another through an array that both reach by other names | Each array has a label. The reader is run again on what the writer left, and refused if that matters |
+| The driver rewrote a file before the last launch had read it | Opening a file that a launched kernel names waits for it. Only names decide, so that a driver which is run again waits at the same places |
+| Reruns appended to files four times | They write to nowhere, and stop at other lasting actions |
+| `u.min()` and `(u < 3).sum()` counted the zeros of land | The kernel is tried on a tile that is all land and on one with none, and refused if land counts |
+| `before = variable` changed with the variable | Refused when the variable is set. A new object from `+=` would not have covered `set` |
+| `repeat` missed sets, large arrays, pandas objects, `itertools.cycle`, `map`, and sums kept with `dict.get` | Refused |
+
+Reasonable scripts were refused too. Two kernels that shared a scratch buffer, a dataset that xarray reads on demand, and a dict with
+`__getattr__` all worked in 80b0278, and work again. Values gained `**`, `//`, `%`, rounding and NumPy's functions. The new checks add 1 to 3 us to the
+processor time of an empty Python task (6.3-7.3 before, 8.0-10.0 after; real, development build, very busy host).
+
+One wrong guess: that a smaller share of time for the checks only delays them. A page check of 1 us that was once preempted ran up a debt that outlasted a short job,
+and a write to a large array was missed. A check that has ever been quick is now always made.
+
+Still silently wrong:
+
+- State in a captured array that only the kernel reads, and that matters in few tasks. Reruns are samples.
+- What one kernel leaves in a setting or in a shared array, if no process runs both it and the kernel that depends on it, or if the driver reads that setting.
+- A cache that a *kernel* filled starts empty after the driver changes what it was computed from. Plain Python would keep the stale entry.
+- A set of strings has another order in a kernel than in the driver, and so may a set of numbers from which some were removed.
+- `history.append(variable)` is noticed only from the third round, and other ways to alias a variable not at all.
+- Land in the subtotal of a C or Fortran kernel, or of a Python kernel that takes `TASK`, or in a task that is not sampled.
+- Files that compiled code opens, as NetCDF does, neither wait for kernels nor are spared by reruns.
+- `~` of an integer value is logical, values have 64 bits whatever the field, and the minimum of no terms is infinity where NumPy raises.
+- A captured array loses its read-only flag, and a masked array its hard mask.
+
+Still refused, though they worked in 80b0278: a JAX function that reads a dict of which other keys change, one scratch array given to two
+`partial`s, a `defaultdict` or an unsorted sparse matrix that reading alters and that the driver uses later, and a counter of calls that nothing reads.
+
 ## What remains
 
 - The watch over what kernels capture, and processes that outlived their jobs, [have been replaced](snapshots.md).

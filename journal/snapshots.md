@@ -55,9 +55,9 @@ Release wheels of 80b0278 and of this design ran in turn, three times each, on e
 | A DataFrame | 1.3-2.0 | 101-154 | 27-32 | 151-194 |
 | A number that changes | 296-342 | 588-675 | 340-491 | 734-1,144 |
 
-The old figures for arrays and the DataFrame are for checks that missed changes. A captured number that changes at every launch is slower than
-before, because the driver takes a whole snapshot and each process loads one, but it no longer grows the job. Patching only that number's bytes
-in the image would avoid the driver's share, and has not been built.
+The old figures for arrays and the DataFrame are for checks that missed changes. The last row is for a whole snapshot at each launch. Since then, if
+only floats in variables have changed, their bytes are patched in the image (`_floats.py`). That took the driver 33-62 us, against 341-536 for 80b0278
+(real; a development build against the release, three runs each in turn, busy host). Each process still loads the whole image, so the whole launch took 714-878 us against 535-784.
 
 ## Kernels that change what they captured
 
@@ -75,11 +75,12 @@ are sent but those of the login session. The working directory is sent if the co
 
 ## What remains
 
-- Reruns, and checks that take over 20 us, happen on a kernel's first 8 tasks in each process and then for 5% of the time. State in an
+- Reruns, and checks that take over 20 us, happen on a kernel's first 2 to 8 tasks in each process, at each new change, and then for
+  0.5% of that kernel's own time for each of four kinds of check. State in an
   array or cache that only the kernel reads, and that rarely affects a result, can be missed.
 - Settings that an installed package keeps in compiled code, or deeper than three attributes, are sent only for the libraries
-  listed in `_settings.py`. An inherited environment variable that only compiled code reads is not sent.
-- A setting that one kernel makes, such as `np.seterr`, is not carried to other kernels, and is not refused.
+  listed in `_settings.py`. An inherited environment variable that only compiled code reads is sent if an extension module holds its
+  name, or the kernel uses `subprocess` or `ctypes`.
 - A job's kernels can capture 224 MiB at once, because a joining worker gets the schema in one message.
 - A captured container that keeps growing declares a small kernel for each length, and those are never dropped.
-- A changed Numba or JAX constant gives the new value and a warning, as scripts have relied on. Plain Python would keep the old one.
+- [A later hunt](shared-mistakes.md#a-second-hunt) lists the wrong answers that are known.
