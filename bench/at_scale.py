@@ -59,8 +59,10 @@ def unsaved_s_max(events):
     """The most wall time from a saved checkpoint's iteration to a commit that relied on it."""
     most, since = 0, events[0]["time_ms"]
     committed = commits(events)
+    # A checkpoint that the job was held back for is saved in the same log entry as its commit.
+    saved_at = {event["time_ms"] for event in events if event["event"] == "checkpoint_saved"}
     for event in events:
-        if event["event"] == "committed":
+        if event["event"] == "committed" and event["time_ms"] not in saved_at:
             most = max(most, event["time_ms"] - since)
         elif event["event"] == "resumed":
             since = event["time_ms"]

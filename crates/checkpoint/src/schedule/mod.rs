@@ -15,9 +15,9 @@ const PRIOR_WEIGHT: f64 = 0.01;
 /// The least that a checkpoint is taken to cost: this, and this much of one core for each GiB.
 const COST_FIXED_MS: f64 = 50.0;
 const COST_CORE_MS_PER_GIB: f64 = 4_000.0;
-/// A guess at the first checkpoint's duration: a machine that sends its state twice at 1.4 Gbit/s.
+/// A guess at the first checkpoint's duration: a machine that sends its state twice at 1.6 Gbit/s.
 const SAVE_FIXED_MS: u64 = 1_000;
-const SAVE_BYTES_PER_MS: u64 = 84 << 10;
+const SAVE_BYTES_PER_MS: u64 = 96 << 10;
 /// Until it is measured, a checkpoint is taken to cost this share of the time that its bytes take.
 const COST_GUESS_SHARE: f64 = 0.25;
 /// A machine sends its state at least this fast, however busy the network is.
@@ -30,8 +30,6 @@ const DEFAULT_LIMIT_COST_SHARE: f64 = 0.03;
 const MARGIN_COST_SHARE: f64 = 0.01;
 /// A save takes this many times as long beside a running job as while the job is held back.
 const OVERLAP_SLOWDOWN: f64 = 1.3;
-/// A job pauses for its checkpoints only if that saves this share of its time.
-const PAUSE_GAIN_MIN: f64 = 0.03;
 /// The user is warned of a limit that costs more than this share of the job's time.
 const WARNING_COST_SHARE: f64 = 0.05;
 const INTERVAL_MIN_MS: u64 = 100;
@@ -79,7 +77,8 @@ pub fn binding_cap_ms(spec: &JobSpec) -> Option<u64> {
 /// that each is saved before the one before it is as old as the most work that may be lost.
 ///
 /// Work done during a save is unsaved until the next one ends, so two saves must fit in a cap. If
-/// they hardly do, the job is faster when it runs for the whole cap and then pauses for each save.
+/// they do not, the job is held back in any case. It is then usually faster when it runs for the
+/// whole cap and pauses for each save.
 #[derive(Clone, Debug)]
 pub struct Schedule {
     fixed_ms: Option<u64>,
@@ -265,8 +264,8 @@ impl Schedule {
             Some(_) => self.has_measured_cost() && self.latest_duration_ms() > cap_ms,
             None => {
                 let longest_ms = cap_ms.saturating_sub(self.latest_duration_ms());
-                longest_ms <= self.optimum_ms()
-                    && self.pause_share(cap_ms) + PAUSE_GAIN_MIN < self.overlap_share(longest_ms)
+                longest_ms < self.latest_duration_ms()
+                    && self.pause_share(cap_ms) < self.overlap_share(longest_ms)
             }
         })
     }

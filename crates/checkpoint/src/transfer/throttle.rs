@@ -18,7 +18,7 @@ const RATE_MAX: f64 = 400e6;
 /// The rate changes by at most a factor of e in this time.
 const RESPONSE: Duration = Duration::from_millis(500);
 /// The round trip may be this many times the least one, and this much more.
-const ROUND_TRIP_FACTOR: u32 = 8;
+const ROUND_TRIP_FACTOR: u32 = 4;
 const ROUND_TRIP_ALLOWANCE: Duration = Duration::from_millis(1);
 /// How much of the time lost in a stall is made up in one burst.
 const CREDIT_MAX: Duration = Duration::from_millis(10);
