@@ -25,7 +25,7 @@ The options that were not chosen were argued through, and not built.
 An output is zeroed before its kernel runs. That costs a pass over the tile, and buys the property that a kernel which
 skips some cells, as the ocean's does on land, gives the same bits with and without a rollback.
 
-A checkpoint that looks ahead is acknowledged only when the overwriting launch is committed, and is never exported. Three
+A checkpoint that looks ahead is acknowledged only when the overwriting launch is committed, and is exported [only if no other can be saved](hunt-native-restart.md#exports-that-lack-a-field). Three
 cases needed care.
 
 - **The cap on lost work holds commits back until a checkpoint is saved,** and such a checkpoint waits for a commit. Letting the

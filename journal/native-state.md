@@ -36,7 +36,7 @@ core ran what. Scratch space and carried state look alike from outside, since bo
 - *Run some tasks again in a freshly loaded copy, and compare.* **Chosen.** It has no false alarms, and sees state on the
   heap and in thread-local variables as well.
 
-Which tasks matters. A library whose variables never change is never audited. Otherwise a kernel's 1st, 2nd, 4th
+Which tasks matters. A library whose variables never change is never audited, unless it opens files or has allocated something as it was loaded. Otherwise a kernel's 1st, 2nd, 4th
 task and so on are audited in each copy, the count starts again whenever a variable is written for the first time, and
 further tasks are audited with 0.4% of the time. A task prefers a copy that has run only other kernels. So what a setup
 kernel left is found at once, however tasks are placed.
@@ -83,7 +83,7 @@ runs then differed by a factor of two on these shared hosts, so the kernel now t
 
 - Audits are samples. State that matters in only a few tasks of a long job, in a variable that was written before, can
   be missed. So can a counter whose threshold a serial run would reach, but no single copy does.
-- A setup kernel that is launched like any other is refused, not made to work. Replaying it in each copy would need its
-  inputs after a rollback. If it allocates what later kernels use, the refusal is a crash, whose message names the fix.
+- A kernel that takes fields and sets constants too is refused, since replaying it would need its inputs after a rollback.
+  One that takes only numbers [is repeated in each copy](hunt-native-restart.md#set-up-calls).
 - The system's libraries, BLAS, and whatever does not fit in 32 MiB are shared by the cores, and must be thread-safe.
-- An audited task repeats its side effects, such as printing.
+- An audited task writes its files again, and prints again through C++ streams.

@@ -22,12 +22,15 @@ import sys
 import sysconfig
 import types
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import cache
+from operator import itemgetter
 from types import CodeType, FrameType
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from stencil import _settings
 from stencil.values import Value, Variable
 
 if TYPE_CHECKING:
@@ -42,7 +45,7 @@ _REFLECTIVE = {"eval", "exec", "globals", "locals", "vars"}
 _UNBOUND = object()
 
 
-def _is_users(file: str | None) -> bool:
+def is_users(file: str | None) -> bool:
     """Whether this file is part of the script, and not of Python or an installed package."""
     return bool(file) and not str(file).startswith((*_INSTALLED, _PACKAGE, "<frozen"))
 
@@ -55,7 +58,7 @@ def _instructions(code: CodeType) -> list[dis.Instruction]:
 def _uses(instruction: dis.Instruction) -> list[tuple[bool, str]]:
     """The variables that an instruction reads (True) and assigns (False), in order."""
     if isinstance(instruction.argval, CodeType):
-        return [(True, name) for name in _globals_read(instruction.argval)]
+        return [(True, name) for name in globals_read(instruction.argval)]
     verbs = _NAMES_A_VARIABLE.findall(instruction.opname)
     names = instruction.argval if isinstance(instruction.argval, tuple) else [instruction.argval]
     if instruction.opname == "LOAD_FAST_AND_CLEAR":
@@ -64,10 +67,30 @@ def _uses(instruction: dis.Instruction) -> list[tuple[bool, str]]:
 
 
 @cache
-def _globals_read(code: CodeType) -> frozenset[str]:
+def globals_read(code: CodeType) -> frozenset[str]:
     own = {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
     uses = (use for instruction in _instructions(code) for use in _uses(instruction))
     return frozenset(name for is_read, name in uses if is_read and name not in own)
+
+
+@cache
+def _imports(code: CodeType, after: int = -1) -> frozenset[str]:
+    """The last parts of the names of the modules that `code` may import beyond an offset."""
+    found: set[str] = set()
+    for it in _instructions(code):
+        if isinstance(it.argval, CodeType):
+            found |= _imports(it.argval)
+        elif it.opname in ("IMPORT_NAME", "IMPORT_FROM") and it.offset > after:
+            found.add(it.argval.rpartition(".")[2])
+    return frozenset(found)
+
+
+def _users_modules(names: frozenset[str]) -> dict[str, Any]:
+    """Those of the script's own modules that have been imported, and whose names end so."""
+    named = (
+        [it for it in [*sys.modules.items()] if it[0].rpartition(".")[2] in names] if names else []
+    )
+    return {name: it for name, it in named if is_users(getattr(it, "__file__", None))}
 
 
 @cache
@@ -118,8 +141,14 @@ class _Hasher(pickle.Pickler):
         self.hash = hashlib.sha256()
         super().__init__(types.SimpleNamespace(write=self.hash.update), 5)
         self._declared, self._ignored_globals = declared, ignored_globals
+        self.reached: set[int] | None = None
+        """If it is a set, the ids of all that is hashed, and of the arrays that are viewed."""
 
     def persistent_id(self, item: Any) -> Any:
+        if self.reached is not None:
+            self.reached.add(id(item))
+            if isinstance(item, np.ndarray):
+                self.reached.add(id(item.base))
         return id(item) if id(item) in self._declared else None
 
     def reducer_override(self, item: Any) -> Any:
@@ -149,10 +178,10 @@ class _Hasher(pickle.Pickler):
         if kind.__module__.partition(".")[0] == "stencil" and kind.__name__ != "State":
             return id(item)
         if isinstance(item, types.FunctionType):
-            return self._function(item) if _is_users(item.__code__.co_filename) else id(item)
+            return self._function(item) if is_users(item.__code__.co_filename) else id(item)
         if isinstance(item, types.ModuleType | type):
             home = item if isinstance(item, types.ModuleType) else sys.modules.get(item.__module__)
-            if not _is_users(getattr(home, "__file__", None)):
+            if not is_users(getattr(home, "__file__", None)):
                 return id(item)
             # Dunder names are caches and bookkeeping, but for a class's methods.
             members = vars(item).items()
@@ -178,13 +207,14 @@ class _Hasher(pickle.Pickler):
 
     def _function(self, function: types.FunctionType) -> Any:
         space = function.__globals__
-        names = sorted(_globals_read(function.__code__) & space.keys())
+        names = sorted(globals_read(function.__code__) & space.keys())
         read = [
             (name, space[name]) for name in names if (id(space), name) not in self._ignored_globals
         ]
         cells = [_content(cell) for cell in function.__closure__ or ()]
         defaults = function.__defaults__, function.__kwdefaults__
-        return id(function.__code__), read, cells, defaults, vars(function)
+        imported = _users_modules(_imports(function.__code__))
+        return id(function.__code__), read, cells, defaults, vars(function), imported
 
 
 def _content(cell: types.CellType) -> Any:
@@ -221,7 +251,26 @@ class Surroundings:
     def remember(self, job: Job, declared: list[Any]) -> None:
         """Notes the variables as the loop begins. Restart points save the `declared` objects."""
         self._job, self._declared = job, {id(item) for item in declared}
+        self._libraries = _settings.libraries_with_settings()
         self._before = dict(self._hashes())
+
+    def reachable(self, declared: list[Any]) -> set[int]:
+        """The ids of the objects that the script can reach without going through `declared`."""
+        reached: set[int] = set()
+        for _, _, value in self._variables():
+            hasher = _Hasher({id(item) for item in declared}, self._ignored_globals)
+            hasher.reached = reached
+            with suppress(Exception):
+                hasher.dump(value)
+        return reached
+
+    def inputs(self) -> list[tuple[str, Any]]:
+        """The loop's code, and the variables that the script may still read, by name."""
+        named = [(name, value) for _, name, value in self._variables() if value is not _UNBOUND]
+        return [
+            ("the code around the loop", self._caller.f_code),
+            *sorted(named, key=itemgetter(0)),
+        ]
 
     def obstacle(self) -> str | None:
         """Why a driver could not skip to here, and the fix; or None if it could."""
@@ -240,11 +289,12 @@ class Surroundings:
     def _frames(self) -> Iterator[FrameType]:
         frame: FrameType | None = self._caller
         while frame is not None:
-            if frame is self._caller or _is_users(frame.f_code.co_filename):
+            if frame is self._caller or is_users(frame.f_code.co_filename):
                 yield frame
             frame = frame.f_back
 
-    def _hashes(self) -> Iterator[tuple[tuple[int, str], bytes]]:
+    def _variables(self) -> Iterator[tuple[int, str, Any]]:
+        """The depth of its frame, the name and the value of each that may still be read."""
         for depth, frame in enumerate(self._frames()):
             code, own = frame.f_code, frame.f_locals
             names = _live_after(code, frame.f_lasti)
@@ -253,9 +303,19 @@ class Surroundings:
             for name in names:
                 is_local = name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars)
                 value = own.get(name, _UNBOUND if is_local else frame.f_globals.get(name, _UNBOUND))
-                yield (depth, f"`{name}`"), b"" if value is _UNBOUND else self._hash(value)
+                yield depth, name, value
+            for name, module in _users_modules(_imports(code, frame.f_lasti)).items():
+                yield -1, name, module
+
+    def _hashes(self) -> Iterator[tuple[tuple[int, str], bytes]]:
+        for depth, name, value in self._variables():
+            yield (depth, f"`{name}`"), b"" if value is _UNBOUND else self._hash(value)
+        for name, read in self._libraries.items():
+            yield (0, f"the settings of {name}"), self._hash(read())
+        yield (0, "the working directory"), self._hash(os.getcwd())
         yield (0, "the environment"), self._hash(dict(os.environ))
         yield (0, "the set of the job's fields"), self._hash(len(self._job._fields))
+        yield (0, "a library's set-up"), self._hash(self._job._launcher.setup_count)
 
     def _hash(self, value: Any) -> bytes:
         hasher = _Hasher(self._declared, self._ignored_globals)

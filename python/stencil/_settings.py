@@ -164,6 +164,16 @@ _ALWAYS = {
 }
 
 
+def libraries_with_settings() -> dict[str, Callable[[], Any]]:
+    """For each library that is imported and has settings, a function that reads them."""
+    known = {**_LIBRARIES, "numpy": _ALWAYS["numpy"]}.items()
+    return {
+        name: functools.partial(it.read, sys.modules[name])
+        for name, it in known
+        if name in sys.modules
+    }
+
+
 def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
     """The settings for a kernel whose code has these words and uses these installed packages."""
     libraries = [(name, library.read(sys.modules[name])) for name, library in _ALWAYS.items()]

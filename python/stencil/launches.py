@@ -19,7 +19,7 @@ from stencil._snapshots import Shipper, Snapshot
 from stencil.draws import Draws, Form
 from stencil.errors import BadInput
 from stencil.fields import Adapted, Field, LocalField, TiledField, Use
-from stencil.library import NativeKernel
+from stencil.library import NativeKernel, Setup
 from stencil.task import TaskMark
 from stencil.values import Value
 
@@ -31,6 +31,8 @@ Kernel: TypeAlias = Callable[..., Any] | NativeKernel
 
 _PREPARED_MAX = 4096
 _KERNELS_MAX = 256
+_SETUPS_MAX = 128
+"""Every later kernel of a library carries all of its set-up calls."""
 
 
 Argument: TypeAlias = Field | Use | Value | float | np.number[Any] | TaskMark | Draws
@@ -123,6 +125,7 @@ class Launcher:
 
     def __init__(self, job: _native.Job) -> None:
         self._job = job
+        self._setups: dict[bytes, list[Setup]] = {}
         self._shipper = Shipper(job)
         self._known: dict[Any, _Known] = {}
 
@@ -151,6 +154,8 @@ class Launcher:
                 params.append(kind.convert(argument))
             else:
                 kernel = Adapted(_Insert(len(key) - 2, type(argument), argument), kernel)
+        if type(kernel) is NativeKernel and self._is_setup(kernel, *key):
+            return self._set_up(kernel, arguments)
         identity = kernel if type(kernel) is FunctionType else _identity(kernel)
         known = self._known.get(identity)
         if known is None or not known.is_current():
@@ -165,6 +170,43 @@ class Launcher:
             if known.snapshot.files:
                 _files.note(self._job, known.snapshot.files)
         return self._job.launch(launch, params)
+
+    @property
+    def setup_count(self) -> int:
+        """How many set-up calls the job has made to its libraries."""
+        return sum(map(len, self._setups.values()))
+
+    def after_skipping(self) -> Launcher:
+        """One that presumes nothing about what the job holds, for use after skipped steps."""
+        launcher = Launcher(self._job)
+        launcher._setups = self._setups
+        return launcher
+
+    def _is_setup(
+        self, kernel: NativeKernel, reduce: Any, over: Subset | None, *kinds: Any
+    ) -> bool:
+        return (
+            all(isinstance(kind, _Parameter) for kind in kinds)
+            and not (reduce or over is not None or self._job.is_in_loop())
+            and len(self._setups.get(kernel.code, ())) < _SETUPS_MAX
+        )
+
+    def _set_up(self, kernel: NativeKernel, arguments: tuple[Any, ...]) -> list[_native.Value]:
+        """Makes a launch whose only possible effect is on its library's variables."""
+        known = (it._number() if isinstance(it, Value) else it for it in arguments)
+        numbers = [int(it) if isinstance(it, Integral | np.bool_) else float(it) for it in known]
+        launch = _native.Launch([])
+        for number in numbers:
+            launch.param(integer=isinstance(number, int))
+        launch.task(whole_tiles=True)
+        call = Setup(kernel.name, numbers, self._job.iteration(), kernel._context())
+        setups = [*self._setups.get(kernel.code, ()), call]
+        kernel._declare(self._job, launch, setups, is_setup=True)
+        values = self._job.launch(launch, [*numbers])
+        self._setups[kernel.code] = setups
+        for earlier in [each for each in self._known if isinstance(each, NativeKernel)]:
+            del self._known[earlier]
+        return values
 
     def close(self) -> None:
         """Lets go of the kernels, and of the copies of what they captured."""
@@ -216,7 +258,8 @@ class Launcher:
             else:
                 launch.param(integer=kind.convert is int)
         if isinstance(known.kernel, NativeKernel):
-            known.is_current = known.kernel._declare(self._job, launch)
+            setups = self._setups.get(known.kernel.code, ())
+            known.is_current = known.kernel._declare(self._job, launch, setups, is_setup=False)
         elif known.snapshot:
             for _ in known.snapshot.words:
                 launch.param(integer=True)

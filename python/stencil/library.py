@@ -8,8 +8,9 @@ import tempfile
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
-from stencil import _elf, _linking, _native, _platform, _settings
+from stencil import _elf, _linking, _native, _platform, _settings, _venue
 from stencil.errors import BadInput
 
 # With fused multiply-adds, which the compiler may use on one machine and not on another, about one
@@ -19,6 +20,28 @@ _COMPILERS = {"CC": "cc", "CXX": "c++", "FC": "gfortran"}
 _LANGUAGES = {".c": "CC", ".cc": "CXX", ".cpp": "CXX", ".f": "FC", ".f90": "FC"}
 
 
+class _Context(NamedTuple):
+    """What a kernel sees of the driver's process."""
+
+    variables: list[tuple[bytes, bytes]]
+    folder: str | None
+
+
+class Setup(NamedTuple):
+    """A launch with numbers alone, which every copy of its library repeats before later tasks."""
+
+    name: str
+    numbers: list[float]
+    iteration: int
+    context: _Context
+
+
+class _Preamble(NamedTuple):
+    context: _Context
+    setups: Sequence[Setup]
+    is_setup: bool
+
+
 @dataclass(frozen=True)
 class NativeKernel:
     """A function in a `Library`."""
@@ -26,18 +49,27 @@ class NativeKernel:
     name: str
     code: bytes
     reads_environment: bool = False
+    opens_files: bool = False
 
     def __repr__(self) -> str:
         return f"<native kernel {self.name}>"
 
-    def _declare(self, job: _native.Job, launch: _native.Launch) -> Callable[[], bool]:
+    def _declare(
+        self, job: _native.Job, launch: _native.Launch, setups: Sequence[Setup], is_setup: bool
+    ) -> Callable[[], bool]:
         """Makes it the kernel of `launch`. Returns a test of whether that is still up to date."""
-        seen = dict(os.environb)
-        carried = sorted(each for each in seen.items() if self._may_read(each[0]))
-        job.declare_native(launch, self.name, self.code, carried)
-        if not self.reads_environment:
-            return lambda: True
-        return lambda: os.environb._data == seen  # type: ignore[attr-defined]
+        preamble = _Preamble(self._context(), setups, is_setup)
+        job.declare_native(launch, self.name, self.code, preamble)
+        seen = dict(os.environb) if self.reads_environment else None
+        here = os.getcwd() if self.opens_files else None
+        return lambda: (
+            (seen is None or os.environb._data == seen)  # type: ignore[attr-defined]
+            and (here is None or os.getcwd() == here)
+        )
+
+    def _context(self) -> _Context:
+        variables = sorted(each for each in os.environb.items() if self._may_read(each[0]))
+        return _Context(variables, _venue.working_directory() if self.opens_files else None)
 
     def _may_read(self, variable: bytes) -> bool:
         if not self.reads_environment:
@@ -64,7 +96,7 @@ class Library:
             raise BadInput(f"{path} is not a shared library; stencil.build makes one from source")
         shipped, compared = _linking.dependencies(Path(path).absolute(), search)
         files = [("its library", code), *shipped.items()]
-        self._code, self._reads_environment = _native.pack_library(
+        self._code, *self._habits = _native.pack_library(
             [(name, _elf.without_unique_symbols(each)) for name, each in files],
             compared,
             _platform.compares_machines(),
@@ -73,7 +105,7 @@ class Library:
     def __getattr__(self, name: str) -> NativeKernel:
         if name.startswith("_"):
             raise AttributeError(name)
-        kernel = vars(self)[name] = NativeKernel(name, self._code, self._reads_environment)
+        kernel = vars(self)[name] = NativeKernel(name, self._code, *self._habits)
         return kernel
 
 

@@ -9,17 +9,17 @@ import random
 import sys
 import time
 import warnings
-from collections import deque
-from collections.abc import Iterator
+from collections import defaultdict, deque
+from collections.abc import Iterable, Iterator
 from types import FrameType, SimpleNamespace
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import numpy as np
 
+from stencil import _edits
 from stencil._carried import Surroundings
 from stencil.errors import BadInput
 from stencil.fields import Field, TiledField
-from stencil.launches import Launcher
 from stencil.values import Value, Variable
 
 if TYPE_CHECKING:
@@ -30,6 +30,7 @@ _PERIOD_S = 0.25
 _COST_SHARE = 0.02
 # Exports hold these pickles, so the protocol must not follow Python's default.
 _PICKLE_PROTOCOL = 5
+_KEYS = (int, str, tuple)
 _PICKLING_HOOKS = ("__new__", "__reduce_ex__", "__reduce__", "__getstate__")
 
 
@@ -45,7 +46,8 @@ class State(SimpleNamespace):
 
     It may hold anything that can be pickled, and also fields, values and variables. A `Variable`,
     list, dict, set, deque, array, random generator or plain object that is given here is restored
-    in place, so other names for it stay valid. Such an object, like a model's, may also refer to
+    in place, so other names for it stay valid; and so is whatever it holds that has another name.
+    Such an object, like a model's, may also refer to
     the job, its grids and its libraries. The generators of `random` and NumPy are saved unasked.
     """
 
@@ -117,18 +119,77 @@ def _refill(name: str, holder: Any, contents: Any) -> None:
         (holder.update if isinstance(holder, set) else holder.extend)(contents)
 
 
+def _parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+    """What a container or a plain object holds, by path."""
+    if isinstance(item, dict):
+        yield from ((f"{path}[{k!r}]", it) for k, it in item.items() if isinstance(k, _KEYS))
+    elif isinstance(item, list | tuple | deque):
+        yield from ((f"{path}[{index}]", it) for index, it in enumerate(item))
+    elif _is_plain_object(item):
+        yield from ((f"{path}.{name}", it) for name, it in vars(item).items())
+
+
+def _restorable(state: State) -> dict[str, Any]:
+    """Everything in `state` that can be restored in place, by its shortest path."""
+    found, seen, queue = {}, set(), deque(vars(state).items())
+    while queue:
+        path, item = queue.popleft()
+        if id(item) not in seen and not isinstance(item, int | float | str):
+            seen.add(id(item))
+            if _contents(item) is not NotImplemented:
+                found[path] = item
+            queue.extend(_parts(path, item))
+    return found
+
+
+def _owner(array: Any) -> Any:
+    return array.base if isinstance(array.base, np.ndarray) else array
+
+
+def _shares_memory(arrays: Iterable[Any]) -> set[int]:
+    """The ids of those of `arrays` that share memory with another of them."""
+    views = defaultdict(list)
+    for array in arrays:
+        views[id(_owner(array))].append(array)
+    shared = set()
+    for group in views.values():
+        spans = sorted((*np.lib.array_utils.byte_bounds(it), id(it)) for it in group if it.size)
+        end, last = 0, 0
+        for low, high, each in spans:
+            if low < end:
+                shared |= {last, each}
+            end, last = max((end, last), (high, each))
+    return shared
+
+
 def _global_generators() -> bytes:
     return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)), _PICKLE_PROTOCOL)
+
+
+class _SharedMemory(Exception):
+    def __str__(self) -> str:
+        return (
+            "the loop puts views of one array in its stencil.State, which would be restored as "
+            "separate arrays; make the views before the loop, or keep a copy or an index instead"
+        )
 
 
 class _Codec:
     """Turns a state into bytes and scalars, and back."""
 
-    def __init__(self, job: Job, state: State) -> None:
+    def __init__(self, job: Job, state: State, around: Surroundings) -> None:
         self._job, self._state = job, state
-        declared = vars(state).items()
-        self.holders = {name: it for name, it in declared if _contents(it) is not NotImplemented}
-        """The objects that are restored in place, by the names that they were declared under."""
+        self._restorable = _restorable(state)
+        self.holders = {name: it for name, it in self._restorable.items() if name in vars(state)}
+        """The objects that are restored in place, by their paths as the loop began: those that were
+        declared, and those within them that something else refers to or shares memory with."""
+        if len(self._restorable) > len(self.holders):
+            shared = around.reachable([state, *self.holders.values()])
+            arrays = [it for it in self._restorable.values() if isinstance(it, np.ndarray)]
+            shared |= _shares_memory(arrays) | {id(it) for it in arrays if id(_owner(it)) in shared}
+            self.holders |= {path: it for path, it in self._restorable.items() if id(it) in shared}
+        inputs = [(f"state.{name}", it) for name, it in vars(state).items()] + around.inputs()
+        self._inputs = _edits.describe(inputs)
         self._names = {id(holder): name for name, holder in self.holders.items()}
         plain = (name for name, holder in self.holders.items() if _is_plain_object(holder))
         self._first_attributes = {name: _contents(self.holders[name]) for name in plain}
@@ -143,9 +204,13 @@ class _Codec:
         return attributes, sorted(first.keys() - contents.keys())
 
     def encode(self, step: int) -> tuple[bytes, list[Any]]:
+        """Raises `_SharedMemory` if a pickle would turn views of one array into separate ones."""
         scalars: list[Any] = []
+        arrays: dict[int, Any] = {}
 
         def reference(item: Any) -> tuple[Any, ...] | None:
+            if isinstance(item, np.ndarray) and id(item) not in saved_views:
+                arrays[id(item)] = item
             if id(item) in self._names:
                 return "declared", self._names[id(item)], type(item).__name__
             if isinstance(item, Variable):
@@ -156,10 +221,13 @@ class _Codec:
             return ("field", item.name) if isinstance(item, Field) else None
 
         generators = _global_generators()
+        contents = {name: self._saved_contents(name) for name in self.holders}
+        saved_views = {id(each) for each in contents.values()}
         saved = {
             "step": step,
+            "inputs": self._inputs,
             "variables": vars(self._state),
-            "contents": {name: self._saved_contents(name) for name in self.holders},
+            "contents": contents,
             "generators": None if generators == self._generators else generators,
             "outputs": {
                 output._identity + output.path: output._counts for output in self._job._outputs
@@ -170,6 +238,9 @@ class _Codec:
             _Pickler(data, reference).dump(saved)
         except (pickle.PicklingError, TypeError, AttributeError) as error:
             raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
+        copied = _shares_memory(arrays.values()) - self._names.keys()
+        if step > 0 and any(arrays[each].flags.writeable for each in copied):
+            raise _SharedMemory
         return data.getvalue(), scalars
 
     def restore(self, data: bytes, scalars: list[Any]) -> int:
@@ -184,7 +255,7 @@ class _Codec:
                 if key not in variables:
                     variables[key] = Variable(native, more[0])
                 return variables[key]
-            found = (self._job._fields if kind == "field" else self.holders).get(key)
+            found = (self._job._fields if kind == "field" else self._restorable).get(key)
             if found is None or (more and type(found).__name__ != more[0]):
                 what = f"the field `{key}`" if kind == "field" else f"`{key}`, a {more[0]}"
                 raise BadInput(f"the saved state holds {what}; declare that before the loop")
@@ -193,15 +264,17 @@ class _Codec:
         saved = _Unpickler(io.BytesIO(data), resolve).load()
         for name in vars(self._state).keys() - saved["variables"].keys():
             print(f"`state.{name}` was not saved, and keeps its first value", file=sys.stderr)
-        for name in saved["contents"].keys() & self.holders.keys():
-            _refill(name, self.holders[name], saved["contents"][name])
+        for change in _edits.changes(saved.get("inputs", {}), self._inputs, saved["step"]):
+            print(change, file=sys.stderr)
+        for name in saved["contents"].keys() & self._restorable.keys():
+            _refill(name, self._restorable[name], saved["contents"][name])
         vars(self._state).update(saved["variables"])
         if saved["generators"] is not None:
             python, numpy = pickle.loads(saved["generators"])
             random.setstate(python)
             np.random.set_state(numpy)
         # What the launcher believes that the job holds dates from before the skipped steps.
-        self._job._launcher = Launcher(native)
+        self._job._launcher = self._job._launcher.after_skipping()
         for output in self._job._outputs:
             output._restore(saved["outputs"].get(output._identity + output.path))
         return int(saved["step"])
@@ -251,7 +324,7 @@ def resumable_steps(job: Job, count: int | None, state: State, caller: FrameType
 
 
 def _steps(job: Job, count: int | None, state: State, around: Surroundings) -> Iterator[int]:
-    native, codec = job._native, _Codec(job, state)
+    native, codec = job._native, _Codec(job, state, around)
     for output in job._outputs:
         output._settle()
     if not all(isinstance(field, TiledField) for field in job._fields.values()):
@@ -260,8 +333,10 @@ def _steps(job: Job, count: int | None, state: State, around: Surroundings) -> I
             _ = grid._neighbours
     saved = native.resume_loop(*codec.encode(0))
     first = 0 if saved is None else codec.restore(*saved)
+    if count is not None and count < first:
+        raise BadInput(f"the loop has {count} steps, but its saved state is from step {first}")
     if count is not None:
-        native.expect(job.iteration + max(count - first, 0))
+        native.expect(job.iteration + count - first)
     # The reference run is never run again, but it warns of the same mistakes.
     around.remember(job, [state, *codec.holders.values()])
     pacer, has_warned = _Pacer(job), False
@@ -269,8 +344,11 @@ def _steps(job: Job, count: int | None, state: State, around: Surroundings) -> I
         if step > first and pacer.is_due(step) and not native.is_catching_up():
             began_s = time.monotonic()
             if not (obstacle := around.obstacle()):
-                native.restart_point(*codec.encode(step))
-            elif not has_warned:
+                try:
+                    native.restart_point(*codec.encode(step))
+                except _SharedMemory as error:
+                    obstacle = str(error)
+            if obstacle and not has_warned:
                 has_warned = True
                 consequence = "Until then, a driver that is run again must repeat these steps"
                 warnings.warn(f"{obstacle}. {consequence}", stacklevel=2)

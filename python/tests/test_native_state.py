@@ -1,14 +1,18 @@
 """What C and Fortran libraries keep between tasks and between jobs, against plain NumPy."""
 
 import ctypes
+import os
+import signal
 import subprocess
 
 import numpy as np
 import pytest
+from support import wait_for
 
 import stencil
 from stencil import write
 
+HEADERS = ("stdio", "stdlib", "string", "fenv", "math", "stencil")
 START = np.random.default_rng(1).integers(0, 1000, (128, 128)).astype(float)
 
 
@@ -22,7 +26,7 @@ def in_c(path, top, flags=(), **kernels):
 }}"""
         for name, body in kernels.items()
     )
-    includes = "".join(f"#include <{name}.h>\n" for name in ("stdlib", "fenv", "math", "stencil"))
+    includes = "".join(f"#include <{name}.h>\n" for name in HEADERS)
     (path / "k.c").write_text("\n".join([includes, top, *functions]))
     return stencil.build(path / "k.c", flags=flags)
 
@@ -179,3 +183,137 @@ def test_each_job_has_fresh_processes_and_no_rollback(cluster, tmp_path):
         assert not pids & seen
         assert not cluster.events(job.name, "resumed")
         seen |= pids
+
+
+@pytest.fixture(scope="module")
+def configurable(tmp_path_factory):
+    """Kernels that set module constants, as the first routine of most Fortran models does."""
+    bodies = {
+        "setup": "allocate(gain(stencil_integer(task, 1))); gain = stencil_real(task, 2)",
+        "double_gain": "gain = 2 * gain",
+        "set_offset": "offset = stencil_real(task, 1)",
+        "set_rank": "offset = task%partition",
+        "step": "call stencil_write(task, 1, u); u = u + gain + offset",
+    }
+    functions = (
+        f"""integer(c_int) function {name}(task) bind(C)
+  use stencil
+  use constants
+  type(stencil_task) :: task
+  real(c_double), pointer :: u(:)
+  {body}
+  {name} = STENCIL_OK
+end function
+"""
+        for name, body in bodies.items()
+    )
+    path = tmp_path_factory.mktemp("configurable") / "model.f90"
+    module = "module constants\nreal(8), allocatable :: gain(:)\nreal(8) :: offset\nend module\n"
+    path.write_text(module + "".join(functions))
+    return stencil.build(path)
+
+
+def test_launches_with_numbers_alone_set_constants_in_every_copy(job, configurable):
+    u, wanted, gain = line(job, 24), 1, 3
+    job.launch(configurable.setup, 4, u.max() + 2)
+    for step in job.steps(12):
+        job.launch(configurable.set_offset, step)
+        if step == 5:
+            job.launch(configurable.double_gain)
+            gain *= 2
+        job.launch(configurable.step, write(u))
+        wanted += gain + step
+    assert set(u.fetch()) == {wanted}
+
+
+def test_a_set_up_call_may_come_before_an_automatic_grid_or_after(job, tmp_path):
+    setter = "int set(stencil_task *task) { gain += stencil_real(task, 0); return STENCIL_OK; }"
+    kernels = in_c(tmp_path, f"static double gain; {setter}", scale="*x *= gain")
+    job.launch(kernels.set, 2.0)
+    u = job.grid((64,), "auto").field("u", 1.0)
+    job.launch(kernels.set, 3)
+    job.launch(kernels.scale, write(u))
+    assert set(u.fetch()) == {5}
+
+
+def test_set_up_calls_are_repeated_after_a_rollback_beyond_them(own_cluster, configurable):
+    with stencil.Job(cluster=own_cluster.folder, checkpoint_every=0.2) as job:
+        u = line(job)
+        job.launch(configurable.setup, 4, 3.0)
+
+        def step_until_saved():
+            job.launch(configurable.step, write(u))
+            job.end_iteration()
+            return own_cluster.job(job.name).get("checkpoint")
+
+        wait_for(step_until_saved)
+        for pid in own_cluster.pids("worker"):
+            os.kill(pid, signal.SIGKILL)
+        step_until_saved()
+        assert set(u.fetch()) == {1 + 3 * job.iteration}
+
+
+@pytest.mark.parametrize("refusal", ["earlier tasks", "cannot repeat it"])
+def test_a_set_up_call_that_cannot_be_repeated_is_refused(venue, configurable, refusal):
+    with pytest.raises(stencil.JobFailed, match=refusal), stencil.Job(**venue) as job:
+        u = line(job, 24)
+        job.launch(configurable.setup, 4, 1.0)
+        if refusal == "earlier tasks":
+            job.launch(configurable.set_rank)
+        else:
+            job.launch(configurable.set_offset, 1.0, over=job.subset([0]))
+        job.launch(configurable.step, write(u))
+
+
+@pytest.mark.parametrize(
+    ("init", "body"),
+    [("cell = calloc(1, 8)", "*x = ++*cell"), ('fd = open("/dev/urandom", 0)', "read(fd, x, 1)")],
+)
+def test_state_behind_what_stencil_init_made_is_refused(venue, tmp_path, init, body):
+    top = "#include <fcntl.h>\n#include <unistd.h>\nstatic double *cell; static int fd;"
+    kernels = in_c(tmp_path, f"{top} void stencil_init(void) {{ {init}; }}", use=body)
+    with pytest.raises(stencil.JobFailed, match="earlier tasks"), stencil.Job(**venue) as job:
+        job.launch(kernels.use, write(line(job, 24)))
+
+
+def test_tasks_find_the_process_as_stencil_init_left_it(job, tmp_path):
+    init = 'gain = 2; setenv("STEP", "1e-30", 1); fesetround(FE_UPWARD);'
+    top = f"static __thread double gain; void stencil_init(void) {{ {init} }}"
+    kernels, u = in_c(tmp_path, top, grow='*x = *x * gain + atof(getenv("STEP"))'), line(job, 64)
+    wanted = 1.0
+    for _ in job.steps(20):
+        job.launch(kernels.grow, write(u))
+        wanted = np.nextafter(2 * wanted, np.inf)
+    assert set(u.fetch()) == {wanted}
+
+
+def test_relative_paths_start_in_the_working_directory_of_each_launch(job, tmp_path, monkeypatch):
+    body = """double digit = 9; FILE *file = fopen("digit", "r");
+        if (file) { fscanf(file, "%lf", &digit); fclose(file); }
+        *x = *x * 10 + digit"""
+    u, append = line(job), in_c(tmp_path, "", append=body).append
+    for digit in "23":
+        (tmp_path / digit).mkdir()
+        (tmp_path / digit / "digit").write_text(digit)
+        monkeypatch.chdir(tmp_path / digit)
+        job.launch(append, write(u))
+    assert set(u.fetch()) == {123}
+
+
+def test_tasks_that_split_strings_at_once_do_not_disturb_each_other(job, tmp_path):
+    body = """char text[8000] = ""; for (int i = 0; i < 7998; i++) text[i] = "1,"[i % 2];
+        for (char *t = strtok(text, ","); t; t = strtok(NULL, ",")) *x += atof(t)"""
+    u, count = line(job, 24), in_c(tmp_path, "", count=body).count
+    for _ in job.steps(10):
+        job.launch(count, write(u))
+    assert set(u.fetch()) == {1 + 10 * 3999}
+
+
+def test_an_audited_task_prints_and_logs_once(tmp_path, capfd):
+    body = f"""work = *x; puts("line"); fprintf(stderr, "line %d\\n", 1);
+        FILE *log = fopen("{tmp_path}/log", "a"); fputs("line", log); fclose(log)"""
+    with stencil.Job(reference=True) as job:
+        kernels = in_c(tmp_path, "static volatile double work;", speak=body)
+        job.launch(kernels.speak, write(line(job, 3)))
+    said = [*capfd.readouterr(), (tmp_path / "log").read_text()]
+    assert [text.count("line") for text in said] == [12] * 3

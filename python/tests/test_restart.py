@@ -1,5 +1,6 @@
 """Drivers that are run again, and exports that are resumed, edited, read and damaged."""
 
+import io
 import json
 import os
 import shutil
@@ -7,6 +8,7 @@ import signal
 import sys
 import warnings
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import redirect_stderr
 from time import sleep
 
 import numpy as np
@@ -277,6 +279,25 @@ def consumes(job):
         next(forcing)
 
 
+def changes_a_setting(job):
+    with np.errstate():
+        for _ in job.steps(3, stencil.State()):
+            np.seterr(all="raise")
+
+
+def imports_a_module(job):
+    sys.modules.pop("restartable_job")
+    for _ in job.steps(3, stencil.State()):
+        import restartable_job  # noqa: F401
+
+
+def keeps_views(job):
+    state = stencil.State()
+    for _ in job.steps(3, state):
+        state.levels = np.zeros(3)
+        state.surface = state.levels[:1]
+
+
 def enumerates(job):
     for _ in enumerate(job.steps(3, stencil.State())):
         pass
@@ -294,6 +315,9 @@ def enumerates(job):
         (draws, "`rng`"),
         (sets_a_variable, "`time`"),
         (consumes, "`forcing`"),
+        (changes_a_setting, "the settings of numpy"),
+        (imports_a_module, "`restartable_job`"),
+        (keeps_views, "views of one array"),
         (enumerates, "another iterator"),
     ],
 )
@@ -359,3 +383,49 @@ def test_a_model_object_and_the_global_generator_are_restored_in_place(cluster):
     assert has_skipped and float(model.time) == 160
     assert model.draws == np.random.RandomState(3).random(40).tolist()
     job.finish()
+
+
+def run_twice(cluster, name, loop):
+    """Abandons a driver after 30 steps, and returns what its successor has after 40."""
+    for steps in (30, 40):
+        job = stencil.Job(name, cluster=cluster.folder)
+        job.grid((4,), (2,)).field("u")
+        result = loop(job, steps)
+        job.wait()
+        abandon(job) if steps == 30 else job.finish()
+    return result
+
+
+def test_what_the_state_holds_keeps_its_other_names_and_its_views(cluster):
+    def loop(job, steps):
+        model, settings = Model(), {"gain": 1}
+        model.settings, model.levels, history = settings, np.zeros(3), model.history
+        model.surface = model.levels[:1]
+        for step in job.steps(steps, stencil.State(model=model)):
+            settings["gain"] += step == 35
+            model.levels += model.settings["gain"]
+            model.history.append(model.surface[0])
+        return history
+
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        assert run_twice(cluster, "aliases", loop) == [*range(1, 36), *range(37, 46, 2)]
+
+
+def test_a_driver_that_skips_steps_says_which_parameters_have_changed(cluster):
+    def loop(job, steps):
+        options, state = {"dt": steps / 10, "same": 1}, stencil.State(viscosity=steps, time=0)
+        for _ in job.steps(steps, state):
+            state.time += options["dt"]
+
+    with redirect_stderr(io.StringIO()) as errors:
+        run_twice(cluster, "parameters", loop)
+    said = errors.getvalue()
+    assert "`options['dt']` is 4.0, and was 3.0" in said and "same" not in said
+    assert "`state.viscosity` is 40, and was 30, but the saved value stands" in said
+
+
+def test_a_loop_that_ends_before_its_saved_step_is_refused(cluster, tmp_path):
+    folder = shutil.copytree(HERE / "exports" / "format-1-declared", tmp_path / "export")
+    words = [*where(cluster, "short"), "--resume-from", folder, "--", tmp_path, 1, "declared"]
+    assert "the loop has 1 steps" in run("run", SCRIPT, *words, code=2)[1]

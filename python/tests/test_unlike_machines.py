@@ -2,12 +2,14 @@
 
 import ctypes
 import importlib
+import os
+import signal
 from pathlib import Path
 
 import numpy as np
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
-from support import Cluster
+from support import Cluster, wait_for
 
 import stencil
 from stencil import write
@@ -34,6 +36,12 @@ def install(folder, gravity):
     return str(folder / "site-packages")
 
 
+def imitate_an_older_processor(patch):
+    patch.setenv("NPY_DISABLE_CPU_FEATURES", " ".join(__cpu_dispatch__))
+    patch.setenv("OPENBLAS_CORETYPE", "Nehalem")
+    patch.setenv("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-AVX2,-FMA")
+
+
 @pytest.fixture(scope="module")
 def mixed(tmp_path_factory):
     """Two machines like the driver's, and `m2`, with an older processor and an older package."""
@@ -42,9 +50,7 @@ def mixed(tmp_path_factory):
         patch.setenv("PYTHONPATH", install(folder / "new", 9.81))
         with Cluster(folder / "cluster", machines=2, cores=1) as cluster:
             patch.setenv("PYTHONPATH", install(folder / "old", 10))
-            patch.setenv("NPY_DISABLE_CPU_FEATURES", " ".join(__cpu_dispatch__))
-            patch.setenv("OPENBLAS_CORETYPE", "Nehalem")
-            patch.setenv("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-AVX2,-FMA")
+            imitate_an_older_processor(patch)
             cluster.run("up", "--machines", 3, "--cores", 1)
             patch.undo()
             patch.syspath_prepend(folder / "new/site-packages")
@@ -119,3 +125,40 @@ def test_a_job_that_no_machine_suits_is_refused_unless_it_is_exact(mixed, monkey
         np.testing.assert_allclose(run(mixed, grow)[0], np.exp(START))
     finally:
         stencil._platform._measure.cache_clear()
+
+
+SUBMITTED = """
+import os, sys, time
+import numpy as np
+import stencil
+
+with stencil.Job(workers=2, spares=2) as job:
+    u = job.grid((1 << 16,), (16,)).field("u", np.arange(1 << 16) / 7000)
+    kernel = stencil.build(sys.argv[1] + "/k.c").apply
+    for step in job.steps(6):
+        job.launch(kernel, stencil.write(u))
+        while step == 3 and not os.path.exists(sys.argv[1] + "/go"):
+            time.sleep(0.05)
+    np.save(sys.argv[1] + "/u", u.fetch())
+"""
+
+
+def test_a_driver_and_a_worker_are_not_replaced_by_unlike_ones(tmp_path):
+    (tmp_path / "model.py").write_text(SUBMITTED)
+    in_c(tmp_path, "cos")
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        with pytest.MonkeyPatch.context() as patch:
+            imitate_an_older_processor(patch)
+            cluster.run("up", "--machines", 3, "--cores", 1)
+        cluster.run("up", "--machines", 6, "--cores", 1)
+        cluster.run("submit", tmp_path / "model.py", "--name", "job", "--", tmp_path)
+        wait_for(lambda: cluster.job("job")["iteration"] == 3)
+        os.kill(*cluster.pids("node", machine="m0"), signal.SIGKILL)
+        (tmp_path / "go").touch()
+        cluster.run("wait", "job")
+        assert "diverged" in "".join(cluster.run("logs", "job"))
+    cos = ctypes.CFUNCTYPE(ctypes.c_double, ctypes.c_double)(("cos", ctypes.CDLL("libm.so.6")))
+    wanted = np.arange(1 << 16) / 7000
+    for _ in range(6):
+        wanted = [*map(cos, wanted)]
+    assert np.load(tmp_path / "u.npy").tolist() == wanted

@@ -1,4 +1,5 @@
-//! Gives every task the default floating-point modes: round to nearest, and keep subnormal numbers.
+//! Gives every task the default floating-point modes, which round to nearest and keep subnormal
+//! numbers, unless its library's set-up has asked for others.
 //!
 //! The modes belong to a thread. A kernel can change them, and so can merely loading a library that
 //! was linked with `-ffast-math`. Later tasks would then depend on which thread ran them.
@@ -23,14 +24,31 @@ pub fn reset() {
     unsafe { fesetenv(DEFAULT) };
 }
 
-/// Starts `action` in the default modes, and afterwards puts back those that the thread had.
-pub(crate) fn isolated<T>(action: impl FnOnce() -> T) -> T {
-    let mut before = Modes::default();
+/// The modes in which a library's code starts: the default ones, or those that its set-up left.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StartingModes(Option<Modes>);
+
+impl StartingModes {
+    /// Starts `action` in these modes, and afterwards puts back those that the thread had.
+    pub fn isolated<T>(&self, action: impl FnOnce() -> T) -> T {
+        let before = current();
+        // SAFETY: `fegetenv` filled them, or they are the default.
+        unsafe { fesetenv(self.0.as_ref().map_or(DEFAULT, std::ptr::from_ref)) };
+        let result = action();
+        // SAFETY: `fegetenv` filled it.
+        unsafe { fesetenv(&before) };
+        result
+    }
+
+    /// Those that the calling thread is in.
+    pub fn of_this_thread() -> Self {
+        Self(Some(current()))
+    }
+}
+
+fn current() -> Modes {
+    let mut modes = Modes::default();
     // SAFETY: there is room, and it is aligned.
-    unsafe { fegetenv(&mut before) };
-    reset();
-    let result = action();
-    // SAFETY: `fegetenv` filled it.
-    unsafe { fesetenv(&before) };
-    result
+    unsafe { fegetenv(&mut modes) };
+    modes
 }

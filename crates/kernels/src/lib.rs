@@ -19,7 +19,7 @@ use stencil_model::{
     CHECKSUM_KERNEL, Kernel, KernelError, KernelLoader, KernelSource, KernelSpec, Registry, Schema,
 };
 
-pub use native::{Bundle, NativeConfig};
+pub use native::{Bundle, DriverContext, NativeConfig, SetupCall};
 pub use platform::Platform;
 pub use signature::{Argument, Signature};
 pub use view::{DTYPES, dtype_name};

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use stencil_model::KernelError;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::float_modes;
+use crate::float_modes::StartingModes;
 
 /// With and without fused multiply-adds, `exp` differs for about one argument in two thousand.
 const SAMPLES: usize = 50_000;
@@ -39,7 +39,8 @@ impl Platform {
         let mut platform = Self::default();
         // SAFETY: the maths library is loaded already.
         if let Ok(maths) = unsafe { Library::new("libm.so.6") } {
-            float_modes::isolated(|| imports.iter().for_each(|name| platform.add(&maths, name)));
+            StartingModes::default()
+                .isolated(|| imports.iter().for_each(|name| platform.add(&maths, name)));
         }
         for (name, path) in linked {
             let contents = std::fs::read(path).unwrap_or_default();

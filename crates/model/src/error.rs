@@ -89,7 +89,7 @@ pub enum Failure {
     Kernel { place: Place, message: String },
     #[error(
         "{place} crashed its worker {times} times ({how}); if it uses C or Fortran variables that \
-         another kernel sets or allocates, do that in `stencil_init` instead"
+         another kernel sets or allocates, do that in `stencil_init`, or in a launch with numbers alone"
     )]
     Crashes { place: Place, times: u32, how: String },
     #[error(

@@ -48,6 +48,10 @@ pub struct Description {
     pub restart_point: Option<PointDescription>,
     /// What its driver must repeat. `None` if the export was cut exactly at the restart point.
     pub record: Option<RecordDescription>,
+    /// The fields that it lacks because the job was about to overwrite them. A resumed script must
+    /// do so too, before it reads them.
+    #[serde(default)]
+    pub left_out: BTreeSet<String>,
 }
 
 /// A job's partitions, and the edges of its graphs.

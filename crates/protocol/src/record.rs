@@ -14,6 +14,9 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The size of the pages in which a record is stored, unless a job asks for another.
 pub const PAGE_BYTES: u32 = 1 << 20;
 
+/// How the error begins that a driver prints when it does not do what the record says.
+pub const DIVERGED: &str = "this driver diverged from its job's record";
+
 const HEADER_BYTES: usize = 13;
 const SCALAR_BYTES: usize = 9;
 

@@ -8,14 +8,14 @@ use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use stencil_client::{self as client, KernelRef, Monitor, bar};
-use stencil_kernels::{Loader, NativeConfig};
+use stencil_kernels::Loader;
 use stencil_model::{
     CHECKSUM_KERNEL, CodeHash, Edit, Grid, Iteration, KernelSource, KernelSpec, Land, Layout,
     PartitionId, Reduce, Registry,
 };
 
 use crate::convert::*;
-use crate::launch::Launch;
+use crate::launch::{Launch, Preamble};
 
 type Object<'py> = Bound<'py, PyAny>;
 type Edges = Vec<(Topology, u32, u32)>;
@@ -247,11 +247,11 @@ impl Job {
         launch: &mut Launch,
         name: String,
         code: &[u8],
-        environment: Vec<(Vec<u8>, Vec<u8>)>,
+        preamble: Preamble<'_>,
     ) -> PyResult<()> {
         let Driver { job, kernels, .. } = &mut *self.driver()?;
         let hash = blocking(py, || job.ship(Bytes::copy_from_slice(code)))?;
-        let config = NativeConfig { signature: launch.signature.clone(), environment }.encode();
+        let config = preamble.config(launch.signature.clone())?.encode();
         let key = (hash, name.clone(), Bytes::from(config));
         if !kernels.contains_key(&key) {
             let spec =

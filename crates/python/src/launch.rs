@@ -1,9 +1,11 @@
 //! A launch, built once from its arguments and issued many times.
 
+use std::path::PathBuf;
+
 use pyo3::prelude::*;
 use stencil_client::{self as client, FieldRef, KernelRef, Param, SubsetRef, TopologyRef};
-use stencil_kernels::{Argument, Signature};
-use stencil_model::{Distribution, Reduce};
+use stencil_kernels::{Argument, DriverContext, NativeConfig, SetupCall, Signature};
+use stencil_model::{Distribution, Iteration, Reduce};
 
 use crate::convert::{self, BadInput, Field, Subset, Topology};
 
@@ -116,6 +118,46 @@ impl Launch {
             params: params.collect::<PyResult<_>>()?,
             reductions: self.reductions.clone(),
         })
+    }
+}
+
+/// What a native kernel needs besides its arguments. `library.py` has the same three classes.
+#[derive(FromPyObject)]
+pub struct Preamble<'py> {
+    context: Context,
+    setups: Vec<Setup<'py>>,
+    is_setup: bool,
+}
+
+#[derive(FromPyObject)]
+struct Context {
+    variables: Vec<(Vec<u8>, Vec<u8>)>,
+    folder: Option<PathBuf>,
+}
+
+#[derive(FromPyObject)]
+struct Setup<'py> {
+    name: String,
+    numbers: Vec<Bound<'py, PyAny>>,
+    iteration: u64,
+    context: Context,
+}
+
+impl Preamble<'_> {
+    pub fn config(self, signature: Signature) -> PyResult<NativeConfig> {
+        let convert = |Context { variables, folder }| DriverContext { variables, folder };
+        let context = convert(self.context);
+        let call = |setup: Setup<'_>| {
+            let number = |given| Ok(integer(given)?.literal().unwrap_or_default());
+            Ok(SetupCall {
+                name: setup.name,
+                params: setup.numbers.iter().map(number).collect::<PyResult<_>>()?,
+                iteration: Iteration(setup.iteration),
+                context: Some(convert(setup.context)).filter(|own| *own != context),
+            })
+        };
+        let setups = self.setups.into_iter().map(call).collect::<PyResult<_>>()?;
+        Ok(NativeConfig { signature, context, setups, is_setup: self.is_setup })
     }
 }
 

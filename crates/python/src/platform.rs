@@ -9,16 +9,17 @@ use stencil_model::PartitionId;
 
 use crate::convert::BadInput;
 
-/// The code to ship for a library of kernels, and whether it asks for environment variables.
+/// The code to ship for a library of kernels, whether it asks for environment variables, and whether
+/// it opens files.
 #[pyfunction]
 pub fn pack_library(
     files: Vec<(String, Vec<u8>)>,
     compared: BTreeMap<String, PathBuf>,
     compares_machines: bool,
-) -> PyResult<(Vec<u8>, bool)> {
+) -> PyResult<(Vec<u8>, bool, bool)> {
     let bundle = Bundle::new(files, compared, compares_machines);
     let bundle = bundle.map_err(|error| BadInput::new_err(error.message))?;
-    Ok((bundle.encode(), bundle.reads_environment()))
+    Ok((bundle.encode(), bundle.reads_environment(), bundle.opens_files()))
 }
 
 /// A hash that can be added to many others in a float.

@@ -13,7 +13,8 @@
 ! A call that does not match the launch fails the job with a message, and does not return.
 ! Each core has its own copy of the library. So module variables and saved ones may hold scratch data
 ! and constants, but nothing that one task leaves for another. To set constants, define
-! `subroutine stencil_init() bind(C)`, which is called once in each copy, before any task.
+! `subroutine stencil_init() bind(C)`, which is called once in each copy, before any task. A kernel
+! that is launched with numbers alone is a set-up call too, and is repeated in each copy.
 module stencil
   use, intrinsic :: iso_c_binding
   implicit none

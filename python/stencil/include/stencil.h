@@ -13,7 +13,8 @@
  * these calls on it.
  *
  * Each core has its own copy of the library. So static variables may hold scratch data, and constants
- * that a constructor, a first call or stencil_init sets; but nothing that one task leaves for another.
+ * that a constructor, a first call, stencil_init or a launch with numbers alone sets; but
+ * nothing that one task leaves for another.
  */
 #ifndef STENCIL_H
 #define STENCIL_H

@@ -105,9 +105,10 @@ pub(super) fn write(export: &Path, description: &Description) -> Result<()> {
             let counts = by_partition(&data.counts_folder, &counts, attributes)?;
             arrays.insert(counts_name(description, &name), counts);
         }
+        let is_left_out = description.left_out.contains(&field.name);
         let fill = match &*field.dtype {
             "bool" => false.into(),
-            "float32" | "float64" if field.is_stored => "NaN".into(),
+            "float32" | "float64" if field.is_stored || is_left_out => "NaN".into(),
             _ => 0.into(),
         };
         let attributes = json!({ "stencil_field": field.name, "stencil_layout": field.layout });
@@ -124,6 +125,7 @@ pub(super) fn write(export: &Path, description: &Description) -> Result<()> {
         "attributes": {
             "job": description.job,
             "iteration": description.iteration,
+            "left_out": description.left_out,
             "stencil_export_format": FORMAT,
         },
         "consolidated_metadata": { "kind": "inline", "must_understand": false, "metadata": arrays },

@@ -49,6 +49,7 @@ impl Job {
         }
         if is_everywhere {
             self.scratch.on_overwritten(self.structure.schema(), field, None);
+            self.on_left_out_overwritten(field);
         }
         Ok(())
     }
@@ -79,6 +80,7 @@ impl Job {
         }
         self.make_room()?;
         self.check_recorded_fetch(field)?;
+        self.check_is_not_left_out(field)?;
         let pieces = self.backend()?.fetch(field, some)?;
         if !pieces.iter().map(|(id, _)| id).eq(&wanted) {
             return Err(Error::Protocol("a fetch returned other partitions than it named".into()));

@@ -24,11 +24,13 @@ pub(super) struct Import {
     is_loaded: bool,
     /// The kernels that the user has heard about.
     reported: BTreeSet<String>,
+    /// The fields that the export left out, and that this driver has yet to overwrite.
+    undefined: BTreeSet<FieldId>,
 }
 
 impl Import {
     pub fn new(origin: Arc<Origin>) -> Self {
-        Self { origin, is_loaded: false, reported: BTreeSet::new() }
+        Self { origin, is_loaded: false, reported: BTreeSet::new(), undefined: BTreeSet::new() }
     }
 
     pub fn loaded(self) -> Self {
@@ -38,6 +40,7 @@ impl Import {
     /// How this kernel differs from the exported job's, unless that has been said.
     pub fn change_in(&mut self, kernel: &KernelSpec) -> Option<String> {
         let change = match self.origin.contents.description.kernels.get(&kernel.name) {
+            _ if kernel.source == KernelSource::Builtin => return None,
             Some(hashes) if hashes.contains(&code_hash(kernel)) => return None,
             Some(_) => "has other code, or captures other data",
             None => "is new, or had not been launched yet",
@@ -202,6 +205,38 @@ impl Job {
         }
     }
 
+    /// Refuses a block that reads a field which the export left out, before it has been overwritten.
+    pub(super) fn check_left_out_fields(&mut self, block: &Block) -> Result<(), Misuse> {
+        if self.import.as_ref().is_none_or(|import| import.undefined.is_empty()) {
+            return Ok(());
+        }
+        for launch in block.body.launches() {
+            launch.inputs().try_for_each(|field| self.check_is_not_left_out(field))?;
+            let everywhere = launch.outputs.iter().filter(|_| launch.over.is_none());
+            everywhere.for_each(|&field| self.on_left_out_overwritten(field));
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_is_not_left_out(&mut self, field: FieldId) -> Result<(), Misuse> {
+        let Some(import) = self.import.as_ref().filter(|it| it.undefined.contains(&field)) else {
+            return Ok(());
+        };
+        let refusal = import.refusal(format!(
+            "it leaves out `{}`, which the exported job was about to overwrite, and this script \
+             reads that first; give it to a launch as out(field), as that one did",
+            self.structure.schema().field(field).name
+        ));
+        self.detach();
+        Err(refusal)
+    }
+
+    pub(super) fn on_left_out_overwritten(&mut self, field: FieldId) {
+        if let Some(import) = &mut self.import {
+            import.undefined.remove(&field);
+        }
+    }
+
     /// Refuses a recorded fetch whose pieces were cut for other tiles.
     pub(super) fn check_recorded_fetch(&self, field: FieldId) -> Result<(), Misuse> {
         let import =
@@ -239,7 +274,11 @@ impl Job {
         last: Option<Statement>,
     ) -> Result<()> {
         let Some(import) = self.import.take() else { return Ok(()) };
-        let origin = self.import.insert(import.loaded()).origin.clone();
+        let (origin, fields) = (import.origin.clone(), &self.structure.schema().fields);
+        let is_left_out =
+            |id: &FieldId| origin.contents.description.left_out.contains(&fields[id.index()].name);
+        let undefined = (0..fields.len() as u32).map(FieldId).filter(is_left_out).collect();
+        self.import = Some(Import { undefined, ..import.loaded() });
         let kernel = KernelId(self.structure.schema().kernels.len() as u32);
         let (name, config) = (LOAD_KERNEL.into(), origin.folder.clone().into());
         let spec = KernelSpec { name, source: KernelSource::Builtin, config };

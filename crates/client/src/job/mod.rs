@@ -185,6 +185,7 @@ impl Job {
     fn issue_block(&mut self, ends_iteration: bool) -> Result<()> {
         self.make_room()?;
         let block = self.block.close(ends_iteration);
+        self.check_left_out_fields(&block)?;
         self.is_between_iterations = ends_iteration;
         self.backend()?.issue(Statement::Block(block))?;
         if !self.discarding.is_empty() {

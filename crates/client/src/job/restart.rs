@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use stencil_model::{Arg, RestartPoint, Statement, Structure};
 use stencil_protocol::client::{LoggedPoint, Refusal};
+use stencil_protocol::record::DIVERGED;
 
 use super::check_size;
 use super::import::Import;
@@ -93,10 +94,12 @@ impl Job {
         LoggedPoint { at, point, structure }: &LoggedPoint,
     ) -> Result<DriverState> {
         if structure.as_ref().is_some_and(|later| !leads_to(&self.structure, later)) {
-            let why = "this driver diverged from its job's record: it declares other fields or \
-                       kernels before its resumable loop; run the same program with the same inputs";
+            let why = format!(
+                "{DIVERGED}: it declares other fields or kernels before its resumable loop; \
+                 run the same program with the same inputs"
+            );
             self.detach();
-            return Err(Refusal::Invalid(why.into()).into());
+            return Err(Refusal::Invalid(why).into());
         }
         let scalars = self.backend()?.skip_to_restart_point()?;
         match structure {

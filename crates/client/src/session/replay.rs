@@ -13,7 +13,7 @@
 use bytes::{Bytes, BytesMut};
 use stencil_model::{FieldId, Iteration, PartitionId, Pieces, Scalar, Statement, ValueId};
 use stencil_protocol::client::{Bookmark, FromDriver, Past};
-use stencil_protocol::record::{Entry, Kind, Unreadable, decode_answer};
+use stencil_protocol::record::{DIVERGED, Entry, Kind, Unreadable, decode_answer};
 
 use super::values::Values;
 
@@ -309,9 +309,7 @@ impl Replay {
             }
         };
         let iteration = self.iteration;
-        Stop::Diverged(format!(
-            "this driver diverged from its job's record in iteration {iteration}: {how}; {advice}"
-        ))
+        Stop::Diverged(format!("{DIVERGED} in iteration {iteration}: {how}; {advice}"))
     }
 }
 

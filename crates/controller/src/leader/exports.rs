@@ -94,12 +94,6 @@ impl Leader {
             }
             _ => return None,
         };
-        if job.is_saved_with_history() {
-            let why = "the saved checkpoint leaves out fields that the job was about to overwrite, and no \
-                       complete one can be saved now; see `stencil why`, and export again";
-            let outcome = Err(why.into());
-            return Some(self.end_with(job, JobOp::Exported(Exported { request, outcome })));
-        }
         let Some(checkpoint) = job.manifest.saved() else {
             let cause = if is_stalled {
                 "`stencil why` says what holds it up"

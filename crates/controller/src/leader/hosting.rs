@@ -1,11 +1,12 @@
 //! Keeps a submitted job's driver running on some machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_model::Failure;
 use stencil_protocol::MachineName;
 use stencil_protocol::client::Outcome;
 use stencil_protocol::node::{DriverEnd, ToNode};
+use stencil_protocol::record::DIVERGED;
 use stencil_protocol::status::ScriptState;
 
 use super::{Conductor, Proposal, Scene};
@@ -14,6 +15,9 @@ use crate::state::{JobOp, Op};
 /// A driver that crashes this often without adding a statement will go on crashing. Kills from
 /// outside never count, since a fault must not fail a job.
 const FUTILE_RUNS_MAX: u32 = 10;
+/// A driver that has moved to an unlike machine computes other bits, or ships other code, and so
+/// diverges from its record. It is tried on this many machines before the script is blamed.
+const DIVERGENT_HOSTS_MAX: usize = 16;
 const RESTART_MS: u64 = 100;
 
 #[derive(Default)]
@@ -27,6 +31,8 @@ pub(super) struct Hosting {
     logged: u64,
     /// When each machine last had no room for the driver. They are tried last, and in turn.
     crowded: BTreeMap<MachineName, u64>,
+    /// The machines on which it has diverged from its record since it last got further.
+    divergent: BTreeSet<MachineName>,
     must_move: bool,
 }
 
@@ -58,6 +64,7 @@ impl Conductor {
             let connected = scene.roster.nodes.iter().filter(|(_, node)| node.conn.is_some());
             let best = connected.min_by_key(|(name, node)| {
                 (
+                    hosting.divergent.contains(*name),
                     hosting.crowded.get(name).copied(),
                     scene.state.excluded.contains_key(name),
                     node.drivers.len(),
@@ -103,6 +110,19 @@ impl Conductor {
         let has_crashed = matches!(end, DriverEnd::Crashed(_));
         hosting.futile_runs = u32::from(has_crashed) + if futile { hosting.futile_runs } else { 0 };
         hosting.not_before_ms = scene.now_ms + (RESTART_MS << hosting.futile_runs.min(4));
+        if !futile {
+            hosting.divergent.clear();
+        }
+        if matches!(&end, DriverEnd::Exited(_, output) if output.contains(DIVERGED)) {
+            hosting.divergent.insert(machine.clone());
+            let mut others = scene.roster.nodes.iter().filter(|(_, node)| node.conn.is_some());
+            if hosting.divergent.len() < DIVERGENT_HOSTS_MAX
+                && others.any(|(name, _)| !hosting.divergent.contains(name))
+            {
+                hosting.must_move = true;
+                return;
+            }
+        }
         let why = match end {
             DriverEnd::Exited(code, output) if !hosting.displaced => {
                 format!("it exited with code {code} before finishing the job\n{output}")

@@ -1,8 +1,10 @@
 //! Orders checkpoints, and records which one is saved.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Copysets;
-use stencil_model::StatementId;
+use stencil_model::{FieldId, StatementId};
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::Order;
 use stencil_protocol::{CheckpointId, Position};
@@ -23,6 +25,8 @@ pub(crate) struct Cut {
     /// If it leaves out fields because later statements overwrite them, where those statements end.
     /// See [`dead_fields`](super::dead_fields).
     pub needs_history_until: Option<StatementId>,
+    /// Those fields.
+    pub overwritten: BTreeSet<FieldId>,
 }
 
 /// After a checkpoint has failed while it waited for later statements, this many do not rely on any.
@@ -42,7 +46,7 @@ impl Job {
         if is_whole {
             self.manifest.mark_all_written();
         }
-        let needs_history_until = self.omit_dead_fields();
+        let (needs_history_until, overwritten) = self.omit_dead_fields();
         let shards = self.crew.staying().map(|(id, worker)| {
             (&worker.name.machine, self.placement.partitions(id).iter().copied())
         });
@@ -54,7 +58,8 @@ impl Job {
         let mut batch = self.open_batch();
         batch.push_private(self.placement.epoch(), orders);
         let (mark, until) = (self.run.sequenced, batch.until);
-        self.run.pending = Some(Cut { id, mark, until, began_ms: cx.time_ms, needs_history_until });
+        self.run.pending =
+            Some(Cut { id, mark, until, began_ms: cx.time_ms, needs_history_until, overwritten });
         self.close_batch(batch);
     }
 
@@ -63,28 +68,31 @@ impl Job {
         cut.needs_history_until > Some(self.committed.statement)
     }
 
-    /// Whether the saved checkpoint cannot be exported, since it needs the history too.
+    /// Whether the saved checkpoint lacks fields that the history overwrites. An export prefers another.
     pub fn is_saved_with_history(&self) -> bool {
         self.saved.as_ref().is_some_and(|cut| cut.needs_history_until.is_some())
     }
 
     /// Has the next checkpoint leave out what the history overwrites, unless an export is wanted.
-    /// Returns the end of the statements that it then needs.
-    fn omit_dead_fields(&mut self) -> Option<StatementId> {
+    /// Returns the end of the statements that it then needs, and the fields that they overwrite.
+    fn omit_dead_fields(&mut self) -> (Option<StatementId>, BTreeSet<FieldId>) {
         let mark = self.run.sequenced;
         // Just after a rollback, the workers lack what the saved checkpoint left out.
         let inherited = self.saved.as_ref().and_then(|cut| cut.needs_history_until);
         let inherited = inherited.filter(|&until| until > mark.statement);
+        let lacking = self.saved.iter().filter(|_| inherited.is_some());
+        let mut fields: BTreeSet<_> = lacking.flat_map(|cut| cut.overwritten.clone()).collect();
         let is_wanted_whole = self.run.self_contained_checkpoints > 0
             || self.exports.request.is_some()
             || self.exports.periodic.is_some();
         self.run.self_contained_checkpoints = self.run.self_contained_checkpoints.saturating_sub(1);
         if is_wanted_whole {
-            return inherited;
+            return (inherited, fields);
         }
         let dead = overwritten_after(&self.history, mark).into_iter();
-        let omitted = dead.filter(|&(field, _)| self.manifest.omit(field));
-        omitted.map(|(_, until)| until).max().max(inherited)
+        let omitted: Vec<_> = dead.filter(|&(field, _)| self.manifest.omit(field)).collect();
+        fields.extend(omitted.iter().map(|&(field, _)| field));
+        (omitted.iter().map(|&(_, until)| until).max().max(inherited), fields)
     }
 
     pub(super) fn acknowledge(&mut self, acknowledgement: Acknowledgement, cx: &mut Applying) {

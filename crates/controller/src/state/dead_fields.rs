@@ -2,7 +2,8 @@
 //!
 //! The checkpoint can leave those out, but it then holds the job's state only together with those
 //! statements. So it is not acknowledged until they are committed, after which neither a rollback nor
-//! a retry can drop them, and it is never exported, since a resumed driver may issue others.
+//! a retry can drop them, and it is exported only if no other can be saved, since a resumed driver must
+//! then overwrite those fields too.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -201,6 +201,17 @@ impl Job {
             }),
             ..Description::default()
         };
+        let was_left_out = |name: &String| {
+            let origin = self.exports.origin.as_ref();
+            origin.is_some_and(|origin| origin.contents.description.left_out.contains(name))
+        };
+        for (id, field) in (0..).map(FieldId).zip(&description.fields) {
+            let is_overwritten =
+                self.saved.as_ref().is_some_and(|cut| cut.overwritten.contains(&id));
+            if !field.is_stored && (is_overwritten || was_left_out(&field.name)) {
+                description.left_out.insert(field.name.clone());
+            }
+        }
         for kernel in schema.kernels.iter().filter(|kernel| kernel.name != LOAD_KERNEL) {
             let hashes: &mut BTreeSet<_> =
                 description.kernels.entry(kernel.name.clone()).or_default();

@@ -45,6 +45,13 @@ impl Bundle {
         self.parse().is_ok_and(|files| imports(&files).iter().any(reads))
     }
 
+    /// Whether it may open files, and so depends on the working directory.
+    pub fn opens_files(&self) -> bool {
+        let opens = |name: &String| is_about_files(name);
+        !self.compared.is_empty()
+            || self.parse().is_ok_and(|files| imports(&files).iter().any(opens))
+    }
+
     pub(super) fn decode(code: &[u8]) -> Result<Self, KernelError> {
         let bundle =
             postcard::from_bytes(code).ok().filter(|bundle: &Self| !bundle.files.is_empty());
@@ -58,6 +65,25 @@ impl Bundle {
         };
         self.files.iter().map(parse).collect()
     }
+}
+
+/// Whether a function of this name may take the path of a file. It errs towards yes.
+pub(super) fn is_about_files(function: &str) -> bool {
+    const PARTS: [&str; 9] = [
+        "open",
+        "fstream",
+        "filebuf",
+        "filesystem",
+        "inquire",
+        "access",
+        "getcwd",
+        "realpath",
+        "glob",
+    ];
+    PARTS.iter().any(|part| function.contains(part))
+        || function.trim_end_matches("64").ends_with("stat")
+        // Fortran opens the file `fort.N` by itself.
+        || function == "_gfortran_st_read"
 }
 
 /// The symbols that any of `files` takes from another library.

@@ -19,11 +19,14 @@ use stencil_model::{KernelError, Task};
 
 use super::bundle::{self, Bundle};
 use super::calls::{self, Entry, INTERFACE_VERSION};
+use super::context::Environment;
 use super::elf::Elf;
-use super::redirect::{self, Environment};
+use super::muted;
+use super::redirect::{self, OwnVariables};
 use super::statics::{self, Statics};
+use crate::Signature;
+use crate::float_modes::StartingModes;
 use crate::platform::Platform;
-use crate::{Signature, float_modes};
 
 /// Fortran's run-time library holds the open units and the random generator. Each instance gets a
 /// copy of the machine's own, so that two cores can both read a namelist from unit 10.
@@ -63,10 +66,16 @@ impl Image {
     /// Whether its kernels can keep state that is not in static variables, where it would be seen.
     pub fn has_hidden_state(&self) -> bool {
         let is_random = |name: &String| name.starts_with("_gfortran_") && name.contains("rand");
-        self.imports.iter().any(is_random) || !self.compared.is_empty() || self.has_thread_locals()
+        let is_hidden = |name: &String| {
+            is_random(name)
+                || bundle::is_about_files(name)
+                || ["setenv", "putenv"].contains(&&**name)
+        };
+        self.imports.iter().any(is_hidden) || !self.compared.is_empty() || self.has_thread_locals()
     }
 
-    fn has_thread_locals(&self) -> bool {
+    /// Whether an instance has variables for each thread, and so must stay on the one that set it up.
+    pub fn has_thread_locals(&self) -> bool {
         self.user_files().any(|(_, elf)| elf.has_thread_locals())
     }
 
@@ -88,7 +97,7 @@ impl Image {
         self.imports.iter().any(starts)
     }
 
-    fn write_files(&self) -> Result<Vec<File>, Box<dyn Error>> {
+    fn write_files(&self, voice: Voice) -> Result<Vec<File>, Box<dyn Error>> {
         let create = |_| memfd_create("stencil-kernels", MemfdFlags::CLOEXEC).map(File::from);
         let files: Vec<File> = self.files.iter().map(create).collect::<Result<_, _>>()?;
         let names = self.files.iter().map(|(name, _)| &**name);
@@ -96,7 +105,11 @@ impl Image {
         for ((_, elf), mut file) in self.files.iter().zip(&files) {
             let own_path = path(file);
             let path_of = |name: &str| paths.get(name).map(String::as_str);
-            let relinked = elf.relinked(&own_path, path_of, redirect::address_of);
+            let address_of = |name: &str| match voice {
+                Voice::Heard => redirect::address_of(name),
+                Voice::Muted => redirect::address_of(name).or_else(|| muted::address_of(name)),
+            };
+            let relinked = elf.relinked(&own_path, path_of, address_of);
             file.write_all(&relinked.ok_or("it has over 4 GiB of static variables")?)?;
         }
         Ok(files)
@@ -115,6 +128,35 @@ impl Image {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Function(usize);
 
+/// Whether what an instance prints reaches the user.
+#[derive(Clone, Copy)]
+pub enum Voice {
+    Heard,
+    Muted,
+}
+
+/// What would belong to the whole process if the library had one to itself.
+#[derive(Default)]
+struct ProcessState {
+    modes: StartingModes,
+    variables: OwnVariables,
+}
+
+impl ProcessState {
+    /// Also returns whether `action` drew from a generator that it had not seeded.
+    fn run<T>(&mut self, environment: Environment, action: impl FnOnce() -> T) -> (T, bool) {
+        self.modes.isolated(|| redirect::with(environment, &mut self.variables, action))
+    }
+
+    /// Like [`Self::run`], but later code starts in the floating-point modes that `action` leaves.
+    fn set_up<T>(&mut self, environment: Environment, action: impl FnOnce() -> T) -> (T, bool) {
+        let ((result, modes), drew_unseeded) =
+            self.run(environment, || (action(), StartingModes::of_this_thread()));
+        self.modes = modes;
+        (result, drew_unseeded)
+    }
+}
+
 /// One loaded copy of an [`Image`]. It runs one task at a time.
 pub struct Instance {
     /// `None` once it is unloaded.
@@ -128,20 +170,27 @@ pub struct Instance {
     /// It has thread-local variables, or the dynamic linker would not unload the one before it.
     leaks_unseen: bool,
     thread_setters: Vec<unsafe extern "C" fn(c_int)>,
+    process: ProcessState,
+    voice: Voice,
 }
 
 impl Instance {
     /// Loads a copy, and runs its constructors and its `stencil_init`.
-    pub fn load(image: &Image, environment: Environment) -> Result<Self, KernelError> {
-        Self::open(image, image.write_files().map_err(|error| cannot_load(&*error))?, environment)
+    pub fn load(
+        image: &Image,
+        environment: Environment,
+        voice: Voice,
+    ) -> Result<Self, KernelError> {
+        let files = image.write_files(voice).map_err(|error| cannot_load(&*error))?;
+        Self::open(image, files, environment, voice)
     }
 
     /// Unloads it and loads it again, which resets all of its variables.
     pub fn reload(mut self, image: &Image, environment: Environment) -> Result<Self, KernelError> {
         if let Some(files) = self.unload() {
-            return Self::open(image, files, environment);
+            return Self::open(image, files, environment, self.voice);
         }
-        let mut another = Self::load(image, environment)?;
+        let mut another = Self::load(image, environment, self.voice)?;
         another.leaks_unseen = true;
         Ok(another)
     }
@@ -150,10 +199,12 @@ impl Instance {
         image: &Image,
         files: Vec<File>,
         environment: Environment,
+        voice: Voice,
     ) -> Result<Self, KernelError> {
+        let mut process = ProcessState::default();
         // SAFETY: running the user's code, constructors included, is the purpose.
         let open = || unsafe { Library::open(Some(path(&files[0])), RTLD_NOW | RTLD_LOCAL) };
-        let library = run_user_code(environment, open).0.map_err(|error| cannot_load(&error))?;
+        let library = process.run(environment, open).0.map_err(|error| cannot_load(&error))?;
         image.keep_openmp_loaded();
         let base = |index: usize| Some(locate(&path(&files[index]), libc::RTLD_NOLOAD)?.0);
         let loaded = image.user_files().filter_map(|(index, elf)| Some((base(index)?, elf)));
@@ -162,7 +213,7 @@ impl Instance {
         });
         // SAFETY: each of them takes one integer.
         let setters = THREAD_SETTERS.iter().filter_map(|&name| unsafe { library.get(name) }.ok());
-        let instance = Self {
+        let mut instance = Self {
             base: base(0).unwrap_or_default(),
             variables: variables.collect(),
             is_permanent: image.starts_threads(),
@@ -170,13 +221,16 @@ impl Instance {
             thread_setters: setters.map(|setter| *setter).collect(),
             library: Some(library),
             files,
+            process,
+            voice,
         };
         instance.check_version()?;
         if let Some(init) = instance.own_symbol("stencil_init") {
             // SAFETY: `stencil.h` gives it this type.
             let init = unsafe { std::mem::transmute::<usize, unsafe extern "C" fn()>(init) };
+            instance.hold_to_one_thread();
             // SAFETY: it is the user's code.
-            instance.on_one_thread(environment, || unsafe { init() });
+            instance.process.set_up(environment, || unsafe { init() });
         }
         Ok(instance)
     }
@@ -224,9 +278,8 @@ impl Instance {
         environment: Environment,
         task: &mut Task<'_>,
     ) -> Result<(), KernelError> {
-        // SAFETY: the user named this symbol as a kernel, and the interface gives kernels this type.
-        let entry = unsafe { std::mem::transmute::<usize, Entry>(self.base + function.0) };
-        match self.on_one_thread(environment, || calls::call(entry, signature, task)) {
+        let entry = self.prepare(function);
+        match self.process.run(environment, || calls::call(entry, signature, task)) {
             (Ok(()), true) => {
                 Err("it drew from `rand` or a relative without seeding it first, so the \
                 numbers would depend on earlier tasks; seed it in every task, from the partition \
@@ -237,13 +290,30 @@ impl Instance {
         }
     }
 
+    /// Makes a [set-up call](super::setup).
+    pub fn set_up(
+        &mut self,
+        function: Function,
+        signature: &Signature,
+        environment: Environment,
+        task: &mut Task<'_>,
+    ) -> Result<(), KernelError> {
+        let entry = self.prepare(function);
+        self.process.set_up(environment, || calls::call(entry, signature, task)).0
+    }
+
+    fn prepare(&self, function: Function) -> Entry {
+        self.hold_to_one_thread();
+        // SAFETY: the user named this symbol as a kernel, and the interface gives kernels this type.
+        unsafe { std::mem::transmute::<usize, Entry>(self.base + function.0) }
+    }
+
     /// Each core has a task already, and the order of a sum depends on how many threads share it.
-    fn on_one_thread<T>(&self, environment: Environment, action: impl FnOnce() -> T) -> (T, bool) {
+    fn hold_to_one_thread(&self) {
         for set_threads in &self.thread_setters {
             // SAFETY: it only changes a setting.
             unsafe { set_threads(1) };
         }
-        run_user_code(environment, action)
     }
 
     /// Starts to watch its static variables. The watch must not outlive the instance.
@@ -252,13 +322,15 @@ impl Instance {
         unsafe { Statics::new(&self.variables) }
     }
 
-    /// Whether reloading it may leak memory: it cannot be unloaded, or a static variable seems to
-    /// point to something that it has allocated.
-    pub fn may_leak(&self) -> bool {
+    /// Whether a static variable seems to point to something that it has allocated.
+    pub fn has_allocated(&self) -> bool {
         // SAFETY: the variables are mapped for as long as the instance is loaded.
-        self.is_permanent
-            || self.leaks_unseen
-            || unsafe { statics::any_word(&self.variables, is_on_heap) }
+        unsafe { statics::any_word(&self.variables, is_on_heap) }
+    }
+
+    /// Whether reloading it may leak memory.
+    pub fn may_leak(&self) -> bool {
+        self.is_permanent || self.leaks_unseen || self.has_allocated()
     }
 
     /// Returns the files, unless the dynamic linker still knows a library by one of their paths.
@@ -267,7 +339,7 @@ impl Instance {
         let (library, files) = (self.library.take()?, std::mem::take(&mut self.files));
         match self.is_permanent {
             true => std::mem::forget(library),
-            false => float_modes::isolated(|| drop(library)),
+            false => self.process.modes.isolated(|| drop(library)),
         }
         if files.iter().any(|file| locate(&path(file), libc::RTLD_NOLOAD).is_some()) {
             std::mem::forget(files);
@@ -281,10 +353,6 @@ impl Drop for Instance {
     fn drop(&mut self) {
         self.unload();
     }
-}
-
-fn run_user_code<T>(environment: Environment, action: impl FnOnce() -> T) -> (T, bool) {
-    float_modes::isolated(|| redirect::with(environment, action))
 }
 
 fn path(file: &File) -> String {

@@ -11,8 +11,7 @@ use stencil_model::{Place, Task};
 use crate::signals::{FAULTS, signal_name};
 
 /// A task may run in a copy of its library in which no other kernel has run.
-const ADVICE: &str =
-    "if it uses variables that another kernel sets or allocates, do that in `stencil_init` instead";
+const ADVICE: &str = "if it uses variables that another kernel sets or allocates, do that in `stencil_init`, or in a launch with numbers alone";
 
 thread_local! {
     /// The task that this thread is running, or null.
@@ -74,7 +73,7 @@ extern "C" fn on_exit() {
 fn blame_task(how: &str) {
     // SAFETY: it is set only while its `Running` lives.
     let Some(place) = (unsafe { PLACE.get().as_ref() }) else { return };
-    let mut words = Cursor::new([0; 512]);
+    let mut words = Cursor::new([0; 640]);
     _ = writeln!(words, "error: {place} crashed the reference run ({how}); {ADVICE}");
     // SAFETY: both calls may be made in a signal handler, and that much of the buffer is written.
     unsafe {

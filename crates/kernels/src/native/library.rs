@@ -1,5 +1,7 @@
 //! Gives each running task an instance of its library to itself, and audits some tasks.
 
+use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::ThreadId;
 use std::time::{Duration, Instant};
@@ -7,12 +9,14 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use stencil_model::{Accumulator, KernelError, Task};
 
+use super::NativeConfig;
 use super::audit::{AuditBudget, AuditSchedule, Times};
 use super::bundle::Bundle;
-use super::instance::{Function, Image, Instance};
-use super::redirect::Environment;
+use super::context::Environment;
+use super::instance::{Function, Image, Instance, Voice};
+use super::setup::{Progress, Setups};
 use super::statics::Statics;
-use crate::Signature;
+use crate::{Role, Signature};
 
 /// Unloading does not free what a library has allocated. After this many such leaks, the copy for
 /// audits is reloaded only for a kernel's first.
@@ -20,13 +24,19 @@ const LEAKS_MAX: u32 = 4;
 
 const ADVICE: &str = "Static and module variables may hold scratch data, and constants that are the \
     same for every task. Keep anything else in a field or pass it as an argument, and set constants \
-    in `stencil_init` rather than in a kernel of their own";
+    in `stencil_init`, or in a kernel that is launched with numbers alone";
+
+const NOT_A_SETUP_CALL: &str = "it sets its library's variables, but other copies of the library cannot \
+    repeat it. That takes a launch with numbers alone, on all partitions and outside `repeat`, and a \
+    job may make only so many. Pass what changes from step to step to the kernels that use it";
 
 /// A kernel, and what its tasks have in common.
 pub struct Callable {
     function: Function,
     pub signature: Signature,
     environment: Environment,
+    setups: Setups,
+    is_setup: bool,
     was_audited: AtomicBool,
 }
 
@@ -40,6 +50,7 @@ impl Callable {
 struct Pooled {
     statics: Statics,
     instance: Instance,
+    progress: Progress,
     schedule: AuditSchedule,
     last_ended: Instant,
     /// The thread that had it last, whose cache holds its scratch arrays.
@@ -50,6 +61,7 @@ struct Pooled {
 #[derive(Default)]
 struct Auditor {
     instance: Option<Instance>,
+    progress: Progress,
     leaks: u32,
 }
 
@@ -57,9 +69,10 @@ struct Auditor {
 pub struct Library {
     image: Image,
     budget: AuditBudget,
-    /// There are as many instances as tasks have ever run at once.
+    /// An instance is added whenever none of these can run a task.
     idle: Mutex<Vec<Pooled>>,
-    auditor: Mutex<Auditor>,
+    /// There is one for each thread if the library has thread-local variables, and else one in all.
+    auditors: Mutex<HashMap<Option<ThreadId>, Auditor>>,
 }
 
 impl Library {
@@ -70,8 +83,8 @@ impl Library {
         environment: Environment,
     ) -> Result<Self, KernelError> {
         let bundle = Bundle::decode(code)?;
-        let (idle, auditor) = Default::default();
-        let library = Self { image: Image::new(&bundle)?, budget, idle, auditor };
+        let (idle, auditors) = Default::default();
+        let library = Self { image: Image::new(&bundle)?, budget, idle, auditors };
         let first = library.another(environment)?;
         if let Some(drivers) = &bundle.platform {
             library.image.platform().check_against(drivers)?;
@@ -81,23 +94,48 @@ impl Library {
     }
 
     /// The kernel called `name`.
-    pub fn find(
+    pub(crate) fn find(
         &self,
         name: &str,
-        signature: Signature,
+        NativeConfig { signature, setups, is_setup, .. }: NativeConfig,
         environment: Environment,
+        role: Role,
     ) -> Result<Callable, KernelError> {
         let idle = self.idle.lock().pop();
         let pooled = idle.map_or_else(|| self.another(environment), Ok)?;
         let function = pooled.instance.find(name);
+        let setups = Setups::find(setups, &pooled.instance, environment, role);
         self.idle.lock().push(pooled);
-        Ok(Callable { function: function?, signature, environment, was_audited: false.into() })
+        let (function, setups, was_audited) = (function?, setups?, false.into());
+        Ok(Callable { function, signature, environment, setups, is_setup, was_audited })
     }
 
     /// Runs one task.
     pub fn run(&self, kernel: &Callable, task: &mut Task<'_>) -> Result<(), KernelError> {
         let mut pooled = self.take(kernel)?;
-        let Pooled { statics, instance, schedule, last_ended, .. } = &mut pooled;
+        let has_caught_up = kernel.setups.missed_by(&pooled.progress) == Some(0);
+        kernel.setups.catch_up(&mut pooled.instance, &mut pooled.progress, task)?;
+        let has_no_data = task.stored().next().is_none() && task.halos.is_empty();
+        let outcome = match kernel.is_setup {
+            true if !has_caught_up || pooled.progress.has_set_variables() => Ok(()),
+            true => kernel.run(&mut pooled.instance, task),
+            false if has_no_data && task.reductions.is_empty() => {
+                let mut statics = pooled.instance.watch();
+                kernel.run(&mut pooled.instance, task)?;
+                if statics.has_new_writes() { Err(NOT_A_SETUP_CALL.into()) } else { Ok(()) }
+            }
+            false => self.run_and_audit(kernel, &mut pooled, task),
+        };
+        self.idle.lock().push(pooled);
+        outcome
+    }
+
+    fn run_and_audit(
+        &self,
+        kernel: &Callable,
+        Pooled { statics, instance, schedule, last_ended, .. }: &mut Pooled,
+        task: &mut Task<'_>,
+    ) -> Result<(), KernelError> {
         let mut looking = Duration::ZERO;
         let has_new_writes = || {
             let (began, found) = (Instant::now(), statics.has_new_writes());
@@ -119,7 +157,6 @@ impl Library {
         }
         let passed = ended - std::mem::replace(last_ended, ended);
         schedule.end(Times { passed, looking, auditing });
-        self.idle.lock().push(pooled);
         outcome
     }
 
@@ -127,9 +164,19 @@ impl Library {
     /// this kernel is found wherever the tasks run.
     fn take(&self, kernel: &Callable) -> Result<Pooled, KernelError> {
         let (thread, mut idle) = (std::thread::current().id(), self.idle.lock());
-        let merit = |p: &Pooled| (p.schedule.is_untried(kernel.function), p.thread == thread);
-        match (0..idle.len()).max_by_key(|&index| merit(&idle[index])) {
-            Some(best) => Ok(Pooled { thread, ..idle.swap_remove(best) }),
+        let is_bound = self.image.has_thread_locals();
+        let merit = |(index, p): (usize, &Pooled)| {
+            let missed =
+                kernel.setups.missed_by(&p.progress).filter(|_| !is_bound || p.thread == thread)?;
+            Some((
+                Reverse(missed),
+                p.schedule.is_untried(kernel.function),
+                p.thread == thread,
+                index,
+            ))
+        };
+        match idle.iter().enumerate().filter_map(merit).max() {
+            Some((.., best)) => Ok(Pooled { thread, ..idle.swap_remove(best) }),
             None => {
                 drop(idle);
                 self.another(kernel.environment)
@@ -138,11 +185,14 @@ impl Library {
     }
 
     fn another(&self, environment: Environment) -> Result<Pooled, KernelError> {
-        let instance = Instance::load(&self.image, environment)?;
-        let schedule = AuditSchedule::new(self.budget, self.image.has_hidden_state());
+        let instance = Instance::load(&self.image, environment, Voice::Heard)?;
+        // What its constructors or `stencil_init` have allocated can change without a variable changing.
+        let has_hidden_state = self.image.has_hidden_state() || instance.has_allocated();
+        let schedule = AuditSchedule::new(self.budget, has_hidden_state);
         Ok(Pooled {
             statics: instance.watch(),
             instance,
+            progress: Progress::default(),
             schedule,
             last_ended: Instant::now(),
             thread: std::thread::current().id(),
@@ -157,21 +207,27 @@ impl Library {
         done: &Task<'_>,
         again: &mut Task<'_>,
     ) -> Result<(), KernelError> {
-        let Auditor { instance, leaks } = &mut *self.auditor.lock();
+        let thread = self.image.has_thread_locals().then(|| std::thread::current().id());
+        let mut auditors = self.auditors.lock();
+        let Auditor { instance, progress, leaks } = auditors.entry(thread).or_default();
         let is_first = !kernel.was_audited.swap(true, Relaxed);
+        let may_be_stale = !is_first && kernel.setups.missed_by(progress).is_some();
         let leaks_now = instance.as_ref().is_some_and(Instance::may_leak);
         let fresh = match instance.take() {
-            None => Instance::load(&self.image, kernel.environment)?,
-            Some(used) if leaks_now && *leaks >= LEAKS_MAX && !is_first => {
+            None => Instance::load(&self.image, kernel.environment, Voice::Muted)?,
+            Some(used) if leaks_now && *leaks >= LEAKS_MAX && may_be_stale => {
                 schedule.on_stale_audit();
                 used
             }
             Some(used) => {
                 *leaks += u32::from(leaks_now && !is_first);
+                *progress = Progress::default();
                 used.reload(&self.image, kernel.environment)?
             }
         };
-        let symptom = match kernel.run(instance.insert(fresh), again) {
+        let fresh = instance.insert(fresh);
+        let caught_up = kernel.setups.catch_up(fresh, progress, again);
+        let symptom = match caught_up.and_then(|()| kernel.run(fresh, again)) {
             Err(why) => format!("failed ({why})"),
             Ok(()) => match difference(done, again) {
                 Some(what) => format!("gave another {what}"),

@@ -6,11 +6,14 @@
 mod audit;
 mod bundle;
 mod calls;
+mod context;
 mod elf;
 mod instance;
 mod last_words;
 mod library;
+mod muted;
 mod redirect;
+mod setup;
 mod statics;
 
 use std::collections::BTreeMap;
@@ -24,8 +27,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::audit::AuditBudget;
 pub use self::bundle::Bundle;
+pub use self::context::DriverContext;
+use self::context::Environment;
 use self::library::{Callable, Library};
-use self::redirect::Environment;
+pub use self::setup::SetupCall;
 use crate::{Role, Signature};
 
 /// Nothing stops C from writing to an input, and hashing inputs costs as much as a small kernel.
@@ -37,8 +42,12 @@ const CHECKED_TASKS: u32 = 16;
 pub struct NativeConfig {
     /// Its arguments.
     pub signature: Signature,
-    /// The names and values of the environment variables that it sees.
-    pub environment: Vec<(Vec<u8>, Vec<u8>)>,
+    /// What it sees of the driver's process.
+    pub context: DriverContext,
+    /// The set-up calls that the job has made to its library so far.
+    pub setups: Vec<SetupCall>,
+    /// Whether it is itself the last of those.
+    pub is_setup: bool,
 }
 
 impl NativeConfig {
@@ -60,9 +69,10 @@ impl Libraries {
         code: &[u8],
         role: Role,
     ) -> Result<NativeKernel, KernelError> {
-        let NativeConfig { signature, environment } =
+        let config: NativeConfig =
             postcard::from_bytes(&spec.config).map_err(|_| "its config is damaged")?;
-        let (environment, mut loaded) = (Environment::new(environment), self.0.lock());
+        let (environment, mut loaded) =
+            (Environment::new(config.context.clone(), role), self.0.lock());
         let budget =
             if role == Role::Worker { AuditBudget::WORKER } else { AuditBudget::REFERENCE };
         let library = match loaded.get(&hash) {
@@ -70,7 +80,7 @@ impl Libraries {
             None => Arc::new(Library::load(code, budget, environment)?),
         };
         loaded.insert(hash, library.clone());
-        let callable = library.find(&spec.name, signature, environment)?;
+        let callable = library.find(&spec.name, config, environment, role)?;
         Ok(NativeKernel { name: spec.name.clone(), library, callable, role, checked: 0.into() })
     }
 }

@@ -1,39 +1,20 @@
 //! Replacements for the C library's functions whose state belongs to the whole process.
 //!
 //! `getenv` answers from the driver's environment. `rand` and its relatives have a generator for
-//! each task, so tasks on other cores cannot draw from it.
+//! each task, and `strtok` and `localtime` have storage for each thread, so tasks on other cores
+//! cannot disturb them.
 #![allow(unsafe_code)]
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{CStr, CString, c_char, c_int, c_long, c_uint};
+use std::collections::BTreeMap;
+use std::ffi::{CStr, c_char, c_int, c_long, c_uint};
+use std::mem::MaybeUninit;
 
-use parking_lot::Mutex;
+use super::context::Environment;
 
-/// Environment variables, by name. Values end in a zero byte.
-type Variables = BTreeMap<Vec<u8>, CString>;
-
-/// The driver's environment variables, as of one launch. They are never freed, because a kernel
-/// may keep what `getenv` returned.
-#[derive(Clone, Copy)]
-pub struct Environment(&'static Variables);
-
-static INTERNED: Mutex<BTreeSet<&'static Variables>> = Mutex::new(BTreeSet::new());
-/// For threads that a kernel has started.
-static NEWEST: Mutex<Option<Environment>> = Mutex::new(None);
-
-impl Environment {
-    pub fn new(variables: Vec<(Vec<u8>, Vec<u8>)>) -> Self {
-        let variables = variables.into_iter();
-        let variables =
-            variables.filter_map(|(name, value)| Some((name, CString::new(value).ok()?)));
-        let (variables, mut interned): (Variables, _) = (variables.collect(), INTERNED.lock());
-        let known = interned.get(&variables).copied();
-        let variables = known.unwrap_or_else(|| Box::leak(Box::new(variables)));
-        interned.insert(variables);
-        *NEWEST.lock().insert(Self(variables))
-    }
-}
+/// The environment variables that one instance has set or unset itself. Values are never freed.
+#[derive(Default)]
+pub struct OwnVariables(BTreeMap<Vec<u8>, Option<&'static CStr>>);
 
 /// The state of `random`, which `rand` shares.
 struct Generator {
@@ -52,22 +33,38 @@ thread_local! {
     static RANDOM: RefCell<Option<Box<Generator>>> = const { RefCell::new(None) };
     static RAND48: Cell<Option<[u16; 3]>> = const { Cell::new(None) };
     static DREW_UNSEEDED: Cell<bool> = const { Cell::new(false) };
+    static OWN_VARIABLES: RefCell<OwnVariables> = const { RefCell::new(OwnVariables(BTreeMap::new())) };
+    static TOKENS_LEFT: Cell<*mut c_char> = const { Cell::new(std::ptr::null_mut()) };
+    static TIME: Cell<MaybeUninit<libc::tm>> = const { Cell::new(MaybeUninit::zeroed()) };
 }
 
 /// Runs user code in `environment`, with unseeded generators. Also returns whether it drew a random
 /// number before seeding one.
-pub fn with<T>(environment: Environment, action: impl FnOnce() -> T) -> (T, bool) {
+pub fn with<T>(
+    environment: Environment,
+    own: &mut OwnVariables,
+    action: impl FnOnce() -> T,
+) -> (T, bool) {
     ENVIRONMENT.set(Some(environment));
     RANDOM.set(None);
     RAND48.set(None);
     DREW_UNSEEDED.set(false);
-    (action(), DREW_UNSEEDED.get())
+    OWN_VARIABLES.set(std::mem::take(own));
+    let result = environment.in_folder(action);
+    *own = OWN_VARIABLES.take();
+    (result, DREW_UNSEEDED.get())
 }
 
 /// The address of the replacement for the function called `name`, if it has one.
 pub fn address_of(name: &str) -> Option<usize> {
     let function = match name {
         "getenv" | "secure_getenv" => getenv as *const (),
+        "setenv" => setenv as _,
+        "unsetenv" => unsetenv as _,
+        "putenv" => putenv as _,
+        "strtok" => strtok as _,
+        "gmtime" => gmtime as _,
+        "localtime" => localtime as _,
         "srand" | "srandom" => srandom as _,
         "rand" | "random" => random as _,
         "srand48" => srand48 as _,
@@ -82,8 +79,58 @@ pub fn address_of(name: &str) -> Option<usize> {
 unsafe extern "C" fn getenv(name: *const c_char) -> *const c_char {
     // SAFETY: `getenv` takes a C string.
     let name = unsafe { CStr::from_ptr(name) }.to_bytes();
-    let environment = ENVIRONMENT.get().or_else(|| *NEWEST.lock());
-    environment.and_then(|variables| variables.0.get(name)).map_or(std::ptr::null(), |v| v.as_ptr())
+    let drivers = || Some(&**ENVIRONMENT.get().or_else(Environment::newest)?.variable(name)?);
+    let own = OWN_VARIABLES.with_borrow(|own| own.0.get(name).copied());
+    own.unwrap_or_else(drivers).map_or(std::ptr::null(), CStr::as_ptr)
+}
+
+fn set_own(name: &[u8], value: Option<&CStr>) {
+    let value = value.map(|value| &*Box::leak(Box::<CStr>::from(value)));
+    OWN_VARIABLES.with_borrow_mut(|own| own.0.insert(name.to_vec(), value));
+}
+
+/// The process's own variable is set too, for the system's libraries.
+unsafe extern "C" fn setenv(name: *const c_char, value: *const c_char, replaces: c_int) -> c_int {
+    // SAFETY: `setenv` takes two C strings.
+    unsafe {
+        if replaces != 0 || getenv(name).is_null() {
+            set_own(CStr::from_ptr(name).to_bytes(), Some(CStr::from_ptr(value)));
+        }
+        libc::setenv(name, value, replaces)
+    }
+}
+
+unsafe extern "C" fn unsetenv(name: *const c_char) -> c_int {
+    // SAFETY: `unsetenv` takes a C string.
+    set_own(unsafe { CStr::from_ptr(name) }.to_bytes(), None);
+    0
+}
+
+unsafe extern "C" fn putenv(assignment: *const c_char) -> c_int {
+    // SAFETY: `putenv` takes a C string, and any tail of that is one too.
+    unsafe {
+        let text = CStr::from_ptr(assignment).to_bytes();
+        let Some(at) = text.iter().position(|&byte| byte == b'=') else {
+            return unsetenv(assignment);
+        };
+        let name = [&text[..at], &[0]].concat();
+        setenv(name.as_ptr().cast(), assignment.add(at + 1), 1)
+    }
+}
+
+unsafe extern "C" fn strtok(text: *mut c_char, separators: *const c_char) -> *mut c_char {
+    // SAFETY: this is the same function, with storage of the thread's own.
+    TOKENS_LEFT.with(|left| unsafe { libc::strtok_r(text, separators, left.as_ptr()) })
+}
+
+unsafe extern "C" fn gmtime(time: *const libc::time_t) -> *mut libc::tm {
+    // SAFETY: as for `strtok`.
+    TIME.with(|parts| unsafe { libc::gmtime_r(time, parts.as_ptr().cast()) })
+}
+
+unsafe extern "C" fn localtime(time: *const libc::time_t) -> *mut libc::tm {
+    // SAFETY: as for `strtok`.
+    TIME.with(|parts| unsafe { libc::localtime_r(time, parts.as_ptr().cast()) })
 }
 
 fn seeded(seed: c_uint) -> Box<Generator> {

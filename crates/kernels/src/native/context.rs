@@ -1,0 +1,81 @@
+//! What a native kernel sees of its driver's process: environment variables and a working directory.
+#![allow(unsafe_code)]
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::CString;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::Role;
+
+/// The driver's process, as of one launch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriverContext {
+    /// The names and values of the environment variables that the kernel sees.
+    pub variables: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Where relative paths start, unless the library opens no files.
+    pub folder: Option<PathBuf>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Interned {
+    variables: BTreeMap<Vec<u8>, CString>,
+    folder: Option<PathBuf>,
+    /// Whether the threads that run tasks are the driver's own, and must return to their folder.
+    is_in_driver: bool,
+}
+
+/// A [`DriverContext`] that is never freed, because a kernel may keep what `getenv` returned.
+#[derive(Clone, Copy)]
+pub struct Environment(&'static Interned);
+
+static INTERNED: Mutex<BTreeSet<&'static Interned>> = Mutex::new(BTreeSet::new());
+static NEWEST: Mutex<Option<Environment>> = Mutex::new(None);
+
+thread_local! {
+    /// The folder that this thread of a worker was last moved to.
+    static FOLDER: Cell<Option<&'static Path>> = const { Cell::new(None) };
+}
+
+impl Environment {
+    pub(crate) fn new(DriverContext { variables, folder }: DriverContext, role: Role) -> Self {
+        let in_c = |(name, value)| Some((name, CString::new(value).ok()?));
+        let variables = variables.into_iter().filter_map(in_c).collect();
+        let new = Interned { variables, folder, is_in_driver: role == Role::Reference };
+        let mut interned = INTERNED.lock();
+        let known = interned.get(&new).copied().unwrap_or_else(|| Box::leak(Box::new(new)));
+        interned.insert(known);
+        *NEWEST.lock().insert(Self(known))
+    }
+
+    /// For threads that a kernel has started.
+    pub fn newest() -> Option<Self> {
+        *NEWEST.lock()
+    }
+
+    pub fn variable(self, name: &[u8]) -> Option<&'static CString> {
+        self.0.variables.get(name)
+    }
+
+    /// Runs `action` in the driver's working directory, or in an empty one if this machine lacks it.
+    pub fn in_folder<T>(self, action: impl FnOnce() -> T) -> T {
+        let Some(folder) = self.0.folder.as_deref() else { return action() };
+        let enter = || std::env::set_current_dir(folder);
+        if self.0.is_in_driver {
+            let before = std::env::current_dir().ok().filter(|it| it != folder && enter().is_ok());
+            let result = action();
+            _ = before.map(std::env::set_current_dir);
+            return result;
+        }
+        if FOLDER.replace(Some(folder)) != Some(folder) {
+            // SAFETY: this gives the thread a working directory of its own. Where it is forbidden, the
+            // whole worker moves, and that is restarted after the job.
+            unsafe { libc::unshare(libc::CLONE_FS) };
+            _ = enter().or_else(|_| std::env::set_current_dir("/proc/self/ns"));
+        }
+        action()
+    }
+}

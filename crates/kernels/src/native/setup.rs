@@ -1,0 +1,116 @@
+//! Set-up calls: launches that take only numbers and give nothing back.
+//!
+//! All that such a launch can do is to set its library's variables. So each later kernel carries the
+//! calls that came before it, and an instance makes those that it has missed before it runs a task.
+//! That holds on any machine and after any rollback, since the calls need no field.
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{Iteration, KernelError, Scalar, Task};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::context::{DriverContext, Environment};
+use super::instance::{Function, Instance};
+use crate::{Argument, Role, Signature};
+
+/// One set-up call, as the driver made it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetupCall {
+    /// The kernel's name.
+    pub name: String,
+    /// Its arguments.
+    pub params: Vec<Scalar>,
+    /// When it was launched.
+    pub iteration: Iteration,
+    /// What it saw, if that differs from what the kernel that carries it sees.
+    pub context: Option<DriverContext>,
+}
+
+struct Call {
+    made: SetupCall,
+    function: Function,
+    signature: Signature,
+    environment: Environment,
+}
+
+/// The set-up calls that come before one kernel.
+pub struct Setups {
+    calls: Vec<Call>,
+    hashes: Vec<u64>,
+}
+
+/// The set-up calls that one instance has made.
+#[derive(Default)]
+pub struct Progress {
+    hashes: Vec<u64>,
+    /// Whether the last of them may have changed a variable.
+    has_set_variables: bool,
+}
+
+impl Setups {
+    /// `environment` is that of the kernel that carries the calls.
+    pub(crate) fn find(
+        calls: Vec<SetupCall>,
+        instance: &Instance,
+        environment: Environment,
+        role: Role,
+    ) -> Result<Self, KernelError> {
+        let hash = |call: &SetupCall| {
+            let identity = (&call.name, &call.params, call.iteration);
+            xxh3_64(&postcard::to_stdvec(&identity).expect("a call always encodes"))
+        };
+        let hashes = calls.iter().map(hash).collect();
+        let find = |mut made: SetupCall| {
+            let arguments = (0..made.params.len()).map(|index| Argument::Real { index });
+            let own = made.context.take().map(|context| Environment::new(context, role));
+            Ok(Call {
+                function: instance.find(&made.name)?,
+                signature: Signature(arguments.collect()),
+                environment: own.unwrap_or(environment),
+                made,
+            })
+        };
+        Ok(Self { calls: calls.into_iter().map(find).collect::<Result<_, KernelError>>()?, hashes })
+    }
+
+    /// How many calls an instance has missed. `None` if it has made others, which cannot be undone.
+    pub fn missed_by(&self, progress: &Progress) -> Option<usize> {
+        self.hashes.strip_prefix(&progress.hashes[..]).map(<[_]>::len)
+    }
+
+    /// Makes the calls that `instance` has missed. They run in the partition of `task`, so an audit
+    /// of another partition's task finds a call that depends on where it runs.
+    pub fn catch_up(
+        &self,
+        instance: &mut Instance,
+        progress: &mut Progress,
+        task: &Task<'_>,
+    ) -> Result<(), KernelError> {
+        for (call, &hash) in self.calls.iter().zip(&self.hashes).skip(progress.hashes.len()) {
+            let (SetupCall { name, params, iteration, .. }, mut statics) =
+                (&call.made, instance.watch());
+            let mut task = Task {
+                iteration: *iteration,
+                params,
+                reads: &[],
+                writes: &mut [],
+                halos: &[],
+                reductions: &mut [],
+                ..*task
+            };
+            instance
+                .set_up(call.function, &call.signature, call.environment, &mut task)
+                .map_err(|why| format!("its set-up call `{name}` failed: {why}"))?;
+            progress.hashes.push(hash);
+            progress.has_set_variables = statics.has_new_writes() || instance.has_allocated();
+        }
+        Ok(())
+    }
+}
+
+impl Progress {
+    /// Whether the newest call must not be made again, as one that allocates must not. A call that
+    /// sets nothing, and perhaps prints, runs in every partition like any other launch.
+    pub fn has_set_variables(&self) -> bool {
+        self.has_set_variables
+    }
+}

@@ -1,0 +1,102 @@
+"""Says how a script that continues from a restart point differs from the one that made it.
+
+Such a driver repeats none of the loop's steps, so nothing else would show that a parameter or the
+code has been edited.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import types
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import numpy as np
+
+from stencil._carried import globals_read, is_users
+
+_ITEMS_MAX = 2000
+_DEPTH_MAX = 4
+_SHOWN_MAX = 12
+_TEXT_MAX = 60
+_ARRAY_BYTES_MAX = 64 << 20
+_DIGEST = "#"
+
+Inputs = dict[str, str]
+"""Numbers and short strings as they print, and digests of code and arrays, by their paths."""
+
+
+def describe(variables: Iterable[tuple[str, Any]]) -> Inputs:
+    """The parameters and code that can be reached from some named variables, nearest first."""
+    inputs: Inputs = {}
+    level, seen = list(variables), {}
+    for _ in range(_DEPTH_MAX):
+        deeper: list[tuple[str, Any]] = []
+        for path, item in level[: _ITEMS_MAX - len(inputs)]:
+            if (text := _text(item)) is not None:
+                inputs[path] = text
+            if id(item) not in seen:
+                seen[id(item)] = item
+                deeper += _members(path, item)
+        level = deeper
+    return inputs
+
+
+def changes(before: Inputs, now: Inputs, step: int) -> list[str]:
+    """A sentence for each input that both have, and that differs."""
+
+    def sentence(path: str) -> str:
+        is_digest = _DIGEST in (before[path][0], now[path][0])
+        change = "has changed" if is_digest else f"is {now[path]}, and was {before[path]}"
+        if path.startswith("state."):
+            return f"the first value of `{path}` {change}, but the saved value stands"
+        name = path if " " in path else f"`{path}`"
+        return f"{name} {change}; the steps before step {step} ran with the old one"
+
+    changed = [path for path in now if before.get(path, now[path]) != now[path]]
+    more = [f"and {len(changed) - _SHOWN_MAX} more have changed"] * (len(changed) > _SHOWN_MAX)
+    return [*map(sentence, changed[:_SHOWN_MAX]), *more]
+
+
+def _text(item: Any) -> str | None:
+    if isinstance(item, types.FunctionType) and is_users(item.__code__.co_filename):
+        item = item.__code__
+    if isinstance(item, types.CodeType):
+        return _digest(repr(_without_lines(item)).encode())
+    if type(item) is np.ndarray and not item.dtype.hasobject and item.nbytes <= _ARRAY_BYTES_MAX:
+        return _digest(item.tobytes())
+    if isinstance(item, int | float | complex | str | np.number | np.bool_ | None):
+        text = repr(item) if isinstance(item, str) else _number(item)
+        return text if len(text) <= _TEXT_MAX else _digest(text.encode(errors="replace"))
+    return None
+
+
+def _number(item: Any) -> str:
+    """Python refuses to write a very long integer in decimal."""
+    return hex(item) if isinstance(item, int) and item.bit_length() > 128 else str(item)
+
+
+def _digest(data: bytes) -> str:
+    return _DIGEST + hashlib.sha256(data).hexdigest()[:16]
+
+
+def _without_lines(item: Any) -> Any:
+    if isinstance(item, types.CodeType):
+        return item.co_code, item.co_names, [*map(_without_lines, item.co_consts)]
+    return sorted(map(repr, item)) if isinstance(item, frozenset) else item
+
+
+def _members(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+    if isinstance(item, types.FunctionType):
+        if is_users(item.__code__.co_filename):
+            names = sorted(globals_read(item.__code__) & item.__globals__.keys())
+            yield from ((name, item.__globals__[name]) for name in names)
+    elif isinstance(item, dict | list | tuple):
+        if len(item) <= _ITEMS_MAX // 10:
+            members = item.items() if isinstance(item, dict) else enumerate(item)
+            yield from ((f"{path}[{k!r}]", it) for k, it in members if isinstance(k, int | str))
+    elif isinstance(item, types.ModuleType) and not is_users(getattr(item, "__file__", None)):
+        return
+    elif type(item).__module__.partition(".")[0] != "stencil":
+        members = getattr(item, "__dict__", {}).items()
+        yield from ((f"{path}.{name}", it) for name, it in members if name[:1] != "_")
