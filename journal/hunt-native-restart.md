@@ -6,6 +6,9 @@ A reviewer who had written none of it ran 63 new scripts, just after [native sta
 - 25 were drivers that were killed and run again, or exported and resumed, or both: 66 runs, against the same script left alone in the reference run.
   Every export was also opened in xarray.
 
+Three more jobs were exported while suspended, with the copies on two machines of four corrupted, and resumed on one machine. A damaged state and a short chunk were refused.
+Two chunks whose names were exchanged were not: a chunk's checksum is Zarr's, which does not cover its place.
+
 Dead and scratch fields, masks, automatic tiles, messages in flight, edited graphs, lists, subsets, outputs, forcing files, `repeat` and nested loops all came
 back right. So did COMMON blocks, first-call constants, OpenMP, C++ exceptions and 800 MB of statics.
 

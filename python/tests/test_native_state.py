@@ -317,3 +317,25 @@ def test_an_audited_task_prints_and_logs_once(tmp_path, capfd):
         job.launch(kernels.speak, write(line(job, 3)))
     said = [*capfd.readouterr(), (tmp_path / "log").read_text()]
     assert [text.count("line") for text in said] == [12] * 3
+
+
+def test_an_audited_task_in_fortran_writes_its_files_once(tmp_path, monkeypatch):
+    (tmp_path / "k.f90").write_text("""integer(c_int) function report(task) bind(C)
+  use stencil
+  type(stencil_task) :: task
+  real(c_double), pointer :: u(:)
+  call stencil_write(task, 1, u)
+  open(10, file="log", position="append")
+  write(10, *) task%partition
+  close(10)
+  open(10, file="tile" // achar(48 + task%partition), status="new")
+  write(10, *) u
+  close(10)
+  report = STENCIL_OK
+end function
+""")
+    monkeypatch.chdir(tmp_path)
+    with stencil.Job(reference=True) as job:
+        job.launch(stencil.build("k.f90").report, write(line(job, 3)))
+    assert sorted(np.loadtxt("log")) == [0, 1, 2]
+    assert np.loadtxt("tile2").tolist() == [1] * 4
