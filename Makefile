@@ -64,7 +64,7 @@ chromium:
 fuzz: toolchain
 	fuzz/run.sh 600
 
-# Plants seven bugs in a copy of the tree, and shows that the simulator finds each.
+# Plants bugs in a copy of the tree, and shows that the simulator finds each.
 test-planted: toolchain
 	crates/sim/planted-bugs.sh
 

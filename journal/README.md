@@ -78,7 +78,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [simulator.md](simulator.md): an abstract log and one queue of closures; storms must wait for progress; the bugs that seeds found.
 - [fault-tests.md](fault-tests.md): auditing real processes from outside; the bugs that it found, and what faults cost.
 - [audits.md](audits.md): the independent audits: what each added to the checks, and why some checks failed.
-- [shared-mistakes.md](shared-mistakes.md): wrong answers that the reference run gave too, so no check saw them; when to mend, and when to refuse.
+- [shared-mistakes.md](shared-mistakes.md): wrong answers that the reference run gave too, so no check saw them; when to fix, and when to refuse.
 - [fuzzing.md](fuzzing.md): hostile messages that decode; a forged export panicked the controllers.
 - [projection.md](projection.md): the tail of halo delays decides the ocean's speed; a model that says so, and where it fails.
 - [baseline.md](baseline.md): the commit that later versions are measured against, and its figures.
