@@ -57,17 +57,50 @@ member's floor bounds every promise of its that Raft has counted or ever will.
   knows, so it finds a mark beyond that log, and waits. A candidate or leader that is two steps behind lacks a committed entry, and gets no quorum.
 - *Votes need this too.* Otherwise B forgets that it elected A, and elects C in the same term or an earlier one.
 
+## Two machines that vouch for each other
+
+Three machines that each run a controller and a node are the smallest real deployment. Once one is lost, a restarted controller has only
+one witness that it can trust, and the first design waited. We believed that no design could do better, but that holds only for
+faults that come together.
+
+The leader now *excuses* a voter that is gone, if the rest are a bare majority and fewer than three nodes are left, one of them on its own
+machine. The excuse takes the place of a list of witnesses, and changes in the same two steps. While it holds, a commit needs
+every voter that is not excused, and so a restarted member needs only their reports. That is the unanimous certificate over fewer voters.
+It ends as soon as the voter answers, or there are three nodes again.
+
+The price is that the excused controller cannot stand in for another until it has met both. If it was dead, that costs nothing, since it
+would restart and wait for both anyway. If it was only cut off, it could have gone on with either. So a voter is gone at once if its address
+refuses connections, and otherwise after ten failure timeouts of silence. A wrong guess can cost time, and never a commit.
+
+We did not take the vote away through Raft's own membership. One wiped disk of the remaining two would then stop the cluster for good.
+
 ## What must wait
 
-Each of these looks, to those who are up, exactly like a case in which going on would undo a commit. The status names the controllers and machines that would end the wait.
+Promise 9 and the rule that an old disk never undoes a commit contradict each other in some histories. The rule wins.
+
+**Claim.** Let A, B and C be the controllers' machines, and let S be some machines that include A, but neither B nor C. No design does both of these.
+
+1. It goes on committing after all of S fail at once.
+2. It goes on after a power cut from which only S and B return.
+
+**Proof.** Let S lose power at time t, and let B's disk be copied at that moment. By (1), B and C commit x, and a client is told. The rest then lose power. S returns, and
+so does B, on the copy. Every disk that is now up is exactly as it was at t. So this cannot be told from a power cut at t, in which nothing was old. By (2) the cluster
+goes on, without x. Only one machine had an old disk. Clocks do not help, since nobody who is up knows when the others stopped.
+
+So for every such S, one of the two histories waits, and a design only chooses which. The quorums above are that choice.
+
+- *S is one controller and most witnesses.* The first version chose (1) for every S, and therefore never had (2), even with all nodes back. We choose (2) where
+  S is most of the witnesses. With four nodes or more, apart from the controllers, a controller and any two machines may still fail at once, which is as many as a checkpoint can spare.
+  A write quorum of one would keep (1) as long as any witness lives, but one node that stayed away after a power cut would then stop the cluster.
+- *S is one of three machines, each with a controller and a node.* Surviving the loss of one machine is the point of having three, so (1) must hold. A power cut from which one never
+  returns must therefore wait. It does not if that machine had been excused before, nor if there is a fourth.
+
+That leaves these waits. The status names the controllers and machines that would end each.
 
 1. **One controller is absent, one is old, and the third lacks a commit.** The only copy is with the absent one.
-2. **One is absent, another restarts, and too few witnesses answer.** Those that are away may be the ones that know of a commit.
-3. **One is absent, and a write quorum of witnesses fails before it can be replaced.** The first version went on here, so this is the price of the new cases. If two controllers could commit
-   without any record, the third and the witnesses could never vouch for a restart.
-
-Three machines that each run a controller and a node are in case 2 whenever one is lost and another restarts. The restarted machine may be old
-as a whole, and the third may have been cut off, so no design can do better. A fourth machine is enough.
+2. **One is absent and not excused, another restarts, and too few witnesses answer.** This is history (2), where we chose (1).
+3. **One is absent, and a write quorum of witnesses fails before it can be replaced.** This is history (1), where we chose (2). The first version went on here.
+4. **One is excused, and returns only after another has failed.** The excuse is what let the other two restart without it.
 
 ## What it costs
 
@@ -111,7 +144,7 @@ have no tight deadlines; only timing it showed the stall. The two ways to a floo
 ## Checked by
 
 `consensus/src/tests/model.rs` runs a small Raft on the production rules, over messages that are lost, repeated and delayed without bound. Members
-and a witness get old disks, and the list changes all the time. In 40,000 runs of 4,000 steps, with over 200,000 commits and 700,000 restarts admitted by witnesses, it found no violation. It finds a violation when any one of five rules is taken out: certifying votes, certifying
-acknowledgements, asking whether the follower has restarted, the limit on old witnesses, and changing lists in two steps. It does not model wiped members or changes of voters.
+and a witness get old disks, and the list changes all the time. In 40,000 runs of 4,000 steps, with over 200,000 commits and 700,000 restarts admitted by witnesses, it found no violation. The same holds with voters excused now and then. It finds a violation when any one of six rules is taken out: certifying votes, certifying
+acknowledgements, asking whether the follower has restarted, the limit on old witnesses, changing lists in two steps, and leaving out only voters that are excused. It does not model wiped members or changes of voters.
 
 Those are in the random test of real members on loopback (`chaos.rs`) and the named scenarios of `witnesses.rs`. `crates/faults` has the same faults on real processes under load.

@@ -90,10 +90,11 @@ impl Survey {
 
     /// The other voters not heard from. One that turns out blank has nothing more to tell.
     pub fn absent(&self) -> Vec<Address> {
-        self.other_voters()
-            .into_iter()
-            .filter(|address| !self.others.contains_key(address))
-            .collect()
+        self.other_voters().into_iter().filter(|address| !self.has_heard(address)).collect()
+    }
+
+    fn has_heard(&self, address: &Address) -> bool {
+        *address == self.address || self.others.contains_key(address)
     }
 
     /// Sound only if nobody is [absent](Self::absent), or if our own disk is intact.
@@ -108,7 +109,7 @@ impl Survey {
     /// `testimony` is from the witnesses of the [newest](Self::newest) log.
     ///
     /// A promise that Raft counted was made by every voter, and then a majority of reports includes
-    /// one that remembers it. Or else the witnesses recorded it.
+    /// one that remembers it. Or else the witnesses recorded it, or every voter that is not excused made it.
     pub fn witnessed_floor(
         &self,
         testimony: &Testimony,
@@ -118,7 +119,7 @@ impl Survey {
         let has_majority = membership.get_joint_config().iter().all(|voters| {
             2 * voters.iter().filter(|id| self.kin().any(|r| r.id == **id)).count() > voters.len()
         });
-        if !has_majority || witnesses.current.machines().is_empty() {
+        if !has_majority || witnesses.current.is_empty() {
             return Err(Waiting::ForControllers(self.absent()));
         }
         let floor = testimony.values().copied().fold(self.floor(), Floor::merge);
@@ -126,7 +127,10 @@ impl Survey {
         if floor.last_log_id > *last_log_id {
             return Err(Waiting::ForLostEntries(self.absent()));
         }
-        if !witnesses.is_read_quorum(testimony, own_machine) {
+        let has_reported =
+            |id: &MemberId| membership.get_node(id).is_some_and(|it| self.has_heard(&it.addr));
+        let absent: Vec<_> = membership.voter_ids().filter(|id| !has_reported(id)).collect();
+        if !witnesses.is_read_quorum(testimony, &absent, own_machine) {
             let machines = witnesses.absent_machines(|id| testimony.contains_key(&id));
             return Err(Waiting::ForWitnesses { controllers: self.absent(), machines });
         }

@@ -74,6 +74,11 @@ impl Timing {
         self.lease / 40
     }
 
+    /// The silence after which a voter is taken to be dead, and not merely paused or cut off.
+    pub(crate) fn gone(&self) -> Duration {
+        10 * self.failure
+    }
+
     pub(crate) fn raft_config(&self) -> openraft::Config {
         let lease_ms = (self.lease.as_millis() as u64).max(40);
         openraft::Config {

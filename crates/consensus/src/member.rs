@@ -293,6 +293,7 @@ impl Member {
             leader,
             members: members.collect(),
             witnesses: self.witness_lists().settled_machines(),
+            excused: self.witness_lists().settled_excused().collect(),
             applied: metrics.and_then(|known| known.last_applied).map_or(0, |id| id.index()),
             // Operators take no remark to mean that the next controller may be stopped.
             waiting: (role == Role::Joining)

@@ -25,6 +25,8 @@ pub struct Status {
     pub applied: u64,
     /// The machines whose nodes are witnesses, by its own log. Empty during a change of them.
     pub witnesses: Vec<String>,
+    /// The voters that are gone, and for which the others no longer need witnesses. Empty during a change.
+    pub excused: Vec<MemberId>,
     /// What keeps it from taking full part.
     pub waiting: Option<Waiting>,
 }

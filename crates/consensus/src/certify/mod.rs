@@ -118,15 +118,17 @@ impl Certifier {
         let (lists, pool) = (member.witness_lists(), &member.witnesses);
         let Some(query) = member.witness_query(promise) else { return false };
         let is_vote = promise.last_log_id.is_none();
-        let can_record = lists.is_write_quorum(|id| pool.is_connected(id));
+        let lagging = || self.look(member, |tally, electorate| tally.lagging(promise, electorate));
+        let can_record =
+            lists.may_leave_out(&lagging()) && lists.is_write_quorum(|id| pool.is_connected(id));
         self.is_recording_election.store(is_vote && can_record, Ordering::Relaxed);
-        let is_recorded = pool.record(&lists, query).await;
+        let is_recorded = can_record && pool.record(&lists, query).await;
         self.is_recording_election.store(false, Ordering::Relaxed);
         if is_recorded {
             return true;
         }
         // A voter that has lost its disk is the one that may forget, so no other can until it is replaced.
-        let lagging = self.look(member, |tally, electorate| tally.lagging(promise, electorate));
+        let lagging = lagging();
         if lagging.is_empty() || member.disk_trusted.load(Ordering::Relaxed) {
             return true;
         }

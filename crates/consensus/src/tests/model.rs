@@ -19,6 +19,8 @@ use crate::witness::{Testimony, WitnessId, WitnessList, WitnessLists};
 
 const WITNESSES: usize = 9;
 const STEPS: usize = 4000;
+/// From this seed on, voters are sometimes excused.
+const EXCUSING_SEEDS: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
@@ -27,6 +29,7 @@ enum Flaw {
     RestartsAreNotCheckedFor,
     EveryWitnessMayBeOld,
     ListsChangeInOneStep,
+    AnyVoterMayBeLeftOut,
 }
 
 #[derive(Clone, PartialEq)]
@@ -120,6 +123,8 @@ struct Model {
     witness_backups: [Floor; WITNESSES],
     /// Whether witness 0 shares the machine of member 0. Then lists of any size are safe.
     shares_machine: bool,
+    /// Whether some lists excuse voters instead of naming nodes.
+    excuses_voters: bool,
     /// The members, and then the witnesses, that are out of reach for now.
     is_cut_off: Vec<bool>,
     network: Vec<Envelope>,
@@ -142,6 +147,7 @@ impl Model {
             witnesses: Default::default(),
             witness_backups: Default::default(),
             shares_machine: seed.is_multiple_of(2),
+            excuses_voters: seed >= EXCUSING_SEEDS,
             is_cut_off: vec![false; size + WITNESSES],
             network: Vec::new(),
             leaders: BTreeMap::new(),
@@ -156,6 +162,11 @@ impl Model {
     }
 
     fn random_list(&mut self) -> WitnessList {
+        if self.excuses_voters && self.random.random_bool(0.4) {
+            let size = self.membership.voter_ids().count() as u64;
+            let excused = (0..size / 2).map(|_| MemberId::from(self.random.random_range(0..size)));
+            return WitnessList::excusing(excused.collect());
+        }
         let size = self.random.random_range(if self.shares_machine { 0 } else { 5 }..=7);
         let mut machines = BTreeMap::new();
         while machines.len() < size {
@@ -293,9 +304,15 @@ impl Model {
         let Some((mark, _)) = self.memories[i].tally.unrecorded(&self.electorate(i)) else {
             return;
         };
+        let lagging = self.memories[i].tally.lagging(mark, &self.electorate(i));
         let (lists, memory) = (self.disks[i].lists().clone(), &mut self.memories[i]);
-        if memory.recording.is_some() && self.random.random_bool(0.8) {
+        if !(lists.may_leave_out(&lagging) || self.flaw == Some(Flaw::AnyVoterMayBeLeftOut))
+            || memory.recording.is_some() && self.random.random_bool(0.8)
+        {
             return;
+        }
+        if !lists.is_empty() && lists.ids().is_empty() {
+            return memory.tally.on_recorded(mark);
         }
         for id in lists.ids() {
             let message = Message::Mark { witness: id.0 as usize, mark };
@@ -435,8 +452,17 @@ fn runs() -> u64 {
 
 #[test]
 fn no_old_disk_undoes_a_commit() {
+    check_seeds_from(0);
+}
+
+#[test]
+fn nor_does_one_while_voters_are_excused() {
+    check_seeds_from(EXCUSING_SEEDS);
+}
+
+fn check_seeds_from(first: u64) {
     let (mut commits, mut terms, mut restarts) = (0, 0, 0);
-    for seed in 0..runs() {
+    for seed in first..first + runs() {
         let mut model = Model::new(seed, None);
         assert_eq!((0..STEPS).try_for_each(|_| model.step()), Ok(()), "seed {seed}");
         commits += model.committed.len();
@@ -457,8 +483,9 @@ fn the_check_fails_without_any_one_rule() {
         (RestartsAreNotCheckedFor, 1744),
         (EveryWitnessMayBeOld, 1425),
         (ListsChangeInOneStep, 3452),
+        (AnyVoterMayBeLeftOut, EXCUSING_SEEDS + 809),
     ] {
-        let violation = (first_seed..100_000).find_map(|seed| {
+        let violation = (first_seed..first_seed + 100_000).find_map(|seed| {
             let mut model = Model::new(seed, Some(flaw));
             Some((seed, (0..STEPS).try_for_each(|_| model.step()).err()?))
         });

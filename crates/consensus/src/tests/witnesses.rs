@@ -1,8 +1,10 @@
 //! Majorities that restart without the rest, with nodes as witnesses.
 
+use std::time::Duration;
+
 use super::cluster::Cluster;
 use super::disks::{forget_a_commit, wait_until_waiting};
-use crate::Waiting;
+use crate::{Compaction, Waiting};
 
 async fn witnessed(members: usize, witnesses: usize) -> Cluster {
     let mut cluster = Cluster::running(members).await;
@@ -121,4 +123,53 @@ async fn a_leader_that_accepts_no_connections_hands_over() {
     let has_successor = || cluster.others(deaf).iter().any(|&i| cluster.term_led_by(i).is_some());
     cluster.until("another leader", has_successor).await;
     cluster.commit(1, 0).await;
+}
+
+/// Each member shares its machine with a witness. The last machine is lost, and its member excused.
+async fn two_of_three_machines() -> Cluster {
+    let mut cluster = Cluster::plan(3, Compaction::default()).await;
+    cluster.add_witnesses(3).await;
+    for (seat, node) in cluster.seats.iter_mut().zip(&cluster.witnesses) {
+        seat.config.machine.clone_from(&node.config.machine);
+        seat.config.timing.failure = Duration::from_millis(600);
+    }
+    cluster.start_all().await;
+    cluster.add_witnesses(0).await;
+    cluster.stop(2).await;
+    cluster.witnesses[2].stop();
+    let is_excused = || [0, 1].iter().all(|&i| cluster.status(i).excused.len() == 1);
+    cluster.until("the lost member to be excused", is_excused).await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_of_three_machines_vouch_for_each_other_until_the_third_returns() {
+    let mut cluster = two_of_three_machines().await;
+    let copy = cluster.back_up(1).await;
+    cluster.start(1).await;
+    let x = cluster.commit(5, 0).await;
+    cluster.stop_all().await;
+    cluster.restore(1, &copy).await;
+    cluster.start(0).await;
+    cluster.start(1).await;
+    cluster.converge().await;
+    assert!(cluster.has(1, x));
+    // A wiped member is replaced as soon as the third is back.
+    cluster.wipe(0).await;
+    cluster.start_all().await;
+    cluster.witnesses[2].start();
+    cluster.converge().await;
+    cluster.add_witnesses(0).await;
+    assert!((0..3).all(|i| cluster.has(i, x) && cluster.status(i).excused.is_empty()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_excused_member_does_not_stand_in_for_another() {
+    let mut cluster = two_of_three_machines().await;
+    cluster.stop(0).await;
+    cluster.start(2).await;
+    wait_for_reason(&cluster, &[2], |it| matches!(it, Waiting::ForWitnesses { .. })).await;
+    cluster.assert_no_leader_among(&[1, 2]).await;
+    cluster.start(0).await;
+    cluster.converge().await;
 }

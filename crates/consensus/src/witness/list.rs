@@ -1,21 +1,25 @@
 //! Which nodes are witnesses, and how many of them make a quorum. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::WitnessId;
+use crate::MemberId;
 use crate::admission::Floor;
 use crate::types::LogId;
 
 /// The records that witnesses have given in answer to one query.
 pub(crate) type Testimony = BTreeMap<WitnessId, Floor>;
 
-/// Some witnesses, with their machines' names.
+/// Who vouches for a commit that leaves a voter out: either some nodes, with their machines' names,
+/// or all the voters that are not excused.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct WitnessList {
     machines: BTreeMap<WitnessId, String>,
     write_quorum: usize,
+    /// If there are any, no commit may leave out another voter.
+    excused: BTreeSet<MemberId>,
 }
 
 impl WitnessList {
@@ -33,7 +37,25 @@ impl WitnessList {
             4 if shares_machines => 3,
             size => size.div_ceil(2),
         };
-        Self { machines, write_quorum }
+        Self { machines, write_quorum, excused: BTreeSet::new() }
+    }
+
+    /// The other voters are each other's witnesses.
+    pub fn excusing(excused: BTreeSet<MemberId>) -> Self {
+        Self { excused, ..Self::default() }
+    }
+
+    pub fn excused(&self) -> &BTreeSet<MemberId> {
+        &self.excused
+    }
+
+    /// Whether nobody vouches for anything.
+    pub fn is_empty(&self) -> bool {
+        self.machines.is_empty() && self.excused.is_empty()
+    }
+
+    fn excuses_all(&self, voters: &[MemberId]) -> bool {
+        voters.iter().all(|id| self.excused.contains(id))
     }
 
     pub fn machines(&self) -> &BTreeMap<WitnessId, String> {
@@ -49,9 +71,18 @@ impl WitnessList {
         self.ids().filter(|&id| has_it(id)).count() >= self.write_quorum
     }
 
-    /// Whether every recorded mark must show in `testimony`. The witness on `own_machine` may have
-    /// been restored together with the reader's disk. In a large list, so may any other one.
-    pub fn is_read_quorum(&self, testimony: &Testimony, own_machine: &str) -> bool {
+    /// Whether every recorded mark must show in `testimony`, or in the reports of all but the
+    /// `absent` voters. The witness on `own_machine` may have been restored together with the
+    /// reader's disk. In a large list, so may any other one.
+    fn is_read_quorum(
+        &self,
+        testimony: &Testimony,
+        absent: &[MemberId],
+        own_machine: &str,
+    ) -> bool {
+        if !self.excused.is_empty() {
+            return self.excuses_all(absent);
+        }
         let answered = self.machines.iter().filter(|(id, _)| testimony.contains_key(id));
         let elsewhere = answered.clone().filter(|(_, machine)| *machine != own_machine).count();
         let distrusted = usize::from(self.machines.len() >= Self::SIZE_TO_DISTRUST_ONE);
@@ -81,15 +112,30 @@ impl WitnessLists {
 
     /// With no witnesses, nothing is recorded, and a restarted member needs all the others' reports.
     pub fn is_empty(&self) -> bool {
-        self.lists().all(|list| list.machines.is_empty())
+        self.lists().all(WitnessList::is_empty)
+    }
+
+    /// Whether a promise that the `lagging` voters have not made may be recorded at all.
+    pub fn may_leave_out(&self, lagging: &[MemberId]) -> bool {
+        self.lists().all(|list| list.excused.is_empty() || list.excuses_all(lagging))
     }
 
     pub fn is_write_quorum(&self, has_it: impl Fn(WitnessId) -> bool) -> bool {
         self.lists().all(|list| list.is_write_quorum(&has_it))
     }
 
-    pub fn is_read_quorum(&self, testimony: &Testimony, own_machine: &str) -> bool {
-        self.lists().all(|list| list.is_read_quorum(testimony, own_machine))
+    pub fn is_read_quorum(
+        &self,
+        testimony: &Testimony,
+        absent: &[MemberId],
+        own_machine: &str,
+    ) -> bool {
+        self.lists().all(|list| list.is_read_quorum(testimony, absent, own_machine))
+    }
+
+    /// The voters that are excused, unless a change is under way.
+    pub fn settled_excused(&self) -> impl Iterator<Item = MemberId> {
+        self.current.excused.iter().copied().filter(|_| self.next.is_none())
     }
 
     /// The witnesses' machines, unless a change is under way.

@@ -8,7 +8,9 @@
 //! - `service`: the part that runs on a node.
 //! - `pool`: a controller's connections to them.
 //! - `selection`: how the leader keeps the list up to date.
+//! - `attendance`: how it finds out which voters are gone.
 
+mod attendance;
 mod list;
 mod pool;
 pub(crate) mod selection;

@@ -106,12 +106,11 @@ impl WitnessPool {
         round
     }
 
-    /// Records the mark of `query` on a quorum. Gives up at once if too few are connected.
+    /// Records the mark of `query` on a quorum.
     pub async fn record(&self, lists: &WitnessLists, query: WitnessQuery) -> bool {
         let is_enough =
             |testimony: &Testimony| lists.is_write_quorum(|id| testimony.contains_key(&id));
-        lists.is_write_quorum(|id| self.is_connected(id))
-            && is_enough(&self.gather(&lists.ids(), query, DISK_PATIENCE, is_enough).await)
+        is_enough(&self.gather(&lists.ids(), query, DISK_PATIENCE, is_enough).await)
     }
 
     /// Collects answers until they are enough, all who were asked have answered, or time is up.

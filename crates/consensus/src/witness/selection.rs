@@ -1,15 +1,29 @@
 //! Keeps the connections to witnesses alive, and on the leader, replaces witnesses that have failed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::time::Instant;
 
+use super::attendance::Attendance;
 use super::{WitnessId, WitnessList, WitnessLists};
+use crate::MemberId;
 use crate::admission::Floor;
 use crate::member::Member;
 use crate::types::Record;
 
+/// With fewer nodes, one of which shares its machine, a restarted controller never has a read quorum.
+const SIZE_TO_DO_WITHOUT_ONE: usize = 3;
+
 /// Runs for as long as the member does.
-pub(crate) async fn run(member: &Member) -> std::convert::Infallible {
+pub(crate) async fn run(member: &Member) -> Infallible {
+    let attendance = Attendance::default();
+    tokio::select! {
+        never = attendance.run(member) => never,
+        never = keep_listed(member, &attendance) => never,
+    }
+}
+
+async fn keep_listed(member: &Member, attendance: &Attendance) -> Infallible {
     let mut leading: Option<Selection> = None;
     loop {
         let mut pinged = member.witness_lists().ids();
@@ -18,7 +32,7 @@ pub(crate) async fn run(member: &Member) -> std::convert::Infallible {
         if let Some(raft_term) = raft_term.filter(|_| member.membership().voter_ids().count() > 1) {
             let kept = leading.take().filter(|selection| selection.raft_term == raft_term);
             let selection = leading.insert(kept.unwrap_or_else(|| Selection::new(raft_term)));
-            pinged.extend(selection.review(member));
+            pinged.extend(selection.review(member, attendance));
         }
         if let Some(query) = member.witness_query(Floor::default()) {
             member.witnesses.ask(&pinged, query);
@@ -42,7 +56,7 @@ impl Selection {
     }
 
     /// Proposes the next step of a change, if one is due. Returns the candidates to ping.
-    fn review(&mut self, member: &Member) -> Vec<WitnessId> {
+    fn review(&mut self, member: &Member, attendance: &Attendance) -> Vec<WitnessId> {
         // A leader has applied every entry of earlier terms, so only its own proposal can be newer.
         let WitnessLists { current, next, .. } = member.applied_witnesses.lock().clone();
         if self.proposed.as_ref().is_some_and(|(c, n)| (c, n) != (&current, &next)) {
@@ -70,7 +84,15 @@ impl Selection {
             chosen.retain(|_, other| *other != machine);
             chosen.insert(id, machine);
         }
-        if chosen != *current.machines() {
+        let excused = voters_to_excuse(member, attendance, &current, &chosen);
+        if !excused.is_empty() {
+            if excused != *current.excused() {
+                let text =
+                    "too few nodes are left, so the remaining controllers vouch for each other";
+                tracing::info!(decision = "leadership", ?excused, "{text}");
+                self.propose(member, current, Some(WitnessList::excusing(excused)));
+            }
+        } else if chosen != *current.machines() || !current.excused().is_empty() {
             tracing::info!(witnesses = ?chosen.values(), "changing the witnesses");
             self.propose(member, current, Some(WitnessList::new(chosen, &member.config.machine)));
         }
@@ -82,4 +104,25 @@ impl Selection {
         let lists = WitnessLists { log_id: None, current, next };
         member.tenure.append(self.raft_term, Record::Witnesses(Box::new(lists)));
     }
+}
+
+/// The voters that are gone, if the `chosen` nodes could not vouch for a restart of one of the rest.
+/// Those must be a bare majority, so that every commit needs them all in any case.
+fn voters_to_excuse(
+    member: &Member,
+    attendance: &Attendance,
+    current: &WitnessList,
+    chosen: &BTreeMap<WitnessId, String>,
+) -> BTreeSet<MemberId> {
+    let connected = chosen.iter().filter(|(id, _)| member.witnesses.is_connected(**id));
+    let machines: Vec<_> = connected.map(|(_, machine)| machine).collect();
+    let voters: BTreeSet<_> = member.membership().voter_ids().collect();
+    // An excuse outlasts a change of leader, and the restart of the leader's own node.
+    let mut excused = current.excused() & &voters;
+    excused.retain(|&id| id != member.id() && !attendance.has_answered(id));
+    if machines.contains(&&member.config.machine) {
+        excused.extend(attendance.gone());
+    }
+    let is_bare_majority = excused.len() == (voters.len() - 1) / 2;
+    if machines.len() < SIZE_TO_DO_WITHOUT_ONE && is_bare_majority { excused } else { [].into() }
 }

@@ -77,8 +77,9 @@ impl Lab {
             program = Command::new("nsenter");
             program.arg(format!("--net=/run/netns/{host}")).arg(&self.audit_program);
         }
+        let machine = if self.shape.shares_machines { host.replace('c', "m") } else { host.into() };
         let mut command =
-            stencil(program, &self.folder, &format!("{role} --machine {host} --data"));
+            stencil(program, &self.folder, &format!("{role} --machine {machine} --data"));
         let log = File::options().create(true).append(true).open(self.console(host)).unwrap();
         command.arg(self.data(host)).env(stencil_programs::WITNESS, "1");
         let child = command.stdout(Stdio::null()).stderr(log).spawn().unwrap();

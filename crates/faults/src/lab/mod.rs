@@ -43,6 +43,8 @@ pub struct Shape {
     pub small_disks: bool,
     /// Whether the hosts share the loopback even in a sandbox. Then nothing can be cut.
     pub loopback: bool,
+    /// Whether `c0` is told that it is on the machine `m0`, and so on. The test then harms both together.
+    pub shares_machines: bool,
 }
 
 impl Shape {
@@ -56,6 +58,7 @@ impl Shape {
             stores: 0,
             small_disks: false,
             loopback: false,
+            shares_machines: false,
         }
     }
 }

@@ -49,7 +49,8 @@ impl Lab {
     /// The leader's host.
     pub fn leader(&self) -> String {
         self.await_status("a controller leads", |status| {
-            status.processes.into_iter().find(|p| p.leader).map(|leader| leader.machine.0)
+            let leader = status.processes.into_iter().find(|p| p.leader)?;
+            Some(leader.machine.0.replace('m', "c"))
         })
     }
 

@@ -100,8 +100,10 @@ impl Audit {
         self.signal(&format!("worker {worker}"), &pids, signal);
     }
 
+    /// Waits until the long job has committed work that it has yet to do, as promise 9 says it must.
     #[track_caller]
     pub fn await_progress(&self) {
+        self.note("calm");
         // More than a driver's lead, so it was issued after now.
         let far = self.long().iteration.0 + LEAD_MAX + 1;
         self.await_long("goes on", |job| job.iteration.0 > far);
@@ -110,11 +112,12 @@ impl Audit {
     /// Waits until the long job has saved work that it has yet to do.
     #[track_caller]
     pub fn await_checkpoint(&self) {
+        self.note("calm");
         let far = self.long().iteration.0 + LEAD_MAX + 1;
         self.await_long("saves a checkpoint", |job| job.checkpoint.is_some_and(|at| at.0 > far));
     }
 
-    /// Does `harm`, and waits until the long job has rolled back, or has done so in part.
+    /// Does `harm`, and waits until the long job has rolled back.
     #[track_caller]
     pub fn roll_back<T>(&self, harm: impl FnOnce() -> T) -> T {
         let before = self.long().attempt;
@@ -158,6 +161,7 @@ impl Audit {
 
     /// Holds the drivers until the long job's checkpoint has all that it did. Returns its packs.
     pub fn hold_still(&self) -> Vec<Pack> {
+        self.note("hold the drivers");
         self.recording.hold(true);
         let look = || {
             let job = self.await_long("is all saved", |job| job.checkpoint == Some(job.iteration));

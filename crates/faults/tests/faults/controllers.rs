@@ -139,7 +139,7 @@ pub fn disks_are_wiped_after_the_log_was_compacted() {
 }
 
 /// Waits for a commit of work that was issued after now, and prints how long that took.
-fn await_commits(audit: &Audit) {
+pub fn await_commits(audit: &Audit) {
     let began = Instant::now();
     audit.await_progress();
     audit.note(&format!("commits resumed after {:.1} s", began.elapsed().as_secs_f64()));

@@ -29,7 +29,6 @@ pub fn workers_cannot_reach_each_other() {
     for loss in [Loss::WorkersOneWay, Loss::Workers] {
         let machine = audit.member(1).machine.0;
         let cut = audit.roll_back(|| audit.cut(&[&machine], &audit.others(&[&machine]), loss));
-        audit.note("calm");
         audit.await_checkpoint();
         audit.heal(cut);
     }

@@ -8,6 +8,7 @@ mod disks;
 mod drivers;
 mod kernels;
 mod machines;
+mod shapes;
 mod soak;
 mod stragglers;
 
@@ -38,6 +39,7 @@ const NEED_NAMESPACES: &[Scenario] = scenarios![
     cuts::a_leader_that_cannot_be_reached_steps_down,
     cuts::every_holder_is_cut_off_while_an_older_checkpoint_is_not,
     cuts::a_controller_with_an_old_disk_does_not_outvote_the_truth,
+    shapes::an_old_machine_of_three_does_not_outvote_the_truth,
     stragglers::links_that_are_slow_reset_or_briefly_down_cost_no_rollback,
     stragglers::a_broken_link_costs_one_rollback_and_its_machine_returns,
     disks::a_full_disk_fails_the_checkpoint_and_keeps_the_one_before,
@@ -68,6 +70,10 @@ const OTHERS: &[Scenario] = scenarios![
     controllers::one_is_dead_and_the_others_restart,
     controllers::truncated_logs_are_replaced,
     controllers::the_cluster_is_recovered_from_one_log,
+    shapes::one_of_three_machines_is_dead_and_the_others_restart,
+    shapes::the_power_fails_and_one_of_four_machines_never_returns,
+    shapes::the_power_fails_and_two_of_five_controllers_never_return,
+    shapes::the_leader_and_two_of_four_machines_die_at_once,
     disks::nodes_come_back_empty_or_old,
     disks::corrupt_and_deleted_copies_are_rebuilt,
     disks::corrupt_copies_are_never_loaded,

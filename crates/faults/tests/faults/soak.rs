@@ -1,6 +1,7 @@
 //! Random faults, several at once. A seed decides which and when, though not what they run into.
 //!
-//! `STENCIL_SOAK_SEED` and `STENCIL_SOAK_FAULTS` give other runs.
+//! `STENCIL_SOAK_SEED` and `STENCIL_SOAK_FAULTS` give other runs. With `STENCIL_SOAK_CONTROLLERS`,
+//! `STENCIL_SOAK_MACHINES` and `STENCIL_SOAK_SHARED=1`, the first soak has another shape.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -25,7 +26,12 @@ const AT_ONCE: u64 = 3;
 const DIRECTED: usize = 3;
 
 pub fn three_controllers() {
-    soak(Shape::new(7, 2));
+    let machines = setting("STENCIL_SOAK_MACHINES", 7) as u32;
+    soak(Shape {
+        controllers: setting("STENCIL_SOAK_CONTROLLERS", 3) as u32,
+        shares_machines: setting("STENCIL_SOAK_SHARED", 0) == 1,
+        ..Shape::new(machines, 14_u32.div_ceil(machines))
+    });
 }
 
 pub fn five_controllers() {
@@ -174,5 +180,7 @@ pub fn workers_die_all_the_time() {
         audit.await_checkpoint();
         assert_eq!(audit.long().attempt, before.next(), "{:?}", audit.events());
     }
-    assert!(audit.conclude().counts.contains_key("first tasks after a rollback"));
+    let counts = audit.conclude().counts;
+    assert!(counts["long jobs: recovered"] > DIRECTED as u64, "no random fault led to a rollback");
+    assert!(counts.contains_key("first tasks after a rollback"));
 }

@@ -1,6 +1,7 @@
 //! Machines and links that are slow, or work only now and then.
 //!
-//! A busy host may cause a rollback of its own, so these count only those that name the fault.
+//! A busy host may cause a rollback of its own, by holding up a machine beyond the failure timeout.
+//! So these count all other rollbacks.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -18,8 +19,11 @@ fn start() -> (Audit, String) {
     (audit, machine)
 }
 
-fn rollbacks_for_links(audit: &Audit) -> usize {
-    let is_one = |event: &&EventKind| matches!(event, EventKind::Resumed { reason, .. } if reason.contains("link"));
+fn rollbacks(audit: &Audit) -> usize {
+    let is_one = |event: &&EventKind| {
+        matches!(event, EventKind::Resumed { reason, .. }
+            if reason.contains("link") || !reason.contains("fell silent"))
+    };
     audit.events().iter().filter(is_one).count()
 }
 
@@ -35,10 +39,9 @@ pub fn links_that_are_slow_reset_or_briefly_down_cost_no_rollback() {
         let cut = audit.cut(&[&machine], &others, loss);
         sleep(Duration::from_secs(seconds));
         audit.heal(cut);
-        audit.note("calm");
         audit.await_progress();
     }
-    assert_eq!(rollbacks_for_links(&audit), 0, "{:?}", audit.events());
+    assert_eq!(rollbacks(&audit), 0, "{:?}", audit.events());
     audit.conclude();
 }
 
@@ -53,7 +56,7 @@ pub fn a_broken_link_costs_one_rollback_and_its_machine_returns() {
     audit.note("calm");
     audit.await_long("has the machine back", |job| has_work(job, &machine));
     audit.await_progress();
-    assert_eq!(rollbacks_for_links(&audit), 1, "{:?}", audit.events());
+    assert_eq!(rollbacks(&audit), 1, "{:?}", audit.events());
     audit.conclude();
 }
 

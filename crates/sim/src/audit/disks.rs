@@ -22,7 +22,7 @@ pub(super) struct Packs {
 
 impl Packs {
     pub fn acknowledge(&mut self, job: JobId, checkpoint: CheckpointId, left_out: &[FieldId]) {
-        // The witness checks that no task ever needs these.
+        // The caller checks against the driver's script that these are dead.
         self.saved.retain(|(of, field), _| *of != job || !left_out.contains(field));
         let own =
             self.written.iter().filter(|pack| (pack.job, pack.checkpoint) == (job, checkpoint));
