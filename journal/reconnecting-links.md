@@ -32,6 +32,13 @@ count again. Since a broken link now means a lasting fault, the controller [acts
 A proxy that acknowledges bytes and then loses them defeats the copy. The receiver's count then shows the gap, the link breaks,
 and the job rolls back as it always did.
 
+## Links that are mostly down
+
+At first each outage had the whole 12 s, so a link that was down for 14 s of every 15 never broke, and slowed its job without limit. The check of
+liveness found that, and was changed to excuse it. The audit took the excuse out. Outages now draw on one allowance of 12 s, which refills at a quarter of the time
+for which the link has a connection (`net/src/mesh/allowance.rs`). Only time spent dialling is drawn, and not the 4 s of silence before it. That is what tells a dead link from a congested
+one, which also loses connections but gets new ones at once. So outages of under about 6 s never add up, and neither do rare ones.
+
 ## What it costs
 
 One more copy of each byte. Real, on loopback, on a very busy host, three runs of each in turn (`mesh_cost`). The figures are

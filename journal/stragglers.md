@@ -98,13 +98,11 @@ end, show that it can fail (`crates/sim/planted-bugs.sh`). It found these.
 | Two kernels with one name shared a history, and a task was never judged | Histories go by id |
 | A task was never judged when launches had ended out of order | The history keeps the earliest two launches |
 | A stuttering machine took minutes to leave | The rollback above |
-| A link that was down for 14 s of every 15 slowed a job to a crawl | **Not fixed.** The check now excuses such outages |
-
-We could break a link for its total downtime, but a congested link reconnects again and again too, and must never be broken.
+| A link that was down for 14 s of every 15 slowed a job to a crawl | Outages [share one allowance](reconnecting-links.md#links-that-are-mostly-down) |
 
 ## What is left
 
-- That link. Pauses shorter than a heartbeat are also left to the balancer, however many there are.
+- A link whose outages are each shorter than about 6 s. Pauses shorter than a heartbeat are also left to the balancer, however many there are.
 - A task that is stuck in its kernel's first two launches.
 - A stuck task from an earlier attempt is found only when the job stalls. Until then its worker has one core fewer.
 - None of this has been tuned on separate machines.

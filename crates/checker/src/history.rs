@@ -108,8 +108,8 @@ pub enum JobFact {
     Due { within_us: u64 },
     /// From here on it need not: faults have begun again, or it lacks work, workers or a copy.
     Excused,
-    /// The job's kernels or its driver were computing for this long, in this attempt, or it waited
-    /// out a short outage of a link. That is no stall, unless a rollback then undoes it.
+    /// The job's kernels or its driver were computing for this long, in this attempt. That is no
+    /// stall, unless a rollback then undoes it.
     Computed { attempt: Attempt, us: u64 },
 }
 

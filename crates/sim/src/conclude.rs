@@ -100,7 +100,10 @@ impl World {
         if !(user.is_held && user.has_reached_hold) {
             return;
         }
-        let copies = self.copies(job.id, false);
+        let mut copies = self.copies(job.id, false);
+        if self.machines.values().filter(|machine| !machine.is_scrapped).count() >= 3 {
+            copies.extend(self.page_copies(job.id));
+        }
         let is_whole = copies.values().all(|machines| machines.len() >= 3);
         if is_whole || calm > REBUILD_MAX {
             self.count("the disks are inspected after the faults");

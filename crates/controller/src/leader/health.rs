@@ -118,10 +118,13 @@ impl Scene<'_> {
         for (machine, reason) in unfit {
             incidents.iter_mut().for_each(|past| _ = past.culprits.remove(&machine));
             let until = match cut_off.remove(&machine) {
-                Some(peers) => QuarantineEnd::Probation {
-                    healthy_ms: self.health.probations.begin(&machine, self.now_ms),
-                    peers,
-                },
+                Some(peers) => {
+                    if let [peer] = &peers[..] {
+                        self.health.probations.share_repeats(&machine, peer);
+                    }
+                    let healthy_ms = self.health.probations.begin(&machine, self.now_ms);
+                    QuarantineEnd::Probation { healthy_ms, peers }
+                }
                 None => QuarantineEnd::Time { wall_ms: self.out.wall_ms + quarantine_ms },
             };
             self.out.propose(Op::Quarantine(machine, Quarantine { reason, until }));

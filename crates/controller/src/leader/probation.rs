@@ -37,6 +37,14 @@ impl Probations {
         }
     }
 
+    /// Counts the probations of `other` as this machine's too. Either end of a link may be blamed for it.
+    pub fn share_repeats(&mut self, machine: &MachineName, other: &MachineName) {
+        if let Some(&theirs) = self.repeats.get(other) {
+            let ours = self.repeats.entry(machine.clone()).or_insert(theirs);
+            *ours = theirs.max(*ours);
+        }
+    }
+
     pub fn on_link_works(&mut self, from: MachineName, to: MachineName, now_ms: u64) {
         let fresh_ms = self.fresh_ms();
         self.links.retain(|_, at_ms| *at_ms + fresh_ms > now_ms);

@@ -60,6 +60,21 @@ pub fn a_broken_link_costs_one_rollback_and_its_machine_returns() {
     audit.conclude();
 }
 
+pub fn a_link_that_is_mostly_down_counts_as_broken() {
+    let (audit, machine) = start();
+    let outage = |_: &u32| {
+        let cut = audit.cut(&[&machine], &audit.others(&[&machine]), Loss::Workers);
+        sleep(Duration::from_secs(12));
+        audit.heal(cut);
+        sleep(Duration::from_secs(2));
+        rollbacks(&audit) == 0
+    };
+    assert!((0..4).take_while(outage).count() < 4, "{:?}", audit.events());
+    audit.await_long("has the machine back", |job| has_work(job, &machine));
+    audit.await_progress();
+    audit.conclude();
+}
+
 pub fn a_stuttering_machine_is_evicted_and_returns() {
     let (audit, machine) = start();
     audit.note(&format!("stutter {machine}"));

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use mio::Token;
 use mio::net::TcpStream;
 
+use super::allowance::Allowance;
 use super::circuit::{Circuit, Duty};
 use super::inbound::Streams;
 use super::opening::MeshId;
@@ -56,8 +57,7 @@ struct Route {
     adopted: Option<Token>,
     /// The mesh that first answered. A successor at its address knows nothing of the link.
     peer: Option<MeshId>,
-    /// While the link has no open circuit, when it gives up.
-    deadline: Option<Instant>,
+    allowance: Allowance,
     /// What the peer had received at the last opening, and how often in a row that was too little.
     received: u64,
     fruitless: u32,
@@ -74,7 +74,7 @@ impl Circuits {
     pub fn dial(&mut self, link: Token) -> Option<Token> {
         let link = self.board.find(link).filter(|link| !link.is_broken())?;
         let (token, route) = (self.board.new_token(), self.routes.entry(link.token).or_default());
-        let deadline = *route.deadline.get_or_insert(Instant::now() + self.timeouts.reconnect);
+        let deadline = route.allowance.on_dial(Instant::now(), self.timeouts);
         route.dialled = Some(token);
         let socket = TcpStream::connect(link.addr()).map_err(Error::from);
         let added = socket.and_then(|it| self.add(token, it, link.addr(), Some(&link), deadline));
@@ -198,7 +198,7 @@ impl Circuits {
         route.fruitless = if is_fruitless { route.fruitless + 1 } else { 0 };
         route.received = received;
         self.attach(token, Some(received))?;
-        self.routes.entry(link.token).and_modify(|route| route.deadline = None);
+        self.routes.entry(link.token).and_modify(|it| it.allowance.on_connected(Instant::now()));
         Ok(())
     }
 
@@ -280,7 +280,8 @@ impl Circuits {
     /// Has a link that lost a circuit dial again, or breaks it.
     fn reconnect(&mut self, link: &Link, error: &Error) {
         let (Some(route), now) = (self.routes.get_mut(&link.token), Instant::now()) else { return };
-        if !is_transient(error) || route.deadline.is_some_and(|deadline| now >= deadline) {
+        let deadline = route.allowance.deadline();
+        if !is_transient(error) || deadline.is_some_and(|deadline| now >= deadline) {
             return link.fail(error);
         }
         link.detach();
@@ -291,7 +292,7 @@ impl Circuits {
                 other.wire.shut_down();
             }
         }
-        if route.deadline.is_some() {
+        if deadline.is_some() {
             return self.dials.push_back((now + REDIAL_DELAY, link.token));
         }
         tracing::info!(peer = %link.addr(), %error, "a link lost its connection, and dials again");

@@ -4,6 +4,7 @@
 //! have links to each other, one of them moves to the other's connection, so that TCP's
 //! acknowledgements ride on frames (`circuits.rs`). Any thread sends; only the polling one receives.
 
+mod allowance;
 mod buffer;
 mod circuit;
 mod circuits;
@@ -36,7 +37,8 @@ pub const MESH_FRAME_LIMIT: usize = 1 << 30;
 pub struct LinkTimeouts {
     /// A connection is replaced once the peer has taken no data for this long.
     pub silence: Duration,
-    /// The link breaks once it has had no connection for this long.
+    /// The link breaks once it has had no connection for this long, in one outage or in several
+    /// that follow each other closely.
     pub reconnect: Duration,
 }
 

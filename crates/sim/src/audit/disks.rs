@@ -50,6 +50,10 @@ fn durable_packs(disk: &MemoryDisk) -> BTreeSet<PackId> {
     disk.list().unwrap_or_default().into_iter().filter_map(sound).collect()
 }
 
+fn is_page(pack: &PackId, job: JobId) -> bool {
+    pack.job == job && pack.checkpoint.0 >= 1 << 63
+}
+
 impl World {
     /// For each pack of a job's saved checkpoint, the machines that hold a sound and synced copy.
     pub fn holders(&self, job: JobId) -> BTreeMap<PackId, Vec<Host>> {
@@ -75,6 +79,19 @@ impl World {
         self.holders(job).into_iter().map(machines).collect()
     }
 
+    /// The same for the pages of a job's record that some disk still lists. Deletions are not synced.
+    pub(crate) fn page_copies(&self, job: JobId) -> Copies {
+        let listed = self.machines.values().flat_map(|it| it.disk.list().unwrap_or_default());
+        let (listed, mut copies) = (BTreeSet::from_iter(listed), Copies::new());
+        for (host, machine) in &self.machines {
+            for page in durable_packs(&machine.disk).into_iter().filter(|it| is_page(it, job)) {
+                copies.entry(pack::file_name(page)).or_default().insert(host.machine_name());
+            }
+        }
+        copies.retain(|name, _| listed.contains(name));
+        copies
+    }
+
     /// The machines that held the packs of which faults have destroyed every copy.
     pub(crate) fn last_holders(&self, job: JobId) -> BTreeSet<MachineName> {
         let gone = self.holders(job).into_iter().filter(|(_, hosts)| hosts.is_empty());
@@ -85,10 +102,10 @@ impl World {
     /// The machines that held the pages of a job's record of which faults have destroyed every copy,
     /// on three machines or more.
     pub(crate) fn last_page_holders(&self, job: JobId) -> BTreeSet<MachineName> {
-        let is_page = |pack: &PackId| pack.job == job && pack.checkpoint.0 >= 1 << 63;
         let destroyed = self.audit.packs.destroyed.iter();
-        let mut gone: BTreeMap<_, _> =
-            destroyed.filter(|(pack, machines)| is_page(pack) && machines.len() >= 3).collect();
+        let mut gone: BTreeMap<_, _> = destroyed
+            .filter(|(pack, machines)| is_page(pack, job) && machines.len() >= 3)
+            .collect();
         for machine in self.machines.values() {
             if !gone.is_empty() {
                 let present = durable_packs(&machine.disk);

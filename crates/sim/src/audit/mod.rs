@@ -199,8 +199,11 @@ impl World {
                 self.count("a checkpoint leaves out a dead field");
             }
             let script = &self.jobs[&self.audit.jobs[id.index()].name].script;
-            if let Some(field) = left_out.iter().find(|it| !script.can_spare(**it, event.iteration)) {
-                self.complain(format!("{checkpoint:?} of {label} left out {field:?}, which is live"));
+            if let Some(field) = left_out.iter().find(|it| !script.can_spare(**it, event.iteration))
+            {
+                self.complain(format!(
+                    "{checkpoint:?} of {label} left out {field:?}, which is live"
+                ));
             }
             let copies = self.copies(id, true);
             self.history.about(self.now, &label, JobFact::Acknowledged(checkpoint, copies));

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stencil_checker::{Answers, digest};
-use stencil_model::{Arg, FieldId, Iteration, KernelLoader, Launch, RestartPoint, Statement, ValueId};
+use stencil_model::{
+    Arg, FieldId, Iteration, KernelLoader, Launch, RestartPoint, Statement, ValueId,
+};
 use stencil_programs::Call;
 use stencil_reference::Reference;
 
@@ -34,7 +36,8 @@ impl Script {
         let mut reached = 0;
         self.calls.iter().enumerate().any(|(at, call)| {
             let is_in_iteration = reached == iteration.0;
-            reached += u64::from(matches!(call, Call::Issue(Statement::Block(it)) if it.ends_iteration));
+            reached +=
+                u64::from(matches!(call, Call::Issue(Statement::Block(it)) if it.ends_iteration));
             is_in_iteration && is_dead(field, &self.calls[at..])
         })
     }
@@ -46,7 +49,8 @@ fn is_dead(field: FieldId, calls: &[Call]) -> bool {
         Call::Issue(Statement::Block(block)) => Some(block),
         _ => None,
     });
-    let reads = |it: &Launch| it.reads.contains(&field) || it.halos.iter().any(|h| h.field == field);
+    let reads =
+        |it: &Launch| it.reads.contains(&field) || it.halos.iter().any(|h| h.field == field);
     let mut launches = blocks.flat_map(|block| block.body.launches());
     // A launch that overwrites a subset reads nothing, and leaves the rest as it was.
     let is_partial = |it: &Launch| it.over.is_some() && it.outputs.contains(&field);

@@ -6,7 +6,6 @@ use std::rc::Rc;
 use stencil_model::Iteration;
 
 use super::random::Kind;
-use crate::network::MESH_PATIENCE;
 use crate::{Host, MS, Micros, SECOND, World};
 
 const FOR_EVER: Micros = 1_000_000 * SECOND;
@@ -73,10 +72,6 @@ impl World {
         let strike = move |world: &mut Self| {
             world.cut(&[host], &others, false, off);
             world.cut(&others, &[host], false, off);
-            // A job waits out each outage of one link that is too short to break it.
-            if others.len() == 1 && off < *MESH_PATIENCE.end() {
-                world.note_computing(|_, _| true, off);
-            }
         };
         self.repeat(off + on, self.now + duration, Rc::new(strike));
     }

@@ -1,6 +1,6 @@
 //! What becomes of packets on their way: delay, loss, and arrival.
 
-use super::{Connection, ConnectionId, Incoming, Packet, Service};
+use super::{Connection, ConnectionId, Incoming, MESH_PATIENCE, MESH_SILENCE, Packet, Service};
 use crate::{Host, MS, Micros, World};
 
 /// How often stalled connections are tried again.
@@ -28,9 +28,18 @@ impl World {
             let is_healthy = self.network.joins(near.host, far.host, is_mesh)
                 && near.holder.is_some()
                 && far.holder.is_some_and(answers);
+            let (silent, patience) = (self.now - healthy_at, *patience);
+            let is_dialling = is_mesh && !is_healthy && silent > MESH_SILENCE;
+            let dialled = &mut self.connection(id).dialled;
+            *dialled = match is_dialling {
+                true => *dialled + RETRANSMIT,
+                false => dialled.saturating_sub(RETRANSMIT / 4),
+            };
+            let is_spent =
+                *dialled + MESH_SILENCE > *MESH_PATIENCE.end() && silent > MESH_SILENCE * 3 / 2;
             if is_healthy {
                 self.connection(id).healthy_at = self.now;
-            } else if self.now - healthy_at > *patience {
+            } else if silent > patience || is_spent {
                 self.sever(id);
             }
         }

@@ -15,7 +15,8 @@ use crate::{Host, MS, Micros, Moment, Pid, SECOND, World};
 const TCP_PATIENCE: Micros = 30 * SECOND;
 /// A link replaces a connection that has been silent for about 4 s, and gives up 12 s later. One
 /// simulated connection stands for all of a link's. A paused peer answers none of them.
-pub(crate) const MESH_PATIENCE: std::ops::RangeInclusive<Micros> = 15 * SECOND..=16_200 * MS;
+const MESH_PATIENCE: std::ops::RangeInclusive<Micros> = 15 * SECOND..=16_200 * MS;
+const MESH_SILENCE: Micros = 4 * SECOND;
 /// In a storm, some links cannot resend what their first connection lost, and so break with it.
 const FRAIL_MESH_PATIENCE: std::ops::RangeInclusive<Micros> = 3 * SECOND..=4500 * MS;
 
@@ -62,6 +63,8 @@ struct Connection {
     is_accepted: bool,
     patience: Micros,
     healthy_at: Micros,
+    /// How long a link has spent dialling, less a quarter of the time that it has had a connection.
+    dialled: Micros,
 }
 
 #[derive(Default)]
@@ -142,6 +145,7 @@ impl World {
                 _ => TCP_PATIENCE,
             },
             healthy_at: self.now,
+            dialled: 0,
         };
         self.network.connections.insert(id, connection);
         self.transmit(id, 0, Packet::Dial);

@@ -169,3 +169,27 @@ fn a_link_that_keeps_breaking_soon_stops_costing_rollbacks() {
     assert!((1..=3).contains(&rollbacks(&world)), "{}", rollbacks(&world));
     conclude(world);
 }
+
+/// It is up for long enough to pass a first probation, and either end may be blamed.
+#[test]
+fn a_link_that_passes_its_probation_and_fails_again_costs_two_rollbacks() {
+    for seed in 0..6 {
+        let mut world = running(seed, 0);
+        let hosts = world.machine_hosts();
+        world.flicker(hosts[1], vec![hosts[2]], [12 * SECOND, 4 * SECOND], FOR_EVER);
+        world.run_calmly(300 * SECOND);
+        assert!(rollbacks(&world) <= 2, "seed {seed}: {}", rollbacks(&world));
+        conclude(world);
+    }
+}
+
+#[test]
+fn a_link_that_is_mostly_down_counts_as_broken() {
+    let mut world = running(0, 0);
+    let hosts = world.machine_hosts();
+    world.flicker(hosts[1], vec![hosts[2]], [14 * SECOND, SECOND], FOR_EVER);
+    assert!(within(&mut world, REACTION_MAX, |world| !world.status().excluded.is_empty()));
+    world.run_calmly(300 * SECOND);
+    assert_eq!(rollbacks(&world), 1);
+    conclude(world);
+}
