@@ -13,6 +13,8 @@ use crate::{MS, Micros, SECOND, World};
 const FINISH_MAX: Micros = 1200 * SECOND;
 /// How long it has to find and rebuild lost copies.
 const REBUILD_MAX: Micros = 90 * SECOND;
+/// How long the last page of a job's record may take to reach its three stores.
+const PAGE_WRITE_MAX: Micros = 2 * SECOND;
 /// By this time every machine that is coming back has done so.
 const RETURN_MAX: Micros = 10 * SECOND;
 
@@ -96,13 +98,18 @@ impl World {
 
     /// Lets a job that is held finish, once its lost copies have been rebuilt or time is up.
     fn inspect_disks(&mut self, job: &JobStatus, calm: Micros) {
-        let user = &self.jobs[&job.name];
+        let user = self.jobs.get_mut(&job.name).expect("every job has a user");
         if !(user.is_held && user.has_reached_hold) {
             return;
         }
+        let held_for = self.now - *user.inspected_since.get_or_insert(self.now);
         let mut copies = self.copies(job.id, false);
         if self.machines.values().filter(|machine| !machine.is_scrapped).count() >= 3 {
-            copies.extend(self.page_copies(job.id));
+            let pages = self.page_copies(job.id);
+            if held_for < PAGE_WRITE_MAX && pages.values().any(|machines| machines.len() < 3) {
+                return;
+            }
+            copies.extend(pages);
         }
         let is_whole = copies.values().all(|machines| machines.len() >= 3);
         if is_whole || calm > REBUILD_MAX {

@@ -28,6 +28,8 @@ pub(crate) struct Job {
     pub script: Rc<Script>,
     /// Whether its driver stops short of finishing, so that the disks can be inspected.
     pub is_held: bool,
+    /// When the disks were first inspected during that hold.
+    pub inspected_since: Option<crate::Micros>,
     pub has_reached_hold: bool,
 }
 
@@ -59,7 +61,13 @@ impl World {
     pub fn add_job(&mut self, spec: JobSpec, calls: Vec<Call>, is_submitted: bool) {
         let script = Rc::new(Script::new(calls, self.audit.witness.learning_loader()));
         let name = spec.name.clone();
-        let job = Job { spec: spec.clone(), script, is_held: false, has_reached_hold: false };
+        let job = Job {
+            spec: spec.clone(),
+            script,
+            is_held: false,
+            inspected_since: None,
+            has_reached_hold: false,
+        };
         self.jobs.insert(name.clone(), job);
         if is_submitted {
             let driver = node::Driver { files: Vec::new(), command: vec![name.clone()] };
