@@ -14,6 +14,7 @@
 //! ```
 
 mod address;
+mod allocator;
 mod commands;
 mod context;
 mod data_folder;
@@ -31,6 +32,7 @@ mod timeouts;
 
 use std::ffi::OsString;
 
+pub use allocator::Allocator;
 use context::Context;
 pub use error::{Error, Exit, Result};
 pub use local::{Shape, TemporaryCluster};

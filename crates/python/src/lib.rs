@@ -14,6 +14,11 @@ mod written_pages;
 
 use pyo3::prelude::*;
 
+// An installed package runs its controllers and workers in this module. Python and NumPy keep their
+// own allocators.
+#[global_allocator]
+static ALLOCATOR: stencil_cli::Allocator = stencil_cli::Allocator;
+
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("WIRE_VERSION", stencil_kernels::python::WIRE_VERSION)?;
