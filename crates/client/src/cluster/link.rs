@@ -15,6 +15,10 @@ use crate::{End, Error, Monitor, Session};
 
 /// How long a statement waits for others to share its message, unless the driver blocks first.
 const LINGER: Duration = Duration::from_millis(1);
+/// It waits this long instead while the cluster has this many statements in hand, since each
+/// message costs a write to the log.
+const LINGER_WHEN_AHEAD: Duration = Duration::from_millis(20);
+const AHEAD_STATEMENTS: u64 = 4096;
 /// The limit on silence starts at the leader being overdue, and doubles up to this.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// After this many messages, a connection has shown that the limit on silence is not too tight.
@@ -101,7 +105,9 @@ impl Link {
                     _ = heartbeats.tick() => drop(sender.send(&FromDriver::Heartbeat).await),
                 }
             }
-            let _ = timeout(LINGER, self.urgent.notified()).await;
+            let is_ahead = self.session.lock().backlog() >= AHEAD_STATEMENTS;
+            let linger = if is_ahead { LINGER_WHEN_AHEAD } else { LINGER };
+            let _ = timeout(linger, self.urgent.notified()).await;
         }
     }
 
@@ -159,13 +165,14 @@ impl Link {
     /// Changes the session, and wakes everyone who may wait for that.
     fn tell(&self, change: impl FnOnce(&mut Session)) {
         let mut session = self.session.lock();
+        let was_held_up = session.is_held_up();
         change(&mut session);
         self.monitor.update(|progress| {
             progress.iterations = session.iterations();
             progress.cores = session.cores();
             progress.ended |= session.end().is_some();
         });
-        if session.owes_receipt() {
+        if session.owes_receipt() || session.is_held_up() != was_held_up {
             self.send_now();
         } else if session.unsent() > 0 {
             self.send_soon();

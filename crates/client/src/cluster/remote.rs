@@ -16,10 +16,10 @@ use super::link::Link;
 use crate::backend::Interrupter;
 use crate::{Backend, End, Error, Interrupt, Monitor, Result, Session, TilingBasis};
 
-/// This many statements are sent without lingering for more.
+/// This many statements are sent without lingering for more, or a quarter of the backlog if that is more.
 const BATCH: u64 = 64;
 /// A driver that has had to wait for room waits for this much, so that its batches stay large.
-const REFILL: u64 = 4 * BATCH;
+const REFILL: u64 = 16 * BATCH;
 /// How long a driver that fails its job waits to hear that the job has ended.
 const FAREWELL: Duration = Duration::from_secs(5);
 
@@ -106,7 +106,7 @@ impl Backend for Remote {
         if session.end().is_none() {
             let was_idle = session.unsent() == 0;
             session.issue(statement);
-            if session.unsent() >= BATCH || session.owes_receipt() {
+            if session.unsent() >= BATCH.max(session.backlog() / 4) || session.owes_receipt() {
                 self.link.send_now();
             } else if was_idle && session.unsent() > 0 {
                 self.link.send_soon();
@@ -116,7 +116,7 @@ impl Backend for Remote {
     }
 
     fn read(&mut self, value: ValueId) -> Result<Scalar> {
-        self.wait_for(|session| session.value(value))
+        self.wait_for(|session| session.await_value(value))
     }
 
     fn fetch(&mut self, field: FieldId, partitions: Option<Vec<PartitionId>>) -> Result<Pieces> {
@@ -127,6 +127,7 @@ impl Backend for Remote {
 
     fn wait(&mut self) -> Result<()> {
         let is_finishing = self.is_finishing;
+        self.link.session.lock().await_commit();
         self.wait_for(|session| {
             let is_settled = !is_finishing && session.is_settled() && session.end().is_none();
             (is_settled || session.is_finished()).then_some(())

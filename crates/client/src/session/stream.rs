@@ -39,6 +39,10 @@ impl Stream {
         self.issued().0 - self.sent
     }
 
+    pub fn backlog(&self) -> u64 {
+        self.accepted - self.settled
+    }
+
     pub fn is_settled(&self) -> bool {
         self.unsettled.is_empty()
     }

@@ -30,6 +30,8 @@ pub(super) struct Session {
     pub key: RetryKey,
     pub fetch: Option<Fetching>,
     pub reading: Option<Reading>,
+    /// The value for which the driver last said that it waits.
+    pub awaited: Option<ValueId>,
     /// The next value to send. Nothing is sent before the driver says.
     watch: Option<ValueId>,
     /// Statements to propose together at the next poll, and the id of the first.
@@ -67,6 +69,7 @@ impl Conductor {
             key,
             fetch: None,
             reading: None,
+            awaited: None,
             watch: None,
             issued: Default::default(),
             unlogged: VecDeque::new(),
@@ -211,6 +214,10 @@ impl Conductor {
         self.driver_absence.on_heard(scene.now_ms);
         match message {
             FromDriver::Heartbeat => {}
+            FromDriver::Await { value } => {
+                session.awaited = Some(value);
+                scene.out.release_proposal();
+            }
             FromDriver::Watch(value) => (session.watch, session.told) = (Some(value), None),
             FromDriver::Issue(first, mut statements) => {
                 let (start, waiting) = &mut session.issued;

@@ -1,8 +1,10 @@
-//! Chooses the size of grants, and how many are outstanding (`journal/grants.md`).
+//! Chooses the size of grants, how many are outstanding (`journal/grants.md`), and how often they
+//! are committed (`journal/quiet-control.md`).
 
 use std::collections::VecDeque;
 
 use stencil_checkpoint::binding_cap_ms;
+use stencil_protocol::Position;
 
 use crate::state::{Horizon, Job};
 
@@ -15,6 +17,8 @@ const GRANT_US_MAX: u64 = 2_000_000;
 /// Workers hold this many grants and this much work at least, so that they never wait for the log.
 const GRANTS_AHEAD_MIN: u64 = 3;
 const AHEAD_US_MIN: u64 = 200_000;
+/// They are granted this much work beyond that, so that commits can be this far apart.
+const COMMIT_INTERVAL_US: u64 = 200_000;
 const AHEAD_BLOCKS_MAX: u64 = 4096;
 /// Speed is measured over this many commits or this long, whichever is more.
 const SAMPLES_MIN: usize = 8;
@@ -32,6 +36,8 @@ pub(super) struct Pacer {
     horizon: Option<Horizon>,
     /// For how many more commits the horizon may not grow.
     doubted: u64,
+    /// Commits can wait while workers have this many blocks left to run.
+    reserve_blocks: Option<u64>,
 }
 
 impl Pacer {
@@ -43,6 +49,23 @@ impl Pacer {
     pub fn block_us(&self) -> Option<u64> {
         let (first, last) = (self.samples.front()?, self.samples.back()?);
         Some((last.0 - first.0).checked_div(last.1 - first.1)?.max(1))
+    }
+
+    /// Whether the orders before `finished` can be left for a later commit, at no cost to workers.
+    pub fn can_wait(&self, job: &Job, now_us: u64, finished: Position) -> bool {
+        let (run, Some(&(proposed_us, proposed))) = (&job.run, self.samples.back()) else {
+            return false;
+        };
+        if now_us - proposed_us >= COMMIT_INTERVAL_US || run.patched > run.committed {
+            return false;
+        }
+        let unfinished = run.batches.partition_point(|batch| batch.until <= finished);
+        let Some(last) = unfinished.checked_sub(1).map(|index| &run.batches[index]) else {
+            return false;
+        };
+        // A commit that is still on its way will let out as many blocks as it commits.
+        let left = run.blocks_ahead().saturating_sub(last.mark.blocks.saturating_sub(proposed));
+        self.reserve_blocks.is_some_and(|reserve| left >= reserve)
     }
 
     /// The horizon to log with a commit that reaches this count of blocks.
@@ -67,7 +90,10 @@ impl Pacer {
         let grant_us = GRANT_US_MAX
             .min(job.spec.work_lost_max_ms.unwrap_or(u64::MAX).saturating_mul(1000) / 12);
         let grant = by_count.min(grant_us / block_us).max(1);
-        let by_time = AHEAD_US_MIN.max(4 * self.log_latency_us) / block_us;
+        let reserve_us = AHEAD_US_MIN.max(4 * self.log_latency_us);
+        let reserve = (reserve_us / block_us).min(AHEAD_BLOCKS_MAX / 2);
+        self.reserve_blocks = Some(reserve.max(GRANTS_AHEAD_MIN * grant));
+        let by_time = (reserve_us + COMMIT_INTERVAL_US) / block_us;
         // It at most doubles, since a few quick blocks say little about those that follow.
         let ahead = by_time.min(2 * u64::from(before.ahead_blocks)).min(AHEAD_BLOCKS_MAX);
         let ahead = ahead.max(GRANTS_AHEAD_MIN * grant);

@@ -1,6 +1,7 @@
 //! The controller's logic, with a fake log and scripted peers.
 
 mod cap;
+mod commits;
 mod dead_fields;
 mod driver;
 mod faults;

@@ -103,6 +103,11 @@ pub enum FromDriver {
     Heartbeat,
     /// Answer with [`ToDriver::Record`], as soon as the record is longer than this.
     ReadRecord(u64),
+    /// The driver is blocked until it hears of this value, so its commit should not be postponed.
+    Await {
+        /// The value.
+        value: ValueId,
+    },
 }
 
 /// To a job's driver.
@@ -123,6 +128,13 @@ pub enum ToDriver {
     Refused(Refusal),
     /// The job is over. Every value has been sent.
     Ended(Outcome),
+    /// Values that every worker has finished, and whose commit is on its way to the log. It will be
+    /// logged before anything that the driver now sends on this connection, if that is logged at all.
+    /// On another connection, the driver issues nothing until [`Progress`] has repeated them.
+    EarlyValues {
+        /// The values, in order.
+        values: Vec<(ValueId, Scalar)>,
+    },
     /// Some of the record's bytes, from this offset on.
     Record(u64, Bytes),
 }

@@ -237,7 +237,7 @@ impl Driver {
             None => return false,
             Some(Call::Wait) => return session.is_settled(),
             Some(Call::Read(id, _)) => {
-                let Some(value) = session.value(*id) else { return false };
+                let Some(value) = session.await_value(*id) else { return false };
                 self.note(world, JobFact::Value(*id, value));
             }
             Some(Call::Issue(Statement::RestartPoint(_)))

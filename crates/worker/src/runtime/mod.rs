@@ -12,6 +12,7 @@ mod mail;
 mod overstay;
 mod pauses;
 mod pin;
+mod report_pace;
 mod session;
 mod shared;
 mod stolen;

@@ -1,7 +1,7 @@
 //! Keeps a session with whichever controller leads. Tasks run on while there is none.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use stencil_net::{Access, Error, Frame, Receiver, Sender, Service};
@@ -9,6 +9,7 @@ use stencil_protocol::worker::{FromWorker, ToWorker};
 use tokio::sync::{mpsc, watch};
 
 use super::hunger::Hunger;
+use super::report_pace::ReportPace;
 use super::shared::Shared;
 use super::tracer::Tracer;
 
@@ -64,10 +65,10 @@ async fn session(
         drop(to_leader.send(message));
         state.to_leader = Some(to_leader);
     });
-    let hunger = Mutex::default();
+    let (hunger, pace) = Default::default();
     tokio::select! {
-        ended = write(sender, outgoing, shared, &hunger) => ended,
-        ended = read(receiver, shared, tracer, access, &hunger) => ended,
+        ended = write(sender, outgoing, shared, &hunger, &pace) => ended,
+        ended = read(receiver, shared, tracer, access, &hunger, &pace) => ended,
         () = tracer.deliver(shared) => Ok(()),
     }
 }
@@ -77,16 +78,25 @@ async fn write(
     mut outgoing: mpsc::UnboundedReceiver<FromWorker>,
     shared: &Shared,
     hunger: &Mutex<Hunger>,
+    pace: &Mutex<ReportPace>,
 ) -> Result<(), Error> {
-    const BATCH_MAX: usize = 16;
+    const BATCH_MAX: usize = 1024;
     let mut batch = Vec::new();
     while outgoing.recv_many(&mut batch, BATCH_MAX).await > 0 {
         let_printed_text_go_first().await;
+        let reported = match batch.last() {
+            Some(FromWorker::Report(report)) => Some(report.done),
+            _ => None,
+        };
         for mut message in batch.drain(..) {
             complete(&mut message, shared, hunger);
             sender.queue(Frame::encode(&message)?)?;
         }
         sender.flush().await?;
+        let pause = reported.and_then(|done| pace.lock().on_sent(done, Instant::now()));
+        if let Some(pause) = pause {
+            tokio::time::sleep(pause).await;
+        }
     }
     Ok(())
 }
@@ -122,10 +132,12 @@ async fn read(
     tracer: &Tracer,
     access: &Access,
     hunger: &Mutex<Hunger>,
+    pace: &Mutex<ReportPace>,
 ) -> Result<(), Error> {
     loop {
         let message = receiver.recv().await?;
         hunger.lock().on_received(&message);
+        pace.lock().on_received(&message);
         if let ToWorker::Trace(job, number, window, spans_max) = message {
             tracer.start(job, number, window, spans_max);
         }
