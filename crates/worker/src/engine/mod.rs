@@ -32,6 +32,7 @@ use stencil_protocol::{CheckpointId, JobId, PackId, Seat, Term};
 pub use self::core::Core;
 pub use self::grain::Portion;
 pub use self::live_move::Snapshot;
+pub(crate) use self::run::Affinity;
 use self::run::Run;
 use self::task_times::Abandoned;
 use self::waiting_room::WaitingRoom;
@@ -188,8 +189,13 @@ impl Engine {
 
     /// Gives the most urgent ready task to an idle core, if there is one.
     pub fn start(&mut self, core: &mut Core) -> bool {
+        self.start_near(core, None)
+    }
+
+    /// Like [`Self::start`], but keeps partitions on their cores where that costs no waiting.
+    pub(crate) fn start_near(&mut self, core: &mut Core, affinity: Option<Affinity>) -> bool {
         core.wiring = self.wiring;
-        self.find_run(|run| run.ready() > 0).is_some_and(|run| run.start(core))
+        self.find_run(|run| run.ready() > 0).is_some_and(|run| run.start(core, affinity))
     }
 
     /// Takes back a core that has executed its task, which took `elapsed`.

@@ -32,6 +32,8 @@ pub struct Partition {
     lent: Vec<Option<Arc<Buffer>>>,
     pub luggage: Luggage,
     pub grain: Grain,
+    /// The core that ran its last kernel, and may still have its fields in cache.
+    pub last_core: Option<usize>,
     pub checks: RectangleChecks,
     /// Present while it has a shadow on another worker.
     pub recorder: Option<Box<Recorder>>,

@@ -15,9 +15,14 @@ use super::mail::Mail;
 use super::shared::{Shared, State};
 use super::vigil::Vigil;
 use crate::Core;
+use crate::engine::Affinity;
 
 /// Between short tasks, a busy core looks at the network no more often than this.
 const POLL_INTERVAL: Duration = Duration::from_micros(10);
+
+/// How long a core leaves a ready task for the idle core that ran its partition last. That core may
+/// have lost its CPU, so the task then goes to whichever asks.
+const HEAD_START: Duration = Duration::from_micros(8);
 
 /// A core with more than this queued on a link waits, so a moving partition is never held twice.
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
@@ -83,9 +88,13 @@ pub fn run(
 impl<'a> Thread<'a> {
     /// Waits until the core has a task.
     fn take_task(&mut self, mut state: MutexGuard<'a, State>) {
-        let mut is_awake = true;
+        let (mut is_awake, mut has_left_task) = (true, false);
         loop {
-            let started = state.engine.start(&mut self.core);
+            let State { engine, is_spinning, .. } = &mut *state;
+            let idle = if has_left_task { &[][..] } else { is_spinning };
+            let started =
+                engine.start_near(&mut self.core, Some(Affinity { core: self.index, idle }));
+            has_left_task = !started && engine.ready() > 0;
             self.shared.dispatch(&mut state, &mut self.unflushed);
             let now = Instant::now();
             if started {
@@ -97,14 +106,19 @@ impl<'a> Thread<'a> {
                 self.shared.unlock_and_wake(state);
                 return self.unflushed.flush();
             }
-            if is_awake || !self.unflushed.is_empty() {
+            if is_awake || has_left_task || !self.unflushed.is_empty() {
                 state.spinning += 1;
+                state.is_spinning[self.index] = true;
                 self.vigil.begin(now, state.tight_task_ended);
                 drop(state);
                 let mail;
-                (is_awake, mail) = self.spin(now);
+                if has_left_task {
+                    has_left_task = self.give_head_start(now);
+                }
+                (is_awake, mail) = if has_left_task { (true, None) } else { self.spin(now) };
                 state = self.shared.lock_with(mail);
                 state.spinning -= 1;
+                state.is_spinning[self.index] = false;
             } else if state.listening {
                 self.shared.sleep(&mut state);
                 is_awake = true;
@@ -121,6 +135,15 @@ impl<'a> Thread<'a> {
         for address in self.fed.drain(..) {
             self.links[&address].iter().for_each(|link| link.flush());
         }
+    }
+
+    /// Lets other cores take the ready tasks. Returns whether one is left, which it then claims.
+    fn give_head_start(&mut self, since: Instant) -> bool {
+        self.unflushed.flush();
+        while since.elapsed() < HEAD_START {
+            std::hint::spin_loop();
+        }
+        self.shared.claim_task()
     }
 
     /// Watches the engine and the network for a while. Returns whether that found anything.

@@ -44,6 +44,8 @@ pub struct State {
     pub to_leader: Option<UnboundedSender<FromWorker>>,
     /// Idle cores that are awake, and will see a ready task by themselves.
     pub spinning: usize,
+    /// Which cores those are.
+    pub is_spinning: Vec<bool>,
     /// Whether an idle core is asleep on the network.
     pub listening: bool,
     /// When a tight partition last ran, if the cores have CPUs of their own.
@@ -75,6 +77,7 @@ impl Shared {
             engine,
             to_leader: None,
             spinning: 0,
+            is_spinning: vec![false; cores],
             listening: false,
             tight_task_ended: None,
             coalescer,

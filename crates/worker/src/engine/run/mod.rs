@@ -26,6 +26,7 @@ use stencil_protocol::worker::{FromWorker, Grant, Join, Trouble};
 use stencil_protocol::{MemberId, PackId, Position, Seat, Tick};
 
 use self::fetch::Answer;
+pub use self::ready::Affinity;
 use self::ready::ReadyQueue;
 use self::reduce::Reduction;
 use self::retire::Watermark;

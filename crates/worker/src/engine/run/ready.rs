@@ -11,9 +11,26 @@ use crate::engine::load::{Burden, TIGHT_SLACK};
 use crate::engine::partition::Partition;
 use crate::engine::tape::{Cursor, Tape, Work};
 
+/// A core looks at this many of the most urgent tasks for one whose memory is in its cache.
+const CANDIDATES_MAX: usize = 8;
+
 /// Partitions that need a core.
 #[derive(Default)]
-pub struct ReadyQueue(BinaryHeap<Reverse<Urgency>>);
+pub struct ReadyQueue {
+    heap: BinaryHeap<Reverse<Urgency>>,
+    /// Empty between calls.
+    passed_over: Vec<Reverse<Urgency>>,
+}
+
+/// Which core asks for a task, so that partitions can stay where their memory is cached
+/// (`journal/real-kernels.md`).
+#[derive(Clone, Copy)]
+pub struct Affinity<'a> {
+    /// The core's number.
+    pub core: usize,
+    /// By number, the cores that are idle and awake. Their partitions are left for them.
+    pub idle: &'a [bool],
+}
 
 /// The least goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -31,17 +48,24 @@ struct Urgency {
     /// with those for one worker together, so that their halos can share a packet.
     peer: Option<MemberId>,
     id: PartitionId,
+    last_core: Option<usize>,
+}
+
+impl Urgency {
+    fn ties_with(&self, other: &Self) -> bool {
+        *self == Self { id: self.id, last_core: self.last_core, ..*other }
+    }
 }
 
 impl ReadyQueue {
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.heap.len()
     }
 
     pub fn push(&mut self, partition: &Partition, tape: &Tape, burden: &Burden) {
-        let Partition { id, cursor, .. } = *partition;
+        let Partition { id, cursor, last_core, .. } = *partition;
         let peer = partition.peers().first().copied();
-        self.0.push(Reverse(Urgency {
+        self.heap.push(Reverse(Urgency {
             runs_kernel: tape.get(cursor).is_some_and(|step| matches!(step.work, Work::Launch(..))),
             cursor,
             is_whole: partition.grain.next() == Portion::Whole,
@@ -49,10 +73,72 @@ impl ReadyQueue {
             interior: peer.is_none(),
             peer,
             id,
+            last_core,
         }));
     }
 
-    pub fn pop(&mut self) -> Option<(PartitionId, Cursor)> {
-        self.0.pop().map(|Reverse(first)| (first.id, first.cursor))
+    /// Takes the most urgent task that is not left for another core, and among equals one that last
+    /// ran on this core.
+    pub fn pop(&mut self, affinity: Option<Affinity>) -> Option<(PartitionId, Cursor)> {
+        let chosen = match affinity {
+            Some(affinity) => self.pop_for(affinity),
+            None => self.heap.pop().map(|Reverse(first)| first),
+        };
+        chosen.map(|task| (task.id, task.cursor))
+    }
+
+    fn pop_for(&mut self, Affinity { core, idle }: Affinity) -> Option<Urgency> {
+        let mut chosen: Option<Urgency> = None;
+        while let Some(Reverse(next)) = self.heap.peek()
+            && chosen.as_ref().is_none_or(|chosen| {
+                chosen.ties_with(next) && self.passed_over.len() < CANDIDATES_MAX
+            })
+            && let Some(Reverse(next)) = self.heap.pop()
+        {
+            let home = next.last_core.unwrap_or(core);
+            if home == core {
+                self.passed_over.extend(chosen.replace(next).map(Reverse));
+                break;
+            }
+            match chosen.is_none() && idle.get(home) != Some(&true) {
+                true => chosen = Some(next),
+                false => self.passed_over.push(Reverse(next)),
+            }
+        }
+        self.passed_over.drain(..).for_each(|task| self.heap.push(task));
+        chosen
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Tasks as `(has_slack, last_core)`, numbered from 0.
+    fn queue(tasks: &[(bool, usize)]) -> ReadyQueue {
+        let task = |(id, &(has_slack, core))| Urgency {
+            runs_kernel: true,
+            cursor: Cursor::default(),
+            is_whole: true,
+            has_slack,
+            interior: true,
+            peer: None,
+            id: PartitionId(id),
+            last_core: Some(core),
+        };
+        let heap = (0..).zip(tasks).map(task).map(Reverse).collect();
+        ReadyQueue { heap, passed_over: Vec::new() }
+    }
+
+    #[test]
+    fn a_core_prefers_its_own_partitions_only_where_nothing_waits_for_that() {
+        let order = |tasks, idle| {
+            let mut queue = queue(tasks);
+            let pop = || Some(queue.pop(Some(Affinity { core: 0, idle }))?.0.0);
+            std::iter::from_fn(pop).collect::<Vec<_>>()
+        };
+        assert_eq!(order(&[(true, 1), (true, 2), (true, 0)], &[]), [2, 0, 1]);
+        assert_eq!(order(&[(false, 1), (true, 2), (true, 0)], &[]), [0, 2, 1]);
+        assert_eq!(order(&[(false, 1), (true, 2), (true, 0)], &[false, true]), [2, 1]);
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use stencil_model::Halo;
 use stencil_protocol::worker::Stage;
 
-use super::Run;
 use super::slot::State;
+use super::{Affinity, Run};
 use crate::engine::Core;
 use crate::engine::grain::{Portion, edges};
 use crate::engine::live_move::Duty;
@@ -23,7 +23,7 @@ impl Run {
         }
     }
 
-    pub fn start(&mut self, core: &mut Core) -> bool {
+    pub fn start(&mut self, core: &mut Core, affinity: Option<Affinity>) -> bool {
         if self.ready() == 0 {
             return false;
         }
@@ -34,7 +34,7 @@ impl Run {
         if self.start_live_move(core) {
             return true;
         }
-        let Some((id, cursor)) = self.ready.pop() else { return false };
+        let Some((id, cursor)) = self.ready.pop(affinity) else { return false };
         let slot = self.slots.get_mut(&id).expect("a ready partition has a slot");
         let mut partition = slot.partition.take().expect("a ready partition is here");
         slot.state = State::Running(cursor, partition.load());
@@ -47,6 +47,9 @@ impl Run {
         core.sends.clear();
         match &step.work {
             Work::Launch(launch, params) => {
+                // The other bands of a tile are for other cores.
+                let is_band = matches!(core.portion, Portion::Band { .. });
+                partition.last_core = affinity.filter(|_| !is_band).map(|affinity| affinity.core);
                 core.launch = Some(launch.clone());
                 core.params.clear();
                 core.params.extend(params.iter().filter_map(|cell| cell.get()));
