@@ -64,8 +64,12 @@ impl Pacer {
             return false;
         };
         // A commit that is still on its way will let out as many blocks as it commits.
-        let left = run.blocks_ahead().saturating_sub(last.mark.blocks.saturating_sub(proposed));
-        self.reserve_blocks.is_some_and(|reserve| left >= reserve)
+        let waiting = last.mark.blocks.saturating_sub(proposed);
+        let left = run.blocks_ahead().saturating_sub(waiting);
+        // With nothing more to grant, as at the end of a loop, each commit takes half of the rest.
+        let is_all_granted = run.sequenced == job.history.head;
+        let is_early = is_all_granted && run.sequenced.blocks - last.mark.blocks > waiting;
+        is_early || self.reserve_blocks.is_some_and(|reserve| left >= reserve)
     }
 
     /// The horizon to log with a commit that reaches this count of blocks.
