@@ -17,8 +17,8 @@ const GRANT_US_MAX: u64 = 2_000_000;
 /// Workers hold this many grants and this much work at least, so that they never wait for the log.
 const GRANTS_AHEAD_MIN: u64 = 3;
 const AHEAD_US_MIN: u64 = 200_000;
-/// They are granted this much work beyond that, so that commits can be this far apart.
-const COMMIT_INTERVAL_US: u64 = 200_000;
+/// Commits can be this far apart, which leaves workers at least half of that work in hand.
+const COMMIT_INTERVAL_US: u64 = AHEAD_US_MIN / 2;
 const AHEAD_BLOCKS_MAX: u64 = 4096;
 /// Speed is measured over this many commits or this long, whichever is more.
 const SAMPLES_MIN: usize = 8;
@@ -56,7 +56,11 @@ impl Pacer {
         let (run, Some(&(proposed_us, proposed))) = (&job.run, self.samples.back()) else {
             return false;
         };
-        if now_us - proposed_us >= COMMIT_INTERVAL_US || run.patched > run.committed {
+        // The next patch, and a checkpoint's acknowledgement, wait for these commits.
+        let committed = run.committed_mark.statement;
+        let is_awaited = run.patched > run.committed
+            || run.pending.as_ref().is_some_and(|cut| cut.mark.statement > committed);
+        if now_us - proposed_us >= COMMIT_INTERVAL_US || is_awaited {
             return false;
         }
         let unfinished = run.batches.partition_point(|batch| batch.until <= finished);
@@ -94,10 +98,10 @@ impl Pacer {
         let grant_us = GRANT_US_MAX
             .min(job.spec.work_lost_max_ms.unwrap_or(u64::MAX).saturating_mul(1000) / 12);
         let grant = by_count.min(grant_us / block_us).max(1);
-        let reserve_us = AHEAD_US_MIN.max(4 * self.log_latency_us);
+        let by_time = AHEAD_US_MIN.max(4 * self.log_latency_us) / block_us;
+        let reserve_us = (AHEAD_US_MIN - COMMIT_INTERVAL_US).max(4 * self.log_latency_us);
         let reserve = (reserve_us / block_us).min(AHEAD_BLOCKS_MAX / 2);
         self.reserve_blocks = Some(reserve.max(GRANTS_AHEAD_MIN * grant));
-        let by_time = (reserve_us + COMMIT_INTERVAL_US) / block_us;
         // It at most doubles, since a few quick blocks say little about those that follow.
         let ahead = by_time.min(2 * u64::from(before.ahead_blocks)).min(AHEAD_BLOCKS_MAX);
         let ahead = ahead.max(GRANTS_AHEAD_MIN * grant);

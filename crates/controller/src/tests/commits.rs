@@ -24,12 +24,12 @@ fn commits(world: &mut World) -> usize {
 }
 
 #[test]
-fn a_steady_loop_is_committed_a_few_times_a_second_and_never_runs_out_of_grants() {
+fn a_steady_loop_is_committed_about_ten_times_a_second_and_never_runs_out_of_grants() {
     let (mut world, _) = steady();
     let (commits_before, before) = (commits(&mut world), world.job("job").iteration.0);
     world.run(4000);
     let count = commits(&mut world) - commits_before;
-    assert!((20..=25).contains(&count), "{count} commits");
+    assert!((40..=50).contains(&count), "{count} commits");
     assert!(world.job("job").iteration.0 - before >= 8 * (4000 - 200) / TICK_MS);
 }
 
