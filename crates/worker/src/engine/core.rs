@@ -307,11 +307,12 @@ impl Core {
         self.held.clear();
         for &channel in &launch.halos {
             let index = partition.current_halos(channel, context.seat.attempt)?;
+            let is_tiled = schema.tile(channel.field, self.id).is_some();
+            if is_tiled {
+                partition.fill_margins(index, schema);
+            }
             let mut halos = take(&mut partition.luggage.held[index].halos);
-            if schema.tile(channel.field, self.id).is_some() {
-                let stored = partition.field_mut(channel.field, schema);
-                halo::fill_margins(schema, channel, self.id, stored, &halos);
-            } else if launch.receives.contains(&channel.field) {
+            if !is_tiled && launch.receives.contains(&channel.field) {
                 let mailbox = Arc::make_mut(partition.field(channel.field, schema));
                 messages::deliver(mailbox, channel.topology, &mut halos);
             }

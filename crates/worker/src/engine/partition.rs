@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
     Buffer, Channel, FieldId, Halo, Launch, Link, PartitionId, RectangleChecks, Schema, TopologyId,
-    messages,
+    halo, messages,
 };
 use stencil_placement::{Reroute, Routes};
 use stencil_protocol::worker::PartitionLoad;
@@ -61,6 +61,9 @@ pub struct Held {
     pub channel: Channel,
     pub stamp: Stamp,
     pub halos: Vec<Halo>,
+    /// Whether this copy of the field has them in its margins already.
+    #[serde(skip)]
+    are_in_margins: bool,
 }
 
 impl Partition {
@@ -97,6 +100,23 @@ impl Partition {
 
     pub fn set_field(&mut self, field: FieldId, contents: Buffer) {
         *grown(&mut self.fields, field) = Some(Arc::new(contents));
+        self.forget_margins(field);
+    }
+
+    /// Copies the halos at `index` in `luggage.held` into their tiled field's margins, unless an
+    /// earlier task did. Only a write can change margins, and after one the halos are stale.
+    pub fn fill_margins(&mut self, index: usize, schema: &Schema) {
+        let Held { channel, are_in_margins: false, .. } = self.luggage.held[index] else { return };
+        let (id, halos) = (self.id, std::mem::take(&mut self.luggage.held[index].halos));
+        halo::fill_margins(schema, channel, id, self.field_mut(channel.field, schema), &halos);
+        self.forget_margins(channel.field);
+        let held = &mut self.luggage.held[index];
+        (held.halos, held.are_in_margins) = (halos, true);
+    }
+
+    fn forget_margins(&mut self, field: FieldId) {
+        let of_field = self.luggage.held.iter_mut().filter(|held| held.channel.field == field);
+        of_field.for_each(|held| held.are_in_margins = false);
     }
 
     fn bytes(&self) -> u64 {
@@ -217,9 +237,10 @@ impl Partition {
 
         let channel = exchange.channel;
         let Some(held) = self.luggage.held.iter_mut().find(|held| held.channel == channel) else {
-            self.luggage.held.push(Held { channel, stamp, halos });
+            self.luggage.held.push(Held { channel, stamp, halos, are_in_margins: false });
             return true;
         };
+        held.are_in_margins = false;
         if exchange.new_links_only {
             let has =
                 |routes, key| find_link(in_topology(routes, channel.topology).0, key).is_some();
