@@ -165,14 +165,13 @@ impl Link {
     /// Changes the session, and wakes everyone who may wait for that.
     fn tell(&self, change: impl FnOnce(&mut Session)) {
         let mut session = self.session.lock();
-        let was_held_up = session.is_held_up();
         change(&mut session);
         self.monitor.update(|progress| {
             progress.iterations = session.iterations();
             progress.cores = session.cores();
             progress.ended |= session.end().is_some();
         });
-        if session.owes_receipt() || session.is_held_up() != was_held_up {
+        if session.owes_receipt() {
             self.send_now();
         } else if session.unsent() > 0 {
             self.send_soon();

@@ -127,7 +127,6 @@ impl Backend for Remote {
 
     fn wait(&mut self) -> Result<()> {
         let is_finishing = self.is_finishing;
-        self.link.session.lock().await_commit();
         self.wait_for(|session| {
             let is_settled = !is_finishing && session.is_settled() && session.end().is_none();
             (is_settled || session.is_finished()).then_some(())

@@ -1,6 +1,5 @@
 //! A driver's side of the protocol, free of I/O and clocks.
 
-mod early;
 mod fetch;
 mod replay;
 mod stream;
@@ -14,7 +13,6 @@ use stencil_model::{FieldId, Iteration, PartitionId, Pieces, Scalar, Statement, 
 use stencil_protocol::client::{FromDriver, Outcome, Past, Progress, Refusal, Resources, ToDriver};
 use stencil_protocol::status::Traffic;
 
-use self::early::EarlyValues;
 use self::fetch::Fetcher;
 use self::replay::{Replay, Stop};
 pub use self::stream::RUN_AHEAD_BYTES_MAX;
@@ -42,7 +40,8 @@ pub struct Session {
     stream: Stream,
     fetcher: Fetcher,
     values: Values,
-    early: EarlyValues,
+    /// The value for which the driver has last had to wait.
+    awaited: Option<ValueId>,
     /// The first value that the leader has yet to send.
     next_value: ValueId,
     iterations: Iteration,
@@ -65,6 +64,7 @@ pub struct Session {
 #[derive(Debug, Default)]
 struct Sent {
     watch: bool,
+    awaited: Option<ValueId>,
     count: bool,
     fail: bool,
 }
@@ -79,7 +79,6 @@ impl Session {
         self.replay.iter_mut().for_each(Replay::restart);
         self.sent = Some(Sent::default());
         self.stream.rewind();
-        self.early.on_new_connection();
         self.fetcher.restart();
     }
 
@@ -93,7 +92,6 @@ impl Session {
         match message {
             ToDriver::Notice(notice) => return Some(notice),
             ToDriver::Progress(progress) => self.on_progress(progress),
-            ToDriver::EarlyValues { values } => self.early.add(values),
             ToDriver::Fetched(at, pieces, is_last) => self.fetcher.on_part(at, pieces, is_last),
             ToDriver::Traffic(traffic) => (self.is_counting, self.traffic) = (false, Some(traffic)),
             ToDriver::Resources(resources) => self.resources = Some(resources),
@@ -127,15 +125,14 @@ impl Session {
         if let Some(request) = self.replay.as_mut().and_then(Replay::poll) {
             return Some(request);
         }
-        if self.early.blocks_sending() {
-            return self.early.poll();
-        }
         if let Some((first, mut batch)) = self.stream.next_batch() {
             batch.iter_mut().for_each(|statement| self.values.fill_in(statement.args_mut()));
             return Some(FromDriver::Issue(first, batch));
         }
-        if let Some(request) = self.early.poll() {
-            return Some(request);
+        if let Some(value) = self.awaited
+            && sent.awaited.replace(value) != Some(value)
+        {
+            return Some(FromDriver::Await { value });
         }
         if self.is_counting && first_time(&mut sent.count) {
             return Some(FromDriver::AskTraffic);
@@ -146,11 +143,6 @@ impl Session {
     /// Whether the leader should hear at once that parts of a fetch or of the record have come.
     pub fn owes_receipt(&self) -> bool {
         self.fetcher.owes_receipt() || self.replay.as_ref().is_some_and(Replay::wants_bytes)
-    }
-
-    /// Whether [`Self::poll`] has been holding messages back, or has a failure to report.
-    pub fn is_held_up(&self) -> bool {
-        self.early.blocks_sending() || self.failure.is_some()
     }
 
     /// Whether the driver may issue or fetch: it is not too far ahead, nor waiting for a fetch.
@@ -209,23 +201,18 @@ impl Session {
         self.failure.get_or_insert(reason);
     }
 
-    /// A value, once every worker has finished its block.
+    /// A value, once it is committed.
     pub fn value(&self, id: ValueId) -> Option<Scalar> {
-        self.values.get(id).or_else(|| self.early.get(id))
+        self.values.get(id)
     }
 
     /// Like [`Self::value`], for a driver that blocks until it has it. The leader is told to hurry.
     pub fn await_value(&mut self, id: ValueId) -> Option<Scalar> {
         let value = self.value(id);
         if value.is_none() && self.replay.is_none() {
-            self.early.await_value(id);
+            self.awaited = Some(id);
         }
         value
-    }
-
-    /// Tells the leader that the driver is about to block until its statements are committed.
-    pub fn await_commit(&mut self) {
-        self.early.await_commit();
     }
 
     /// How many statements are logged and not committed, so how much work the cluster has in hand.
@@ -346,13 +333,6 @@ impl Session {
             let new = values.get(known as usize..).unwrap_or_default();
             self.values.extend(self.next_value, new.iter().copied());
             self.next_value.0 += new.len() as u64;
-            if !self.early.confirm(|id| self.values.get(id)) {
-                self.fail(
-                    "a value that the driver had read came out differently when its work was \
-                     repeated after a fault, so a kernel is not deterministic"
-                        .into(),
-                );
-            }
         }
         self.stream.acknowledge(accepted, committed);
         self.iterations = self.iterations.max(iterations);

@@ -205,31 +205,13 @@ fn a_failure_is_repeated_until_the_job_ends() {
     assert_eq!(sent(&mut session), []);
 }
 
-/// A driver that has read its first value early, and has then lost its leader and issued a block.
-fn orphaned_with_early_value(early: u64) -> Session {
+#[test]
+fn each_leader_is_told_once_which_value_the_driver_waits_for() {
     let (mut session, value) = (opened(1), ValueId(0));
-    assert_eq!(session.await_value(value), None);
-    assert_eq!(sent(&mut session).last(), Some(&FromDriver::Await { value }));
-    hear(&mut session, 1, 0, 0, &[]);
-    session.on_message(ToDriver::EarlyValues { values: vec![(value, early.into())] });
-    assert_eq!(session.await_value(value), Some(early.into()));
-    session.on_closed();
-    session.issue(block());
-    session.on_opened(Arc::default());
-    assert_eq!(sent(&mut session), [FromDriver::Watch(value), FromDriver::Await { value }]);
-    session
-}
-
-#[test]
-fn a_new_leader_gets_no_statement_until_it_has_confirmed_the_early_values() {
-    let mut session = orphaned_with_early_value(7);
-    hear(&mut session, 1, 1, 0, &[7]);
-    assert_eq!(sent(&mut session), [FromDriver::Issue(StatementId(1), vec![block()])]);
-}
-
-#[test]
-fn an_early_value_that_is_committed_differently_fails_the_job() {
-    let mut session = orphaned_with_early_value(7);
-    hear(&mut session, 1, 1, 0, &[8]);
-    assert!(matches!(sent(&mut session)[..], [FromDriver::Fail(_)]));
+    for _ in 0..2 {
+        assert_eq!(session.await_value(value), None);
+        assert_eq!(sent(&mut session).last(), Some(&FromDriver::Await { value }));
+        assert_eq!(sent(&mut session), []);
+        session.on_opened(Arc::default());
+    }
 }

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use stencil_model::{Scalar, ValueId};
 use stencil_protocol::Position;
-use stencil_protocol::client::ToDriver;
 use stencil_protocol::worker::Report;
 
 use super::conductor::View;
@@ -85,29 +84,15 @@ impl Conductor {
         if self.view.exposure.is_held || is_log_busy {
             return;
         }
-        let awaited = self.driver.as_ref().and_then(|driver| Some((driver.conn, driver.awaited?)));
-        let awaited = awaited.filter(|(_, value)| self.view.watermark.values.contains_key(value));
+        let awaited = self.driver.as_ref().and_then(|driver| driver.awaited);
+        let awaited = awaited.filter(|value| self.view.watermark.values.contains_key(value));
         if awaited.is_none() && self.view.pacer.can_wait(scene.job, scene.now_us, until) {
             return;
         }
         let Some(Advance { values, horizon }) = self.advance_to(scene, until) else { return };
-        // The driver may hear of values ahead of the log only if nothing can void their commit: no
-        // rollback is proposed before it, and it has no replayed value that could differ.
-        let early = awaited.filter(|&(_, value)| {
-            scene.out.is_all_applied()
-                && values.first().is_some_and(|new| new.0 == scene.job.history.values_logged())
-                && values.last().is_some_and(|last| value <= last.0)
-        });
-        if let Some((conn, _)) = early {
-            scene.out.tell_driver(conn, ToDriver::EarlyValues { values: values.clone() });
-        }
         let commit = AttemptOp::Commit(until, values, horizon);
         let proposal = scene.out.propose_for_attempt(scene.job, commit);
         self.view.watermark.in_flight.push_back((proposal, scene.now_us));
-        if early.is_some() {
-            // The driver's next statements will come in a moment, and one write can log both.
-            scene.out.postpone_proposal();
-        }
     }
 
     /// Every member has finished the orders before this.

@@ -214,10 +214,7 @@ impl Conductor {
         self.driver_absence.on_heard(scene.now_ms);
         match message {
             FromDriver::Heartbeat => {}
-            FromDriver::Await { value } => {
-                session.awaited = Some(value);
-                scene.out.release_proposal();
-            }
+            FromDriver::Await { value } => session.awaited = Some(value),
             FromDriver::Watch(value) => (session.watch, session.told) = (Some(value), None),
             FromDriver::Issue(first, mut statements) => {
                 let (start, waiting) = &mut session.issued;

@@ -220,7 +220,6 @@ impl Leader {
 
     /// Everything that depends on the passing of time.
     fn review(&mut self, state: &State) {
-        self.out.release_proposal();
         self.drop_silent_machines(state);
         self.restart_used_workers(state);
         self.review_quarantines(state);

@@ -25,13 +25,11 @@ pub(super) struct Output {
     pub actions: VecDeque<Action>,
     proposed: u64,
     applied: u64,
-    /// The latest proposal, if it waits to share the log's next write.
-    postponed: Option<Action>,
 }
 
 impl Output {
     pub fn new(term: Term, wall_ms: u64) -> Self {
-        Self { term, wall_ms, actions: VecDeque::new(), proposed: 0, applied: 0, postponed: None }
+        Self { term, wall_ms, actions: VecDeque::new(), proposed: 0, applied: 0 }
     }
 
     pub fn propose(&mut self, op: Op) -> Proposal {
@@ -54,21 +52,6 @@ impl Output {
 
     pub fn propose_for_attempt(&mut self, job: &Job, op: AttemptOp) -> Proposal {
         self.propose(Op::Attempt(job.id, job.attempt, op))
-    }
-
-    /// Holds back the proposal that was just made, until the next one or [`Self::release_proposal`].
-    /// Proposals keep their order, so to the rest of the leader this is only a slow log.
-    pub fn postpone_proposal(&mut self) {
-        self.postponed = self.actions.pop_back_if(|action| matches!(action, Action::Propose(..)));
-    }
-
-    pub fn release_proposal(&mut self) {
-        self.actions.extend(self.postponed.take());
-    }
-
-    /// Whether the next proposal will meet the state exactly as it is now.
-    pub fn is_all_applied(&self) -> bool {
-        self.proposed == self.applied
     }
 
     pub fn count_applied(&mut self) {
@@ -100,7 +83,6 @@ impl Output {
     }
 
     fn append(&mut self, op: Op) {
-        self.release_proposal();
         self.proposed += 1;
         self.actions.push_back(Action::Propose(self.term, Command { time_ms: self.wall_ms, op }));
     }

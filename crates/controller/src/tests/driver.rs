@@ -1,6 +1,6 @@
 //! A scripted driver, which checks that what it hears is never taken back.
 
-use stencil_model::{PartitionId, Scalar, Statement, StatementId, ValueId};
+use stencil_model::{PartitionId, Statement, StatementId, ValueId};
 use stencil_protocol::client::*;
 
 use super::world::World;
@@ -15,7 +15,6 @@ pub struct Driver {
     blocks: u64,
     pub progress: Progress,
     pub values: u64,
-    pub early_values: Vec<(ValueId, Scalar)>,
     pub fetched: Vec<PartitionId>,
     pub fetches_done: u32,
     pub record: bytes::BytesMut,
@@ -41,7 +40,6 @@ impl Driver {
             blocks: 0,
             progress: Progress::default(),
             values: 0,
-            early_values: Vec::new(),
             fetched: Vec::new(),
             fetches_done: 0,
             record: Default::default(),
@@ -141,7 +139,6 @@ impl Driver {
                 ToDriver::Notice(text) => self.notices.push(text),
                 ToDriver::Refused(refusal) => self.refusal = Some(refusal),
                 ToDriver::Ended(outcome) => self.outcome = Some(outcome),
-                ToDriver::EarlyValues { values } => self.early_values.extend(values),
                 ToDriver::Traffic(_) | ToDriver::Resources(_) => {}
             }
         }

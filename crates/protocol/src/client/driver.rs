@@ -128,13 +128,6 @@ pub enum ToDriver {
     Refused(Refusal),
     /// The job is over. Every value has been sent.
     Ended(Outcome),
-    /// Values that every worker has finished, and whose commit is on its way to the log. It will be
-    /// logged before anything that the driver now sends on this connection, if that is logged at all.
-    /// On another connection, the driver issues nothing until [`Progress`] has repeated them.
-    EarlyValues {
-        /// The values, in order.
-        values: Vec<(ValueId, Scalar)>,
-    },
     /// Some of the record's bytes, from this offset on.
     Record(u64, Bytes),
 }
