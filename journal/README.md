@@ -7,6 +7,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [tape.md](tape.md): a worker's share is a tape and a cursor for each partition, not a task graph.
 - [exact-sums.md](exact-sums.md): the integer accumulator, and an oracle that was wrong.
 - [small-tasks.md](small-tasks.md): tasks of microseconds: flat combining halved the lock's cost and gained nothing; when to send matters more.
+- [real-kernels.md](real-kernels.md): memory-bound kernels against MPI; keeping tiles on their cores, and where the rest of the time goes.
 - [halo-transport.md](halo-transport.md): what a halo frame costs against bare TCP, and how two links come to share a connection.
 - [latency.md](latency.md): halos between machines: merging packets within slack, task order, pinning, and the bound that latency sets.
 - [giving-way.md](giving-way.md): late halos were waiting for CPUs; cores give way, stay awake for tight partitions, and are freed when starved.
@@ -17,6 +18,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [client.md](client.md): a statement stream that never depends on timing; dial every controller but ask one; reading a lagged reduction costs messages, not time.
 - [grants.md](grants.md): grants are sized by count and run ahead by time; what the controller costs at 1,200 and 12,000 workers.
+- [quiet-control.md](quiet-control.md): commits are spaced by time while grants stay sized by count; why a driver's read still takes two trips through the log.
 - [restart.md](restart.md): the driver's record moves to the stores, restart points are checked for undeclared variables, and a resumed job is a new one that loads Zarr.
 - [fetches.md](fetches.md): workers offer parts and the leader pulls them, so a slow driver cannot fill its memory.
 - [replicated-log.md](replicated-log.md): a term of our own, one sync a commit, and elections that stalled on slow disks.

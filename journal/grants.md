@@ -21,6 +21,7 @@ back, and a patch or a checkpoint takes effect only behind it.
   for a value never waits for a grant to fill. If nothing is outstanding, what is ready is split in
   two. Otherwise a driver that reads a few iterations behind would fall into step with one grant,
   and workers would idle for every trip through the log. That is reasoned, not measured.
+- **Commits of quick grants are [spaced by time](quiet-control.md),** within the same horizon.
 - **The watermark is a count for each batch** of the members that still owe it. A report touches
   only its own batches, and a patch only its own members.
 

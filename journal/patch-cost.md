@@ -52,7 +52,7 @@ to 109 to 175. Beside five other benchmarks the patch took 5.1 to 8.2 ms (`patch
 - **Owners are kept in pages of 64 ids,** and a grid's links ask them whether a tile exists. Two walks down deep trees for every link became shallow ones.
 - **`--count` works outward from one worker.** Taking workers in order of id touched a long thin band, with 40% more bystanders in the larger job.
   That changes which partitions move, so `--scatter` now measures the other extreme: 10 to 17 ms, and 16 to 18 in the larger job.
-- **mimalloc,** in the `stencil` binary only, was the largest part: 13.0 to 8.7 ms in one run on a busy host. It has a price (`bench/patch_memory.py`):
+- **mimalloc,** at first in the `stencil` binary only, was the largest part: 13.0 to 8.7 ms in one run on a busy host. It has a price (`bench/patch_memory.py`):
 
 | | glibc | mimalloc |
 |---|---|---|

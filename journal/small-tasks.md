@@ -128,4 +128,4 @@ or up to three points of a half-second run. MPI has no such cost.
 Shared-memory MPI's METG is about a third of ours. It has no lock and no packets. Matching it would take
 an engine for each core, which gives up sharing partitions among cores (the reason for 0.98 against 0.83
 on 8x5), and shared memory between workers, which the main job, with one worker a machine, would not use.
-Also not tried: preferring the partition that a core ran last.
+Cores now [prefer the partitions that they ran last](real-kernels.md).

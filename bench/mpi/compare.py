@@ -3,8 +3,8 @@
     taskset -c 0-7 python bench/mpi/compare.py
 
 Both get the eight CPUs that this process may use, and Stencil's controllers and driver share them.
-One worker of eight cores is compared with MPI over shared memory, and four workers of two cores with
-MPI over TCP. The two sides take turns. Each run prints a line of JSON, and a table follows.
+One worker of eight cores is compared with MPI over shared memory, and four workers of two cores
+with MPI over TCP. The two sides take turns. Each run prints a line of JSON, and a table follows.
 """
 
 import argparse
