@@ -29,7 +29,7 @@ back right. So did COMMON blocks, first-call constants, OpenMP, C++ exceptions a
 | A parameter edited before a rerun, or one that the saved state overrides (2) | A mixture of two runs, with no word | The same mixture, but the driver names what has changed |
 | A resumed loop with fewer steps than the export | The later fields, with no word | Refused |
 | An edited initial value of a field, under declared state | The exported values, as documented, with no word | **The same**, unless the script reads the array again |
-| `functools.cache` round a function that reads a field | Refused after a kill, and wrong after an export | **The same** |
+| `functools.cache` round a function that reads a field | Refused after a kill, and wrong after an export | Right if the function names the field itself: no restart point is made |
 
 Two faults were known and have been closed: exports that lack a field, below; and a submitted driver that a fault moved to an unlike machine, which failed its job and now moves on.
 
@@ -54,10 +54,24 @@ A checkpoint that [leaves out dead fields](dead-fields.md) was never exported. B
 allocation is ending. Taking a complete checkpoint before suspending would have covered only one of those cases. So the export names what it lacks, and the resumed driver refuses to read such a field
 before it is overwritten. The unedited script always overwrites it first, since that is why it was left out. The name is a new optional key of format 1.
 
+## Slow kernels, and what audits cost
+
+Only a kernel's first audit was made whatever it cost. In a library that is audited from its first task, that compared a fresh copy with a fresh copy, and a task of
+0.3 s then used up the budget for half a minute. One audit of a repeated task is now guaranteed as well.
+
+| A core's time over its kernel's (real, a busy host, three runs each) | 80b0278 | Now |
+|---|---|---|
+| Tasks of 0.4 ms with a scratch array | 1.005-1.008 | 1.017 |
+| Memory-bound tasks of 2.4 ms, for 15 s | 1.005 | 1.031-1.032 |
+| The same for 80 s | Not run | 1.016-1.017 |
+
+These are from `bench/python/native_overhead.py`, just before that guarantee was added. The short run still misses the target of 2%, because of the fixed time that a copy may spend early on.
+Those early audits are the ones that find most mistakes, so they were left alone.
+
 ## What remains
 
 - Audits are samples, and no copy sees as many calls as a serial run. Comparing the variables after an audit would find every counter, but also every timer and statistic, which are harmless.
 - A library that is configured through `ctypes` in the driver, or through another `Library` that links to the same file, is another copy.
 - If a worker lacks the driver's working directory, relative paths are not found there, and code with a default takes it.
-- An object from outside the state that is put into it during the loop is restored as a copy.
+- An object from outside the state that is put into it during the loop keeps its identity only if containers and plain objects lead to it.
 - A large fetch still passes through the controllers' log.

@@ -74,7 +74,7 @@ All figures are real, from three runs of each version.
 
 The ocean's kernels are built in, so it pays for none of this. The other rows are from `bench/python/native_overhead.py`, on a
 busy host. The last misses the target of 2%. Up to 1.3 points of it are the fixed 0.23 s that a copy may spend early in a run. Copying a
-task's inputs for an audit was also not charged to the budget; it now is, and that has not been measured again.
+task's inputs for an audit was also not charged to the budget; it now is, and that [changed little](hunt-native-restart.md#slow-kernels-and-what-audits-cost).
 
 We first timed whole steps, and saw a slowdown of 1.5 to 1.9 times that a kernel which timed itself did not show. One version's own
 runs then differed by a factor of two on these shared hosts, so the kernel now times itself.

@@ -31,6 +31,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from stencil import _settings
+from stencil.fields import Field
 from stencil.values import Value, Variable
 
 if TYPE_CHECKING:
@@ -43,6 +44,7 @@ _NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)
 # Code that calls one of these can read any variable.
 _REFLECTIVE = {"eval", "exec", "globals", "locals", "vars"}
 _UNBOUND = object()
+_CACHE: Any = type(cache(len))
 
 
 def is_users(file: str | None) -> bool:
@@ -201,9 +203,20 @@ class _Hasher(pickle.Pickler):
             return _position(item)
         if isinstance(item, np.memmap) and item.mode == "r":
             return id(item)
+        if isinstance(item, _CACHE) and self._reads_what_changes(item.__wrapped__):
+            # What it returns then depends on when it was first called.
+            return item.__wrapped__, item.cache_info().currsize
         if kind.__module__.startswith("numba."):
             return getattr(item, "py_func", id(item))
         return NotImplemented
+
+    def _reads_what_changes(self, function: Any) -> bool:
+        """Whether it names a field, a value or something declared."""
+        if not isinstance(function, types.FunctionType):
+            return False
+        named = [function.__globals__.get(name) for name in globals_read(function.__code__)]
+        named += [it for cell in function.__closure__ or () for it in _content(cell)]
+        return any(id(it) in self._declared or isinstance(it, Field | Value) for it in named)
 
     def _function(self, function: types.FunctionType) -> Any:
         space = function.__globals__

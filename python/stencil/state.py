@@ -11,6 +11,7 @@ import time
 import warnings
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
+from functools import cache, partial
 from types import FrameType, SimpleNamespace
 from typing import TYPE_CHECKING, Any, NoReturn
 
@@ -129,9 +130,11 @@ def _parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
         yield from ((f"{path}.{name}", it) for name, it in vars(item).items())
 
 
-def _restorable(state: State) -> dict[str, Any]:
-    """Everything in `state` that can be restored in place, by its shortest path."""
-    found, seen, queue = {}, set(), deque(vars(state).items())
+def _restorable(
+    variables: Iterable[tuple[str, Any]], avoided: Iterable[Any] = ()
+) -> dict[str, Any]:
+    """Everything in some named variables that can be restored in place, by its shortest path."""
+    found, seen, queue = {}, set(map(id, avoided)), deque(variables)
     while queue:
         path, item = queue.popleft()
         if id(item) not in seen and not isinstance(item, int | float | str):
@@ -179,7 +182,7 @@ class _Codec:
 
     def __init__(self, job: Job, state: State, around: Surroundings) -> None:
         self._job, self._state = job, state
-        self._restorable = _restorable(state)
+        self._restorable = _restorable(vars(state).items())
         self.holders = {name: it for name, it in self._restorable.items() if name in vars(state)}
         """The objects that are restored in place, by their paths as the loop began: those that were
         declared, and those within them that something else refers to or shares memory with."""
@@ -191,9 +194,16 @@ class _Codec:
         inputs = [(f"state.{name}", it) for name, it in vars(state).items()] + around.inputs()
         self._inputs = _edits.describe(inputs)
         self._names = {id(holder): name for name, holder in self.holders.items()}
+        self._find_outside = partial(self._objects_outside, around)
+        self._outside = self._find_outside()
+        """The script's other objects, by path. They are as they were, so the path is saved."""
+        self._outside_paths = {id(item): path for path, item in self._outside.items()}
         plain = (name for name, holder in self.holders.items() if _is_plain_object(holder))
         self._first_attributes = {name: _contents(self.holders[name]) for name in plain}
         self._generators = _global_generators()
+
+    def _objects_outside(self, around: Surroundings) -> dict[str, Any]:
+        return _restorable(around.inputs(), avoided=self._restorable.values())
 
     def _saved_contents(self, name: str) -> Any:
         contents, first = _contents(self.holders[name]), self._first_attributes.get(name)
@@ -207,12 +217,16 @@ class _Codec:
         """Raises `_SharedMemory` if a pickle would turn views of one array into separate ones."""
         scalars: list[Any] = []
         arrays: dict[int, Any] = {}
+        outside_now = cache(self._find_outside)
 
         def reference(item: Any) -> tuple[Any, ...] | None:
             if isinstance(item, np.ndarray) and id(item) not in saved_views:
                 arrays[id(item)] = item
             if id(item) in self._names:
                 return "declared", self._names[id(item)], type(item).__name__
+            # One that has been replaced by an equal one may itself have changed.
+            if (path := self._outside_paths.get(id(item))) and outside_now().get(path) is item:
+                return "outside", path, type(item).__name__
             if isinstance(item, Variable):
                 return "variable", id(item), item._peek()
             if isinstance(item, Value):
@@ -238,7 +252,7 @@ class _Codec:
             _Pickler(data, reference).dump(saved)
         except (pickle.PicklingError, TypeError, AttributeError) as error:
             raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
-        copied = _shares_memory(arrays.values()) - self._names.keys()
+        copied = _shares_memory(arrays.values()) - self._names.keys() - self._outside_paths.keys()
         if step > 0 and any(arrays[each].flags.writeable for each in copied):
             raise _SharedMemory
         return data.getvalue(), scalars
@@ -255,7 +269,8 @@ class _Codec:
                 if key not in variables:
                     variables[key] = Variable(native, more[0])
                 return variables[key]
-            found = (self._job._fields if kind == "field" else self._restorable).get(key)
+            places = {"declared": self._restorable, "outside": self._outside}
+            found = places.get(kind, self._job._fields).get(key)
             if found is None or (more and type(found).__name__ != more[0]):
                 what = f"the field `{key}`" if kind == "field" else f"`{key}`, a {more[0]}"
                 raise BadInput(f"the saved state holds {what}; declare that before the loop")

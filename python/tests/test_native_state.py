@@ -339,3 +339,13 @@ end function
         job.launch(stencil.build("k.f90").report, write(line(job, 3)))
     assert sorted(np.loadtxt("log")) == [0, 1, 2]
     assert np.loadtxt("tile2").tolist() == [1] * 4
+
+
+def test_state_carried_by_a_kernel_too_slow_for_the_audits_budget_is_refused(cluster, tmp_path):
+    top = "#include <unistd.h>\nstatic double *n; void stencil_init(void) { n = calloc(1, 8); }"
+    kernels = in_c(tmp_path, top, slow="usleep(100000); *x = ++*n")
+    refusal = pytest.raises(stencil.JobFailed, match="earlier tasks")
+    with refusal, stencil.Job(cluster=cluster.folder) as job:
+        u = line(job, 1)
+        for _ in job.steps(3):
+            job.launch(kernels.slow, write(u))

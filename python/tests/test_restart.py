@@ -1,5 +1,6 @@
 """Drivers that are run again, and exports that are resumed, edited, read and damaged."""
 
+import functools
 import io
 import json
 import os
@@ -298,6 +299,13 @@ def keeps_views(job):
         state.surface = state.levels[:1]
 
 
+def caches_a_reading(job):
+    u = job.grid((4,), (2,)).field("u")
+    first = functools.cache(lambda: float(u.sum()))
+    for _ in job.steps(3, stencil.State()):
+        first()
+
+
 def enumerates(job):
     for _ in enumerate(job.steps(3, stencil.State())):
         pass
@@ -318,6 +326,7 @@ def enumerates(job):
         (changes_a_setting, "the settings of numpy"),
         (imports_a_module, "`restartable_job`"),
         (keeps_views, "views of one array"),
+        (caches_a_reading, "`first`"),
         (enumerates, "another iterator"),
     ],
 )
@@ -410,6 +419,18 @@ def test_what_the_state_holds_keeps_its_other_names_and_its_views(cluster):
     with warnings.catch_warnings():
         warnings.simplefilter("error")
         assert run_twice(cluster, "aliases", loop) == [*range(1, 36), *range(37, 46, 2)]
+
+
+def test_an_object_of_the_script_that_the_loop_puts_in_the_state_keeps_its_identity(cluster):
+    def loop(job, steps):
+        phases, batch, state = [Model(), Model()], [], stencil.State(phase=None, batch=None)
+        for step in job.steps(steps, state):
+            if step == 0:
+                batch.append(7)
+                state.phase, state.batch, batch = phases[1], batch, []
+        return state.phase is phases[1], state.batch
+
+    assert run_twice(cluster, "identity", loop) == (True, [7])
 
 
 def test_a_driver_that_skips_steps_says_which_parameters_have_changed(cluster):

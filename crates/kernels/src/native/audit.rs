@@ -75,7 +75,11 @@ impl AuditSchedule {
     /// Whether the instance has run other kernels, which may have left something for this one,
     /// but never this one.
     pub fn is_untried(&self, function: Function) -> bool {
-        !self.tasks.is_empty() && !self.tasks.contains_key(&function)
+        !self.tasks.is_empty() && !self.has_run(function)
+    }
+
+    pub fn has_run(&self, function: Function) -> bool {
+        self.tasks.contains_key(&function)
     }
 
     /// Counts a task that is about to begin, and says whether to audit it. `has_new_writes` is

@@ -37,7 +37,9 @@ pub struct Callable {
     environment: Environment,
     setups: Setups,
     is_setup: bool,
-    was_audited: AtomicBool,
+    /// In an instance that had not run it before, and in one that had. Only the second kind of
+    /// audit finds what the kernel leaves for itself, so one of each is made whatever it costs.
+    was_audited: [AtomicBool; 2],
 }
 
 impl Callable {
@@ -106,7 +108,7 @@ impl Library {
         let function = pooled.instance.find(name);
         let setups = Setups::find(setups, &pooled.instance, environment, role);
         self.idle.lock().push(pooled);
-        let (function, setups, was_audited) = (function?, setups?, false.into());
+        let (function, setups, was_audited) = (function?, setups?, Default::default());
         Ok(Callable { function, signature, environment, setups, is_setup, was_audited })
     }
 
@@ -142,8 +144,8 @@ impl Library {
             looking = began.elapsed();
             found
         };
-        let was_audited = kernel.was_audited.load(Relaxed);
-        let is_audited = schedule.begin(kernel.function, was_audited, has_new_writes);
+        let was_audited = &kernel.was_audited[usize::from(schedule.has_run(kernel.function))];
+        let is_audited = schedule.begin(kernel.function, was_audited.load(Relaxed), has_new_writes);
         let inputs = is_audited.then(|| {
             let began = Instant::now();
             (task.writes.to_vec(), task.reductions.to_vec(), began.elapsed())
@@ -152,7 +154,8 @@ impl Library {
         let (ended, mut auditing) = (Instant::now(), Duration::ZERO);
         if let (Ok(()), Some((mut writes, mut reductions, copying))) = (&outcome, inputs) {
             let mut again = Task { writes: &mut writes, reductions: &mut reductions, ..*task };
-            outcome = self.audit(kernel, schedule, task, &mut again);
+            outcome =
+                self.audit(kernel, !was_audited.swap(true, Relaxed), schedule, task, &mut again);
             auditing = copying + ended.elapsed();
         }
         let passed = ended - std::mem::replace(last_ended, ended);
@@ -203,6 +206,7 @@ impl Library {
     fn audit(
         &self,
         kernel: &Callable,
+        is_first: bool,
         schedule: &mut AuditSchedule,
         done: &Task<'_>,
         again: &mut Task<'_>,
@@ -210,7 +214,6 @@ impl Library {
         let thread = self.image.has_thread_locals().then(|| std::thread::current().id());
         let mut auditors = self.auditors.lock();
         let Auditor { instance, progress, leaks } = auditors.entry(thread).or_default();
-        let is_first = !kernel.was_audited.swap(true, Relaxed);
         let may_be_stale = !is_first && kernel.setups.missed_by(progress).is_some();
         let leaks_now = instance.as_ref().is_some_and(Instance::may_leak);
         let fresh = match instance.take() {
