@@ -33,6 +33,17 @@ pub struct MoveTuning {
     pub catch_up_factor: u64,
     /// A shadow is given up if the inputs of one task exceed this size.
     pub input_bytes_max: usize,
+
+    /// The bytes a second at which a worker's partitions are expected to move.
+    pub rate_typical: u64,
+    /// Stolen CPU time is averaged over windows of this length.
+    pub swap_window_ms: u64,
+    /// A worker is swapped for a spare if it loses this many points more than the median worker,
+    pub swap_excess_percent: u64,
+    /// in every window for this long, or for as long as its partitions take to move.
+    pub swap_proof_ms: u64,
+    /// A machine that was swapped out is not swapped in for this long.
+    pub swap_memory_ms: u64,
 }
 
 impl MoveTuning {
@@ -47,6 +58,11 @@ impl MoveTuning {
         backlog_bytes: 8 << 20,
         catch_up_factor: 16,
         input_bytes_max: 256 << 20,
+        rate_typical: 100_000_000,
+        swap_window_ms: 2_000,
+        swap_excess_percent: 15,
+        swap_proof_ms: 6_000,
+        swap_memory_ms: 60_000,
     };
 }
 

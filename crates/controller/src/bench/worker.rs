@@ -130,6 +130,7 @@ impl InstantWorker {
             values,
             busy_us: done.0,
             ungranted_us: 0,
+            stolen_percent: 0,
             state_bytes,
         }))
     }

@@ -27,7 +27,12 @@ pub(super) fn sizing_advice(job: &Job, width: Option<Width>) -> Option<String> {
 
 impl Conductor {
     pub fn balance(&mut self, scene: &mut Scene) {
-        let (job, run) = (scene.job, &scene.job.run);
+        let (job, run, is_steady) = (scene.job, &scene.job.run, self.is_steady(scene));
+        if let Some(patch) = self.spare_swap.review(scene, &self.view.seats, is_steady) {
+            self.rearranging =
+                scene.out.propose_for_attempt(job, AttemptOp::Patch(Box::new(patch)));
+            return;
+        }
         let iterations = run.committed_mark.iteration.0;
         let now = Situation {
             time_ms: scene.now_us as f64 / 1e3,
@@ -37,7 +42,7 @@ impl Conductor {
             patched: run.patched,
             iterations,
             iterations_left: job.spec.iterations.map(|all| all.0.saturating_sub(iterations)),
-            is_steady: self.is_steady(scene),
+            is_steady,
             is_saving: run.pending.is_some(),
             checkpoint_share: self.checkpoints.schedule.as_ref().map_or(0.0, |s| s.cost_share()),
             state_bytes: self.view.seats.state_bytes,

@@ -24,6 +24,7 @@ use super::printing::Transcript;
 use super::record::Archiver;
 use super::roster::Roster;
 use super::slow_eviction::SlowEviction;
+use super::spare_swap::SpareSwap;
 use super::staffing::Staffing;
 use super::survey::Gauge;
 use super::watchdog::Watchdog;
@@ -61,6 +62,7 @@ pub(super) struct Conductor {
     pub ledger: Ledger,
     pub gauge: Gauge,
     pub balancer: Balancer,
+    pub spare_swap: SpareSwap,
     pub overruns: Overruns,
     pub messages: u64,
     pub bytes: u64,

@@ -36,6 +36,7 @@ mod recovery;
 mod requests;
 mod roster;
 mod slow_eviction;
+mod spare_swap;
 mod staffing;
 mod status;
 mod stutter;

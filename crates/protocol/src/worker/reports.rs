@@ -141,6 +141,8 @@ pub struct Report {
     /// How long it had nothing granted, since its last report, in microseconds.
     #[serde(with = "postcard::fixint::le")]
     pub ungranted_us: u64,
+    /// How much of its cores' time has lately gone to other programs or virtual machines.
+    pub stolen_percent: u8,
     /// The size of its partitions' fields.
     #[serde(with = "postcard::fixint::le")]
     pub state_bytes: u64,

@@ -229,6 +229,7 @@ fn describe(event: &Event) -> &'static str {
         EventKind::Patched { reason, .. } if reason.contains("without work") => {
             "a patch for a drain"
         }
+        EventKind::Patched { reason, .. } if reason.contains("spare") => "a patch for a swap",
         EventKind::Patched { .. } => "a patch by the balancer",
         EventKind::CheckpointSaved { policy, .. } if policy.ends_with("held back for this one") => {
             "a job is held back for a checkpoint"

@@ -11,7 +11,7 @@ pub(crate) struct Machine {
     pub backup: Option<MemoryDisk>,
     pub workers: u32,
     pub cores: u32,
-    /// How many times longer than usual its tasks take.
+    /// How many times longer than usual its tasks take, because other programs use its CPUs.
     pub slowness: u64,
     /// Whether it loses power in the middle of storing its next pack.
     pub is_rigged: bool,
@@ -31,6 +31,11 @@ impl World {
     pub fn add_machine(&mut self) -> Host {
         let workers = self.dice.within(1..=self.setup.workers_max.into());
         self.add_machine_of(workers as u32)
+    }
+
+    /// Makes a machine's tasks take this many times longer than usual.
+    pub fn slow_down(&mut self, host: Host, slowness: u64) {
+        self.machine(host).slowness = slowness;
     }
 
     pub(crate) fn add_machine_of(&mut self, workers: u32) -> Host {

@@ -310,7 +310,11 @@ impl World {
 
     fn perform_for_worker(&mut self, pid: Pid, action: Action) {
         match action {
-            Action::Tell(message) => {
+            Action::Tell(mut message) => {
+                if let FromWorker::Report(report) = &mut message {
+                    let slowness = self.machines[&self.host_of(pid)].slowness;
+                    report.stolen_percent = (100 - 100 / slowness) as u8;
+                }
                 if let FromWorker::Trouble(_, trouble) = &message {
                     self.note_trouble(trouble);
                 }

@@ -188,7 +188,8 @@ impl World {
     }
 
     fn slow(&mut self, host: Host) {
-        self.machine(host).slowness = self.dice.within(1..=4);
+        let slowness = self.dice.within(1..=4);
+        self.slow_down(host, slowness);
     }
 
     fn move_some(&mut self, job: String) {

@@ -100,3 +100,28 @@ fn small_partitions_move_at_once() {
     let counts = conclude(world);
     assert_eq!((counts["a patch for a move"], counts.get("a shadow is sent")), (1, None));
 }
+
+/// Slows the machines of this many of four workers for this long. Returns whether the first was
+/// swapped for the spare.
+fn is_swapped(slowed: usize, seconds: u64) -> bool {
+    let mut world = World::new(Setup { cores_max: 1, task_time: 10 * MS, ..setup(0, 5) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { balance: true, checkpoint_every_ms: Some(10_000), ..live_spec() };
+    world.add_job(spec, ring(20, 800), false);
+    wait_for_task(&mut world, 50);
+    let workers = world.pids(Role::Worker).into_iter().filter(|&pid| world.seat_of(pid).is_some());
+    let hosts = Vec::from_iter(workers.take(slowed).map(|pid| world.host_of(pid)));
+    hosts.iter().for_each(|&host| world.slow_down(host, 2));
+    world.run_for(seconds * SECOND);
+    hosts.iter().for_each(|&host| world.slow_down(host, 1));
+    world.run_for((30 - seconds) * SECOND);
+    let job = world.status().jobs.remove(0);
+    assert_eq!((job.workers.len(), job.spares, job.attempt.0), (4, 1, 0));
+    conclude(world);
+    job.workers.iter().all(|(worker, _)| worker.machine != hosts[0].machine_name())
+}
+
+#[test]
+fn a_machine_is_swapped_for_a_spare_only_if_it_alone_stays_slow() {
+    assert_eq!([is_swapped(1, 20), is_swapped(1, 3), is_swapped(4, 20)], [true, false, false]);
+}

@@ -93,6 +93,7 @@ impl Run {
             values,
             busy_us,
             ungranted_us: 0,
+            stolen_percent: 0,
             state_bytes,
         }));
     }
