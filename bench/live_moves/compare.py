@@ -4,6 +4,7 @@
 Three workers of two cores run five partitions each. First two workers exchange a partition, and then
 one is drained to a spare. It needs eight CPUs, and makes a network namespace of its own, whose
 loopback carries all traffic at one rate. `--stencil` must have the Python package for `memory`.
+With STENCIL_LIVE_MOVES=off, partitions stop while they move.
 """
 
 import json
@@ -34,7 +35,8 @@ JOBS = {
 
 def shares(cluster):
     jobs = cluster.status()["jobs"]
-    return {name.split("/")[0]: count for name, count in jobs[0]["workers"]} if jobs else {}
+    workers = jobs[0]["workers"] if jobs else []
+    return {each["worker"].split("/")[0]: each["partitions"] for each in workers}
 
 
 def latest(cluster):
