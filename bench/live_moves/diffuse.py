@@ -24,6 +24,6 @@ with stencil.Job("job", workers=3, spares=1, balance=False, **never) as job:
     job.launch(fill, stencil.TASK, write(a), write(rate))
     for _ in job.steps(int(sys.argv[1])):
         job.launch(diffuse, write(b), halo(a), rate)
-        job.launch(diffuse, write(a), halo(b), rate)
+        a, b = b, a
     answer = float(a.sum())
 print(json.dumps({"digest": answer.hex()}))

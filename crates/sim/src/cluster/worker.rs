@@ -182,7 +182,9 @@ impl World {
 
     /// Whether this task is the one that never ends.
     fn is_stuck(&mut self, pid: Pid, core: &Core) -> bool {
-        let place = core.place().filter(|_| self.mishap == Some(Mishap::Stuck));
+        let is_due = self.mishap == Some(Mishap::Stuck)
+            || (self.mishap == Some(Mishap::StuckShadow) && core.is_replay());
+        let place = core.place().filter(|_| is_due);
         let Some((kernel, (_, partition, _))) = core.kernel().zip(place) else { return false };
         let begun = self.worker(pid).tasks_begun.entry((kernel, partition)).or_default();
         *begun += 1;

@@ -2,7 +2,7 @@
 
 use stencil_protocol::client::{Moves, Request};
 use stencil_protocol::peer::{Content, Header};
-use stencil_sim::fickle_ring;
+use stencil_sim::{Mishap, fickle_ring};
 
 use crate::*;
 
@@ -76,6 +76,17 @@ fn losing_either_end_at_any_moment_costs_one_rollback() {
         assert!(world.status().jobs[0].workers.iter().all(|(name, _)| name.machine != machine));
         assert_eq!(world.status().jobs[0].attempt.0, 1);
         conclude(world);
+    }
+}
+
+#[test]
+fn a_task_that_is_stuck_on_a_shadow_costs_one_rollback() {
+    for seed in 0..4 {
+        let (mut world, _) = draining_ring(seed);
+        wait_for_shadow_frames(&mut world, 1 + seed * 100);
+        world.afflict_tasks(Mishap::StuckShadow);
+        assert_eq!(final_shares(&mut world).iter().sum::<u64>(), PARTITIONS);
+        assert_eq!(conclude(world)["a rollback for a stuck task"], 1);
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use stencil_model::PartitionId;
+use stencil_model::{Iteration, KernelId, PartitionId};
 use stencil_protocol::live_move::{DropReason, FromShadow, ShadowId, ToShadow};
-use stencil_protocol::{MemberId, Position};
+use stencil_protocol::{MemberId, Position, Tick};
 
 use super::recorder::{Input, ShadowTask};
 use super::{Duty, TUNING};
@@ -25,6 +25,8 @@ pub struct Shadows {
     early: Vec<(ShadowId, Stamp, ToShadow, Vec<u8>)>,
     /// Those that have their next input, and need a core.
     ready: BTreeSet<ShadowId>,
+    /// The launches that cores are in, even for shadows that have since been dropped.
+    running: BTreeMap<ShadowId, (KernelId, Iteration, Tick)>,
     replies: VecDeque<(MemberId, ShadowId, FromShadow)>,
 }
 
@@ -100,6 +102,11 @@ impl Shadows {
         self.ready() > 0 || self.shadows.values().any(|it| matches!(it.state, State::Running))
     }
 
+    /// The shadows that are in a kernel, and where.
+    pub fn running(&self) -> impl Iterator<Item = (PartitionId, KernelId, Iteration, Tick)> {
+        self.running.iter().map(|(id, &(kernel, at, tick))| (id.partition, kernel, at, tick))
+    }
+
     /// Gives the core a shadow and its next task, if one is ready.
     pub fn start(&mut self, core: &mut Core) -> Option<()> {
         let id = self.ready.pop_first()?;
@@ -114,6 +121,7 @@ impl Shadows {
         changes.apply(&mut partition);
         match task {
             ShadowTask::Launch { launch, params, iteration } => {
+                self.running.insert(id, (launch.kernel, iteration, stamp.tick));
                 core.assign(Duty::Replay(id), partition, stamp);
                 (core.launch, core.params, core.iteration) = (Some(launch), params, iteration);
             }
@@ -124,6 +132,7 @@ impl Shadows {
 
     /// Takes back a shadow from a launch. `None` if that failed.
     pub fn on_replayed(&mut self, id: ShadowId, partition: Option<Box<Partition>>) {
+        self.running.remove(&id);
         let Some(shadow) = self.shadows.get_mut(&id) else { return };
         let outcome = partition.map(|partition| shadow.state = State::Idle(partition));
         self.review(id, outcome.ok_or(DropReason::Failed));

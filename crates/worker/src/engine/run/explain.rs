@@ -64,11 +64,13 @@ impl Run {
             let State::Running(cursor, _) = slot.state else { return None };
             let step = self.tape.get(cursor)?;
             let Work::Launch(launch, _) = &step.work else { return None };
-            let kernel = self.context.schema.kernel(launch.kernel).name.clone();
-            let place = Place { kernel, partition: Some(id), iteration: step.iteration };
-            let (kernel, tick) = (launch.kernel, step.stamp.tick);
+            Some((id, launch.kernel, step.iteration, step.stamp.tick))
+        });
+        let tasks = tasks.chain(self.shadows.running()).map(|(id, kernel, iteration, tick)| {
+            let name = self.context.schema.kernel(kernel).name.clone();
+            let place = Place { kernel: name, partition: Some(id), iteration };
             let has_history = self.task_times.has_history(kernel, tick);
-            Some(RunningTask { place, kernel, tick, has_history })
+            RunningTask { place, kernel, tick, has_history }
         });
         tasks.collect()
     }

@@ -1,5 +1,7 @@
 //! Connects a run to its [live moves](crate::engine::live_move).
 
+use std::time::Duration;
+
 use stencil_protocol::live_move::{ShadowId, ToShadow, Wave};
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::FromWorker;
@@ -81,7 +83,10 @@ impl Run {
         true
     }
 
-    pub(super) fn finish_live_move(&mut self, core: &mut Core) {
+    pub(super) fn finish_live_move(&mut self, core: &mut Core, elapsed: Duration) {
+        if let Some(kernel) = core.kernel() {
+            self.task_times.add(kernel, core.stamp.tick, core.iteration, elapsed);
+        }
         let duty = std::mem::take(&mut core.duty);
         if core.trouble.is_some() {
             *core = Core::default();

@@ -89,7 +89,7 @@ impl Run {
 
     pub fn finish(&mut self, core: &mut Core, elapsed: Duration) {
         if !matches!(core.duty, Duty::Partition) {
-            return self.finish_live_move(core);
+            return self.finish_live_move(core, elapsed);
         }
         if let Some(trouble) = core.trouble.take() {
             *core = Core::default();
