@@ -17,7 +17,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[1]))
 from harness import Stencil, arguments, commits, emit, memory_kib, pids, runs
 
-args = arguments(__doc__, kernel="spin", steps=9000, megabytes_per_s=150, label="")
+args = arguments(__doc__, kernel="spin", steps=2200, megabytes_per_s=150, label="")
 if "INSIDE_NAMESPACE" not in os.environ:
     os.environ["INSIDE_NAMESPACE"] = "1"
     os.execvp("unshare", ["unshare", "--user", "--map-root-user", "--net", *sys.orig_argv])
@@ -58,6 +58,7 @@ def measure(cluster, requests, partitions):
         cluster.ask(*request.split())
     while True:
         time.sleep(0.5)
+        assert shares(cluster), "the job has ended too soon; give it more --steps"
         patches, ended = cluster.events("job", "patched")[len(earlier) :], latest(cluster)
         is_ordered = sum(patch["partitions"] for patch in patches) >= partitions
         if is_ordered and ended[1] > patches[-1]["iteration"] + 500 / before_ms:
@@ -65,7 +66,6 @@ def measure(cluster, requests, partitions):
     rest_ms, took_ms = (before_ms + pace_ms(cluster)) / 2, ended[0] - began[0]
     lost_ms = took_ms - (ended[1] - began[1]) * rest_ms
     figures = {"lost_s": lost_ms / 1e3, "took_s": took_ms / 1e3, "iteration_ms": rest_ms}
-    print(requests, figures, file=sys.stderr)
     return {name: round(figure, 2) for name, figure in figures.items()}
 
 
