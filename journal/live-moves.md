@@ -26,7 +26,7 @@ from the checkpoint anyway. A move that was accepted is therefore not lost.
 
 **No answer depends on a shadow.** A stopping move was right even for a kernel that is not deterministic, and a replay would not be. So the
 source hashes each field at the patch, and keeps the partition until the destination has found the same hashes. Any other outcome, such as
-a failed task, a shadow that does not catch up or a backlog of over half the partition's size, ends in the old move. That would also hide a
+a failed task, a shadow that does not catch up or a backlog of over a fifth of the partition's size, ends in the old move. That would also hide a
 bug in the forwarding, so the simulator fails a seed in which a shadow differs.
 
 **Waves bound memory and imbalance.** Shadows of all that a large patch moves would add 40% to a worker's memory and load. A worker
@@ -47,7 +47,7 @@ kernel's own prints and files cannot be held back, so they are repeated, as they
 
 **Swapping goes by stolen time only.** It is measured, whereas a machine's speed is inferred, and a steadily slower machine is served as
 well by less work. An episode is expected to last as long again as it has, so it must have outlasted the time that the swap takes. The
-thresholds are in `MoveTuning`. They come from the model, and the swap has run only in the simulator.
+thresholds are in `MoveTuning`. The 6 s come from the model and the 15 points are a guess. The swap has run only in the simulator.
 
 ## Measurements
 
@@ -70,9 +70,10 @@ partitions of 119 MiB each, and save no checkpoints. Old and new took turns. `be
   whole job. "Stopping" there is this code with `STENCIL_LIVE_MOVES=off`, since the old Python package could not turn its balancer off.
 - The memory-bound job's answer was the same in all four runs that were complete. The spinning jobs were ended early, so theirs were not compared.
 - With the memory-bound kernel, a worker with 595 MiB of state peaked at 708 MiB, against 662 to 679. With checkpoints on, we project
-  2.08 times the state plus a tenth for shadows. Their backlogs could add up to a twentieth more, which would pass the limit of 2.2.
+  2.08 times the state plus a tenth for shadows. Their backlogs add at most 0.02, which reaches the limit of 2.2. They could be
+  half of a partition in these runs, and were cut to a fifth for that reason.
 
-**Our wrong guesses.** We expected the stall to fall by a factor of eight. And a task that was stuck on a shadow hung the job, since only
+**Our wrong guesses.** We expected the stall to fall by a factor of eight. And a task that was stuck on a shadow would have hung the job, since only
 partitions on the tape were reported as running; a spare also had no history by which to judge it.
 
 **Not done.** The balancer prices a move as if it stopped, until a patch has shown it otherwise, so it makes fewer than it could afford.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The job time that is lost by moving partitions of 119 MiB, over a link of limited rate.
 
-Three workers of two cores run five partitions each. First two workers exchange a partition, and then
+Three workers of two cores run five partitions each. First two workers exchange a partition. Then
 one is drained to a spare. It needs eight CPUs, and makes a network namespace of its own, whose
 loopback carries all traffic at one rate. `--stencil` must have the Python package for `memory`.
 With STENCIL_LIVE_MOVES=off, partitions stop while they move.
@@ -83,4 +83,10 @@ for run in runs(args):
         peak_mib = max(memory_kib(pid, "VmHWM") for pid in pids(status, role="worker")) // 1024
         digest = json.loads(driver.stdout.readlines()[-1])["digest"]
     figures = {"exchange": exchange, "drain": drain, "peak_mib": peak_mib, "digest": digest}
-    emit(label=args.label, run=run, kernel=args.kernel, attempt=status["jobs"][0]["attempt"], **figures)
+    emit(
+        label=args.label,
+        run=run,
+        kernel=args.kernel,
+        attempt=status["jobs"][0]["attempt"],
+        **figures,
+    )

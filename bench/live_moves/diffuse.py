@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import numpy as np
+
 import stencil
 from stencil import halo, write
 

@@ -26,8 +26,10 @@ pub struct MoveTuning {
     pub rate_min: u64,
     /// A wave is switched after this long, on top of the time that its snapshots take at that rate.
     pub wave_patience_ms: u64,
-    /// A shadow is given up if its waiting inputs exceed both this size and half of its own.
+    /// A shadow is given up if its waiting inputs exceed both this size,
     pub backlog_bytes: u64,
+    /// and its own size divided by this.
+    pub backlog_one_in: u64,
     /// A shadow is given up if it has not caught up after this many times the tasks that it missed
     /// while its snapshot was sent.
     pub catch_up_factor: u64,
@@ -56,6 +58,7 @@ impl MoveTuning {
         rate_min: 20_000_000,
         wave_patience_ms: 30_000,
         backlog_bytes: 8 << 20,
+        backlog_one_in: 5,
         catch_up_factor: 16,
         input_bytes_max: 256 << 20,
         rate_typical: 100_000_000,

@@ -192,7 +192,8 @@ impl Shadow {
             return Ok(());
         }
         let input: Input = postcard::from_bytes(payload).map_err(|_| DropReason::Failed)?;
-        if self.backlog_bytes > TUNING.backlog_bytes.max(input.state_bytes / 2) {
+        if self.backlog_bytes > TUNING.backlog_bytes.max(input.state_bytes / TUNING.backlog_one_in)
+        {
             return Err(DropReason::TooSlow);
         }
         self.backlog_bytes += payload.len() as u64;
