@@ -41,7 +41,7 @@ resume_from_the_older_checkpoint() {
     plant controller/src/state/checkpoints.rs 'if !self.manifest.acknowledge(checkpoint) {' '
         if self.saved.is_some() && checkpoint.0 % 2 == 0 {
             self.manifest.abandon(checkpoint);
-            let saved = EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy };
+            let saved = EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
             return self.events.push(cx.time_ms, cut.mark.iteration, saved);
         }
         if !self.manifest.acknowledge(checkpoint) {'
