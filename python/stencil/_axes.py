@@ -117,6 +117,22 @@ class Axes:
             if _permutation(self.coords.get(ours), labels.coords.get(theirs)) not in (None, []):
                 raise BadInput(f"`{theirs}` is in another order on the grid; give it in that order")
 
+    def default_dims(self, usual: Sequence[str]) -> Sequence[str]:
+        """The `usual` names for an output's axes, unless one of them means another axis here."""
+        return self.dims if _are_transposed(self.dims, usual) else usual
+
+    def conflict(self, other: Axes) -> str | None:
+        """What the labels show if one index means different places on the two grids."""
+        if _are_transposed(self.dims, other.dims):
+            return f"have the axes {self.dims} and {other.dims}"
+        for dim in self.dims:
+            ours, theirs = self.coords.get(dim), other.coords.get(dim)
+            if ours is None or theirs is None or min(ours.size, theirs.size) < 2:
+                continue
+            if _permutation(ours, theirs) or _ascends(ours) != _ascends(theirs):
+                return f"have `{dim}` in different orders"
+        return None
+
     def _first_dims(self, labels: Labels) -> tuple[str, ...]:
         """Names the axes of a field that is given its first labelled array."""
         if not self.dims:
@@ -143,6 +159,10 @@ class Axes:
         """Axes that match nothing, such as staggered ones, fill the gaps in their own order."""
         found = [self._find(dim, labels) for dim in dims]
         found = [axis if found.count(axis) == 1 else None for axis in found]
+        for at, dim in enumerate(dims):
+            alike = [axis for axis, name in enumerate(labels.dims) if _is_variant(dim, name)]
+            if found[at] is None and len(alike) == 1 and alike[0] not in found:
+                found[at] = alike[0]
         spare = [axis for axis in range(len(dims)) if axis not in found]
         if None in found[: self.count] and any(labels.dims[at] in self.extra_dims for at in spare):
             raise BadInput(
@@ -158,13 +178,34 @@ class Axes:
         permutation = _permutation(known, given)
         if permutation is not None:
             return np.array(permutation) if permutation else None
-        if ours != theirs and (known[0] < known[-1]) == (given[0] < given[-1]):
+        if ours != theirs and _ascends(known) == _ascends(given) and not _is_turned(known, given):
             return None
         raise BadInput(
             f"`{theirs}` of {what} runs from {given[0]} to {given[-1]}, and does not match the "
             f"grid's `{ours}`, from {known[0]} to {known[-1]}; interpolate it, or go by position "
             "with the array's .values or with read(..., align=False)"
         )
+
+
+def _are_transposed(first: Sequence[str], second: Sequence[str]) -> bool:
+    """Whether a name stands for different axes in the two."""
+    return any(dim in second and second.index(dim) != axis for axis, dim in enumerate(first))
+
+
+def _is_variant(first: str, second: str) -> bool:
+    """Whether two names are like `lat` and `Latitude`, or `x` and `x_u`."""
+    short, long = sorted((first.lower(), second.lower()), key=len)
+    return long.startswith(short) and (len(short) > 1 or len(long) <= 2 or long[1] == "_")
+
+
+def _ascends(coordinates: Array) -> bool:
+    return bool(coordinates[0] < coordinates[-1])
+
+
+def _is_turned(known: Array, given: Array) -> bool:
+    """Whether these are the same longitudes, counted from different meridians."""
+    are_numbers = known.dtype.kind in "iuf" and given.dtype.kind in "iuf"
+    return are_numbers and bool(_permutation(known % 360.0, given % 360.0))
 
 
 def _permutation(known: Array | None, given: Array | None) -> list[int] | None:

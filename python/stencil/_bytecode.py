@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import dis
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import lru_cache
 from types import CodeType
+from typing import NamedTuple
 
 _VARIABLE_KINDS = ("FAST", "NAME", "GLOBAL", "DEREF")
 
@@ -56,23 +57,46 @@ def of_with_block(code: CodeType, entered_at: int) -> Names:
 
 @lru_cache(maxsize=4096)
 def copies(code: CodeType) -> tuple[tuple[str, str], ...]:
-    """The pairs of variables in the statements `first = second` and `first.append(second)`."""
-    steps = [step for step in dis.get_instructions(code) if step.opname != "EXTENDED_ARG"]
-    flat: list[tuple[str, str]] = []
-    for step in steps:
+    """The pairs of variables in the statements `first = second`."""
+    return tuple(
+        (then.name, step.name)
+        for step, then in itertools.pairwise(_steps(code))
+        if (step.verb, then.verb) == ("LOAD", "STORE") and step.name != then.name
+    )
+
+
+@lru_cache(maxsize=4096)
+def records(code: CodeType) -> tuple[tuple[str, str], ...]:
+    """The pairs of variables on lines that a loop repeats, and that append or store an item."""
+    loops = [(s.argval, s.offset) for s in dis.get_instructions(code) if "BACKWARD" in s.opname]
+    repeated = (s for s in _steps(code) if any(start <= s.offset <= end for start, end in loops))
+    found: list[tuple[str, str]] = []
+    for _, group in itertools.groupby(repeated, lambda step: step.line):
+        line = [*group]
+        if any(step.verb in ("APPEND", "STORE_SUBSCR") for step in line):
+            loaded = dict.fromkeys(step.name for step in line if step.verb == "LOAD")
+            found += itertools.permutations(loaded, 2)
+    return tuple(found)
+
+
+class _Step(NamedTuple):
+    """An instruction, or its part that loads or stores one variable."""
+
+    verb: str
+    name: str
+    offset: int
+    line: int | None
+
+
+def _steps(code: CodeType) -> Iterator[_Step]:
+    for step in dis.get_instructions(code):
+        place = step.offset, step.positions and step.positions.lineno
         verbs = [word for word in step.opname.split("_") if word in ("LOAD", "STORE")]
         if verbs and any(kind in step.opname for kind in _VARIABLE_KINDS):
             variables = step.argval if isinstance(step.argval, tuple) else (step.argval,)
-            flat += zip(verbs, variables, strict=False)
-        else:
-            flat.append(("APPEND" if step.argval == "append" else step.opname, ""))
-    found = []
-    for at, ((verb, source), (then, target)) in enumerate(itertools.pairwise(flat)):
-        if verb == "LOAD" and then == "STORE" and source != target:
-            found.append((target, source))
-        elif verb == "LOAD" and "CALL" in then and at > 1 and flat[at - 1][0] == "APPEND":
-            found.append((flat[at - 2][1], source))
-    return tuple(found)
+            yield from (_Step(*each, *place) for each in zip(verbs, variables, strict=False))
+        elif step.opname != "EXTENDED_ARG":
+            yield _Step("APPEND" if step.argval == "append" else step.opname, "", *place)
 
 
 def _scan(instructions: Iterable[dis.Instruction]) -> Names:

@@ -27,6 +27,8 @@ class Reads(NamedTuple):
     """Those that other kernels use. Unless they are exposed, they may be scratch space for all."""
     objects: tuple[tuple[str, Any], ...]
     """Objects, each with the name of the driver's variable that leads to it."""
+    tallies: tuple[str, ...]
+    """The variables that the kernel adds to, and that no code reads for any other purpose."""
 
 
 class Driver:
@@ -65,7 +67,8 @@ class Driver:
                         if id(part) in kernel.mutable:
                             objects.setdefault(id(part), (name, kernel.mutable[id(part)]))
         shared = {name for _, name in of_kernels & (kernel.bound | as_attributes)}
-        return Reads(tuple(sorted(names)), tuple(sorted(shared)), tuple(objects.values()))
+        tallies = tuple(sorted(_names.tallies(kernel.codes) - names - shared))
+        return Reads(tuple(sorted(names)), tuple(sorted(shared)), tuple(objects.values()), tallies)
 
     def _loads(self, kernel: set[CodeType]) -> tuple[set[tuple[str, str]], set[tuple[str, str]]]:
         """What other code reads. What other kernels seem to use as scratch space is set apart."""

@@ -32,7 +32,7 @@ _STATELESS = (
     *(str, bytes, tuple, frozenset, CodeType, Withheld, functools.partial, property),
     *(classmethod, staticmethod, functools.cached_property, *IMMUTABLE),
 )
-_GENERATORS = (np.random.BitGenerator, random.Random)
+_GENERATORS = (np.random.BitGenerator, SeedSequence, random.Random)
 _READ_ON_DEMAND = ("xarray.backends", "xarray.core.indexing", "xarray.coding")
 """The modules of objects that open files and keep what they have read."""
 _QUICK_BYTES = 64 << 10
@@ -48,8 +48,14 @@ class Watch:
     """Notices changes to the objects of a loaded kernel."""
 
     def __init__(
-        self, objects: list[Any], exposed: tuple[str, ...], shared: Any, arrays: dict[str, Any]
+        self,
+        objects: list[Any],
+        exposed: tuple[str, ...],
+        shared: Any,
+        arrays: dict[str, Any],
+        tallies: tuple[str, ...],
     ) -> None:
+        self._tallies = tallies
         self._objects, self._exposed, self._shared = objects, set(exposed), shared
         self._quick, self._slow = Guards(), Guards()
         self._slow_budget: Budget | None = None
@@ -127,6 +133,8 @@ class Watch:
             (self._quick if thing.nbytes <= _QUICK_BYTES else self._slow_guards()).memory(thing)
         elif isinstance(thing, np.random.BitGenerator | random.Random):
             self._quick.inline_state(thing)
+        elif isinstance(thing, SeedSequence):
+            self._quick.returns(thing, lambda: thing.n_children_spawned, thing.n_children_spawned)
         elif kind is FunctionType:
             if SHIPPED in thing.__globals__:
                 self._scope(vars(thing))
@@ -163,7 +171,7 @@ class Watch:
 
     def _opaque(self, thing: Any) -> None:
         # A NumPy generator's state is in its bit generator, which is watched by itself.
-        if not isinstance(thing, np.random.Generator | np.random.RandomState | SeedSequence):
+        if not isinstance(thing, np.random.Generator | np.random.RandomState):
             with suppress(TypeError):
                 self._slow_guards().reduced(thing, may_fill_caches=True)
         if is_users_class(type(thing)):
@@ -179,7 +187,7 @@ class Watch:
             if now is not before and _differs(before, now):
                 if name in self._exposed:
                     _refuse(f"assigned to `{name}`, which other code reads too")
-                if isinstance(before, _NUMBERS):
+                if isinstance(before, _NUMBERS) and name not in self._tallies:
                     _refuse(f"changed `{name}` from {before} to {now}")
         for container, before in self._containers:
             keys = (

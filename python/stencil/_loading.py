@@ -46,12 +46,13 @@ class Loaded:
         unpickler = Unpickler(image[end:], kernels.fetch, arrays)
         self.function: Callable[..., Any] = unpickler.load()
         self.assignments = unpickler.load()
-        self._source, modules, exposed, shared, arguments, held, self.is_suspect = unpickler.load()
+        self._source, modules, *reads, held, self.is_suspect = unpickler.load()
+        exposed, shared, arguments, tallies = reads
         self.shared = dict.fromkeys((*shared, *dict(held)))
         """The variables, and the labels of the arrays, that other kernels may use too."""
         self.has_run = False
         self.modules = {module.__name__: module for module in modules}
-        self.watch = Watch(unpickler.objects(), exposed, arguments, dict(held))
+        self.watch = Watch(unpickler.objects(), exposed, arguments, dict(held), tallies)
 
     def show_source(self) -> None:
         """Lets tracebacks quote the source, whose files are not on this machine."""
@@ -133,10 +134,12 @@ class Kernels:
             with without_effects():
                 self._rerun(declared, loaded, name)
             declared.rerun_budget.spend(started)
-        if does_reduce and self._host.has_land() and declared.land_budget.allows(task_s):
-            result, started = _detached(result, arguments), time.monotonic()
-            self._check_land(loaded, arguments, result)
-            declared.land_budget.spend(started)
+        if does_reduce and self._host.has_land():
+            if declared.land_budget.allows(task_s):
+                result, started = _detached(result, arguments), time.monotonic()
+                self._check_land(loaded, arguments, result)
+                declared.land_budget.spend(started)
+            return self._mark_selected(loaded, arguments, result)
         return result
 
     def _notice_changes(self, declared: _Declared, used: Loaded, name: str, task_s: float) -> bool:
@@ -210,7 +213,22 @@ class Kernels:
         if any(reductions):
             self._activate(loaded)
             with without_effects(), suppress(Stopped):
-                _land.check_subtotals(loaded.function, arguments, sea, reductions)
+                _land.Trials(loaded.function, arguments, sea).check_subtotals(reductions)
+
+    def _mark_selected(self, loaded: Loaded, arguments: Sequence[Any], result: Any) -> Any:
+        """Tells `u[task.sea]` from a term for each cell, where they happen to have one shape."""
+        if not any(getattr(each, "ndim", 0) > 1 for each in arguments):
+            return result
+        sea, _ = self._host.coast() or (np.ones(0, bool), "")
+        results = result if isinstance(result, tuple) else (result,)
+        if not any(_land.may_be_selected(each, arguments, sea) for each in results):
+            return result
+        results, shapes = _detached(results, arguments), None
+        self._activate(loaded)
+        with without_effects(), suppress(Stopped):
+            shapes = _land.Trials(loaded.function, arguments, sea).shapes_without_land()
+        pairs = zip(results, shapes or map(np.shape, results), strict=True)
+        return tuple(it if np.shape(it) == shape else _land.Selected(it) for it, shape in pairs)
 
     def _outcome(self, declared: _Declared, loaded: Loaded) -> list[Any]:
         """All that the task would produce from its arguments as they are now, which it restores."""

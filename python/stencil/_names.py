@@ -4,7 +4,7 @@ import dis
 import itertools
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from types import CodeType
 from typing import Literal, NamedTuple
@@ -90,6 +90,40 @@ def loads(code: CodeType, after: int = -1) -> Counter[tuple[Kind, str]]:
             variables = step.argval if isinstance(step.argval, tuple) else (step.argval,)
             found.update(("local", name) for name in variables)
     return found
+
+
+def tallies(codes: Iterable[CodeType]) -> set[str]:
+    """The variables that `codes` read only in statements such as `calls += 1`."""
+    updates: Counter[str] = Counter()
+    reads: Counter[str] = Counter()
+    for code in codes:
+        if {"globals", "eval", "exec"} & {*code.co_names}:
+            return set()
+        updates.update(_updated(code))
+        for (_, name), count in loads(code).items():
+            reads[name] += count
+    return {name for name in updates if updates[name] == reads[name]}
+
+
+@lru_cache(maxsize=8192)
+def _updated(code: CodeType) -> tuple[str, ...]:
+    """The global or enclosing variable of each statement that uses `+=`."""
+    pairs = itertools.pairwise(dis.get_instructions(code))
+    stores = (store for step, store in pairs if step.argrepr == "+=")
+    return tuple(each.argval for each in stores if each.opname in ("STORE_GLOBAL", "STORE_DEREF"))
+
+
+@lru_cache(maxsize=8192)
+def numbered(code: CodeType) -> frozenset[str]:
+    """The variables that `code` gives first to `enumerate` or `zip`, which rely on their order."""
+    found = set()
+    for each in nested(code):
+        steps = [step for step in dis.get_instructions(each) if step.opname != "EXTENDED_ARG"]
+        for called, given, after in zip(steps, steps[1:], steps[2:], strict=False):
+            is_whole = _LOADS.get(after.opname) != "attribute"
+            if called.argval in ("enumerate", "zip") and given.opname in _LOADS and is_whole:
+                found.add(given.argval)
+    return frozenset(found)
 
 
 class Uses(NamedTuple):

@@ -215,21 +215,33 @@ class Bindings:
         self._pending += [(label, part) for part in _parts(thing) if type(part) not in _IMMUTABLE]
 
 
-def alias(variable: Any) -> str | None:
-    """Describes a name that was meant to keep an old value of `variable`, which is being set."""
+def alias(variable: Any, was_set: bool) -> str | None:
+    """Describes a name that was meant to keep an old value of `variable`, which is being set.
+
+    A list may also collect variables that are new, so it counts only if this one `was_set` before.
+    """
     frame = sys._getframe(1)
     while frame.f_globals.get("__package__") == __package__ and frame.f_back:
         frame = frame.f_back
-    for target, source in _bytecode.copies(frame.f_code):
+    copies = _bytecode.copies(frame.f_code)
+    records = _bytecode.records(frame.f_code) if was_set else ()
+    for target, source in (*copies, *records):
         if _variable(frame, source) is variable:
             held = _variable(frame, target)
-            is_history = type(held) is list and len(held) > 1 and held[-1] is held[-2] is variable
-            if held is variable or is_history:
+            if held is variable if (target, source) in copies else _ends_with(held, variable):
                 return (
                     f"`{target}` holds the variable `{source}` itself, so it would change with it; "
                     f"to keep the value as it is at that line, write `{source}.get()` there"
                 )
     return None
+
+
+def _ends_with(history: Any, variable: Any) -> bool:
+    """Whether the newest entry of `history` is `variable`, or a row that holds it."""
+    if not isinstance(history, list | deque | dict) or not history:
+        return False
+    newest = next(reversed(_parts(history)))
+    return any(each is variable for each in (newest, *_parts(newest)))
 
 
 def _driver_frames(frame: FrameType | None) -> Iterator[FrameType]:

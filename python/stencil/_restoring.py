@@ -155,7 +155,18 @@ def array(data: bytes | Array, dtype: Any, shape: Any, strides: Any) -> Array:
 
 
 def view(base: Array, offset: int, dtype: Any, shape: Any, strides: Any) -> Array:
-    return np.ndarray(shape, dtype, base.ravel("K").view(np.uint8), offset, strides)
+    memory = base.ravel("K").view(np.uint8)
+    # A view may be writable although its base no longer is.
+    memory.flags.writeable = True
+    return np.ndarray(shape, dtype, memory, offset, strides)
+
+
+def protect(made: Array, _: object) -> None:
+    made.flags.writeable = False
+
+
+def hardened(masked: Any) -> Any:
+    return masked.harden_mask()
 
 
 def single_dispatch(registry: Any) -> Any:

@@ -199,7 +199,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return _restoring.cell, (), (obj.cell_contents,), None, None, _restoring.fill_cell
             return _restoring.cell, ()
         if kind in (np.ndarray, np.memmap) and not obj.dtype.hasobject and obj.nbytes:
-            return self._array(obj)
+            parts = self._array(obj)
+            return parts if obj.flags.writeable else (*parts, True, None, None, _restoring.protect)
         if kind is functools.partial:
             self.partials.append(obj)
             return obj.__reduce__()
@@ -253,6 +254,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.guards.items(vars(obj))
             made, state = (_Call(self.guards.reduced(obj)),), tuple(vars(obj).items())
             return _restoring.itself, made, state, None, None, _restoring.fill_instance
+        if isinstance(obj, np.ndarray) and getattr(obj, "hardmask", False):
+            # NumPy would make the mask soft.
+            return _restoring.hardened, (_Call(self.guards.reduced(obj)),)
         return self.guards.reduced(obj)
 
     def _needs_no_own_pickling(self, obj: Any) -> bool:
@@ -314,6 +318,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.guards.function(function)
         if code.co_qualname == "singledispatch.<locals>.wrapper":
             return _restoring.single_dispatch, (vars(function)["registry"],)
+        _refuse_numbered_sets(function)
         names = _names.names(code)
         self._reach.words |= names.words
         if names.reads_any_variable:
@@ -510,6 +515,20 @@ def _in_order(members: Any) -> list[Any]:
         orders += own, sorted(own), own[::-1]
         return next((order for order in orders if list(set(order)) == own), orders[0])
     return orders[0]
+
+
+def _refuse_numbered_sets(function: FunctionType) -> None:
+    """The order of a set of strings differs from process to process."""
+    cells = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
+    for name in sorted(_names.numbered(function.__code__)):
+        value = function.__globals__.get(name)
+        with suppress(KeyError, ValueError):
+            value = cells[name].cell_contents
+        if isinstance(value, set | frozenset) and sum(type(each) is str for each in value) > 1:
+            raise TypeError(
+                f"it relies on the order of the set `{name}`, which is another in each process; "
+                "make it a tuple, or use sorted() here and in the driver"
+            )
 
 
 def _is_special(name: object) -> bool:

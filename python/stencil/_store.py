@@ -31,13 +31,13 @@ _WORKSPACE = "time/.job-"
 def describe(
     tiling: Tiling,
     fields: Sequence[TiledField],
-    dims: Sequence[str] | None,
+    dims: Sequence[str],
     coords: Mapping[str, ArrayLike],
     attrs: Mapping[str, Mapping[str, Any]],
 ) -> dict[str, Json]:
     """The metadata of every array in an empty store, by name."""
     axes = len(tiling.shape)
-    dims = list(dims or "uvwzyx"[-axes:])
+    dims = list(dims)
     if len(dims) != axes:
         raise BadInput(f"the grid has {axes} axes, but dims is {dims}")
     names = ["time", "iteration", *coords, *(field.name for field in fields)]

@@ -81,6 +81,8 @@ class Field:
         # A plain number has no dtype of its own.
         is_number = type(values) is int or (type(values) is float and self.dtype.kind == "f")
         array = np.asarray(values, self.dtype) if is_number else unmasked(values, f"`{self.name}`")
+        if type(values) is int:
+            _input.check_digits(self.name, self.dtype, np.asarray(values))
         if array.size:
             _input.check_dtype(self.name, self.dtype, "what it was given", array.dtype)
             _input.check_digits(self.name, self.dtype, array)

@@ -153,7 +153,9 @@ class Job:
             tiling = Tiling(cells, tuple(map(int, tiles)))
         axes = self._axes.setdefault(tiling.shape, Axes(len(tiling.shape)))
         if dims or coords:
+            shared = axes
             axes = Axes.declared(tiling.shape, dims or tuple(coords or ()), coords or {})
+            shared.dims = shared.dims or axes.dims
         grid = Grid(self, tiling, halo, periodic, corners, star, mask, axes)
         if cost is not None:
             grid._hint_costs(cost)

@@ -244,6 +244,7 @@ class Launcher:
     def _prepare(
         self, known: _Known, reduce: Any, over: Subset | None, *kinds: Any
     ) -> _native.Launch:
+        _check_grids(known.name, kinds, bool(reduce))
         launch = _native.Launch([reduce] if isinstance(reduce, str) else list(reduce or ()))
         if over is not None:
             launch.over(over._handle)
@@ -267,6 +268,16 @@ class Launcher:
             typed = tuple((at, np.dtype(t).name, t is bool) for at, t in enumerate(types) if t)
             self._job.declare(launch, known.name, known.snapshot.manifest + pickle.dumps(typed, 5))
         return launch
+
+
+def _check_grids(kernel: str, kinds: tuple[Any, ...], does_reduce: bool) -> None:
+    """Refuses fields whose grids disagree on what a cell is."""
+    fields = (kind.field if isinstance(kind, Use) else kind for kind in kinds)
+    by_grid = {field.grid: field.name for field in fields if isinstance(field, TiledField)}
+    for first, second in itertools.combinations(by_grid, 2):
+        if conflict := first._conflict(second, does_reduce):
+            names = f"`{by_grid[first]}` and `{by_grid[second]}`"
+            raise BadInput(f"`{kernel}` is given {names}, whose grids {conflict}")
 
 
 def _identity(kernel: Any) -> Any:

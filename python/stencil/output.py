@@ -62,7 +62,8 @@ class Output:
         self._job, self._fields, self._grid = job, fields, fields[0].grid
         if dims is None and (given := self._grid._axes.given):
             dims, coords = given.dims, {**given.coords, **coords}
-        labels = Labels(tuple(dims or ()), {name: np.asarray(at) for name, at in coords.items()})
+        dims = dims or self._grid._axes.default_dims(tuple("uvwzyx"[-len(self._grid.shape) :]))
+        labels = Labels(tuple(dims), {name: np.asarray(at) for name, at in coords.items()})
         self._grid._axes.check_output(labels)
         cluster = job._cluster
         identity = f"{cluster.id()}-{job._native.id()}" if cluster else secrets.token_hex(8)

@@ -39,14 +39,19 @@ class Task:
     @property
     def index(self) -> tuple[slice, ...]:
         """This tile's place in a global array: `whole[task.index]` has the tile's shape."""
+        if not self._spans:
+            raise BadInput("a task has a tile only if its launch takes a field of a grid; pass one")
         return tuple(slice(start, stop) for start, stop in self._spans)
 
     @property
     def sea(self) -> Array:
         """Whether each cell of the tile is sea, according to the grid's mask."""
         if self._sea is None:
-            return np.broadcast_to(True, [stop - start for start, stop in self._spans])
+            return np.broadcast_to(True, [span.stop - span.start for span in self.index])
         return self._sea
+
+    def _with_sea(self, sea: Array) -> "Task":
+        return Task(self.partition, self.iteration, self._spans, sea, self.is_replay)
 
 
 def generator(key: Sequence[int], counter: Sequence[int]) -> np.random.Generator:

@@ -101,12 +101,26 @@ class Grid(Topology):
                     "job's partitions, so give them one mask, and launch `over` a subset"
                 )
 
+    def _conflict(self, other: Grid, does_reduce: bool) -> str | None:
+        """Why one launch cannot take fields of both grids, and what to do about it."""
+        if difference := self._axes.conflict(other._axes):
+            return f"{difference}; declare the grids with their dims and coords in one order"
+        lands = [grid._land for grid in (self, other) if grid._land is not None]
+        if does_reduce and len(lands) == 2 and not np.array_equal(lands[0], lands[1]):
+            return (
+                "have different masks, so it is not known which land to leave out; write the "
+                "terms to a field, and reduce that in a launch of its own"
+            )
+        return None
+
     def _split_mask(self, mask: ArrayLike | None) -> tuple[list[bool], Array | None]:
         """Whether each tile has any sea, and the land cells in those that do, if there are any."""
         if mask is None:
             return [True] * prod(self.tiles), None
         if (labels := Labels.of(mask)) and np.size(mask) == prod(self.shape):
             mask = self._axes.align(labels, (), "the mask").take(np.asarray(mask))
+        elif labels and sorted(labels.dims) == sorted(self._axes.dims):
+            mask = np.asarray(mask).transpose([labels.dims.index(dim) for dim in self._axes.dims])
         given = unmasked(mask, "a grid's mask")
         if given.dtype.kind == "f" and np.isnan(given).any():
             raise BadInput("the mask holds NaN, which counts as true; give ~np.isnan(...) instead")

@@ -190,9 +190,15 @@ class Value:
         return self._test("equal", self, other)
 
     def __ne__(self, other: Value | float) -> Value:  # type: ignore[override]
-        return ~(self == other)
+        return (self == other) == 0.0
 
     def __invert__(self) -> Value:
+        """Bitwise for an integer, which it waits for. But 0 and 1 may be the least or greatest of
+        some truth values, so for those, for floats and inside `repeat` it is logical."""
+        if not (self._is_condition or self._job.is_in_loop()):
+            number = self._number()
+            if type(number) is int and number not in (0, 1):
+                return -1 - self
         return self == 0.0
 
     def __and__(self, other: Value | int) -> Value:
@@ -233,11 +239,11 @@ class Variable(Value):
     `+=`, `-=`, `*=` and `/=` set it too.
     """
 
-    __slots__ = ("_variable",)
+    __slots__ = ("_variable", "_was_set")
 
     def __init__(self, job: _native.Job, initial: Value | float) -> None:
         self._job, self._variable = job, job.variable(operand(initial))
-        self._is_condition, self._uses = False, 0
+        self._is_condition, self._uses, self._was_set = _is_condition(initial), 0, False
 
     def _operand(self) -> _native.Value:
         self._uses += 1
@@ -246,17 +252,20 @@ class Variable(Value):
     def _peek(self) -> Value | float:
         """What it holds now. Unlike `get`, this adds nothing to the job."""
         held = self._job.peek(self._variable)
-        return held if isinstance(held, int | float) else Value(self._job, held)
+        if isinstance(held, int | float):
+            return bool(held) if self._is_condition else held
+        return Value._from_saved(self._job, held, self._is_condition)
 
     def get(self) -> Value:
         """What it holds now. A later `set` does not change that."""
-        return Value(self._job, self._operand())
+        return Value._from_saved(self._job, self._operand(), self._is_condition)
 
     def set(self, value: Value | float) -> None:
         """Makes it hold `value` from here on."""
-        if mistake := alias(self):
+        if mistake := alias(self, self._was_set):
             raise BadInput(mistake)
         self._job.assign(self._variable, operand(value))
+        self._is_condition, self._was_set = _is_condition(value), True
 
     def __iadd__(self, other: Value | float) -> Variable:
         self.set(self + other)

@@ -148,3 +148,45 @@ def test_an_inherited_variable_that_no_python_code_reads(cluster, tmp_path):
     (tmp_path / "model.py").write_text(INHERITS)
     variables = {**os.environ, "SALINITY": "35"}
     run("run", tmp_path / "model.py", "--cluster", cluster.folder, env=variables)
+
+
+def test_a_count_that_nothing_reads(job):
+    calls = 0
+
+    def step(u):
+        nonlocal calls
+        calls += 1
+        u += 1
+
+    u = job.grid((4,), (2,)).field("u")
+    for _ in job.steps(3):
+        job.launch(step, write(u))
+    assert u.fetch().tolist() == [3] * 4
+
+
+def test_spawning_from_a_shared_seed_is_state():
+    seeds = np.random.SeedSequence(1)
+    refusal = pytest.raises(stencil.JobFailed, match="shared generator `seeds`")
+    with refusal, stencil.Job(reference=True) as job:
+        job.graph(2)
+        job.launch(lambda: np.random.default_rng(seeds.spawn(1)[0]).random(), reduce="sum")
+
+
+def test_arrays_keep_their_protection(job):
+    base = np.ones(4)
+    earlier, hard = base[1:], np.ma.array([1, 2], mask=[True, False], hard_mask=True)
+    base.flags.writeable = False
+    job.graph(1)
+    kept = job.launch(
+        lambda: [not base.flags.writeable, earlier.flags.writeable, hard.hardmask], reduce="sum"
+    )
+    assert int(kept) == 3
+
+
+def test_a_kernel_cannot_number_a_set_of_strings():
+    tracers = {"salt", "heat"}
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        assert job.launch(lambda: len(dict(enumerate(sorted(tracers)))), reduce="sum") == 2
+        with pytest.raises(stencil.BadInput, match="order of the set `tracers`"):
+            job.launch(lambda: len(dict(enumerate(tracers))), reduce="sum")

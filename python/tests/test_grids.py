@@ -185,3 +185,66 @@ def test_a_field_of_booleans_stays_one(job, tmp_path):
     output.flush()
     for got in (is_large.fetch(), xr.open_zarr(output.path, consolidated=False).is_large[0].values):
         np.testing.assert_array_equal(got, START > 20, strict=True)
+
+
+SURFACE = xr.DataArray(START, dims=("x", "y"), coords={"x": np.arange(8) * 45.0})
+
+
+def test_names_carry_over_to_other_grids_masks_and_output(tmp_path):
+    with stencil.Job(reference=True) as job:
+        by_tile = xr.DataArray([[1, 1], [0, 1]], dims=("y", "x"))
+        declared = job.grid((8, 8), (2, 2), dims=("x", "y"), mask=by_tile)
+        assert declared.partitions == [0, 2, 3]
+        wanted = declared.field("u", SURFACE).fetch()
+        grid = job.grid((8, 8), (2, 2), mask=by_tile)
+        v, w = grid.field("v", SURFACE.T), grid.field("w", START)
+        w.upload(xr.DataArray(START.T, dims=("y_u", "x_u")))
+        output = job.output(tmp_path / "out.zarr", v)
+        output.write()
+        output.flush()
+        written = xr.open_zarr(output.path, consolidated=False).v[0].transpose("x", "y")
+        for got in (v.fetch(), w.fetch(), written):
+            np.testing.assert_array_equal(got, wanted)
+
+
+def test_grids_that_disagree_share_no_launch():
+    with stencil.Job(reference=True) as job:
+        u = job.grid((8, 8), (2, 2), mask=SEA).field("u", SURFACE)
+        others = {
+            "the axes": job.grid((4, 4), (2, 2)).field("coarse", SURFACE[::2, ::2].T),
+            "different orders": job.grid((8, 8), (2, 2), dims=("x", "y")).field("v", SURFACE[::-1]),
+            "different masks": job.grid((8, 8), (2, 2), mask=SEA.T).field("w"),
+        }
+        for reason, other in others.items():
+            with pytest.raises(stencil.BadInput, match=reason):
+                job.launch(lambda u, _: u, u, other, reduce="sum")
+        with pytest.raises(stencil.BadInput, match="does not match"):
+            u.upload(SURFACE.assign_coords(x=SURFACE.x - 180).rename(x="lon"))
+
+
+@pytest.mark.parametrize(("rows", "levels"), [(3, 4), (2, 2)])
+def test_selected_sea_cells_that_happen_to_have_the_shape_of_a_tile(job, rows, levels):
+    def terms(u, task):
+        return u[task.sea], u[task.sea].ravel(), u.sum(axis=-1), u.sum(axis=-1).ravel()
+
+    sea = np.ones((8, 8), bool)
+    sea[:rows, :4] = False
+    u = job.grid((8, 8), (2, 2), mask=sea).field("u", 1.0, extra=(levels,))
+    totals = job.launch(terms, u, TASK, reduce=("sum",) * 4)
+    assert list(map(float, totals)) == [sea.sum() * levels] * 4
+
+
+def test_a_kernel_that_is_given_its_task_must_leave_land_out_too():
+    refusal = pytest.raises(stencil.JobFailed, match="includes land")
+    with refusal, stencil.Job(reference=True) as job:
+        u = job.grid((8, 8), (2, 2), mask=SEA).field("u", 1.0)
+        own_mask = job.launch(lambda u, task: u[SEA[task.index]].sum(), u, TASK, reduce="sum")
+        assert float(own_mask) == SEA.sum()
+        job.launch(lambda u, task: (u * START[task.index]).sum(), u, TASK, reduce="sum")
+
+
+def test_a_task_without_a_tile_has_no_index():
+    refusal = pytest.raises(stencil.JobFailed, match="takes a field of a grid")
+    with refusal, stencil.Job(reference=True) as job:
+        job.grid((8, 8), (2, 2))
+        job.launch(lambda task: START[task.index], TASK, reduce="sum")

@@ -103,3 +103,33 @@ def test_formatting(job):
     job.graph(1)
     count = job.variable(STAMP)
     assert f"{count} {count:d} {count:.3} {count / 1:.1e}" == f"{STAMP} {STAMP} 1.7e+18 1.7e+18"
+
+
+def test_inverting(job):
+    u = job.grid((4,), (2,)).field("u", np.arange(4))
+    assert int(255 & ~u.sum()) == 255 & ~6
+    assert ~job.launch(lambda u: u > 0, u, reduce="min") and not ~(u.sum() > 0)
+
+
+def test_a_variable_that_holds_a_condition_stays_one(job):
+    job.graph(1)
+    flag = job.variable(0)
+    flag.set(flag < 1)
+    for value in (flag, flag.get()):
+        assert job.launch(lambda flag: flag is np.True_, value, reduce="min")
+
+
+def test_a_plain_integer_is_not_rounded_into_a_field():
+    with stencil.Job(reference=True) as job, pytest.raises(stencil.BadInput, match="would round"):
+        job.grid((2,), (1,)).field("u", STAMP)
+
+
+@pytest.mark.parametrize("line", ["rows.append(n)", "rows.append((step, n))", "table[step] = n"])
+def test_a_history_of_a_variable_needs_its_values(line):
+    loop = "for step in range(2):\n  n += 1\n  "
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        with pytest.raises(stencil.BadInput, match=r"n\.get"):
+            exec(loop + line, {"n": job.variable(0), "rows": [], "table": {}})
+        exec(loop + "rows.append(n.get())", {"n": job.variable(0), "rows": (rows := [])})
+        assert list(map(int, rows)) == [1, 2]
