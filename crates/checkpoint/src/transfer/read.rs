@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
+use futures_util::future::select_ok;
 use parking_lot::Mutex;
 use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_net::{Access, Connection};
@@ -51,27 +53,48 @@ async fn read_pack(
     let mut holders = read.holders.clone();
     let known = suspects.lock().clone();
     holders.sort_by_key(|holder| known.contains(holder));
-    for (store, patience) in attempts(&holders, timeouts) {
-        match read_from(access, store, patience, read).await {
-            Ok(partitions) => {
-                let with_field = |(partition, data)| (partition, read.pack.field, data);
-                return Ok(partitions.into_iter().map(with_field).collect());
-            }
-            Err(why) => tracing::warn!(pack = file_name(read.pack), %store, %why, "cannot read"),
-        }
-        suspects.lock().insert(store);
+    // First each in turn, briefly. Then all at once, so that the long waits do not add up.
+    let [brief, long] = timeouts.store_read_ms().map(Duration::from_millis);
+    let mut turns = holders.clone().into_iter();
+    while !holders.is_empty() {
+        let turn = turns.next();
+        let (stores, patience) = turn.map_or((holders.clone(), long), |store| (vec![store], brief));
+        let (failed, why) = match first_to_answer(access, &stores, patience, read).await {
+            Err(why) => (stores, why),
+            Ok((store, download)) => match receive(download, read).await {
+                Err(why) => (vec![store], why),
+                Ok(partitions) => {
+                    let with_field = |(partition, data)| (partition, read.pack.field, data);
+                    return Ok(partitions.into_iter().map(with_field).collect());
+                }
+            },
+        };
+        tracing::warn!(pack = file_name(read.pack), stores = ?failed, %why, "cannot read");
+        holders.retain(|holder| turn.is_some() || !failed.contains(holder));
+        suspects.lock().extend(failed);
     }
     Err(read.pack)
 }
 
-async fn read_from(
+/// Asks all of `stores`, and hangs up on the rest as soon as one has agreed to send the pack.
+async fn first_to_answer(
     access: &Access,
-    store: SocketAddr,
+    stores: &[SocketAddr],
     patience: Duration,
     read: &PackRead,
+) -> Result<(SocketAddr, Download), StoreError> {
+    let start = |&store| {
+        let wanted = Some(read.partitions.clone());
+        let download = Download::start(access, store, patience, read.pack, wanted);
+        Box::pin(download.map_ok(move |download| (store, download)))
+    };
+    select_ok(stores.iter().map(start)).await.map(|(first, _)| first)
+}
+
+async fn receive(
+    mut download: Download,
+    read: &PackRead,
 ) -> Result<Vec<(PartitionId, Buffer)>, StoreError> {
-    let wanted = Some(read.partitions.clone());
-    let mut download = Download::start(access, store, patience, read.pack, wanted).await?;
     let mut decoder = Decoder::keeping(read.pack);
     while !decoder.is_whole() {
         decoder.feed(&download.next_chunk().await?)?;

@@ -19,7 +19,7 @@ pub(super) struct Incident {
     pub at_ms: u64,
     /// The machines whose workers were lost, or could not do their part.
     pub culprits: BTreeSet<MachineName>,
-    /// Those of them that could not read the checkpoint. Finding that out can take a minute, so
+    /// Those of them that could not read the checkpoint. Finding that out can take 20 s, so
     /// they get one chance fewer.
     pub unrestored: BTreeSet<MachineName>,
     /// The broken links between machines that were both alive, from the one that complained.
