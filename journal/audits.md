@@ -4,6 +4,73 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../docs/promises.md#the-last-audit), where the latest counts are. Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The fifth audit
+
+The first after witnesses, reconnecting links, stragglers, suspension and restart from state. It ran on one host, with a load average of 90 to 290 on
+32 cores, so its times are pessimistic. **No answer was wrong and nothing saved was lost. Promise 9 was broken in four ways**, which are fixed.
+
+| Run | Commit | Result |
+|---|---|---|
+| The 46 scenarios | 018fac5 | All passed |
+| 52 scenarios, with every wait for progress now held to the bound | 30769dc | **One failed**: the last row of the next table |
+| The same 52 | bb5fac5 | All passed |
+| Five soaks of 120 faults: three (twice), four and five machines shared with controllers; one controller | Before 539c5f0 | Passed, but see below |
+| 21,000 new simulator seeds, 9,000 of them with gray faults | 30769dc | **One ran out of time**, 4201047 |
+| 3,000 more | bb5fac5 | **One ran out of time**, 2400563 |
+
+Each commit is named as it landed. The binaries were built just before, and lack what others landed meanwhile.
+
+The two seeds are not hangs. Each job was still computing and committing when the simulator's 1,200 s ended, and neither broke the bound of promise 9. We did not see them finish,
+and left that limit alone. The soak with one controller failed once, because a paused node got `SIGHUP` at the moment that the shell which had started it ended, as
+[once before](#its-two-failed-checks). It passed with the same seed under a shell that stayed.
+
+| Wait | Fix | Test |
+|---|---|---|
+| Three machines with a controller and a node each; one dead, and another restarted | [The dead one is excused](witnesses.md#two-machines-that-vouch-for-each-other) | `one_of_three_machines_is_dead_and_the_others_restart`; the model check |
+| A link that is down most of the time slowed its job without limit | [Outages share an allowance](reconnecting-links.md#links-that-are-mostly-down) | `a_link_that_is_mostly_down_counts_as_broken` |
+| Such a link passed two short probations, one for each end, and stalled a job for 73 s | Its ends share their count of probations | `a_link_that_passes_its_probation_and_fails_again_*` |
+| A worker that reached no store stalled its job for 69 s, waiting 15 s for each holder in turn | It waits for all at once. Finding out twice still takes about 40 s, against an aim of 30 | `a_worker_cannot_reach_the_stores_*` |
+
+Two other waits [cannot be avoided](witnesses.md#what-must-wait): most witnesses die together with a controller, and a power cut from which one of three shared machines never returns.
+
+### From outside
+
+With only the `stencil` command and signals, and nftables for the leader and the link. Digests were compared with the reference run's, except in those two rows. One run for each shape. Tasks wait, so the
+work is emulated. The aims are 10 s for controllers, and 30 s for stragglers.
+
+| Fault | Shapes | Seconds until the next commit |
+|---|---|---|
+| Everything restarts but a minority of controllers | 1, 3 and 5 controllers; with an old controller and an old node | 0.5 to 3.1 |
+| The same, with the replay from the start, since nothing can be saved | 1 and 2 machines | 16.8 and 10.7 |
+| One is dead or paused, and the others restart | 3 and 5 controllers; 1 to 4 machines | 0.3 to 4.3 |
+| The leader dies with one or two machines | 3 and 4 machines; 2 machines, with the replay | 4.3; 17.3 |
+| The leader cannot be reached, in four ways (a fault test) | | 3.9 to 8.3, until another leads |
+| A truncated log, and then the leader's death | 3 and 5 controllers | 1.1 to copy it, and 0.4 |
+| A frozen Python process | 1 and 4 machines | 7.6 and 7.1 |
+| One machine of five runs a tenth of the time | | Evicted after 15.8, with no rollback, and 0.9 of the speed |
+| A driver dies | | The next job had finished after 60.2, and the first was resumed |
+| A link is down for 30 s | | One rollback, after 18.3. The machine was back 3.4 after it healed |
+
+### Changed tests, reviewed
+
+| Change | Verdict |
+|---|---|
+| The check of liveness excused every outage of a link under 16 s | Weaker. The excuse is gone |
+| On real processes, liveness was demanded only at the end of most scenarios | Each wait for progress or a checkpoint now demands it |
+| The simulator believed the leader about which fields a checkpoint may leave out | Weaker. It now works that out from the driver's script |
+| A driver may wait for good once three copies of a page of its record were destroyed | As for checkpoints, but nothing checked that lost pages are rebuilt. The simulator now does |
+| `workers_die_all_the_time` no longer demanded that a random fault caused a recovery | Weaker. Restored |
+| The tests of links counted only rollbacks that name a link | They now count all but those for a silent machine |
+| A cut of 18 s for 6 s; no test of pacing; no checkpoint due at a rollback; the tests of local recovery deleted | These follow the design, and what remains is as strict |
+| Half of the mailboxes of random programs have no stamps | Weaker on real processes, where a discarded task's messages go unchecked. The simulator still checks them. Left |
+| The simulator does not check the inputs of a task that runs as bands | Only its answers are compared. Left |
+| A damaged export's description is only parsed, and no longer used | Slightly weaker. Left |
+
+The auditor wrote these tightenings and the four fixes, and nobody else has checked them.
+
+**Not tested:** separate machines, real power losses, large states, Python kernels in the soaks, the planted bugs, promises 7 and 8 beyond suspension and reruns,
+and on real processes, dead fields, live moves and copies of the record's pages. The changed tests outside the simulator, the fault tests, the checker, the random programs, checkpoints and consensus were not reviewed.
+
 ## The fourth audit
 
 Its first pass was on 83dcb75, and **one check failed**.
