@@ -29,7 +29,7 @@ and left that limit alone. The soak with one controller failed once, because a p
 | Three machines with a controller and a node each; one dead, and another restarted | [The dead one is excused](witnesses.md#two-machines-that-vouch-for-each-other) | `one_of_three_machines_is_dead_and_the_others_restart`; the model check |
 | A link that is down most of the time slowed its job without limit | [Outages share an allowance](reconnecting-links.md#links-that-are-mostly-down) | `a_link_that_is_mostly_down_counts_as_broken` |
 | Such a link passed two short probations, one for each end, and stalled a job for 73 s | Its ends share their count of probations | `a_link_that_passes_its_probation_and_fails_again_*` |
-| A worker that reached no store stalled its job for 69 s, waiting 15 s for each holder in turn | It waits for all at once. Finding out twice still takes about 40 s, against an aim of 30 | `a_worker_cannot_reach_the_stores_*` |
+| A worker that reached no store stalled its job for 69 s, waiting 15 s for each holder in turn | It waits for all at once. By the timeouts, finding out twice still takes 42 s, against an aim of 30. One run took 56 s to its next checkpoint | `a_worker_cannot_reach_the_stores_*` |
 
 Two other waits [cannot be avoided](witnesses.md#what-must-wait): most witnesses die together with a controller, and a power cut from which one of three shared machines never returns.
 
