@@ -25,7 +25,7 @@ test-python: python
 	.venv/bin/ruff format --check $(PYTHON_SOURCES)
 	.venv/bin/ruff check $(PYTHON_SOURCES)
 	.venv/bin/mypy
-	.venv/bin/pytest -q --maxfail 3
+	.venv/bin/pytest -q --maxfail 3 --numprocesses auto --maxprocesses 6 --dist worksteal
 	STENCIL_PYTHON="$(CURDIR)/.venv/bin/python" STENCIL_FAULT_LOAD='--python-workers 2 --long-workers 3' \
 		cargo test --workspace --locked --test faults -- machines::workers_are_killed
 
