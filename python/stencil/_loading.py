@@ -74,7 +74,9 @@ class _Declared:
                 f"{os.uname().nodename} is {PYTHON}; use one version everywhere"
             )
         self.arrays: MutableMapping[Any, Array] = weakref.WeakValueDictionary()
-        self.rerun_budget, self.settings_budget, self.land_budget = Budget(), Budget(), Budget()
+        self.rerun_budget, self.land_budget = Budget(), Budget()
+        # Even a kernel that captures nothing has settings, so their check is never taken as free.
+        self.settings_budget = Budget(always_affordable_s=0)
         self._types = [
             (at, bool if is_python else np.dtype(name).type)
             for at, name, is_python in pickle.load(parts)
@@ -82,7 +84,7 @@ class _Declared:
 
     def own(self, arguments: Sequence[Any]) -> Sequence[Any]:
         """The kernel's own arguments, with each number in the type that the driver gave it."""
-        own = arguments[: len(arguments) - len(self.offsets)]
+        own = arguments[: -len(self.offsets)] if self.offsets else arguments
         if self._types:
             own = [*own]
             for at, kind in self._types:

@@ -26,7 +26,8 @@ _is_rerunning = False
 class Budget:
     """Allows a costly check on a kernel's first tasks, and then for a small share of its time."""
 
-    def __init__(self) -> None:
+    def __init__(self, always_affordable_s: float = _ALWAYS_AFFORDABLE_S) -> None:
+        self._always_affordable_s = always_affordable_s
         self._checks = 0
         self._spent_s = self._debt_s = 0.0
         self._is_free = False
@@ -43,7 +44,7 @@ class Budget:
         self._spent_s += cost_s
         first = _FIRST_CHECKS_MAX if self._spent_s < _FIRST_CHECKS_S else _FIRST_CHECKS_MIN
         # A check that was quick once is slow only when its process is kept waiting.
-        self._is_free |= cost_s < _ALWAYS_AFFORDABLE_S
+        self._is_free |= cost_s < self._always_affordable_s
         self._debt_s = 0.0 if self._checks < first or self._is_free else cost_s
 
 

@@ -50,6 +50,7 @@ _KNOWN = {
 }
 """Packages whose settings are in `_LIBRARIES`, if they have any that change results."""
 _JAX_OF_THE_HOST = re.compile("dir|path|platform|dump|log|cache|port|backend|device|profile")
+_OUTCOMES_KEPT = 64
 _SIMPLE = (type(None), bool, int, float, complex, str, bytes, np.number, np.bool_, np.dtype)
 
 Assignment = tuple[str, tuple[str, ...], Any]
@@ -66,6 +67,16 @@ class Settings(NamedTuple):
     folder: str
     libraries: tuple[tuple[str, Any], ...]
     machine: _platform.Facts = ()
+
+
+class _Outcome(NamedTuple):
+    """The state in which adopting some settings left the process. Equal parts are one object."""
+
+    wanted: dict[_Key, Any]
+    variables: dict[str, str]
+    folder: str
+    libraries: tuple[tuple[str, Any], ...]
+    altered: list[str]
 
 
 class _Library(NamedTuple):
@@ -383,6 +394,8 @@ class Process:
         self._wanted: dict[_Key, Any] = {}
         # Each setting that a kernel has changed, with the driver's value and the kernel's.
         self._changes: dict[_Key, tuple[Any, Any]] = {}
+        self._outcomes: dict[bytes, _Outcome] = {}
+        self._written: dict[str, Any] = {}  # What each library was last given.
         self.altered: list[str] = []
         """Describes the settings of the current kernel that are not as the driver sent them."""
         self.unchanged = Guards()
@@ -392,11 +405,44 @@ class Process:
 
     def adopt(self, settings: Settings, digest: bytes) -> None:
         """Takes on `settings`, unless it has those with this digest already."""
-        if digest != self._adopted:
-            self._adopted, self._settings = None, settings
+        if digest == self._adopted:
+            return
+        before, after = self._outcomes.get(self._adopted or b""), self._outcomes.get(digest)
+        self._adopted, self._settings = None, settings
+        if before and after and self.unchanged.hold():
+            self._switch(before, after)
+        else:
             self._write(self._changes)
             _platform.check(settings.machine)
-            self._adopted = digest
+            self._remember(digest)
+        self._adopted = digest
+
+    def _remember(self, digest: bytes) -> None:
+        if len(self._outcomes) >= _OUTCOMES_KEPT:
+            self._outcomes.clear()
+        known, variables = [*self._outcomes.values()], dict(os.environ)
+        variables = next((it.variables for it in known if it.variables == variables), variables)
+        for name, value in (each for it in known for each in it.libraries):
+            if are_equal(value, self._written[name]):
+                self._written[name] = value
+        libraries = tuple((name, self._written[name]) for name, _ in self._settings.libraries)
+        outcome = _Outcome(self._wanted, variables, os.getcwd(), libraries, self.altered)
+        self._outcomes[digest] = outcome
+
+    def _switch(self, before: _Outcome, after: _Outcome) -> None:
+        """Writes only what differs, since a process changes kernels at nearly every task."""
+        self._wanted, self.altered = after.wanted, after.altered
+        is_guarded = before.variables is after.variables
+        if not is_guarded:
+            _write_variables(before.variables, after.variables)
+        if before.folder != after.folder:
+            _enter(after.folder)
+        for name, value in after.libraries:
+            if self._written[name] is not value:
+                self._write_library(name, value)
+                is_guarded = False
+        if not is_guarded:
+            self._review(self._changes)
 
     @contextmanager
     def as_sent(self) -> Iterator[None]:
@@ -414,12 +460,14 @@ class Process:
         for name, _ in self._settings.libraries:
             if name != "sys.argv":
                 now["library", name] = (_ALWAYS | _LIBRARIES)[name].read(sys.modules[name])
-        before = len(self.altered)
+        before, known = len(self.altered), dict(self._changes)
         for key in now.keys() | self._wanted.keys() - {("library", "sys.argv")}:
             if not _is_same_setting(self._wanted.get(key), now.get(key)):
                 self._changes[key] = self._wanted.get(key), now.get(key)
             elif key in self._changes and are_equal(self._changes[key][0], self._wanted.get(key)):
                 del self._changes[key]
+        if not are_equal(known, self._changes):
+            self._outcomes.clear()
         self._review(self._changes)
         return len(self.altered) > before
 
@@ -432,28 +480,24 @@ class Process:
         self._wanted = {("variable", name): value for name, value in variables.items()} | libraries
         kept = {k: new for k, (old, new) in changes.items() if are_equal(old, self._wanted.get(k))}
         variables |= {name: value for (kind, name), value in kept.items() if kind == "variable"}
-        for name in os.environ.keys() | variables.keys():
-            if variables.get(name) is None:
-                os.environ.pop(name, None)
-            elif os.environ.get(name) != variables[name]:
-                os.environ[name] = variables[name]
+        _write_variables(dict(os.environ), variables)
         time.tzset()
-        try:
-            os.chdir(settings.folder)
-        except OSError:
-            os.chdir(_NO_FILES)
+        _enter(settings.folder)
         self._wanted["folder", ""] = os.getcwd()
         old, new = changes.get(("folder", ""), (None, None))
         if old == os.getcwd():
             with suppress(OSError):
                 os.chdir(new)
         for key, value in libraries.items():
-            if (name := key[1]) == "sys.argv":
-                sys.argv = list(value)
-            else:
-                library = (_ALWAYS | _LIBRARIES)[name]
-                library.write(importlib.import_module(name), kept.get(key, value))
+            self._write_library(key[1], kept.get(key, value))
         self._review(changes)
+
+    def _write_library(self, name: str, value: Any) -> None:
+        self._written[name] = value
+        if name == "sys.argv":
+            sys.argv = list(value)
+        else:
+            (_ALWAYS | _LIBRARIES)[name].write(importlib.import_module(name), value)
 
     def _review(self, changes: dict[_Key, tuple[Any, Any]]) -> None:
         settings, self.altered = self._settings, []
@@ -475,6 +519,8 @@ class Process:
 
     def assign(self, assignments: tuple[Assignment, ...]) -> None:
         """Sets variables of installed packages, and restores those that the last kernel set."""
+        if not (assignments or self._undo):
+            return
         while self._undo:
             _set(*self._undo.pop())
         self.assigned = Guards()
@@ -497,6 +543,23 @@ class Process:
                 if not are_equal(present, value) or name not in vars(owner):
                     _set(owner, name, value)
                 self.assigned.attributes(owner, name)
+
+
+def _write_variables(present: dict[str, str], wanted: dict[str, str]) -> None:
+    for name in {name for name, _ in present.items() ^ wanted.items()}:
+        if wanted.get(name) is None:
+            os.environ.pop(name, None)
+        else:
+            os.environ[name] = wanted[name]
+        if name == "TZ":
+            time.tzset()
+
+
+def _enter(folder: str) -> None:
+    try:
+        os.chdir(folder)
+    except OSError:
+        os.chdir(_NO_FILES)
 
 
 def _is_same_setting(sent: Any, now: Any) -> bool:

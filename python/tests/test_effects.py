@@ -190,3 +190,17 @@ def test_a_kernel_cannot_number_a_set_of_strings():
         assert job.launch(lambda: len(dict(enumerate(sorted(tracers)))), reduce="sum") == 2
         with pytest.raises(stencil.BadInput, match="order of the set `tracers`"):
             job.launch(lambda: len(dict(enumerate(tracers))), reduce="sum")
+
+
+def test_kernels_that_take_turns_each_see_their_own_settings(job, monkeypatch):
+    def gain():
+        return float(os.environ["GAIN"]) + is_division_an_error()
+
+    job.graph(4)
+    got, wanted = [], []
+    for step in range(12):
+        monkeypatch.setenv("GAIN", str(step % 2 * 10))
+        with np.errstate(divide="raise" if step % 3 else "ignore"):
+            got += job.launch(gain, reduce="min"), job.launch(lambda: np.exp(0), reduce="min")
+            wanted += gain(), 1
+    assert list(map(float, got)) == wanted
