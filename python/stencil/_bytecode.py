@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import dis
 import itertools
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
 from types import CodeType
@@ -57,30 +57,40 @@ def of_with_block(code: CodeType, entered_at: int) -> Names:
 
 @lru_cache(maxsize=4096)
 def copies(code: CodeType) -> tuple[tuple[str, str], ...]:
-    """The pairs of variables in the statements `first = second`."""
-    return tuple(
-        (then.name, step.name)
-        for step, then in itertools.pairwise(_steps(code))
-        if (step.verb, then.verb) == ("LOAD", "STORE") and step.name != then.name
-    )
+    """The pairs of names in the statements `first = second`, which may keep an old value.
+
+    With attributes, as in `self.total = total`, that is more often meant to share one object. So
+    it counts only if `second` is an attribute that `code` goes on to change.
+    """
+    steps = _steps(code)
+    changed = {step.name for step in steps if step.verb == "STORE_ATTR"}
+    loaded = {step.name for step in steps if step.verb == "LOAD"}
+    found = []
+    for step, then in itertools.pairwise(steps):
+        if (step.verb, then.verb) == ("LOAD", "STORE") and step.name != then.name:
+            is_changed = step.name.rpartition(".")[2] in changed or f"{step.name}.set" in loaded
+            if is_changed if "." in step.name else "." not in then.name:
+                found.append((then.name, step.name))
+    return tuple(found)
 
 
 @lru_cache(maxsize=4096)
 def records(code: CodeType) -> tuple[tuple[str, str], ...]:
-    """The pairs of variables on lines that a loop repeats, and that append or store an item."""
+    """The pairs of names on lines that append an item, or that store one in a loop."""
     loops = [(s.argval, s.offset) for s in dis.get_instructions(code) if "BACKWARD" in s.opname]
-    repeated = (s for s in _steps(code) if any(start <= s.offset <= end for start, end in loops))
     found: list[tuple[str, str]] = []
-    for _, group in itertools.groupby(repeated, lambda step: step.line):
+    for _, group in itertools.groupby(_steps(code), lambda step: step.line):
         line = [*group]
-        if any(step.verb in ("APPEND", "STORE_SUBSCR") for step in line):
+        stores = [step.offset for step in line if step.verb == "STORE_SUBSCR"]
+        is_repeated = any(start <= at <= end for at in stores for start, end in loops)
+        if is_repeated or any(step.verb == "APPEND" for step in line):
             loaded = dict.fromkeys(step.name for step in line if step.verb == "LOAD")
             found += itertools.permutations(loaded, 2)
     return tuple(found)
 
 
 class _Step(NamedTuple):
-    """An instruction, or its part that loads or stores one variable."""
+    """An instruction, or the loading or storing of one name, such as `total` or `self.total`."""
 
     verb: str
     name: str
@@ -88,15 +98,23 @@ class _Step(NamedTuple):
     line: int | None
 
 
-def _steps(code: CodeType) -> Iterator[_Step]:
+def _steps(code: CodeType) -> list[_Step]:
+    steps: list[_Step] = []
     for step in dis.get_instructions(code):
         place = step.offset, step.positions and step.positions.lineno
-        verbs = [word for word in step.opname.split("_") if word in ("LOAD", "STORE")]
-        if verbs and any(kind in step.opname for kind in _VARIABLE_KINDS):
+        words = step.opname.split("_")
+        verbs = [word for word in words if word in ("LOAD", "STORE")]
+        is_attribute = bool(verbs) and words[-1] in ("ATTR", "METHOD")
+        if is_attribute and step.argval == "append":
+            steps.append(_Step("APPEND", "", *place))
+        elif is_attribute and steps[-1].verb == "LOAD":
+            steps[-1] = _Step(verbs[0], f"{steps[-1].name}.{step.argval}", *place)
+        elif verbs and any(kind in step.opname for kind in _VARIABLE_KINDS):
             variables = step.argval if isinstance(step.argval, tuple) else (step.argval,)
-            yield from (_Step(*each, *place) for each in zip(verbs, variables, strict=False))
+            steps += (_Step(*each, *place) for each in zip(verbs, variables, strict=False))
         elif step.opname != "EXTENDED_ARG":
-            yield _Step("APPEND" if step.argval == "append" else step.opname, "", *place)
+            steps.append(_Step(step.opname, step.argval if is_attribute else "", *place))
+    return steps
 
 
 def _scan(instructions: Iterable[dis.Instruction]) -> Names:

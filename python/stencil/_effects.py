@@ -79,6 +79,10 @@ class Watch:
         objects = [each for each in objects if id(each) not in caches]
         for thing in (*objects, vars(np.random)["get_bit_generator"](), vars(random)["_inst"]):
             self._watch(thing)
+        self.holds = self._quick.hold
+        """Whether nothing has changed that can be checked quickly."""
+        self.is_quick = self._slow_budget is None
+        """Whether that is everything."""
 
     def sees_new_change(self, task_s: float) -> bool:
         """Whether an object has changed that had not before, after a task that took so long."""

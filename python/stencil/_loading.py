@@ -51,6 +51,8 @@ class Loaded:
         self.shared = dict.fromkeys((*shared, *dict(held)))
         """The variables, and the labels of the arrays, that other kernels may use too."""
         self.has_run = False
+        self.is_quiet = False
+        """Whether it has run, and a few guards are enough to tell that a task changed nothing."""
         self.modules = {module.__name__: module for module in modules}
         self.watch = Watch(unpickler.objects(), exposed, arguments, dict(held), tallies)
 
@@ -81,6 +83,8 @@ class _Declared:
             (at, bool if is_python else np.dtype(name).type)
             for at, name, is_python in pickle.load(parts)
         ]
+        self.is_bare = not (self.offsets or self._types)
+        """Whether the kernel takes a task's arguments just as they come."""
 
     def own(self, arguments: Sequence[Any]) -> Sequence[Any]:
         """The kernel's own arguments, with each number in the type that the driver gave it."""
@@ -113,8 +117,12 @@ class Kernels:
     def call(self, key: bytes, name: str, given: tuple[Any, ...], does_reduce: bool) -> Any:
         """Calls the kernel whose manifest has the hash `key`, and now and then checks it."""
         declared = self._declared.get(key) or self._declare(key)
-        arguments = declared.own(given)
-        identity = (key, given[len(arguments) :])
+        arguments: Sequence[Any]
+        if declared.is_bare:
+            arguments, identity = given, (key, ())
+        else:
+            arguments = declared.own(given)
+            identity = (key, given[len(arguments) :])
         loaded = self._loaded.get(identity) or self._load(declared, identity)
         if loaded is not self.active:
             self._loaded.move_to_end(identity)
@@ -130,7 +138,15 @@ class Kernels:
                     self._try_leftovers(declared, loaded, name, self._outcome(declared, loaded))
             raise
         task_s = time.monotonic() - started + _TASK_OVERHEAD_S
-        is_news = self._notice_changes(declared, loaded, name, task_s)
+        process = self.process
+        is_as_before = (
+            loaded.is_quiet
+            and not (self._leftovers or process.altered)
+            and loaded.watch.holds()
+            and process.unchanged.hold()
+            and not declared.settings_budget.allows(task_s)
+        )
+        is_news = not is_as_before and self._notice_changes(declared, loaded, name, task_s)
         if is_news or (loaded.is_suspect and declared.rerun_budget.allows(task_s)):
             result, started = _detached(result, arguments), time.monotonic()
             with without_effects():
@@ -164,6 +180,7 @@ class Kernels:
             has_assigned = used.assignments and not self.process.assigned.hold()
             has_leftovers = self._leftovers and self._left_for(used, name)
             used.is_suspect = bool(self.process.altered or has_assigned or has_leftovers)
+        used.is_quiet = used.watch.is_quick and not used.assignments
         return is_news
 
     def _left_for(self, loaded: Loaded, name: str) -> list[tuple[str, str, Any]]:

@@ -126,6 +126,24 @@ def numbered(code: CodeType) -> frozenset[str]:
     return frozenset(found)
 
 
+@lru_cache(maxsize=8192)
+def literal_keys(code: CodeType) -> dict[str, list[str]]:
+    """For each outer variable that `code` reads only as in `rates["heat"]`, the keys it uses."""
+    keys: dict[str, list[str]] = {}
+    whole = set()
+    for each in nested(code):
+        steps = [step for step in dis.get_instructions(each) if step.opname != "EXTENDED_ARG"]
+        for at, step in enumerate(steps):
+            if _LOADS.get(step.opname) in ("global", "cell"):
+                key, *use = steps[at + 1 : at + 3]
+                is_literal = key.opname == "LOAD_CONST" and type(key.argval) is str
+                if is_literal and use and use[0].opname == "BINARY_SUBSCR":
+                    keys.setdefault(step.argval, []).append(key.argval)
+                else:
+                    whole.add(step.argval)
+    return {name: keys[name] for name in keys.keys() - whole}
+
+
 class Uses(NamedTuple):
     """The names that one code object reads."""
 

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import contextlib
 import gc
+import os
 import random
 import sys
 import sysconfig
@@ -184,6 +185,8 @@ class Bindings:
             self._foreign.append((label, module))
         if module is random:
             self._add_place(label, None, random.getstate)
+        elif module is os:
+            self._pending.append((f"{label}.environ", os.environ))
         elif module is np:
             self._add_place(f"{label}.random", ".random", lambda: np.random)
         elif module is np.random:
@@ -226,14 +229,23 @@ def alias(variable: Any, was_set: bool) -> str | None:
     copies = _bytecode.copies(frame.f_code)
     records = _bytecode.records(frame.f_code) if was_set else ()
     for target, source in (*copies, *records):
-        if _variable(frame, source) is variable:
-            held = _variable(frame, target)
+        if _named(frame, source) is variable:
+            held = _named(frame, target)
             if held is variable if (target, source) in copies else _ends_with(held, variable):
                 return (
                     f"`{target}` holds the variable `{source}` itself, so it would change with it; "
                     f"to keep the value as it is at that line, write `{source}.get()` there"
                 )
     return None
+
+
+def _named(frame: FrameType, path: str) -> Any:
+    """What a name such as `self.total` stands for. No property is called."""
+    name, *attributes = path.split(".")
+    found = _variable(frame, name)
+    for attribute in attributes:
+        found = getattr(found, "__dict__", {}).get(attribute, _ABSENT)
+    return found
 
 
 def _ends_with(history: Any, variable: Any) -> bool:
@@ -279,6 +291,8 @@ def _state(thing: Any) -> Any:
     """A copy of what a container, an iterator or a generator holds, or None for anything else."""
     if isinstance(thing, dict):
         return dict(thing)
+    if thing is os.environ:
+        return frozenset(vars(thing)["_data"].items())
     if isinstance(thing, list | deque):
         return list(thing)
     if isinstance(thing, set):

@@ -81,8 +81,8 @@ for _method in _OPERATIONS.split():
 def _withheld(name: str) -> str:
     return (
         f"the attribute `{name}` was not sent with the kernel, because it cannot be pickled, or "
-        "none of the kernel's own code names it; if only a library reads it, add the line "
-        f"`_ = {name!r}` to the kernel"
+        "none of the kernel's own code names it; pass a field or a value as an argument, and if "
+        f"only a library reads the attribute, add the line `_ = {name!r}` to the kernel"
     )
 
 

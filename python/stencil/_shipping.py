@@ -53,6 +53,8 @@ _ANY_GLOBAL = {"globals", "eval", "exec"}
 _ANY_MODULE = {"import_module", "__import__", "modules"}
 _PROTOCOLS = {"shape", "dtype", "ndim", "size", "keys", "matvec", "rmatvec", "matmat", "rmatmat"}
 """Attributes that libraries commonly read from the objects that they are given."""
+_OF_THE_DRIVER = {f"stencil.{name}" for name in ("job", "topologies", "fields", "values", "output")}
+"""The modules of objects that stand for parts of a job."""
 _RANDOM_ID = re.compile("[0-9a-f]{32}")
 _CLASS_CACHES = ("__slotnames__", "__static_attributes__")
 _ATOMS = {type(None), bool, int, float, complex}
@@ -120,7 +122,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.has_classes = self.has_hidden_state = False
         self._reach, self._ship, self._is_nested = reach, ship, guards is not None
         self._left_out: set[str] = set()
-        self._is_sliced = self._is_trial = False
+        self._is_sliced = self._is_trial = self._is_for_digest = False
         self._copied: set[int] = set()
         self._views: dict[int, int] = {}
         self._strings: dict[str | bytes, str | bytes] = {}
@@ -281,6 +283,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         reach = Reach()
         while True:
             alone = Pickler(reach, self._ship, Guards())
+            alone._is_for_digest = True
             alone.dump(obj)
             if alone.is_final():
                 break
@@ -339,8 +342,13 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         attributes = [*vars(function).items()]
         for name in ("__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__"):
             attributes.append((name, getattr(function, name)))
+        cells = function.__closure__
+        if self._is_for_digest:
+            variables = tuple((name, _as_read(code, name, value)) for name, value in variables)
+            named = zip(code.co_freevars, cells or (), strict=True)
+            cells = tuple(_as_read(code, name, cell) for name, cell in named)
         state = (variables, tuple(attributes), imported)
-        made = (code, home, function.__closure__)
+        made = (code, home, cells)
         return _restoring.function, made, state, None, None, _restoring.fill_function
 
     def _imports(self, names: _names.Names, scope: dict[str, Any]) -> tuple[ModuleType, ...]:
@@ -442,7 +450,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         for name in slots(kind):
             with suppress(AttributeError):
                 members[name] = object.__getattribute__(thing, name)
-        state = self._select(members, is_whole=not _is_all_users(kind))
+        state = self._select(members, is_whole=not _is_all_users(kind), of_instance=True)
         self.guards.instance(thing, [name for name, value in state if type(value) is not _Call])
         if kind.__dictoffset__:
             self.floats.add(vars(thing), (each for each in state if each[0] in vars(thing)))
@@ -466,16 +474,21 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             chosen.append(("__getattr__", scope["__getattr__"]))
         return tuple(chosen)
 
-    def _select(self, members: dict[str, Any], is_whole: bool) -> tuple[tuple[str, Any], ...]:
+    def _select(
+        self, members: dict[str, Any], is_whole: bool, of_instance: bool = False
+    ) -> tuple[tuple[str, Any], ...]:
         words, chosen = self._reach.words, []
         is_reflected = not words.isdisjoint(_REFLECTION)
         for name, value in members.items():
             is_named = is_whole or name in words or _is_special(name)
+            # A model's `__init__` names its job and its fields, which its kernels never use.
+            if of_instance and not is_whole and type(value).__module__ in _OF_THE_DRIVER:
+                is_named = False
             if is_named or (is_reflected and self._can_pickle(value)):
                 chosen.append((name, value))
                 self.bound.add(("attribute", name))
             else:
-                if not is_reflected:
+                if not is_reflected and name not in words:
                     self._left_out.add(name)
                     self._is_sliced = True
                 chosen.append((name, _Call((_restoring.Withheld, (name,)))))
@@ -515,6 +528,16 @@ def _in_order(members: Any) -> list[Any]:
         orders += own, sorted(own), own[::-1]
         return next((order for order in orders if list(set(order)) == own), orders[0])
     return orders[0]
+
+
+def _as_read(code: CodeType, name: str, variable: Any) -> Any:
+    """A variable or its cell, but of a dictionary only the entries that `code` can read."""
+    keys = _names.literal_keys(code).get(name)
+    with suppress(ValueError):
+        value = variable.cell_contents if type(variable) is CellType else variable
+        if keys and type(value) is dict:
+            return tuple(value.get(key) for key in keys)
+    return variable
 
 
 def _refuse_numbered_sets(function: FunctionType) -> None:

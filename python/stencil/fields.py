@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NoReturn
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -204,11 +204,16 @@ class TiledField(Field):
 
     def min(self) -> Value:
         """Its least item, as a `Value`."""
-        return self._job.launch(items, self, reduce="min")
+        return self._extreme("min")
 
     def max(self) -> Value:
         """Its greatest item, as a `Value`."""
-        return self._job.launch(items, self, reduce="max")
+        return self._extreme("max")
+
+    def _extreme(self, reduce: Literal["min", "max"]) -> Value:
+        value = self._job.launch(items, self, reduce=reduce)
+        value._is_condition = self.dtype.kind == "b"
+        return value
 
 
 class LocalField(Field):

@@ -156,7 +156,7 @@ class Launcher:
                 kernel = Adapted(_Insert(len(key) - 2, type(argument), argument), kernel)
         if type(kernel) is NativeKernel and self._is_setup(kernel, *key):
             return self._set_up(kernel, arguments)
-        identity = kernel if type(kernel) is FunctionType else _identity(kernel)
+        identity = _identity(kernel)
         known = self._known.get(identity)
         if known is None or not known.is_current():
             known = self._learn(identity, kernel)
@@ -282,10 +282,18 @@ def _check_grids(kernel: str, kinds: tuple[Any, ...], does_reduce: bool) -> None
 
 def _identity(kernel: Any) -> Any:
     """A key that two kernels share only if they are made of the same objects."""
+    if type(kernel) is FunctionType:
+        # A `lambda` in a loop is a new function each time, but of the same code and variables.
+        if kernel.__defaults__ or kernel.__kwdefaults__ or kernel.__dict__:
+            return kernel
+        return id(kernel.__code__), id(kernel.__globals__), *map(id, kernel.__closure__ or ())
+    if type(kernel) is partial and not kernel.__dict__:
+        named = ((name, id(value)) for name, value in kernel.keywords.items())
+        return partial, _identity(kernel.func), *map(id, kernel.args), *named
     if isinstance(kernel, Adapted):
         return kernel.adapter, _identity(kernel.function)
     # A user's own `__eq__` may call different kernels equal. The launcher keeps each one alive.
-    return kernel if isinstance(kernel, FunctionType | MethodType | NativeKernel) else id(kernel)
+    return kernel if isinstance(kernel, MethodType | NativeKernel) else id(kernel)
 
 
 @lru_cache

@@ -204,3 +204,47 @@ def test_kernels_that_take_turns_each_see_their_own_settings(job, monkeypatch):
             got += job.launch(gain, reduce="min"), job.launch(lambda: np.exp(0), reduce="min")
             wanted += gain(), 1
     assert list(map(float, got)) == wanted
+
+
+def test_a_new_lambda_or_partial_at_each_step_is_its_own(job):
+    def scaled(factor):
+        return lambda: factor
+
+    job.graph(1)
+    got = []
+    for step in range(3):
+        kernels = (lambda: step, lambda n=step: n, scaled(step), partial(abs, step))  # noqa: B023
+        got += (job.launch(kernel, reduce="sum") for kernel in kernels)
+    assert list(map(int, got)) == [0] * 4 + [1] * 4 + [2] * 4
+
+
+def test_a_compiled_function_freezes_only_the_entries_that_it_reads():
+    import jax
+
+    options = {"rate": 0.5, "step": 0}
+    rate = jax.jit(lambda: options["rate"])
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        for step in range(2):
+            options["step"] = step
+            assert job.launch(lambda: float(rate()) + options["step"], reduce="sum") == step + 0.5
+        options["rate"] = 2.0
+        with pytest.raises(stencil.BadInput, match="has changed since it was compiled"):
+            job.launch(lambda: float(rate()), reduce="sum")
+
+
+class Model:
+    def __init__(self, job):
+        self.job, self.rate = job, 2.0
+        self.grid = self.job.grid((4,), (2,))
+        self.u = self.grid.field("u")
+        self.u.upload(1.0)
+
+    def grow(self, u):
+        u *= self.rate
+
+
+def test_a_method_of_a_model_that_holds_its_job_and_fields(job):
+    model = Model(job)
+    job.launch(model.grow, write(model.u))
+    assert model.u.fetch().tolist() == [2] * 4

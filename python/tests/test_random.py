@@ -1,5 +1,8 @@
 """Random numbers for kernels, against NumPy's own Philox generator."""
 
+import os
+import signal
+
 import numba
 import numpy as np
 import pytest
@@ -67,3 +70,24 @@ def test_normal_draws(job, library, language):
     moments = [np.mean(draws**power) for power in (1, 2, 3, 4)]
     np.testing.assert_allclose(moments, [0, 1, 0, 3], atol=0.1)
     assert len(np.unique(draws)) == len(draws)
+
+
+def test_draws_are_the_same_after_a_rollback(own_cluster):
+    def stir(u, chance, noise):
+        u += chance.random(u.shape) + noise
+
+    def run(**venue):
+        with stencil.Job(**venue) as job:
+            u = job.grid((8, 8), (2, 2)).field("u")
+            for step in job.steps(4):
+                rounds = job.variable(0)
+                with job.repeat() as loop:
+                    job.launch(stir, write(u), stencil.random(1), stencil.noise(u, 2, "normal"))
+                    rounds += 1
+                    loop.until(rounds == 3)
+                if step == 2 and "cluster" in venue:
+                    job.wait()
+                    os.kill(own_cluster.pids("worker")[0], signal.SIGKILL)
+            return u.fetch()
+
+    np.testing.assert_array_equal(run(cluster=own_cluster.folder), run(reference=True))

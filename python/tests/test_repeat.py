@@ -82,6 +82,9 @@ BODIES = {
     "job.launch(add, write(a), next(mapped))": "`mapped`",
     "nested['time'] = nested.get('time', 0.0) + 0.5": "`nested`",
     "before = rounds; rounds += 1": "rounds.get",
+    "options.n = rounds; options.old = options.n; options.n += 1": "options.n.get",
+    "options.n = rounds; rounds += 1": None,
+    "os.environ['ROUNDS'] = os.environ.get('ROUNDS', '') + 'I'": "`os.environ`",
     "before = rounds.get(); rounds += 1": None,
     "job.launch(add, write(a), large[5] + series[0] + len(seen))": None,
     "total = a.sum(); job.launch(add, write(a), total)": None,
@@ -93,6 +96,7 @@ BODIES = {
     "job.launch(add, write(pair[0]), weights[0] * model.time)": None,
 }
 SETUP = """
+import os
 grid = job.grid((2,), (2,))
 a, b, rounds = grid.field("a"), grid.field("b"), job.variable(0)
 k, first, total, model, options = 0, True, a.sum(), Model(job, a, b), SimpleNamespace(rate=1.0)

@@ -115,7 +115,7 @@ def test_a_variable_that_holds_a_condition_stays_one(job):
     job.graph(1)
     flag = job.variable(0)
     flag.set(flag < 1)
-    for value in (flag, flag.get()):
+    for value in (flag, flag.get(), job.grid((2,), (1,)).field("any", [False, True]).max()):
         assert job.launch(lambda flag: flag is np.True_, value, reduce="min")
 
 
