@@ -85,20 +85,68 @@ processor time of an empty Python task (6.3-7.3 before, 8.0-10.0 after; real, de
 One wrong guess: that a smaller share of time for the checks only delays them. A page check of 1 us that was once preempted ran up a debt that outlasted a short job,
 and a write to a large array was missed. A check that has ever been quick is now always made.
 
-Still silently wrong:
+## A third hunt
 
-- State in a captured array that only the kernel reads, and that matters in few tasks. Reruns are samples.
-- What one kernel leaves in a setting or in a shared array, if no process runs both it and the kernel that depends on it, or if the driver reads that setting.
-- A cache that a *kernel* filled starts empty after the driver changes what it was computed from. Plain Python would keep the stale entry.
-- A set of strings has another order in a kernel than in the driver, and so may a set of numbers from which some were removed.
-- `history.append(variable)` is noticed only from the third round, and other ways to alias a variable not at all.
-- Land in the subtotal of a C or Fortran kernel, or of a Python kernel that takes `TASK`, or in a task that is not sampled.
-- Files that compiled code opens, as NetCDF does, neither wait for kernels nor are spared by reruns.
-- `~` of an integer value is logical, values have 64 bits whatever the field, and the minimum of no terms is infinity where NumPy raises.
-- A captured array loses its read-only flag, and a masked array its hard mask.
+Another reviewer wrote 160 scripts for what the second had not covered. Each of 140 states its own answer, from NumPy, SciPy or xarray, and ran in the reference run and on a cluster;
+37 of them gave another with no error. The other 20 fail or exit in various ways under `python`, `run`, `submit` and `wait`, and no failure was reported as a success.
+Nothing was wrong in corners (one to three axes, depth 2, masks, automatic tiles), unlike tilings, messages with subsets and edits, `out` and scratch fields, or
+`stencil.random` and `noise`, even after a rollback. Nearly every mistake lay where two features meet that had each been tested alone.
 
-Still refused, though they worked in 80b0278: a JAX function that reads a dict of which other keys change, one scratch array given to two
-`partial`s, a `defaultdict` or an unsorted sparse matrix that reading alters and that the driver uses later, and a counter of calls that nothing reads.
+| It was silently wrong | Now |
+|---|---|
+| Two grids named their axes in different orders, or ran a coordinate in opposite directions | A grid of the same shape takes the declared order. Otherwise a launch with both is refused |
+| `("longitude", "latitude")` on a grid of `("lat", "lon")`, with no coordinates; a mask by tile that was transposed | Matched by name |
+| Renamed longitudes from -180 on a grid from 0 passed for staggered points | Refused |
+| An output called its axes `y, x` on a grid whose first array had `x, y` | It takes the grid's names if the usual ones would clash. Always taking them would have broken scripts that read `y` back |
+| `u[task.sea]` of a field with levels, in a tile where that happens to have the tile's shape, lost "land" a second time | The kernel is called on a tile with no land, to see whether the shape changes. Shapes alone cannot tell it from `u.sum(axis=-1)` |
+| A subtotal counted land, in a kernel that takes `TASK` | Tried like any other, and refused if the values on land matter |
+| A reduction over fields of two grids with different masks used the first one's | Refused |
+| `whole[task.index]` was the whole array, in a launch with no field of a grid | Refused |
+| A plain integer beyond 2^53 was rounded into a field | Refused |
+| `~` of an integer value; a variable that holds a comparison, or the extreme of a field of booleans, as an argument | As in NumPy, except as listed below |
+| `history.append(n)` in two steps, `table[step] = (step, n)`, `self.old = self.t`; `os.environ` changed in `repeat` | Refused |
+| Each process spawned the same children from a captured `SeedSequence` or generator | Refused |
+| Read-only flags and hard masks of captured arrays | Kept |
+| `enumerate` or `zip` over a captured set of strings | Refused. Sending the driver's order would make a driver that is run again diverge |
+
+Three reasonable scripts are no longer refused: a count of calls that nothing reads, a JAX function that reads some keys of a dict whose others change, and a method of a model that holds its job and fields.
+The 255 Python tests of 80b0278 that kill nothing were run against the new package, and 12 fail. Four expected wrong answers about corners and masks, two expected a refusal, two use private functions,
+two expected NumPy scalars to arrive as `int` and `float`, and two expected Numba to see a changed constant, which plain Python does not. The hunt also found [a slow switch between kernels](snapshots.md#changing-kernels).
+
+## Wrong answers that are still known
+
+This is the one list. Each gives no error.
+
+**Checks that are samples**
+
+1. State in a captured array or cache that only the kernel reads, or in a native library's variables, and that matters in few tasks.
+2. With `tiles="auto"`, a kernel that depends on its tile only at a rare step.
+3. Land in a subtotal: of a C or Fortran kernel that has a field which is zero there; of a Python kernel that takes lists, messages or a generator; of a task that is not sampled; or a count such as `u.size`.
+   Also sea cells that are selected with a captured mask and happen to have the tile's shape.
+
+**What kernels share**
+
+4. What one kernel leaves in a setting or a shared array, if no process runs both it and the kernel that depends on it, or if the driver reads that setting.
+5. A cache that a *kernel* filled starts empty after the driver changes what it was computed from. Plain Python would keep the stale entry.
+6. A plain `for` over a set of strings has another order in a kernel than in the driver, and so may a set of numbers from which some were removed.
+7. Files that compiled code opens, as NetCDF does, neither wait for kernels nor are spared by reruns.
+8. Settings that [an installed package hides](snapshots.md#what-remains). A native library that the driver configures through `ctypes`, or that
+   falls back on a default where [a worker lacks the working directory](hunt-native-restart.md#what-remains).
+
+**Values and loops**
+
+9. Workers have no boolean type. So the minimum or maximum of a kernel's booleans reaches another kernel as an `int`; `~` is logical for 0 and 1, and inside `repeat`; and `&` and `|` are logical if one side is a comparison.
+10. Values have 64 bits whatever the field, and the minimum of no terms is infinity where NumPy raises. Scripts for 80b0278 may rely on both.
+11. A variable is changed in place by `+=`, like an array. An alias is noticed only in the function that sets it.
+12. `break` in a `repeat` block ends the recording, and not the workers' loop.
+
+**Labels and restarts**
+
+13. DataFrames, uploads to a `job.array`, results of `map_overlap`, and axes with unrelated names and no coordinates go by position. An output gives levels names of its own.
+14. Under declared state, [an edited initial value of a field is ignored, and some objects lose their identity](hunt-native-restart.md).
+
+Still refused, though they worked in 80b0278: a flag or a timer that a kernel sets, a `defaultdict` or an unsorted sparse matrix that reading alters and that the driver uses later, a scratch array that
+the driver gives to two `partial`s and names again later, and a changed constant of a Numba function. Captures beyond 224 MiB are refused too.
 
 ## What remains
 

@@ -73,6 +73,23 @@ the kernel names it, the script changed it, or it has the prefix of a package th
 are sent but those of the login session. The working directory is sent if the code seems to use files. Otherwise the kernel runs in
 `/proc`, where a relative path fails. Of an installed package, the variables that the script or the functions it calls can name are sent.
 
+## Changing kernels
+
+Every benchmark above launches one kernel, and no real script does. A process wrote all its settings again whenever the next kernel's differed, and a call
+of `np.exp` is enough for that, since the facts about the machine are among them. Each such task took 89-112 us in `Kernels.call`. Now a process remembers the state that each
+set of settings led to, and writes only what differs: 4 us. A `lambda` or `partial` that is made anew at each step is also recognised, by its code and the identity of what it holds.
+
+Microseconds for a launch of four tiny tasks on two cores (real; release builds in turn, three runs each, on a host with a load of 170; `bench/python/launch_cost.py`, [raw](../bench/results/python-launch-cost.jsonl)):
+
+| The loop launches | Driver, 80b0278 | Driver, now | Whole launch, 80b0278 | Whole launch, now |
+|---|---|---|---|---|
+| One kernel | 1.7-2.2 | 4.3-4.9 | 32-39 | 41-49 |
+| Two kernels in turn | 1.3-2.2 | 2.9-4.5 | 24-32 | 35-42 |
+| A new `lambda` at each step | 302-390 | 3.1-5.0 | 313-411 | 44-53 |
+| A new `partial` at each step | 236-419 | 4.1-6.7 | 244-442 | 44-54 |
+
+So the target of 5 us is met in the driver, and missed for the whole launch, in which each core runs two tasks. About 1.5 us of a task is the guards that follow it.
+
 ## What remains
 
 - Reruns, and checks that take over 20 us, happen on a kernel's first 2 to 8 tasks in each process, at each new change, and then for
@@ -83,4 +100,4 @@ are sent but those of the login session. The working directory is sent if the co
   name, or the kernel uses `subprocess` or `ctypes`.
 - A job's kernels can capture 224 MiB at once, because a joining worker gets the schema in one message.
 - A captured container that keeps growing declares a small kernel for each length, and those are never dropped.
-- [A later hunt](shared-mistakes.md#a-second-hunt) lists the wrong answers that are known.
+- [One list](shared-mistakes.md#wrong-answers-that-are-still-known) has the wrong answers that are known.
