@@ -72,6 +72,10 @@ The price is that the excused controller cannot stand in for another until it ha
 would restart and wait for both anyway. If it was only cut off, it could have gone on with either. So a voter is gone at once if its address
 refuses connections, and otherwise after ten failure timeouts of silence. A wrong guess can cost time, and never a commit.
 
+The excuse ends a moment after the controller is back, or has been replaced. At first `status` had no remark meanwhile, so
+an operator who then stopped the next controller halted the cluster. The test of a replacement did just that, in three runs of four. Now there
+is a remark until the excuse has ended, and the leader probes once more just before it excuses anyone.
+
 We did not take the vote away through Raft's own membership. One wiped disk of the remaining two would then stop the cluster for good.
 
 ## What must wait

@@ -285,6 +285,9 @@ impl Member {
             Sighting::Other(None) if is_seated && waiting.is_none() => (Role::Follower, None),
             Sighting::Other(leader) => (Role::Joining, leader),
         };
+        let lists = self.witness_lists();
+        let has_outdated_excuse =
+            lists.excused().any(|id| id == self.id() || membership.get_node(&id).is_none());
         Status {
             id: self.id(),
             address,
@@ -292,13 +295,14 @@ impl Member {
             term,
             leader,
             members: members.collect(),
-            witnesses: self.witness_lists().settled_machines(),
-            excused: self.witness_lists().settled_excused().collect(),
+            witnesses: lists.settled_machines(),
+            excused: lists.settled_excused().collect(),
             applied: metrics.and_then(|known| known.last_applied).map_or(0, |id| id.index()),
             // Operators take no remark to mean that the next controller may be stopped.
             waiting: (role == Role::Joining)
                 .then(|| waiting.unwrap_or(Waiting::ToCatchUp))
-                .or_else(|| self.stall()),
+                .or_else(|| self.stall())
+                .or_else(|| has_outdated_excuse.then_some(Waiting::ForExcuseToEnd)),
         }
     }
 }

@@ -88,6 +88,8 @@ pub enum Waiting {
     ToCatchUp,
     /// The leader knows no member at its address.
     ToBeAdded,
+    /// It, or the member that was replaced, is still excused. So the others cannot spare one of them.
+    ForExcuseToEnd,
 }
 
 fn or_nodes(machines: &[String]) -> String {
@@ -145,6 +147,10 @@ impl fmt::Display for Waiting {
                 missing.join(", ")
             ),
             Self::ToCatchUp => write!(f, "waiting to copy the log from a leader"),
+            Self::ForExcuseToEnd => write!(
+                f,
+                "waiting for the leader to count on all controllers again; until then, stop no other"
+            ),
             Self::ToBeAdded => write!(
                 f,
                 "this address is not a member; tell the leader which controller it replaces"

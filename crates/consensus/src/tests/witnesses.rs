@@ -173,3 +173,13 @@ async fn an_excused_member_does_not_stand_in_for_another() {
     cluster.start(0).await;
     cluster.converge().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_member_may_be_stopped_once_the_excused_one_has_no_remark() {
+    let mut cluster = two_of_three_machines().await;
+    cluster.start(2).await;
+    cluster.until("no remark", || (0..3).all(|i| cluster.status(i).waiting.is_none())).await;
+    assert_eq!(cluster.status(2).excused, []);
+    cluster.stop(0).await;
+    cluster.commit(1, 0).await;
+}

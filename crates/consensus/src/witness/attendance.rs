@@ -60,6 +60,15 @@ impl Attendance {
         }
     }
 
+    /// Brings what is known of `voters` up to date.
+    pub async fn probe_now(&self, member: &Member, voters: &BTreeSet<MemberId>) {
+        let membership = member.membership();
+        let nodes = membership.nodes().filter(|(id, _)| voters.contains(id));
+        let mut links: Vec<_> =
+            nodes.map(|(id, node)| (*id, member.dialer.link(&node.addr))).collect();
+        join_all(links.iter_mut().map(|(id, link)| self.probe(member, *id, link))).await;
+    }
+
     async fn probe(&self, member: &Member, voter: MemberId, link: &mut Link) {
         let timing = member.config.timing;
         let outcome = timeout(timing.failure / 3, link.call::<RunId>(&Request::Run)).await;

@@ -133,6 +133,11 @@ impl WitnessLists {
         self.lists().all(|list| list.is_read_quorum(testimony, absent, own_machine))
     }
 
+    /// The members that are excused by either list.
+    pub fn excused(&self) -> impl Iterator<Item = MemberId> {
+        self.lists().flat_map(|list| &list.excused).copied()
+    }
+
     /// The voters that are excused, unless a change is under way.
     pub fn settled_excused(&self) -> impl Iterator<Item = MemberId> {
         self.current.excused.iter().copied().filter(|_| self.next.is_none())

@@ -32,7 +32,7 @@ async fn keep_listed(member: &Member, attendance: &Attendance) -> Infallible {
         if let Some(raft_term) = raft_term.filter(|_| member.membership().voter_ids().count() > 1) {
             let kept = leading.take().filter(|selection| selection.raft_term == raft_term);
             let selection = leading.insert(kept.unwrap_or_else(|| Selection::new(raft_term)));
-            pinged.extend(selection.review(member, attendance));
+            pinged.extend(selection.review(member, attendance).await);
         }
         if let Some(query) = member.witness_query(Floor::default()) {
             member.witnesses.ask(&pinged, query);
@@ -56,7 +56,7 @@ impl Selection {
     }
 
     /// Proposes the next step of a change, if one is due. Returns the candidates to ping.
-    fn review(&mut self, member: &Member, attendance: &Attendance) -> Vec<WitnessId> {
+    async fn review(&mut self, member: &Member, attendance: &Attendance) -> Vec<WitnessId> {
         // A leader has applied every entry of earlier terms, so only its own proposal can be newer.
         let WitnessLists { current, next, .. } = member.applied_witnesses.lock().clone();
         if self.proposed.as_ref().is_some_and(|(c, n)| (c, n) != (&current, &next)) {
@@ -84,7 +84,12 @@ impl Selection {
             chosen.retain(|_, other| *other != machine);
             chosen.insert(id, machine);
         }
-        let excused = voters_to_excuse(member, attendance, &current, &chosen);
+        let mut excused = voters_to_excuse(member, attendance, &current, &chosen);
+        if !excused.is_subset(current.excused()) {
+            // One may have returned since its last probe, and its operator may stop the next.
+            attendance.probe_now(member, &excused).await;
+            excused = voters_to_excuse(member, attendance, &current, &chosen);
+        }
         if !excused.is_empty() {
             if excused != *current.excused() {
                 let text =
@@ -121,7 +126,7 @@ fn voters_to_excuse(
     let mut excused = current.excused() & &voters;
     excused.retain(|&id| id != member.id() && !attendance.has_answered(id));
     if machines.contains(&&member.config.machine) {
-        excused.extend(attendance.gone());
+        excused.extend(&attendance.gone() & &voters);
     }
     let is_bare_majority = excused.len() == (voters.len() - 1) / 2;
     if machines.len() < SIZE_TO_DO_WITHOUT_ONE && is_bare_majority { excused } else { [].into() }
