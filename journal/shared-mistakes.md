@@ -88,7 +88,7 @@ and a write to a large array was missed. A check that has ever been quick is now
 ## A third hunt
 
 Another reviewer wrote 160 scripts for what the second had not covered. Each of 140 states its own answer, from NumPy, SciPy or xarray, and ran in the reference run and on a cluster;
-37 of them gave another with no error. The other 20 fail or exit in various ways under `python`, `run`, `submit` and `wait`, and no failure was reported as a success.
+39 of them gave another with no error, and 14 still do. The other 20 fail or exit in various ways under `python`, `run`, `submit` and `wait`, and no failure was reported as a success.
 Nothing was wrong in corners (one to three axes, depth 2, masks, automatic tiles), unlike tilings, messages with subsets and edits, `out` and scratch fields, or
 `stencil.random` and `noise`, even after a rollback. Nearly every mistake lay where two features meet that had each been tested alone.
 
@@ -109,8 +109,8 @@ Nothing was wrong in corners (one to three axes, depth 2, masks, automatic tiles
 | Read-only flags and hard masks of captured arrays | Kept |
 | `enumerate` or `zip` over a captured set of strings | Refused. Sending the driver's order would make a driver that is run again diverge |
 
-Three reasonable scripts are no longer refused: a count of calls that nothing reads, a JAX function that reads some keys of a dict whose others change, and a method of a model that holds its job and fields.
-The 255 Python tests of 80b0278 that kill nothing were run against the new package, and 12 fail. Four expected wrong answers about corners and masks, two expected a refusal, two use private functions,
+Four reasonable scripts are no longer refused: a count of calls that nothing reads, one scratch array in two `partial`s, a JAX function that reads some keys of a dict whose others change, and a method of a model that holds its job and fields.
+The 238 Python tests of 80b0278, apart from its fault tests, were run against the new package, and 12 fail. Four expected wrong answers about corners and masks, two expected a refusal, two use private functions,
 two expected NumPy scalars to arrive as `int` and `float`, and two expected Numba to see a changed constant, which plain Python does not. The hunt also found [a slow switch between kernels](snapshots.md#changing-kernels).
 
 ## Wrong answers that are still known
@@ -145,8 +145,8 @@ This is the one list. Each gives no error.
 13. DataFrames, uploads to a `job.array`, results of `map_overlap`, and axes with unrelated names and no coordinates go by position. An output gives levels names of its own.
 14. Under declared state, [an edited initial value of a field is ignored, and some objects lose their identity](hunt-native-restart.md).
 
-Still refused, though they worked in 80b0278: a flag or a timer that a kernel sets, a `defaultdict` or an unsorted sparse matrix that reading alters and that the driver uses later, a scratch array that
-the driver gives to two `partial`s and names again later, and a changed constant of a Numba function. Captures beyond 224 MiB are refused too.
+Still refused, though they worked in 80b0278: a flag or a timer that a kernel sets, a `defaultdict` or an unsorted sparse matrix that reading alters and that the driver uses later,
+and a changed constant of a Numba function. Captures beyond 224 MiB are refused too.
 
 ## What remains
 

@@ -61,8 +61,9 @@ class Driver:
             variables = frame.f_locals
             for kind, name in sorted(each for each in ahead if each[0] != "attribute"):
                 value = (frame.f_globals if kind == "global" else variables).get(name)
-                # Its one use may be to make the partial that is launched.
-                if anywhere[kind, name] > 1 or not any(value is each for each in given):
+                # Its only use may be to make the partials that are launched.
+                bindings = max(1, _names.given_to_partials(frame.f_code)[name])
+                if anywhere[kind, name] > bindings or not any(value is each for each in given):
                     for part in _parts(value, loads, _DEPTH):
                         if id(part) in kernel.mutable:
                             objects.setdefault(id(part), (name, kernel.mutable[id(part)]))

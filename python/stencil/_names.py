@@ -144,6 +144,18 @@ def literal_keys(code: CodeType) -> dict[str, list[str]]:
     return {name: keys[name] for name in keys.keys() - whole}
 
 
+@lru_cache(maxsize=8192)
+def given_to_partials(code: CodeType) -> Counter[str]:
+    """How often `code` reads each name as a plain argument of a `partial`."""
+    found: Counter[str] = Counter()
+    steps = [s for s in dis.get_instructions(code) if s.opname not in ("EXTENDED_ARG", "PUSH_NULL")]
+    for at in (at for at, step in enumerate(steps) if step.argval == "partial"):
+        run = [*itertools.takewhile(lambda step: step.opname.startswith("LOAD_"), steps[at + 1 :])]
+        if run and steps[at + 1 + len(run)].opname.startswith(("PRECALL", "CALL", "KW_NAMES")):
+            found.update(step.argval for step in run if step.opname != "LOAD_CONST")
+    return found
+
+
 class Uses(NamedTuple):
     """The names that one code object reads."""
 

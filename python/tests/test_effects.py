@@ -248,3 +248,15 @@ def test_a_method_of_a_model_that_holds_its_job_and_fields(job):
     model = Model(job)
     job.launch(model.grow, write(model.u))
     assert model.u.fetch().tolist() == [2] * 4
+
+
+def test_partials_may_share_scratch_space(job):
+    def scale(work, factor, u):
+        np.multiply(u, factor, out=work)
+        u[...] = work
+
+    buffer, u = np.zeros(2), job.grid((4,), (2,)).field("u", 1.0)
+    for _ in job.steps(2):
+        job.launch(partial(scale, buffer, 2), write(u))
+        job.launch(partial(scale, buffer, 3), write(u))
+    assert u.fetch().tolist() == [36] * 4
