@@ -167,9 +167,13 @@ async fn two_of_three_machines_vouch_for_each_other_until_the_third_returns() {
 async fn an_excused_member_does_not_stand_in_for_another() {
     let mut cluster = two_of_three_machines().await;
     cluster.stop(0).await;
+    // If the survivor was the leader, it believes so until its term lapses, but must commit nothing.
+    let (term, proposal) = (cluster.term_led_by(1), cluster.propose(1, 0));
     cluster.start(2).await;
     wait_for_reason(&cluster, &[2], |it| matches!(it, Waiting::ForWitnesses { .. })).await;
+    cluster.until("a lapse", || term.is_none() || cluster.term_led_by(1) != term).await;
     cluster.assert_no_leader_among(&[1, 2]).await;
+    assert!(proposal.is_none_or(|command| !cluster.has(1, command)));
     cluster.start(0).await;
     cluster.converge().await;
 }
