@@ -14,16 +14,22 @@
 **Figures.** Real, on eight CPUs of a quiet 32-core AMD EPYC guest, with `--scale 0.25`. Each is Stencil's time over MPI's.
 The targets are 1.15 at 0.1 ms and 1.05 above, and they are **missed**.
 
-| Case | Before (30769dc): 1 x 8 | Before: 4 x 2 |
-|---|---|---|
-| `0.1ms` | 3.05 | 3.10, 2.92, 2.72 |
-| `0.4ms` | 3.18 | 2.53, 2.85, 2.01 |
-| `7ms` | 1.18 | 1.14, 1.11, 1.20 |
-| `land` | 1.03, 0.85 | 1.31, 1.29, 1.47 |
-| `solver` | 2.96, 3.28, 3.43 | 2.08, 2.35, 2.25 |
-| `solver-read` | 23, 20, 25 | 16 |
+| Case | Before (30769dc): 1 x 8 | After (54d91be): 1 x 8 | Before: 4 x 2 | After: 4 x 2 |
+|---|---|---|---|---|
+| `0.1ms` | 3.05 | 1.54, 1.51, 1.42 | 3.10, 2.92, 2.72 | 1.45, 1.67, 1.99 |
+| `0.4ms` | 3.18 | 1.18, 1.35, 1.08 | 2.53, 2.85, 2.01 | 1.63, 2.38, 1.50 |
+| `7ms` | 1.18 | 1.10, 1.02, 1.19 | 1.14, 1.11, 1.20 | not measured |
+| `land` | 1.03, 0.85 | not measured | 1.31, 1.29, 1.47 | not measured |
+| `solver` | 2.96, 3.28, 3.43 | not measured | 2.08, 2.35, 2.25 | not measured |
+| `solver-read` | 23, 20, 25 | not measured | 16 | not measured |
 
-Cells with fewer than three runs lost the others to a limit on output. The controllers used 0.72-0.76 of a core at 0.1 ms.
+Cells with fewer than three runs lost the others to a limit on output. At 0.1 ms the controllers went from 0.72-0.76 of a core to 0.26-0.31,
+at nearly twice the step rate. Before and after ran on two guests of one kind, not alternately, and MPI's own times vary by up to 40%.
+An alternating run was spoilt: both commits were built in one Cargo target folder, and the second apparently reused the first's crates.
+
+**The ocean** (12 x 7 tiles on 3 x 8 cores of one such guest, 400 steps) had a goodput of 0.932, 0.938 and 0.946 with these changes,
+against 0.950-0.952 for 80b0278, run alternately. On another guest, 30769dc without them gave 0.926, 0.931 and 0.935. So the gap seems
+to be older than they are, but no alternating run has shown that.
 
 **Where the rest goes,** from profiles on a busy host.
 
