@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
+use rustix::process::Signal;
 use stencil_checker::{Fact, JobFact};
+use stencil_client::protocol::WorkerName;
 use stencil_client::protocol::status::JobState;
 use stencil_faults::lab::{CLIENTS, Loss, Shape, eventually, on_host};
 use stencil_faults::record::Recording;
@@ -116,7 +118,16 @@ pub fn every_holder_is_cut_off_while_an_older_checkpoint_is_not() {
 
     // Any one of them will do.
     let rest = audit.cut(&holders[1..], &audit.others(&holders[1..]), Loss::All);
-    audit.roll_back(|| audit.heal(cut));
+    audit.roll_back(|| {
+        // If no worker of the job stayed cut off, it could go on without reading the checkpoint.
+        let is_on = |worker: &WorkerName, hosts: &[&str]| hosts.contains(&&*worker.machine.0);
+        let mut workers = later.workers.iter().map(|(worker, _)| worker);
+        if !workers.clone().any(|worker| is_on(worker, &holders[1..])) {
+            let reachable = workers.find(|worker| !is_on(worker, &holders)).unwrap();
+            audit.signal_worker(reachable, Signal::KILL);
+        }
+        audit.heal(cut);
+    });
     audit.await_checkpoint();
     audit.heal(rest);
     audit.conclude();
