@@ -50,9 +50,9 @@ impl Copies {
         self.groups.keys().copied()
     }
 
-    /// The packs whose repair is due.
-    pub fn due(&self, now_ms: u64) -> impl Iterator<Item = PackId> {
-        self.short.iter().filter(move |&(_, &at_ms)| at_ms <= now_ms).map(|(&pack, _)| pack)
+    /// The packs with too few copies, and when the grace of each ends.
+    pub fn short(&self) -> impl Iterator<Item = (PackId, u64)> {
+        self.short.iter().map(|(&pack, &at_ms)| (pack, at_ms))
     }
 
     /// The disconnected machines that were last seen with any of these packs.

@@ -112,8 +112,13 @@ impl Inventory {
             }
             _ => None,
         };
-        let due = self.copies.due(self.now_ms).filter(|pack| !self.repairs.contains_key(pack));
-        let mut due: Vec<_> = due.filter_map(in_use).collect();
+        let short = self.copies.short().filter(|(pack, _)| !self.repairs.contains_key(pack));
+        let due = short.filter_map(|(pack, at_ms)| {
+            in_use(pack).filter(|&(_, manifest)| {
+                at_ms <= self.now_ms || self.has_lost_recipient(pack, manifest)
+            })
+        });
+        let mut due: Vec<_> = due.collect();
         if due.is_empty() {
             return Vec::new();
         }
@@ -128,6 +133,18 @@ impl Inventory {
             orders.extend(self.start_repair(pack, manifest, &ring));
         }
         orders
+    }
+
+    /// Whether a new pack has reached all of its holders that are still here. No more copies are on
+    /// their way then, and a job may be held back until there are enough.
+    fn has_lost_recipient(&self, pack: PackId, manifest: &Manifest) -> bool {
+        let is_awaited = |name: &MachineName| {
+            self.machines.get(name).is_some_and(|machine| !machine.packs.contains(&pack))
+        };
+        // A new leader has yet to hear from the holders.
+        self.now_ms >= self.grace_ms
+            && manifest.pending() == Some(pack.checkpoint)
+            && !manifest.holders(pack).iter().any(is_awaited)
     }
 
     fn start_repair(

@@ -174,14 +174,15 @@ impl Schedule {
         self.recent.rotate_right(1);
         let bytes = self.load.machine_bytes_max;
         if self.is_pausing {
-            self.unsaved_since_ms = now_ms.into();
             self.recent[0] = Some(((duration_ms as f64 * OVERLAP_SLOWDOWN) as u64, bytes));
             self.meter.restart();
         } else {
-            self.unsaved_since_ms = began_ms.into();
             self.recent[0] = Some((duration_ms, bytes));
             self.meter.sample(duration_ms);
         }
+        // A job that is to pause uses up its cap first. The hold then begins the next checkpoint.
+        let starts_afresh = self.is_pausing || self.should_pause();
+        self.unsaved_since_ms = if starts_afresh { now_ms } else { began_ms }.into();
     }
 
     /// Notes that a checkpoint was abandoned, or could not begin. Each retry waits longer.

@@ -254,3 +254,23 @@ fn inherited_copies_are_verified_afresh_for_each_checkpoint() {
     world.connect(0);
     assert!(!world.inventory.is_verified(&world.manifest), "its disk may have changed");
 }
+
+#[test]
+fn a_new_pack_whose_holder_is_gone_is_copied_without_a_grace() {
+    let mut world = World::new(5);
+    world.now_ms = 60_000;
+    world.begin(&[0]);
+    world.disconnect(4);
+    let tend = |world: &mut World| {
+        let manifest = world.manifest.clone();
+        world.inventory.tend(world.now_ms, |_| Owner::Live(&manifest)).len()
+    };
+    let mut copies = std::mem::take(&mut world.unsent);
+    let lost = copies.extract_if(.., |(holder, _)| *holder == 4).collect::<Vec<_>>();
+    let late = copies.iter().position(|(_, pack)| *pack == lost[0].1).unwrap();
+    let (late_holder, late_pack) = copies.remove(late);
+    copies.into_iter().for_each(|(holder, pack)| world.store(holder, pack));
+    assert_eq!(tend(&mut world), lost.len() - 1, "a copy that is on its way is waited for");
+    world.store(late_holder, late_pack);
+    assert_eq!(tend(&mut world), 1);
+}
