@@ -184,6 +184,7 @@ impl Conductor {
         // The first patch only hands out the shares.
         let is_moving = run.patched > run.committed && view.watermark.has_advanced;
         ledger.open.is_disturbed |= is_moving || run.live_moves.is_some() || run.pending.is_some();
+        ledger.open.is_saving |= run.pending.is_some();
         ledger.open.is_held |= view.exposure.is_held;
 
         if ledger.open.wall_us >= STRETCH_US && ledger.open.blocks > 0 {

@@ -27,6 +27,8 @@ pub(super) struct Stretch {
     pub is_troubled: bool,
     /// Whether a checkpoint was being written, or partitions were moving.
     pub is_disturbed: bool,
+    /// Whether a checkpoint was being written.
+    pub is_saving: bool,
     /// Whether the job was held back until a checkpoint was saved.
     pub is_held: bool,
 }
@@ -37,6 +39,9 @@ pub(super) struct Baseline {
     /// The sum of the calm stretches, each of which counts for less as later ones come.
     time: CoreTime,
     blocks: f64,
+    /// Whether it holds only the job's first stretch.
+    is_setup: bool,
+    /// How many of them there have been. Until the second, stretches with moves count as calm too.
     stretches: u32,
     /// How much disturbed stretches have been *faster* than this, which only chance explains. It is
     /// set against later slowdowns, or else noise would count against checkpoints and never for them.
@@ -94,7 +99,7 @@ impl Stretch {
         if self.is_troubled {
             time.recovery = time.network.saturating_sub(expected.map_or(0, |usual| usual.network));
             time.network -= time.recovery;
-        } else if self.is_disturbed {
+        } else if self.is_saving || (self.is_disturbed && baseline.stretches > 1) {
             let Some(mut usual) = expected else { return };
             if !self.is_held {
                 // Only a hold makes workers lack grants because of a checkpoint.
@@ -108,11 +113,17 @@ impl Stretch {
             let blamed = excess.scaled(1.0 - forgiven as f64 / excess.total().max(1) as f64);
             *time = CoreTime { checkpoints_and_moves: blamed.total(), ..*time - blamed };
         } else if self.blocks > 0 && self.blocks_again == 0 {
-            // The second stretch replaces the first, in which the job set itself up.
-            let decay = if baseline.stretches == 1 { 0.0 } else { BASELINE_DECAY };
+            // The first stretch, in which the job set itself up, is replaced by the next. A job whose
+            // partitions move from its start until its first checkpoint has only such stretches.
+            let is_first = baseline.blocks == 0.0;
+            let decay = if std::mem::replace(&mut baseline.is_setup, is_first) {
+                0.0
+            } else {
+                BASELINE_DECAY
+            };
             baseline.time = baseline.time.scaled(decay) + *time;
             baseline.blocks = baseline.blocks * decay + self.blocks as f64;
-            baseline.stretches = baseline.stretches.saturating_add(1);
+            baseline.stretches = baseline.stretches.saturating_add((!self.is_disturbed).into());
         }
     }
 }
@@ -141,7 +152,8 @@ mod tests {
         let calm = &mut Baseline::default();
         plain().split(&members([0, 0]), calm);
         let slow = Stretch { held: 5000, ..plain() };
-        let time = Stretch { is_disturbed: true, ..slow }.split(&members([0, 0]), calm);
+        let time =
+            Stretch { is_disturbed: true, is_saving: true, ..slow }.split(&members([0, 0]), calm);
         assert_eq!((time.checkpoints_and_moves, time.network), (1000, 1200));
         let time = Stretch { is_troubled: true, ..slow }.split(&members([0, 0]), calm);
         assert_eq!((time.recovery, time.network), (1000, 1200));
@@ -152,7 +164,7 @@ mod tests {
         let calm = &mut Baseline::default();
         plain().split(&members([0, 0]), calm);
         let slowed = [2100, 1000].map(|busy_us| (2, Effort { busy_us, ungranted_us: 500 }));
-        let slow = Stretch { held: 8000, is_disturbed: true, ..plain() };
+        let slow = Stretch { held: 8000, is_disturbed: true, is_saving: true, ..plain() };
         let time = Stretch { is_held: true, ..slow }.split(&slowed, calm);
         assert_eq!(time.parts().map(|part| part.1), [2400, 0, 500, 0, 400, 4000, 1200]);
         let time = slow.split(&slowed, calm);
@@ -160,12 +172,24 @@ mod tests {
     }
 
     #[test]
+    fn moves_stand_in_for_calm_until_the_job_has_had_some() {
+        let calm = &mut Baseline::default();
+        let moving = Stretch { is_disturbed: true, ..plain() };
+        assert_eq!(moving.split(&members([0, 0]), calm).checkpoints_and_moves, 0);
+        let saving = Stretch { held: 5000, is_saving: true, ..moving };
+        assert_eq!(saving.split(&members([0, 0]), calm).checkpoints_and_moves, 1000);
+        (0..2).for_each(|_| _ = plain().split(&members([0, 0]), calm));
+        let slowed = Stretch { held: 5000, ..moving }.split(&members([0, 0]), calm);
+        assert!(slowed.checkpoints_and_moves.abs_diff(1000) < 10, "{slowed:?}");
+    }
+
+    #[test]
     fn noise_does_not_count_against_a_checkpoint() {
         let calm = &mut Baseline::default();
         plain().split(&members([0, 0]), calm);
         for held in [3000, 5000, 3500, 4500] {
-            let time =
-                Stretch { held, is_disturbed: true, ..plain() }.split(&members([0, 0]), calm);
+            let time = Stretch { held, is_disturbed: true, is_saving: true, ..plain() }
+                .split(&members([0, 0]), calm);
             assert_eq!((time.checkpoints_and_moves, time.total()), (0, held + 500));
         }
     }
