@@ -9,6 +9,7 @@ use super::probation::Probations;
 use super::stutter::StutterDetector;
 use super::tolerances::Tolerances;
 use super::{Proposal, Scene};
+use crate::State;
 use crate::state::{Op, Quarantine, QuarantineEnd};
 
 /// A machine that has caused this many rollbacks is flapping.
@@ -66,7 +67,7 @@ impl Health {
 
     /// The machines to keep out, counting this incident too, and why. At most `room` are kept out
     /// for flapping: if more fail than that, the machines are not the cause.
-    pub fn judge(&self, latest: &Incident, room: usize) -> Verdict {
+    pub fn judge(&self, latest: &Incident, room: usize, state: &State) -> Verdict {
         let recent = self
             .incidents
             .iter()
@@ -84,7 +85,8 @@ impl Health {
             }
         }
         let mut verdict = Verdict { unfit, ..Verdict::default() };
-        let links = BrokenLinks::around_latest(recent.iter().map(|incident| &incident.links));
+        let links = BrokenLinks::around_latest(recent.iter().map(|incident| &incident.links))
+            .with_leaving(|machine| state.is_drained(machine));
         let cover = links.cover();
         let (known, new): (Vec<_>, Vec<_>) = cover.iter().partition(|m| self.cut_off.contains(**m));
         // The count at most doubles, so a passing fault of the whole network costs one machine.
@@ -105,6 +107,8 @@ impl Scene<'_> {
     /// afterwards. Broken links are remembered, since they tell on the machines at both ends.
     pub fn record(&mut self, incident: Incident, verdict: Verdict) {
         let Verdict { unfit, mut cut_off, cleared } = verdict;
+        // A drained machine stays drained, so no probation of it would ever end.
+        cut_off.retain(|machine, _| !self.state.is_drained(machine));
         self.health.cut_off.extend(cut_off.keys().cloned());
         for machine in cleared {
             self.health.cut_off.remove(&machine);

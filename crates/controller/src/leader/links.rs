@@ -19,6 +19,8 @@ pub(super) struct BrokenLinks<'a> {
 struct End<'a> {
     others: BTreeSet<&'a MachineName>,
     is_in_latest: bool,
+    /// Whether it is to be left without work in any case.
+    is_leaving: bool,
     /// How often it was the one that could not be reached.
     accusations: usize,
 }
@@ -50,6 +52,12 @@ impl<'a> BrokenLinks<'a> {
         Self { ends }
     }
 
+    /// Notes the machines that are to be left without work in any case.
+    pub fn with_leaving(mut self, is_leaving: impl Fn(&MachineName) -> bool) -> Self {
+        self.ends.iter_mut().for_each(|(machine, end)| end.is_leaving = is_leaving(machine));
+        self
+    }
+
     pub fn touch(&self, machine: &MachineName) -> bool {
         self.ends.contains_key(machine)
     }
@@ -71,11 +79,12 @@ impl<'a> BrokenLinks<'a> {
     }
 
     /// One that is another's only trouble, which is never a mistake; or else the one in the most
-    /// broken pairs; and of two, the one that cannot be reached.
+    /// broken pairs; and of two, the one that is leaving, since it could never hand its partitions over
+    /// to the other; or else the one that cannot be reached.
     fn worst(&self) -> Option<&'a MachineName> {
         let rank = |end: &End| {
             let is_sole_trouble = end.others.iter().any(|other| self.ends[other].others.len() == 1);
-            (is_sole_trouble, end.others.len(), end.accusations)
+            (is_sole_trouble, end.others.len(), end.is_leaving, end.accusations)
         };
         let linked = self.ends.iter().filter(|(_, end)| !end.others.is_empty());
         linked.max_by_key(|(_, end)| rank(end)).map(|(&machine, _)| machine)

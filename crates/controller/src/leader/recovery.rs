@@ -139,7 +139,7 @@ impl Conductor {
     fn roll_back(&mut self, scene: &mut Scene, lost: BTreeMap<MemberId, String>) -> bool {
         let incident = self.incident(scene, &lost);
         let room = scene.roster.quarantine_room(scene.state);
-        let mut verdict = scene.health.judge(&incident, room);
+        let mut verdict = scene.health.judge(&incident, room, scene.state);
         let mut rollback = self.plan_rollback(scene, &lost, &verdict.unfit);
         if rollback.is_none() && !verdict.unfit.is_empty() {
             verdict = Verdict::default();
@@ -207,6 +207,7 @@ impl Conductor {
         for (id, worker) in job.crew.staying() {
             let is_kept = !lost.contains_key(&id)
                 && !job.unlike.contains_key(&worker.name.machine)
+                && !unfit.contains_key(&worker.name.machine)
                 && (is_fit(&worker) || scene.state.is_drained(&worker.name.machine));
             let successor = match is_kept {
                 true => Some(worker),

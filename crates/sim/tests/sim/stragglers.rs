@@ -1,5 +1,6 @@
 //! Tasks, machines and links that hold a job up without failing, and others that only seem to.
 
+use stencil_protocol::client::Request;
 use stencil_sim::{Micros, Mishap};
 
 use crate::*;
@@ -158,6 +159,56 @@ fn a_broken_link_costs_at_most_one_rollback_and_its_machine_returns_soon_after_i
         assert_eq!(rollbacks(&world), usize::from(seconds > 10), "seed {seed}");
         conclude(world);
     }
+}
+
+/// The other machine is the only one left, so a quarantine of it would end at once.
+#[test]
+fn a_drained_machine_that_cannot_reach_its_replacement_costs_one_rollback() {
+    for seed in 0..6 {
+        let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(seed, 2) });
+        world.run_for(2 * SECOND);
+        let spec = JobSpec { workers: Some(1), live_move_bytes_min: 0, ..spec(NAME) };
+        world.add_job(spec, ring(4, 500), false);
+        wait_for_task(&mut world, 10);
+        let hosts = world.machine_hosts().into_iter();
+        let (from, to): (Vec<_>, Vec<_>) = hosts.partition(|&host| has_work(&mut world, host));
+        world.cut(&from, &to, true, FOR_EVER);
+        world.cut(&to, &from, true, FOR_EVER);
+        world.request(|key| Request::Drain(key, from[0].machine_name(), true));
+        world.run_calmly(100 * SECOND);
+        assert_eq!(rollbacks(&world), 1, "seed {seed}");
+        assert!(has_work(&mut world, to[0]) && !has_work(&mut world, from[0]), "seed {seed}");
+        conclude(world);
+    }
+}
+
+/// Drains that come together are each allowed, and may leave a job with nowhere to go.
+#[test]
+fn a_broken_link_between_drained_machines_costs_one_rollback() {
+    let is_reached = |seed: u64| {
+        let slow = Setup { task_time: 100 * MS, sync_time: 200 * MS, ..setup(seed, 4) };
+        let mut world = World::new(Setup { cores_max: 1, ..slow });
+        world.run_for(5 * SECOND);
+        world.add_job(spec(NAME), ring(8, 400), false);
+        wait_for_task(&mut world, 10);
+        let (hosts, leader) = (world.machine_hosts(), world.pids_on(leader_host(&world))[0]);
+        world.pause(leader);
+        world.after(500 * MS, move |world| world.resume(leader));
+        for host in &hosts {
+            world.request(|key| Request::Drain(key, host.machine_name(), true));
+        }
+        world.run_calmly(25 * SECOND);
+        let busy = Vec::from_iter(hosts.into_iter().filter(|&host| has_work(&mut world, host)));
+        let is_reached = busy.len() > 1 && world.status().excluded.len() == 4;
+        if is_reached {
+            world.cut(&busy[..1], &busy[1..], true, FOR_EVER);
+            world.run_calmly(100 * SECOND);
+            assert_eq!(rollbacks(&world), 1, "seed {seed}");
+        }
+        conclude(world);
+        is_reached
+    };
+    assert!((0..40).any(is_reached));
 }
 
 #[test]
