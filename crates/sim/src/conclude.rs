@@ -9,9 +9,7 @@ use stencil_protocol::status::{JobState, JobStatus};
 use crate::clients::Operator;
 use crate::{MS, Micros, SECOND, World};
 
-/// How long a healthy cluster has to finish its jobs. It covers quarantines and TCP's timeouts.
-const FINISH_MAX: Micros = 1200 * SECOND;
-/// How long it has to find and rebuild lost copies.
+/// How long a healthy cluster has to find and rebuild lost copies.
 const REBUILD_MAX: Micros = 90 * SECOND;
 /// How long the last page of a job's record may take to reach its three stores.
 const PAGE_WRITE_MAX: Micros = 2 * SECOND;
@@ -40,9 +38,10 @@ impl World {
     /// Ends every fault, waits for the jobs, and holds what happened against the promises.
     pub fn conclude(mut self) -> Report {
         self.heal();
+        self.start_deadline();
         let healed_at = self.now;
         while self.complaints.is_empty() && !self.is_at_rest() {
-            if self.now > healed_at + FINISH_MAX {
+            if self.is_overdue() {
                 let jobs = self.status().jobs;
                 self.complain(format!("the cluster never came to rest: {jobs:?}"));
             }
@@ -60,6 +59,12 @@ impl World {
         self.jobs.keys().all(|name| self.audit.is_over(name))
             && self.drivers.is_empty()
             && self.operators.is_empty()
+    }
+
+    /// Whether a job's driver has been told of a missing page, and faults have destroyed every copy of one.
+    pub(crate) fn awaits_destroyed_page(&self, job: &JobStatus) -> bool {
+        self.drivers.values().any(|it| it.name == job.name && it.lacks_page)
+            && !self.last_page_holders(job.id).is_empty()
     }
 
     /// Does what only a person can.
@@ -82,11 +87,7 @@ impl World {
                         self.request(|key| Request::Cancel(key, job.name));
                     }
                 }
-                _ if is_idle
-                    && calm > RETURN_MAX
-                    && self.drivers.values().any(|it| it.name == job.name && it.lacks_page)
-                    && !self.last_page_holders(job.id).is_empty() =>
-                {
+                _ if is_idle && calm > RETURN_MAX && self.awaits_destroyed_page(&job) => {
                     self.count("a driver waits for good, since every copy of a page was destroyed");
                     self.request(|key| Request::Cancel(key, job.name));
                 }

@@ -28,6 +28,10 @@ pub(super) struct Work {
 }
 
 impl Work {
+    pub fn attempt(&self) -> Attempt {
+        self.attempt
+    }
+
     pub fn note_task(&mut self, seat: Seat, iteration: Iteration, began: Micros, now: Micros) {
         if seat.attempt == self.attempt {
             self.busy += now - began.max(self.until);

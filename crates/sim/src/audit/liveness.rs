@@ -59,6 +59,7 @@ impl World {
         let is_due = match job.state {
             JobState::Ended(_) => return,
             _ if self.sabotage.is_some() || (user.is_held && user.has_reached_hold) => false,
+            _ if self.awaits_destroyed_page(job) => false,
             JobState::Queued => all.iter().filter(is_live).count() == 1 && self.lasting.is_none(),
             JobState::WaitingForMachines(_) => self.last_holders(job.id).is_empty(),
             _ => !self.are_all_workers_held(job, all),

@@ -2,6 +2,7 @@
 
 mod cap;
 mod disks;
+mod effort;
 mod liveness;
 mod witness;
 
@@ -26,6 +27,8 @@ pub(crate) struct Audit {
     /// By [`JobId`].
     jobs: Vec<Watched>,
     packs: disks::Packs,
+    /// Since the faults were healed.
+    effort: effort::Effort,
     requests: BTreeMap<RetryKey, Asked>,
 }
 
@@ -68,6 +71,7 @@ impl Audit {
             observer: new_controller(Host(0), Pid(0)),
             jobs: Vec::new(),
             packs: disks::Packs::default(),
+            effort: Default::default(),
             requests: BTreeMap::new(),
         }
     }
@@ -106,11 +110,24 @@ impl World {
         let job = &mut self.audit.jobs[seat.job.index()];
         if let Some(time) = time {
             job.work.note_task(seat, iteration, self.now - time, self.now);
+            self.audit.effort.note_task(self.now - time, self.now);
         }
         let earliest = job.earliest_tasks.entry(seat.attempt).or_insert(iteration);
         *earliest = iteration.min(*earliest);
         job.tasks += 1;
         job.wrong_tasks.extend(self.audit.witness.take_wrong());
+        if seat.attempt.next() < job.work.attempt() {
+            self.count("a replaced worker runs a task after a later rollback");
+        }
+    }
+
+    /// Begins the time that the jobs have to finish in.
+    pub(crate) fn start_deadline(&mut self) {
+        self.audit.effort = effort::Effort::since(self.now);
+    }
+
+    pub(crate) fn is_overdue(&self) -> bool {
+        self.audit.effort.is_overdue(self.now, self.audit.witness.learned())
     }
 
     pub(crate) fn audit_entry(&mut self, command: Command) {

@@ -57,6 +57,7 @@ fn a_replaced_worker_that_sleeps_through_the_next_rollback_does_no_harm() {
         world.run_for(seed * seed * MS);
         pids.iter().for_each(|&pid| world.resume(pid));
         let counts = conclude(world);
+        assert!(counts.contains_key("a replaced worker runs a task after a later rollback"));
         assert_eq!(counts["a rollback to a checkpoint"], 2);
     }
 }
