@@ -99,10 +99,12 @@ fn saves_longer_than_the_cap_earn_a_rest_which_a_rollback_does_not_prolong() {
         assert!(schedule.is_due(began_ms));
         schedule.begin(began_ms);
         schedule.on_saved(began_ms + 3_000);
+        // The job ran beside the first save, so its cap is used up. It is paused for the others.
+        assert_eq!(schedule.is_due(began_ms + 4_999), began_ms == 2_000);
     }
-    assert!(!schedule.is_due(16_999) && schedule.is_due(17_000));
+    assert!(schedule.is_due(17_000));
     schedule.on_rollback(15_500);
-    assert!(schedule.is_due(17_500));
+    assert!(!schedule.is_due(17_499) && schedule.is_due(17_500));
 }
 
 #[test]

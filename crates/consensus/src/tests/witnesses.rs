@@ -125,8 +125,8 @@ async fn a_leader_that_accepts_no_connections_hands_over() {
     cluster.commit(1, 0).await;
 }
 
-/// Each member shares its machine with a witness. The last machine is lost, and its member excused.
-async fn two_of_three_machines() -> Cluster {
+/// Each member shares its machine with a witness.
+async fn three_machines() -> Cluster {
     let mut cluster = Cluster::plan(3, Compaction::default()).await;
     cluster.add_witnesses(3).await;
     for (seat, node) in cluster.seats.iter_mut().zip(&cluster.witnesses) {
@@ -135,6 +135,11 @@ async fn two_of_three_machines() -> Cluster {
     }
     cluster.start_all().await;
     cluster.add_witnesses(0).await;
+    cluster
+}
+
+/// The last machine is lost, and its member excused.
+async fn lose_the_third(mut cluster: Cluster) -> Cluster {
     cluster.stop(2).await;
     cluster.witnesses[2].stop();
     let is_excused = || [0, 1].iter().all(|&i| cluster.status(i).excused.len() == 1);
@@ -144,7 +149,7 @@ async fn two_of_three_machines() -> Cluster {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_of_three_machines_vouch_for_each_other_until_the_third_returns() {
-    let mut cluster = two_of_three_machines().await;
+    let mut cluster = lose_the_third(three_machines().await).await;
     let copy = cluster.back_up(1).await;
     cluster.start(1).await;
     let x = cluster.commit(5, 0).await;
@@ -165,7 +170,7 @@ async fn two_of_three_machines_vouch_for_each_other_until_the_third_returns() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_excused_member_does_not_stand_in_for_another() {
-    let mut cluster = two_of_three_machines().await;
+    let mut cluster = lose_the_third(three_machines().await).await;
     cluster.stop(0).await;
     // If the survivor was the leader, it believes so until its term lapses, but must commit nothing.
     let (term, proposal) = (cluster.term_led_by(1), cluster.propose(1, 0));
@@ -180,10 +185,37 @@ async fn an_excused_member_does_not_stand_in_for_another() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn another_member_may_be_stopped_once_the_excused_one_has_no_remark() {
-    let mut cluster = two_of_three_machines().await;
+    let mut cluster = lose_the_third(three_machines().await).await;
     cluster.start(2).await;
     cluster.until("no remark", || (0..3).all(|i| cluster.status(i).waiting.is_none())).await;
     assert_eq!(cluster.status(2).excused, []);
     cluster.stop(0).await;
     cluster.commit(1, 0).await;
+}
+
+/// Neither of those that meet has heard of the excuse, and no witness has a record of the commit.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_from_before_the_excuse_does_not_undo_a_commit_made_under_it() {
+    let mut cluster = three_machines().await;
+    let (copy, witness_copy) = (cluster.back_up(1).await, cluster.witnesses[1].back_up());
+    cluster.start(1).await;
+    cluster.converge().await;
+    let mut cluster = lose_the_third(cluster).await;
+    let x = cluster.commit(5, 0).await;
+    cluster.stop_all().await;
+    cluster.restore(1, &copy).await;
+    cluster.witnesses[1].restore(Some(&witness_copy));
+    cluster.witnesses[0].stop();
+    cluster.witnesses[2].start();
+    cluster.start(1).await;
+    cluster.start(2).await;
+    wait_for_reason(&cluster, &[1], |it| matches!(it, Waiting::ForWitnesses { .. })).await;
+    cluster.assert_no_leader_among(&[1, 2]).await;
+    // Now they have a read quorum, in which only this witness knows that the excuse was begun.
+    cluster.witnesses[0].start();
+    wait_for_reason(&cluster, &[1], |it| matches!(it, Waiting::ForLostEntries(_))).await;
+    cluster.assert_no_leader_among(&[1, 2]).await;
+    cluster.start(0).await;
+    cluster.converge().await;
+    assert!((0..3).all(|i| cluster.has(i, x)));
 }

@@ -72,6 +72,7 @@ pub fn a_link_that_is_mostly_down_counts_as_broken() {
     assert!((0..4).take_while(outage).count() < 4, "{:?}", audit.events());
     audit.await_long("has the machine back", |job| has_work(job, &machine));
     audit.await_progress();
+    assert_eq!(rollbacks(&audit), 1, "{:?}", audit.events());
     audit.conclude();
 }
 
