@@ -26,15 +26,17 @@ pub(super) struct Evidence<'a> {
 }
 
 impl Evidence<'_> {
-    /// What the disks say about each checkpoint in `events`, which are in order.
-    pub fn testify(&mut self, job: JobId, events: &[Event]) -> Vec<JobFact> {
+    /// What the disks say about each checkpoint in `events`, which are in order. Only a job that
+    /// `has_dead_fields` may leave any out, and its answers after a rollback show whether it was right to.
+    pub fn testify(&mut self, job: JobId, has_dead_fields: bool, events: &[Event]) -> Vec<JobFact> {
         let (mut facts, mut fields) = (Vec::new(), BTreeMap::<u32, Vec<Pack>>::new());
         for event in events {
             let at = event.time_ms * 1000;
             match event.kind {
-                EventKind::CheckpointSaved { checkpoint, bytes, .. } => {
+                EventKind::CheckpointSaved { checkpoint, bytes, ref left_out, .. } => {
                     let written = self.written(job, checkpoint);
-                    let replaced = written.keys().filter_map(|field| fields.remove(field));
+                    let dead = left_out.iter().map(|field| &field.0).filter(|_| has_dead_fields);
+                    let replaced = written.keys().chain(dead).filter_map(|it| fields.remove(it));
                     facts.extend(replaced.flatten().map(|pack| self.kept(pack, at)));
                     fields.extend(written);
                     // If it has bytes it has a pack, even if no disk was ever seen to hold one.

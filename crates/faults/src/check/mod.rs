@@ -136,7 +136,10 @@ fn testimony<'a>(
         let recoveries = Recoveries::new(&events, lists.remove(name).unwrap_or_default(), skew_us);
         let (ran, stragglers) = recoveries.testify(ours);
         report.count("first tasks of workers that slept through a recovery", stragglers);
-        let all = evidence.testify(id, &events).into_iter().chain(ran);
+        let all = evidence
+            .testify(id, name.contains(record::DEAD_FIELDS), &events)
+            .into_iter()
+            .chain(ran);
         facts.extend(all.map(|fact| Fact::Job(name.clone(), fact)));
         report.count("packs rebuilt after damage", evidence.rebuilt(id));
     }

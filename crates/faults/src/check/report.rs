@@ -59,6 +59,9 @@ impl Report {
                 format!("patched, {}", cause.unwrap_or("workers came or went"))
             }
             EventKind::Resumed { .. } => "recovered".into(),
+            EventKind::CheckpointSaved { left_out, .. } if !left_out.is_empty() => {
+                "saved, but for dead fields".into()
+            }
             EventKind::CheckpointSaved { .. } => "saved".into(),
             EventKind::Finished => "finished".into(),
             _ => return,

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use stencil_checker::{Fact, JobFact};
-use stencil_client::model::Iteration;
+use stencil_client::model::{FieldId, Iteration};
 use stencil_client::protocol::status::{Event, EventKind};
 use stencil_client::protocol::{Attempt, CheckpointId, JobId, MachineName, WorkerName};
 
@@ -10,7 +10,6 @@ use crate::disks::{Pack, Sighting};
 use crate::record::END;
 
 const SECOND: u64 = 1_000_000;
-const JOB: &str = "long-7";
 
 /// Checkpoints 1 and 2 are saved at 10 and 20 seconds, and the job recovers at 15 and 30.
 struct Logs {
@@ -20,6 +19,9 @@ struct Logs {
     wrong_days: bool,
     /// When a third checkpoint, which writes nothing, is saved.
     idle_save: Option<u64>,
+    /// The fields that it says it leaves out. If there are any, a fourth follows 10 seconds later.
+    left_out: Vec<FieldId>,
+    job: &'static str,
     /// The count of recoveries, and the machines whose workers the leader listed.
     lists: Vec<(u32, &'static str)>,
 }
@@ -44,6 +46,8 @@ fn sound() -> Logs {
         faults: "",
         wrong_days: false,
         idle_save: None,
+        left_out: Vec::new(),
+        job: "long-7",
         lists: Vec::new(),
     }
 }
@@ -56,23 +60,27 @@ fn history(logs: &Logs) -> Vec<(u64, Fact)> {
             machines_min: 3,
             bytes: 1,
             policy,
-            left_out: Vec::new(),
+            left_out: if id == 3 { logs.left_out.clone() } else { Vec::new() },
         }
     };
     let resumed = |attempt| EventKind::Resumed { attempt: Attempt(attempt), reason: String::new() };
     let events =
         [(10, 100, saved(1)), (15, 100, resumed(1)), (20, 200, saved(2)), (30, 200, resumed(2))];
-    let events = events.into_iter().chain(logs.idle_save.map(|at| (at, 300, saved(3))));
+    let later =
+        logs.idle_save.filter(|_| !logs.left_out.is_empty()).map(|at| (at + 10, 400, saved(4)));
+    let events =
+        events.into_iter().chain(logs.idle_save.map(|at| (at, 300, saved(3)))).chain(later);
     let events = events.map(|(at, iteration, kind)| {
         let event = Event { index: at, time_ms: at * 1000, iteration: Iteration(iteration), kind };
-        (at, Fact::Job(JOB.into(), JobFact::Event { client: 0, event }))
+        (at, Fact::Job(logs.job.into(), JobFact::Event { client: 0, event }))
     });
     let nodes = ["m0", "m1", "m2"].map(|name| MachineName(name.into())).into();
-    let start = [(2, Fact::Connected(nodes)), (2, Fact::Job(JOB.into(), JobFact::Id(JobId(0))))];
+    let start =
+        [(2, Fact::Connected(nodes)), (2, Fact::Job(logs.job.into(), JobFact::Id(JobId(0))))];
     let lists = logs.lists.iter().map(|(count, machines)| {
         let worker = |name: &str| WorkerName { machine: MachineName(name.into()), index: 0 };
         let workers = JobFact::Workers(*count, machines.split(' ').map(worker).collect());
-        (98, Fact::Job(JOB.into(), workers))
+        (98, Fact::Job(logs.job.into(), workers))
     });
     start.into_iter().chain(events).chain(lists).chain([(99, Fact::Fault(END.into()))]).collect()
 }
@@ -133,6 +141,24 @@ fn a_destroyed_copy_must_be_rebuilt_in_time() {
         expect(words, |logs| {
             logs.disks[2].insert(5, (35, Sighting::Gone(pack(2))));
             (logs.faults, logs.idle_save) = ("34 damage m2", Some(idle_save));
+        });
+    }
+}
+
+#[test]
+fn only_a_job_with_dead_fields_may_leave_one_out_and_only_those_that_it_names() {
+    for (job, field, words) in [
+        ("long-dead-7", 0, "\n0 violations"),
+        ("long-dead-7", 1, "synced only on"),
+        ("long-7", 0, "synced only on"),
+    ] {
+        expect(words, |logs| {
+            (logs.job, logs.idle_save, logs.left_out) = (job, Some(40), vec![FieldId(field)]);
+            let other = Pack { field: 2, ..pack(3) };
+            for disk in &mut logs.disks {
+                disk.insert(5, (39, Sighting::Sound(other, 39 * SECOND)));
+                disk.insert(6, (41, Sighting::Gone(pack(2))));
+            }
         });
     }
 }

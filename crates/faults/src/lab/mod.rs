@@ -45,6 +45,8 @@ pub struct Shape {
     pub loopback: bool,
     /// Whether `c0` is told that it is on the machine `m0`, and so on. The test then harms both together.
     pub shares_machines: bool,
+    /// The heartbeat and the failure timeout in milliseconds, if they are not the defaults.
+    pub timeouts_ms: Option<(u64, u64)>,
 }
 
 impl Shape {
@@ -59,6 +61,7 @@ impl Shape {
             small_disks: false,
             loopback: false,
             shares_machines: false,
+            timeouts_ms: None,
         }
     }
 }
@@ -92,7 +95,12 @@ impl Lab {
         let address = |host: &String| format!("{}:{CONTROLLER_PORT}", network.address(host));
         let addresses = controllers.iter().map(address).collect::<Vec<_>>().join(",");
         let mut init = stencil(Command::new(audit_program), folder, "init --controllers");
-        assert!(init.arg(addresses).output().unwrap().status.success());
+        init.arg(addresses);
+        if let Some((heartbeat, failure)) = shape.timeouts_ms {
+            init.arg(format!("--heartbeat={heartbeat}ms"));
+            init.arg(format!("--failure-timeout={failure}ms"));
+        }
+        assert!(init.output().unwrap().status.success());
         let cluster = Cluster::connect(folder.join("cluster")).unwrap().with_patience(PATIENCE);
         let lab = Self {
             cluster,

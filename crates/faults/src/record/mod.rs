@@ -46,6 +46,15 @@ pub struct Load {
     /// Workers for jobs with Python kernels. They need `STENCIL_PYTHON`, here and on the nodes
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub python_workers: u32,
+    /// Workers for Python jobs with large automatic tiles, dead fields and declared state
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub model_workers: u32,
+    /// Give the random programs fields that checkpoints leave out
+    #[arg(long)]
+    pub dead_fields: bool,
+    /// Move the partitions of ocean jobs and of those large Python jobs too
+    #[arg(long)]
+    pub move_large: bool,
     /// The state of each ocean partition
     #[arg(long, value_name = "MIB", default_value_t = 1.0)]
     pub state_mib: f64,
@@ -121,11 +130,19 @@ impl Recording {
                 }
             });
         }
-        let folder = folder.to_owned();
-        recording.spawn(move |recorder| {
-            let goes_on = |_: &u64| recorder.load.python_workers > 0 && !recorder.is_stopping();
-            (0..).take_while(goes_on).for_each(|number| python::run(recorder, &folder, number));
-        });
+        let Load { python_workers, model_workers, move_large, .. } = recording.recorder.load;
+        for (script, workers) in [(python::SOLVER, python_workers), (python::MODEL, model_workers)]
+        {
+            let folder = folder.to_owned();
+            recording.spawn(move |recorder| {
+                for number in (0..).take_while(|_| workers > 0 && !recorder.is_stopping()) {
+                    python::run(recorder, &folder, script, workers, number);
+                }
+            });
+        }
+        if move_large {
+            recording.spawn(requests::move_large_partitions);
+        }
         recording.spawn(requests::submit_and_cancel);
         Ok(recording)
     }
@@ -163,6 +180,9 @@ impl Recording {
         self.threads.push(std::thread::spawn(move || client(&recorder)));
     }
 }
+
+/// The name of a job has this in it if its program has fields that a checkpoint may leave out.
+pub(crate) const DEAD_FIELDS: &str = "-dead-";
 
 /// The last words of a whole history.
 pub(crate) const END: &str = "the recording is complete";

@@ -1,4 +1,4 @@
-//! Jobs with Python kernels. Their drivers, and their reference runs, are `solver.py`.
+//! Jobs with Python kernels. Their drivers, and their reference runs, are `solver.py` and `model.py`.
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::ExitStatusExt;
@@ -15,7 +15,20 @@ use stencil_client::protocol::status::JobState;
 
 use super::{Recorder, drivers};
 
-const SOLVER: &str = include_str!("solver.py");
+/// A kind of job.
+#[derive(Clone, Copy)]
+pub(super) struct Script {
+    /// How its jobs' names begin.
+    kind: &'static str,
+    source: &'static str,
+    /// The driver of one job in this many is killed, and run again.
+    dies_one_in: u64,
+}
+
+pub(super) const SOLVER: Script =
+    Script { kind: "python", source: include_str!("solver.py"), dies_one_in: 3 };
+pub(super) const MODEL: Script =
+    Script { kind: "model-dead", source: include_str!("model.py"), dies_one_in: 1 };
 
 /// How a process ended.
 #[derive(Debug, PartialEq, Eq)]
@@ -28,18 +41,19 @@ enum End {
 }
 
 /// Runs the job with this number to its end, on the cluster that `folder` describes.
-pub(super) fn run(recorder: &Recorder, folder: &Path, number: u64) {
+pub(super) fn run(recorder: &Recorder, folder: &Path, script: Script, workers: u32, number: u64) {
     let load = &recorder.load;
-    let name = &format!("python-{}.{number}", load.seed);
+    let name = &format!("{}-{}.{number}", script.kind, load.seed);
     let solver = || {
         let mut command = Command::new(std::env::var("STENCIL_PYTHON").unwrap_or("python3".into()));
-        command.args(["-c", SOLVER, name, &number.to_string(), &load.python_workers.to_string()]);
+        command.args(["-c", script.source, name, &number.to_string(), &workers.to_string()]);
         command.arg((load.checkpoint_every_ms as f64 / 1e3).to_string());
         command
     };
     std::thread::scope(|scope| {
         scope.spawn(|| reference(recorder, name, &mut solver()));
-        let (mut death, mut follower) = ((number % 3 == 1).then_some(5 + number % 10), None);
+        let dies = number % script.dies_one_in == 1 % script.dies_one_in;
+        let (mut death, mut follower) = (dies.then_some(5 + number % 10), None);
         loop {
             let (client, mut lines, death) = (recorder.new_client(), 0, death.take());
             let end = listen(

@@ -38,6 +38,20 @@ pub(super) fn make_moves(recorder: &Recorder, job: &str) -> Vec<Move> {
     numbers.map(make).collect()
 }
 
+/// Provokes live moves. These jobs may end at any moment, so only their answers are checked.
+pub(super) fn move_large_partitions(recorder: &Recorder) {
+    let cluster = recorder.briefly();
+    for count in [1, 2].into_iter().cycle().take_while(|_| !recorder.is_stopping()) {
+        sleep(5 * REST);
+        let jobs = cluster.status().unwrap_or_default().jobs;
+        for job in jobs.iter().filter(|job| job.state == JobState::Running) {
+            if job.name.starts_with("ocean-") || job.name.starts_with("model-") {
+                let _ = cluster.move_partitions(&job.name, Moves::Count(count), Key::default());
+            }
+        }
+    }
+}
+
 /// Moves were made one at a time, so their events must come in the same order.
 pub(super) fn count_moves(recorder: &Recorder, moves: &[Move], events: &[Event]) {
     let (mut times, mut next) = (vec![0; moves.len()], 0);

@@ -9,7 +9,7 @@ use stencil_programs::{Answer, Audit, Program};
 use stencil_workloads::{Burn, Ocean, Pace, Size, Steering, Workload};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Load;
+use super::{DEAD_FIELDS, Load};
 
 const OCEAN_STEPS: u64 = 200;
 /// Each recording has this many programs' seeds to itself.
@@ -36,18 +36,20 @@ pub(super) fn long(load: &Load, workers: u32) -> Plan {
         iterations: u64::MAX,
         partitions_max,
         sleep_us_max: 1000,
+        has_dead_fields: load.dead_fields,
         ..Program::new(seed)
     };
     let program = (load.seed * SEEDS..).map(program).find(is_busy).expect("seeds never run out");
-    let spec =
-        JobSpec { spares: load.spares, ..spec(load, format!("long-{}", program.seed), workers) };
+    let spec = JobSpec { spares: load.spares, ..spec(load, name("long", &program), workers) };
     Plan { spec, work: Work::Random(program), deaths: vec![40, 300] }
 }
 
 pub(super) fn short(load: &Load, workers: u32, number: u64) -> Plan {
     let seed = load.seed * SEEDS + SEEDS / 2 + number;
-    let program = Program { iterations: 60, sleep_us_max: 500, ..Program::new(seed) };
-    let spec = spec(load, format!("short-{seed}"), workers);
+    let has_dead_fields = load.dead_fields;
+    let program =
+        Program { iterations: 60, sleep_us_max: 500, has_dead_fields, ..Program::new(seed) };
+    let spec = spec(load, name("short", &program), workers);
     let spec = JobSpec { checkpoint_every_ms: Some(100), templates: number % 5 != 4, ..spec };
     let deaths = Vec::from_iter((number % 3 == 2).then_some(number % 60));
     Plan { spec, work: Work::Random(program), deaths }
@@ -61,6 +63,10 @@ pub(super) fn ocean(load: &Load, workers: u32, number: u64) -> Plan {
     // Its partitions are too small to move live by themselves.
     let spec = JobSpec { live_move_bytes_min: 0, ..spec };
     Plan { spec, work: Work::Ocean(ocean), deaths: Vec::new() }
+}
+
+fn name(kind: &str, program: &Program) -> String {
+    format!("{kind}{}{}", if program.has_dead_fields { DEAD_FIELDS } else { "-" }, program.seed)
 }
 
 fn spec(load: &Load, name: String, workers: u32) -> JobSpec {

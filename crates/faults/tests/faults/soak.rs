@@ -1,7 +1,8 @@
 //! Random faults, several at once. A seed decides which and when, though not what they run into.
 //!
 //! `STENCIL_SOAK_SEED` and `STENCIL_SOAK_FAULTS` give other runs. With `STENCIL_SOAK_CONTROLLERS`,
-//! `STENCIL_SOAK_MACHINES` and `STENCIL_SOAK_SHARED=1`, the first soak has another shape.
+//! `STENCIL_SOAK_MACHINES` and `STENCIL_SOAK_SHARED=1`, the first soak has another shape, and with
+//! `STENCIL_SOAK_HEARTBEAT_MS` and `STENCIL_SOAK_FAILURE_MS`, other timeouts.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -27,7 +28,10 @@ const DIRECTED: usize = 3;
 
 pub fn three_controllers() {
     let machines = setting("STENCIL_SOAK_MACHINES", 7) as u32;
+    let timeouts_ms =
+        (setting("STENCIL_SOAK_HEARTBEAT_MS", 0), setting("STENCIL_SOAK_FAILURE_MS", 0));
     soak(Shape {
+        timeouts_ms: Some(timeouts_ms).filter(|&given| given != (0, 0)),
         controllers: setting("STENCIL_SOAK_CONTROLLERS", 3) as u32,
         shares_machines: setting("STENCIL_SOAK_SHARED", 0) == 1,
         ..Shape::new(machines, 14_u32.div_ceil(machines))
