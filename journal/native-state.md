@@ -48,6 +48,8 @@ kernel left is found at once, however tasks are placed.
 - Unloading frees no `allocatable` array, so each audit leaked one. A copy whose variables point into the heap is now reloaded
   only four times, and once for each kernel. After that it skips tasks, so that its history differs from the others'.
 - glibc will not unload a library with a live `thread_local` destructor. One reference run leaked 2,300 files that way.
+- Audits were charged by the wall clock. We blamed that for a refusal that a test missed now and then, and now charge CPU time, but the cause was the next one.
+- A second copy that can no longer be reloaded may itself have run the task that set a switch, and then agrees. So some reloads are kept for tasks that follow a new write.
 - One budget paid both for looking for writes and for audits, and looking starved the audits.
 - Hashing an 800 MB array of which 2 KB were used took 18 s of a short reference run. Only written pages are read now.
 

@@ -6,7 +6,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
+
 use super::instance::Function;
+
+/// This thread's CPU time. Audits are charged by it, so that a busy machine does not make fewer.
+pub fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
 
 /// How much time one instance of a library may spend on audits. It may spend as much again on
 /// looking for writes to its variables.

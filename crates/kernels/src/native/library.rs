@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use stencil_model::{Accumulator, KernelError, Task};
 
 use super::NativeConfig;
-use super::audit::{AuditBudget, AuditSchedule, Times};
+use super::audit::{AuditBudget, AuditSchedule, Times, cpu_time};
 use super::bundle::Bundle;
 use super::context::Environment;
 use super::instance::{Function, Image, Instance, Voice};
@@ -140,23 +140,25 @@ impl Library {
     ) -> Result<(), KernelError> {
         let mut looking = Duration::ZERO;
         let has_new_writes = || {
-            let (began, found) = (Instant::now(), statics.has_new_writes());
-            looking = began.elapsed();
+            let (began, found) = (cpu_time(), statics.has_new_writes());
+            looking = cpu_time() - began;
             found
         };
         let was_audited = &kernel.was_audited[usize::from(schedule.has_run(kernel.function))];
         let is_audited = schedule.begin(kernel.function, was_audited.load(Relaxed), has_new_writes);
         let inputs = is_audited.then(|| {
-            let began = Instant::now();
-            (task.writes.to_vec(), task.reductions.to_vec(), began.elapsed())
+            let began = cpu_time();
+            (task.writes.to_vec(), task.reductions.to_vec(), cpu_time() - began, Instant::now())
         });
         let mut outcome = kernel.run(instance, task);
         let (ended, mut auditing) = (Instant::now(), Duration::ZERO);
-        if let (Ok(()), Some((mut writes, mut reductions, copying))) = (&outcome, inputs) {
+        if let (Ok(()), Some((mut writes, mut reductions, copying, started))) = (&outcome, inputs) {
+            let began = cpu_time();
             let mut again = Task { writes: &mut writes, reductions: &mut reductions, ..*task };
             outcome =
                 self.audit(kernel, !was_audited.swap(true, Relaxed), schedule, task, &mut again);
-            auditing = copying + ended.elapsed();
+            // A kernel that waits for files is taken to wait as long the second time.
+            auditing = copying + (cpu_time() - began).max(ended - started);
         }
         let passed = ended - std::mem::replace(last_ended, ended);
         schedule.end(Times { passed, looking, auditing });
