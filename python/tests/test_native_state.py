@@ -103,7 +103,8 @@ def stateful(tmp_path_factory):
         use="*x *= kept",
         heap="if (!cell) cell = calloc(1, 8); *x = ++*cell",
         local="*x = ++own",
-        late="scratch[task->iteration] = *x; *x += kept; if (task->iteration == 30) kept = 1",
+        # Of the last three launches, one of a worker's two cores must run two.
+        late="scratch[task->iteration] = *x; *x += kept; if (task->iteration >= 30) kept = 1",
         unseeded="*x = rand()",
     )
 

@@ -89,6 +89,11 @@ impl AuditSchedule {
         self.tasks.contains_key(&function)
     }
 
+    /// Whether the kernel's latest task is its first since some variable was first written.
+    pub fn follows_new_write(&self, function: Function) -> bool {
+        self.tasks.get(&function).is_some_and(|it| it.since_new_write == 1 && it.ever > 1)
+    }
+
     /// Counts a task that is about to begin, and says whether to audit it. `has_new_writes` is
     /// called if there is time for it. The first audit of a kernel is made whatever it costs.
     pub fn begin(

@@ -19,8 +19,10 @@ use super::statics::Statics;
 use crate::{Role, Signature};
 
 /// Unloading does not free what a library has allocated. After this many such leaks, the copy for
-/// audits is reloaded only for a kernel's first.
+/// audits is reloaded only for a kernel's first, and from the reserve below.
 const LEAKS_MAX: u32 = 4;
+/// How many more times it may, for tasks that follow the first write to some variable.
+const LEAKS_RESERVED: u32 = 4;
 
 const ADVICE: &str = "Static and module variables may hold scratch data, and constants that are the \
     same for every task. Keep anything else in a field or pass it as an argument, and set constants \
@@ -217,10 +219,13 @@ impl Library {
         let mut auditors = self.auditors.lock();
         let Auditor { instance, progress, leaks } = auditors.entry(thread).or_default();
         let may_be_stale = !is_first && kernel.setups.missed_by(progress).is_some();
+        // A stale copy may have made the same new write, and would then agree.
+        let reserve = if schedule.follows_new_write(kernel.function) { LEAKS_RESERVED } else { 0 };
+        let leaks_max = LEAKS_MAX + reserve;
         let leaks_now = instance.as_ref().is_some_and(Instance::may_leak);
         let fresh = match instance.take() {
             None => Instance::load(&self.image, kernel.environment, Voice::Muted)?,
-            Some(used) if leaks_now && *leaks >= LEAKS_MAX && may_be_stale => {
+            Some(used) if leaks_now && *leaks >= leaks_max && may_be_stale => {
                 schedule.on_stale_audit();
                 used
             }
