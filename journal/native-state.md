@@ -46,7 +46,7 @@ kernel left is found at once, however tasks are placed.
 - The first design reset the auditing copy by copying its memory back. That would resurrect pointers that a
   `std::vector` had freed. It is unloaded and loaded instead.
 - Unloading frees no `allocatable` array, so each audit leaked one. A copy whose variables point into the heap is now reloaded
-  only four times, and once for each kernel. After that it skips tasks, so that its history differs from the others'.
+  only four times, four more after new writes, and once for each kernel. After that it skips tasks, so that its history differs from the others'.
 - glibc will not unload a library with a live `thread_local` destructor. One reference run leaked 2,300 files that way.
 - Audits were charged by the wall clock. We blamed that for a refusal that a test missed now and then, and now charge CPU time, but the cause was the next one.
 - A second copy that can no longer be reloaded may itself have run the task that set a switch, and then agrees. So some reloads are kept for tasks that follow a new write.
