@@ -4,6 +4,63 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../docs/promises.md#the-last-audit), where the latest counts are. Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The sixth audit
+
+It repeats the fifth after live moves, the swap for a spare and commits by time, on one host with a load average of 30 to 430. **No answer was wrong and nothing saved was lost.
+Promise 9 was broken in two more ways, which are fixed, and two seeds still miss its bound.**
+
+| Run | Commit | Result |
+|---|---|---|
+| Three soaks of 210 faults | cc75508 | **All three failed**, as did a trial of 15 faults, since the check did not know dead fields. With that fixed, the same records have no violation |
+| Three more of 210 | ac95403 with the first fix | Passed |
+| Two of 105 | 009208c | Passed |
+| The 52 scenarios | 009208c | All passed |
+| 10,000 new simulator seeds, from 12,300,000 and 13,700,000 | cc75508 | **Four failed**: 12301357, 13702429, 12304635 and 12304842 |
+| 5,000 more, from 14,200,000 and 15,600,000 | ac95403 with both fixes | **One failed**: 14200353 |
+| 40,000 runs of the model check with excused voters | cc75508 | No violation in 176,756 commits |
+
+The eight soaks had 899 jobs, 458 rollbacks and 32,732 answers. Three had a heartbeat of 100 ms and a failure timeout of 1.5 s. Two had 500 ms and 5 s, on four machines
+shared with the controllers. All had Python kernels, automatic tiles, dead fields, live moves of 2 MiB partitions, and drivers that were killed and went on from declared state. In every other large Python job, a kernel
+swelled once and was killed from outside. Kernels that do so every time failed their jobs by name in `cli/tests/crashes.rs`, under a real memory limit too.
+
+### The seeds
+
+| Seed | What happened | At fault | Now |
+|---|---|---|---|
+| 4201047 | The job had asked for one worker. That had one core, which other programs slowed fourfold. Tasks ran for 99.8% of the time | The test | It finishes after 1,777 s, with the right answer |
+| 2400563 | Its two partitions were on machines slowed three- and fourfold, and it had turned balancing off | The test | The same, after 1,437 s |
+| 12301357 | A drained machine could not reach its only replacement. The replacement was quarantined, and readmitted at once for want of workers. Six rollbacks | The system | Of two ends that are otherwise alike, the drained one goes |
+| 13702429 | Every machine was drained, and a link broke. A rollback kept the blamed machine because it was drained, and so failed again until the link healed | The system | It is dropped like any other |
+| 12304635 | Every copy of a page of the job's record was corrupted, and its driver said so. The end of a run allowed for that, but the check of liveness did not | The test | Both use one condition |
+| 12304842, 14200353 | A stuttering machine was evicted after 15 s. The job then waited 45 to 48 s for its partitions, before it rolled back | The system | **They still fail**, with stalls of 63 and 60 s |
+
+Each fix has a scenario in `sim/tests/sim/stragglers.rs`, with five rollbacks before it and one after. The first versions of both passed without the fixes, and were rewritten.
+The last row is an exception that the promise states, and that the simulator does not excuse. The wait grows with the unsaved work, so a shorter one would only move the failure to other seeds.
+
+The simulator gave every job 1,200 s to finish, though it can draw jobs with more work than that. A run may now go on beyond that time, but only if tasks have been running for all but 120 s since the faults
+were healed, and no more of them have run than the jobs have in all. Any other run fails when it did before.
+
+The first two seeds also showed that the time of a save includes the wait for workers to reach it. With long iterations, a job then says that saving 40 kB takes 60 s, and advises more machines. We left that.
+
+### Changed tests, reviewed
+
+| Change | Verdict |
+|---|---|
+| Two survivors vouch for each other | We found no way to undo a commit. A new test restores a controller and its witness to before the excuse, and has it meet the excused one. They wait |
+| Every wait for progress or a checkpoint holds the bound | Stricter, and a second `calm` does not restart the clock. The checkpoint itself still has 180 s |
+| The simulator works out which fields may be left out | Stricter, but it accepts a field that is dead at any cut of the checkpoint's iteration. Left |
+| Pages of the record must have three copies; `workers_die_all_the_time`; the rollbacks that the tests of links count | Stricter |
+| The simulated links share an allowance for outages | Stricter, but a copy of the rule and not the production code. The test on real processes did not limit its rollbacks, and now demands exactly one |
+| `losses.rs` no longer showed that the replaced worker ran a task after the second rollback | Weaker. Restored. The rest of it, and the soak, are as strict |
+| `schedule.rs` follows the new rest after a long save | Weaker: nothing was too early after a rollback. It now has both bounds, and holds the rest after each save |
+| `transfer.rs` no longer demands a slow write | Pacing is gone, and the throttle has its own tests. The rest is as strict |
+| The test that cuts off every holder kills a worker if none stays cut off | As strict |
+
+This auditor replaced three checks, and nobody else has reviewed them or the two fixes: the simulator's time limit, its excuse for a destroyed page, and the audit's check of copies.
+That last now believes which fields a checkpoint leaves out, for jobs that declare dead fields and no others. On real processes, only the answers after rollbacks show that those fields were dead.
+
+**Not tested:** separate machines, real power losses, native kernels in the soaks, the swap for a spare on real processes, and the planted bugs.
+
 ## The fifth audit
 
 The first after witnesses, reconnecting links, stragglers, suspension and restart from state. It ran on one host, with a load average of 90 to 290 on
@@ -66,7 +123,7 @@ work is emulated. The aims are 10 s for controllers, and 30 s for stragglers.
 | The simulator does not check the inputs of a task that runs as bands | Only its answers are compared. Left |
 | A damaged export's description is only parsed, and no longer used | Slightly weaker. Left |
 
-The auditor wrote these tightenings and the four fixes, and nobody else has checked them.
+The auditor wrote these tightenings and the four fixes. The sixth audit checked the tightenings and the first fix.
 
 **Not tested:** separate machines, real power losses, large states, Python kernels in the soaks, the planted bugs, promises 7 and 8 beyond suspension and reruns,
 and on real processes, dead fields, live moves and copies of the record's pages. The changed tests outside the simulator, the fault tests, the checker, the random programs, checkpoints and consensus were not reviewed.
