@@ -272,7 +272,12 @@ impl Schedule {
     }
 
     fn interval_ms(&self) -> u64 {
-        let longest_ms = |cap_ms| self.longest_ms(cap_ms).max(INTERVAL_MIN_MS);
+        // Saves cannot follow each other faster than they take, and the first one after a rollback
+        // need not come any sooner.
+        let longest_ms = |cap_ms: u64| {
+            let back_to_back_ms = self.latest_duration_ms().min(cap_ms / 2);
+            self.longest_ms(cap_ms).max(back_to_back_ms).max(INTERVAL_MIN_MS)
+        };
         match (self.fixed_ms, self.cap_ms) {
             (_, Some(cap_ms)) if self.should_pause() => cap_ms.max(INTERVAL_MIN_MS),
             (Some(fixed_ms), None) => fixed_ms,

@@ -182,3 +182,15 @@ fn a_job_pauses_for_its_saves_only_while_that_is_faster() {
     let pauses = [22_000, 45_000, 35_000, 10_000].map(&mut pauses_after);
     assert_eq!(pauses, [false, true, true, false]);
 }
+
+#[test]
+fn slow_saves_do_not_make_one_due_straight_after_a_rollback() {
+    let mut schedule = Schedule::new(&spec(None, 60_000), 0, 0);
+    schedule.observe(0, load(8, 3_500_000_000));
+    schedule.begin(60_000);
+    schedule.on_saved(96_000);
+    schedule.on_rollback(114_000);
+    // No worker of the new attempt has reported its state yet.
+    schedule.observe(114_100, load(8, 0));
+    assert!(!schedule.is_due(134_000));
+}
