@@ -90,6 +90,8 @@ pub struct Schedule {
     pending_began_ms: Option<u64>,
     /// Whether the job was meant to pause for the pending checkpoint.
     is_pausing: bool,
+    /// How long the job has been held back since the latest checkpoint began.
+    held_ms: u64,
     /// For the latest checkpoints: how long each took beside the running job, or would have, and
     /// what the fullest machine held.
     recent: [Option<(u64, u64)>; 3],
@@ -117,6 +119,7 @@ impl Schedule {
             misses: 0,
             retry_at_ms: 0,
             is_pausing: false,
+            held_ms: 0,
             rollbacks: 0,
             rollbacks_unsaved: 0,
             now_ms,
@@ -125,7 +128,15 @@ impl Schedule {
     }
 
     /// Takes in the job's state. Call it regularly.
-    pub fn observe(&mut self, now_ms: u64, load: Load) {
+    pub fn observe(&mut self, now_ms: u64, mut load: Load) {
+        if self.rollbacks_unsaved > 0 {
+            // Workers that are still restoring their state have not reported its size.
+            load.state_bytes = load.state_bytes.max(self.load.state_bytes);
+            load.machine_bytes_max = load.machine_bytes_max.max(self.load.machine_bytes_max);
+        }
+        if load.is_held {
+            self.held_ms += now_ms.saturating_sub(self.now_ms);
+        }
         (self.now_ms, self.load) = (now_ms, load);
         match load.is_held {
             true => self.meter.skip(),
@@ -150,6 +161,7 @@ impl Schedule {
     /// Notes that a checkpoint begins, and returns how many milliseconds its writing may take.
     pub fn begin(&mut self, now_ms: u64) -> u32 {
         (self.pending_began_ms, self.is_pausing) = (Some(now_ms), self.should_pause());
+        self.held_ms = 0;
         self.deadline_ms()
     }
 
@@ -180,9 +192,9 @@ impl Schedule {
             self.recent[0] = Some((duration_ms, bytes));
             self.meter.sample(duration_ms);
         }
-        // A job that is to pause uses up its cap first. The hold then begins the next checkpoint.
-        let starts_afresh = self.is_pausing || self.should_pause();
-        self.unsaved_since_ms = if starts_afresh { now_ms } else { began_ms }.into();
+        // Time for which the job was held back is not progress.
+        let held_ms = if self.is_pausing { duration_ms } else { self.held_ms.min(duration_ms) };
+        self.unsaved_since_ms = (began_ms + held_ms).into();
     }
 
     /// Notes that a checkpoint was abandoned, or could not begin. Each retry waits longer.
