@@ -1,5 +1,7 @@
 # What a checkpoint costs between machines
 
+This was at 16 MiB a partition. [full-size-checkpoints.md](full-size-checkpoints.md) replaces its fixed pace and its margin.
+
 **Problem.** At 16 MiB a partition a checkpoint cost 1.3-1.5 s, every 41 s: about 3.5%, against an aim of 3%.
 
 **How it was measured.** All real: the ring on four virtual machines of 8 cores, 20 partitions each, whose traffic

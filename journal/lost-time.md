@@ -1,5 +1,7 @@
 # Lost time is accounted at the leader, from two numbers a report
 
+The way that checkpoints are charged [has since been replaced](full-size-checkpoints.md#the-account-of-lost-time).
+
 **The problem.** An efficiency of 0.83 does not say whether to buy a network, change the grid or checkpoint less. We
 wanted every core-second in one of seven uses, at no cost to a task, and with no traffic that grows with the job.
 
