@@ -77,6 +77,16 @@ pub fn run(
             }
         }
         state.engine.finish(&mut thread.core, elapsed);
+        if index < super::knob(0) {
+            shared.dispatch(&mut state, &mut thread.unflushed);
+            state.release_halos(Instant::now(), &mut thread.unflushed);
+            shared.unlock_and_wake(state);
+            thread.unflushed.flush();
+            while index < super::knob(0) {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            state = shared.lock();
+        }
     }
 }
 

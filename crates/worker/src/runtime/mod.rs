@@ -130,6 +130,11 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         loop {
             std::thread::sleep(BACKSTOP_INTERVAL);
             tended.tend_network();
+            let text = std::fs::read_to_string("/tmp/knobs").unwrap_or_default();
+            let mut values = text.split_whitespace().filter_map(|word| word.parse().ok());
+            for knob in &KNOBS {
+                knob.store(values.next().unwrap_or(0), std::sync::atomic::Ordering::Relaxed);
+            }
             let seated = tended.lock().engine.seat().map(|seat| seat.job);
             overstaying = observer.evict(seated, overstaying);
         }
@@ -149,4 +154,9 @@ fn spawn(name: String, body: impl FnOnce() + Send + 'static) -> std::io::Result<
         }
     };
     std::thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(guarded).map(drop)
+}
+
+static KNOBS: [std::sync::atomic::AtomicUsize; 8] = [const { std::sync::atomic::AtomicUsize::new(0) }; 8];
+fn knob(index: usize) -> usize {
+    KNOBS[index].load(std::sync::atomic::Ordering::Relaxed)
 }

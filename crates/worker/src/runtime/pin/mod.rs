@@ -53,14 +53,22 @@ impl Pins {
     /// Cores with no job have nothing to be starved of, and are not looked at.
     pub fn watch(&self, has_job: impl Fn() -> bool) -> ! {
         let mut session = system::Session::start();
+        let mut last = 0;
         loop {
             let mut pinned = self.pinned.lock();
-            match has_job() {
+            let mode = super::knob(1);
+            if mode != last {
+                last = mode;
+                for p in pinned.iter() {
+                    let _ = system::confine(p.thread, &if mode & 1 == 1 { self.allowed } else { only(p.cpu) });
+                }
+            }
+            match has_job() && mode & 1 == 0 {
                 true => pinned.iter_mut().for_each(|pinned| self.look_at(pinned)),
                 false => pinned.iter_mut().for_each(|pinned| pinned.starvation.look_away()),
             }
             let cores = pinned.iter().map(|pinned| &pinned.starvation);
-            session.set_low(should_give_way(cores, Instant::now()));
+            session.set_low(mode & 2 == 0 && (mode == 1 || should_give_way(cores, Instant::now())));
             drop(pinned);
             std::thread::sleep(WATCH_INTERVAL);
         }
