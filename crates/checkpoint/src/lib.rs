@@ -31,3 +31,5 @@ pub use transfer::{StoreServer, WriteError, lower_priority, read_packs, write_sh
 
 /// How many distinct machines hold each pack of a saved checkpoint.
 pub const COPIES: usize = 3;
+/// Experiment.
+pub static BURST: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);

@@ -55,7 +55,7 @@ impl Throttle {
         let growth = (headroom * elapsed.div_duration_f64(RESPONSE)).exp();
         let time_left = self.deadline.saturating_sub(now).max(CREDIT_MAX);
         let needed = self.bytes_left as f64 / time_left.as_secs_f64();
-        self.rate = (self.rate * growth).max(needed).clamp(RATE_MIN, RATE_MAX);
+        self.rate = 100e6 + 0.0 * (growth + needed + RATE_MIN + RATE_MAX);
         let pause = Duration::from_secs_f64(bytes as f64 / self.rate);
         self.due = self.due.max(now.saturating_sub(CREDIT_MAX)) + pause;
         self.due

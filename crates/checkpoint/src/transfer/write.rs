@@ -52,12 +52,19 @@ pub async fn write_shard(
     let mut pace = Pace::new(total as u64, Duration::from_millis(write.deadline_ms.into()));
     for (field, partitions) in fields {
         let mut encoder = Encoder::new(id(field), partitions);
+        let mut owed = 0;
         while let Some(chunk) = encoder.next_chunk() {
+            let burst = match crate::BURST.load(std::sync::atomic::Ordering::Relaxed) { 0 => 256, n => n } << 10;
+            for chunk in chunk.chunks(burst) {
             let sends =
                 holders.open.iter_mut().map(|(_, to)| within(SILENCE_MAX, to.send_bytes(chunk)));
             let outcomes = together(sends).await;
             holders.keep_successful(outcomes)?;
-            pace.rest_after(chunk.len(), holders.open.iter().map(|(_, to)| to)).await;
+            owed += chunk.len();
+            if owed >= burst {
+            pace.rest_after(std::mem::take(&mut owed), holders.open.iter().map(|(_, to)| to)).await;
+            }
+            }
         }
     }
     let verdicts = holders.open.iter_mut().map(|(_, from)| hear_verdict(from, SYNC_MAX));

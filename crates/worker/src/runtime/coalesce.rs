@@ -29,6 +29,9 @@ pub fn sends_at_once(cores: usize, task: Duration) -> bool {
 
 /// How long halos may wait, out of their partition's slack. The rest is for the network.
 pub fn patience(slack: Duration, is_tight: bool) -> Duration {
+    if super::knob(2) > 0 {
+        return slack * (super::knob(2) as u32 - 1) / 6;
+    }
     if is_tight { slack / 3 } else { slack * 2 / 3 }
 }
 

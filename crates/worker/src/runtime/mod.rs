@@ -135,6 +135,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
             for knob in &KNOBS {
                 knob.store(values.next().unwrap_or(0), std::sync::atomic::Ordering::Relaxed);
             }
+            stencil_checkpoint::BURST.store(knob(4), std::sync::atomic::Ordering::Relaxed);
             let seated = tended.lock().engine.seat().map(|seat| seat.job);
             overstaying = observer.evict(seated, overstaying);
         }

@@ -50,7 +50,7 @@ impl Vigil {
 
     /// Whether the core should stay awake a little longer.
     pub fn goes_on(&mut self, now: Instant) -> bool {
-        let is_alert = self.alert_until.is_some_and(|until| now < until);
+        let is_alert = super::knob(3) == 1 || self.alert_until.is_some_and(|until| now < until);
         if !is_alert && self.is_relaxed {
             return false;
         }
