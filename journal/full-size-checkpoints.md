@@ -96,7 +96,7 @@ moved, so they overstate any one moment, but they do not show the target of 2.2 
 In the last run a checkpoint began seven iterations after the rollback, because a new attempt seems to have no state until its workers report.
 Both are fixed and have tests, but neither fix has been timed on machines.
 
-**Goodput is poor.** Saves take 26-45 s there, and a cap of 60 s takes a third of the job. We did not run 80b0278 on these machines; outside, it gave about 0.18 on the ring.
+**Goodput is poor.** Saves take 25-55 s there, and a cap of 60 s takes a third of the job. We did not run 80b0278 on these machines; outside, it gave about 0.18 on the ring.
 
 ## The account of lost time
 
