@@ -7,7 +7,7 @@ who wrote none of the system. All figures are real.
 ## The sixth audit
 
 It repeats the fifth after live moves, the swap for a spare and commits by time, on one host with a load average of 30 to 430. **No answer was wrong and nothing saved was lost.
-Promise 9 was broken in two more ways, which are fixed, and two seeds still miss its bound.**
+Promise 9 was broken in two more ways, which are fixed, and two seeds missed its bound.**
 
 | Run | Commit | Result |
 |---|---|---|
@@ -32,10 +32,10 @@ swelled once and was killed from outside. Kernels that do so every time failed t
 | 12301357 | A drained machine could not reach its only replacement. The replacement was quarantined, and readmitted at once for want of workers. Six rollbacks | The system | Of two ends that are otherwise alike, the drained one goes |
 | 13702429 | Every machine was drained, and a link broke. A rollback kept the blamed machine because it was drained, and so failed again until the link healed | The system | It is dropped like any other |
 | 12304635 | Every copy of a page of the job's record was corrupted, and its driver said so. The end of a run allowed for that, but the check of liveness did not | The test | Both use one condition |
-| 12304842, 14200353 | A stuttering machine was evicted after 15 s. The job then waited 45 to 48 s for its partitions, before it rolled back | The system | **They still fail**, with stalls of 63 and 60 s |
+| 12304842, 14200353 | A stuttering machine was evicted after 15 s. The job then waited 45 to 48 s for its partitions, before it rolled back | The system | They stalled for 63 and 60 s. [The wait was limited](stragglers.md#machines-that-stutter) after the audit |
 
 Each fix has a scenario in `sim/tests/sim/stragglers.rs`, with five rollbacks before it and one after. The first versions of both passed without the fixes, and were rewritten.
-The last row is an exception that the promise states, and that the simulator does not excuse. The wait grows with the unsaved work, so a shorter one would only move the failure to other seeds.
+The wait in the last row grew with the unsaved work, so a shorter one would only have moved the failure to other seeds. Its limit does not depend on that work.
 
 The simulator gave every job 1,200 s to finish, though it can draw jobs with more work than that. A run may now go on beyond that time, but only if tasks have been running for all but 120 s since the faults
 were healed, and no more of them have run than the jobs have in all. Any other run fails when it did before.

@@ -48,6 +48,11 @@ evicted a sound machine. The leader now pings a worker as soon as its node misse
 Eviction is a patch, so nothing is undone. But the machine must first finish its grants at its own pace, which one seed showed to take
 minutes. So the job rolls back once that wait has cost as much as a rollback would.
 
+That alone broke the bound of promise 9 in [the sixth audit](audits.md#the-sixth-audit), since the cost of a rollback grows with the unsaved work. So the job
+also rolls back once it has lost four failure timeouts (12 s) with no iteration committed, beside the time to move the machine's state at 100 MB/s. Detection
+takes up to 18 s, and the two together make the aim of 30 s. Only time in which the machine was stalled counts, so a steady machine is never given up on,
+and a drain is not judged at all. The price is that a job with long iterations may undo more work than waiting would have cost.
+
 Emulated (waiting tasks, five stand-in machines), on a host at load 90 to 130, three runs each: `bench/stragglers.py`, and
 `bench/results/stragglers.jsonl`. Speed is a share of that before the fault. Without the machine, 0.8 is the most possible.
 

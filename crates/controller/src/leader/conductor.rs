@@ -149,7 +149,7 @@ impl Conductor {
         if self.view.attempt.is_some() {
             self.review_checkpoints(scene);
             self.watch_for_hang(scene);
-            if let Some(reason) = self.view.slow_eviction.review(scene) {
+            if let Some(reason) = self.view.slow_eviction.review(scene, &self.view.seats) {
                 self.view.alarm.raise(reason);
             }
             self.recover(scene);

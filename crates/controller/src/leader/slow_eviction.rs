@@ -3,8 +3,15 @@
 //! The machine must first finish what it was granted, and then send its partitions, all at its own
 //! poor pace. How long that will take is unknown, so the job waits until the wait has cost as much as
 //! a rollback would. It then loses at most twice what the better choice would have lost.
+//!
+//! That wait grows with the unsaved work, and promise 9 bounds a stall whatever is unsaved. So the
+//! job also gives up once it has lost a fixed time with no commit, beside the time to move the data.
+
+use stencil_model::Iteration;
+use stencil_protocol::live_move::MoveTuning;
 
 use super::Scene;
+use super::grants::Seats;
 use super::tolerances::Tolerances;
 
 /// What one attempt has lost while it waits for a stuttering machine to leave.
@@ -15,12 +22,15 @@ struct Wait {
     /// The work that a rollback would have undone when the wait began.
     unsaved_ms: u64,
     lost_ms: f64,
+    /// The latest committed iteration, and the part of `lost_ms` that has been lost since.
+    committed: Iteration,
+    stalled_ms: f64,
     reviewed_ms: u64,
 }
 
 impl SlowEviction {
     /// Returns a reason to roll back, once there is one.
-    pub fn review(&mut self, scene: &Scene) -> Option<String> {
+    pub fn review(&mut self, scene: &Scene, ranks: &Seats) -> Option<String> {
         let (job, now) = (scene.job, scene.now_ms);
         let quarantined = scene.state.excluded.keys().filter(|name| !scene.state.is_drained(name));
         // An eviction also waits for any live moves that are under way.
@@ -36,14 +46,25 @@ impl SlowEviction {
             self.0 = None;
             return None;
         };
+        let committed = job.run.committed_mark.iteration;
         let wait = self.0.get_or_insert_with(|| {
             let saved_ms = job.saved.as_ref().map_or(job.started_ms, |saved| saved.began_ms);
             let unsaved_ms = scene.out.wall_ms.saturating_sub(saved_ms);
-            Wait { unsaved_ms, lost_ms: 0.0, reviewed_ms: now }
+            Wait { unsaved_ms, lost_ms: 0.0, committed, stalled_ms: 0.0, reviewed_ms: now }
         });
-        wait.lost_ms += share * (now - std::mem::replace(&mut wait.reviewed_ms, now)) as f64;
-        let rollback_ms = wait.unsaved_ms + Tolerances::new(scene.timeouts).rollback_overhead_ms;
-        (wait.lost_ms >= rollback_ms as f64 && job.can_replay()).then(|| {
+        let lost_ms = share * (now - std::mem::replace(&mut wait.reviewed_ms, now)) as f64;
+        let has_committed = std::mem::replace(&mut wait.committed, committed) != committed;
+        wait.lost_ms += lost_ms;
+        wait.stalled_ms = if has_committed { 0.0 } else { wait.stalled_ms + lost_ms };
+
+        let tolerances = Tolerances::new(scene.timeouts);
+        let rollback_ms = wait.unsaved_ms + tolerances.rollback_overhead_ms;
+        let hosted = job.crew.members_on(machine).filter_map(|worker| job.crew.member(worker));
+        let bytes: f64 = hosted.map(|rank| ranks.state_bytes_of(rank) as f64).sum();
+        let move_ms = bytes * 1000.0 / MoveTuning::DEFAULT.rate_typical as f64;
+        let is_too_slow = wait.lost_ms >= rollback_ms as f64
+            || wait.stalled_ms >= tolerances.eviction_stall_ms as f64 + move_ms;
+        (is_too_slow && job.can_replay()).then(|| {
             format!("{machine} keeps stalling, and was too slow to hand over its partitions")
         })
     }

@@ -25,6 +25,8 @@ pub(super) struct Tolerances {
     pub steady_share_max: f64,
     /// What a rollback is taken to cost beside the work that it undoes: 15 s.
     pub rollback_overhead_ms: u64,
+    /// What a job may lose to an evicted machine between two commits, beside moving data: 12 s.
+    pub eviction_stall_ms: u64,
     /// The shortest gap between a machine's messages that counts as lost time: 0.8 s.
     pub gap_min_ms: u64,
     /// The part of such a gap that may be ordinary delay: 0.4 s.
@@ -61,6 +63,7 @@ impl Tolerances {
             stutter_margin: 0.15,
             steady_share_max: 0.1,
             rollback_overhead_ms: 15_000,
+            eviction_stall_ms: 4 * failure,
             gap_min_ms: 4 * heartbeat,
             gap_allowance_ms: 2 * heartbeat,
             gap_weight: 0.75,

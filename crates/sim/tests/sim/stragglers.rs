@@ -115,6 +115,24 @@ fn a_stuttering_machine_that_is_too_slow_to_leave_is_dropped_by_one_rollback() {
     conclude(world);
 }
 
+/// A rollback would undo minutes of work, but that is no reason to stall for as long.
+#[test]
+fn a_stuttering_machine_does_not_stall_a_job_that_has_much_unsaved_work() {
+    for seed in 0..3 {
+        let slow = Setup { task_time: 2 * SECOND, cores_max: 1, ..setup(seed, 5) };
+        let mut world = World::new(slow);
+        world.run_for(2 * SECOND);
+        let spec = JobSpec { checkpoint_every_ms: Some(600_000), ..spec(NAME) };
+        world.add_job(spec, ring(100, 15), false);
+        world.run_calmly(120 * SECOND);
+        let host = world.machine_hosts()[0];
+        world.stutter(host, [2500 * MS, 100 * MS], FOR_EVER);
+        assert!(within(&mut world, 40 * SECOND, |world| !has_work(world, host)), "seed {seed}");
+        assert_eq!(rollbacks(&world), 1, "seed {seed}");
+        conclude(world);
+    }
+}
+
 #[test]
 fn a_machine_is_evicted_only_if_that_makes_the_job_faster() {
     let is_evicted = |spares, machines: usize, off: Micros, duration| {
