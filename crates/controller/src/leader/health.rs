@@ -88,7 +88,10 @@ impl Health {
         let links = BrokenLinks::around_latest(recent.iter().map(|incident| &incident.links))
             .with_leaving(|machine| state.is_drained(machine));
         let cover = links.cover();
-        let (known, new): (Vec<_>, Vec<_>) = cover.iter().partition(|m| self.cut_off.contains(**m));
+        // A drained machine is never in `cut_off`. Once dropped, it is in no later incident.
+        let is_in_latest = |m: &MachineName| latest.links.iter().any(|(a, b)| a == m || b == m);
+        let is_out = |m| self.cut_off.contains(m) || (state.is_drained(m) && !is_in_latest(m));
+        let (known, new): (Vec<_>, Vec<_>) = cover.iter().partition(|m| is_out(**m));
         // The count at most doubles, so a passing fault of the whole network costs one machine.
         for &machine in new.into_iter().take(known.len() + 1) {
             let others = super::list(links.others(machine));

@@ -262,3 +262,33 @@ fn a_link_that_is_mostly_down_counts_as_broken() {
     assert_eq!(rollbacks(&world), 1);
     conclude(world);
 }
+
+/// Drained machines keep their work when no others can take it. A network partition among them must
+/// still end with one side gone, and not with rollback after rollback.
+#[test]
+fn a_network_partition_among_drained_machines_is_resolved() {
+    let is_resolved = |seed| {
+        let slow = Setup { task_time: 100 * MS, sync_time: 200 * MS, ..setup(seed, 8) };
+        let mut world = World::new(Setup { cores_max: 1, ..slow });
+        world.run_for(5 * SECOND);
+        world.add_job(spec(NAME), ring(16, 3000), false);
+        wait_for_task(&mut world, 10);
+        // The paused leader takes all the requests at once, so it has nowhere to move the work.
+        let (hosts, leader) = (world.machine_hosts(), world.pids_on(leader_host(&world))[0]);
+        world.pause(leader);
+        world.after(500 * MS, move |world| world.resume(leader));
+        for host in &hosts {
+            world.request(|key| Request::Drain(key, host.machine_name(), true));
+        }
+        world.run_calmly(25 * SECOND);
+        let busy = Vec::from_iter(hosts.into_iter().filter(|&host| has_work(&mut world, host)));
+        (busy.len() >= 7 && world.status().excluded.len() == 8).then(|| {
+            let (few, many) = busy.split_at(3);
+            world.cut(few, many, true, FOR_EVER);
+            world.cut(many, few, true, FOR_EVER);
+            world.run_calmly(150 * SECOND);
+            rollbacks(&world) <= 5 && !few.iter().any(|&host| has_work(&mut world, host))
+        })
+    };
+    assert_eq!(Vec::from_iter((0..60).filter_map(is_resolved).take(6)), [true; 6]);
+}
