@@ -1,5 +1,5 @@
 STENCIL := target/release/stencil
-PYTHON_SOURCES := python crates/faults/src crates/dashboard/tests examples bench
+PYTHON_SOURCES := python testing/faults/src crates/dashboard/tests examples bench
 
 .PHONY: demo formats test debug-build lint test-rust test-planted test-slurm toolchain test-python test-dashboard chromium fuzz python gfortran network-tools
 
@@ -62,11 +62,11 @@ chromium:
 
 # Needs a nightly toolchain and cargo-fuzz. `test` runs the same targets on fewer inputs.
 fuzz: toolchain
-	fuzz/run.sh 600
+	testing/fuzz/run.sh 600
 
 # Plants bugs in a copy of the tree, and shows that the simulator finds each.
 test-planted: toolchain
-	crates/sim/planted-bugs.sh
+	testing/sim/planted-bugs.sh
 
 # Needs root, and installs Debian's Slurm. So it is not part of `test`.
 test-slurm: debug-build

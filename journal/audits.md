@@ -299,7 +299,7 @@ wrong answer or lost a saved checkpoint.
 
 A second reviewer repeated the check on that mend, e7ff4ca: the 36 scenarios with rollback, the three soaks with the new
 seed 97 and 48 faults each, and 16,000 new seeds from 800,000 all passed. Seed 631583 passes, and fails without the mend.
-It is now kept as a scenario in `crates/sim/tests/sim/regressions.rs`.
+It is now kept as a scenario in `testing/sim/tests/sim/regressions.rs`.
 
 The cap on lost work was measured a little earlier, at 3921241: ocean with 16 MiB partitions and a cap
 of 5 s, sampled for 75 s at a load average of 110. The oldest unsaved work was 3.7 s old with no

@@ -36,7 +36,7 @@ and none that can be played again. How to run it is in `docs/testing.md`.
 
 ## Bugs found
 
-None gave a wrong bit. Their scenarios are in `crates/sim/tests/sim/`: `regressions.rs`, `lasting.rs`
+None gave a wrong bit. Their scenarios are in `testing/sim/tests/sim/`: `regressions.rs`, `lasting.rs`
 (6) and `local.rs` (10, 11, 15). Bugs 9, 12 and 14 have unit tests instead, in the node, the inventory and the controller.
 
 | | What happened | Cause | Fix |
@@ -78,7 +78,7 @@ The check took every task of the attempt that ended after a local recovery for p
 After a rollback, the attempt's number tells such tasks apart; a local recovery keeps the number.
 
 Now a replaced worker answers to the recoveries up to its own replacement, and to later ones again once it is
-given a seat or a guest (`crates/sim/src/audit/replays.rs`). Who was replaced is read from the committed log.
+given a seat or a guest (`testing/sim/src/audit/replays.rs`). Who was replaced is read from the committed log.
 All other tasks are judged as before, and every task's inputs are still checked. The system did not change,
 and neither did the two seeds' traces. With a planted replay from the checkpoint before the newest, the old
 check and the new gave the same reports on seeds 1,000,000 to 1,000,999: 56 failed, 49 of them by this check.

@@ -94,7 +94,7 @@ mistaken for that; the job keeps its checkpoint and can be retried.
 
 The checker requires a new commit every 60 s from a job that is due. Time in which the job computes is not counted, unless a rollback
 undoes it, so a job that rolls back for ever fails as surely as one that waits. Two planted bugs, which give right answers in the
-end, show that it can fail (`crates/sim/planted-bugs.sh`). It found these.
+end, show that it can fail (`testing/sim/planted-bugs.sh`). It found these.
 
 | Found | Fix |
 |---|---|

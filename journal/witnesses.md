@@ -151,4 +151,4 @@ have no tight deadlines; only timing it showed the stall. The two ways to a floo
 and a witness get old disks, and the list changes all the time. In 40,000 runs of 4,000 steps, with over 200,000 commits and 700,000 restarts admitted by witnesses, it found no violation. Nor did 2,000 runs in which voters are excused now and then. It finds a violation when any one of six rules is taken out: certifying votes, certifying
 acknowledgements, asking whether the follower has restarted, the limit on old witnesses, changing lists in two steps, and leaving out only voters that are excused. It does not model wiped members or changes of voters.
 
-Those are in the random test of real members on loopback (`chaos.rs`) and the named scenarios of `witnesses.rs`. `crates/faults` has the same faults on real processes under load.
+Those are in the random test of real members on loopback (`chaos.rs`) and the named scenarios of `witnesses.rs`. `testing/faults` has the same faults on real processes under load.

@@ -1,7 +1,7 @@
 //! For tests: feeds a fuzz target damaged copies of sound inputs, the same ones at every run.
 //!
 //! A crate that decodes bytes from the network or a disk has a `fuzzing` module. Its tests pass
-//! each target to [`check`], and `fuzz/` passes the same targets to libFuzzer.
+//! each target to [`check`], and `testing/fuzz/` passes the same targets to libFuzzer.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;

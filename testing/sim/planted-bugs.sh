@@ -89,9 +89,11 @@ plant() {
 # real tree, and can never be taken for it.
 rm -rf "$copy"
 mkdir -p "$copy"
-cp -R "$root/Cargo.lock" "$root/crates" "$copy"
+cp -R "$root/Cargo.lock" "$root/crates" "$root/testing" "$copy"
+mkdir "$copy/bench"
+cp -R "$root/bench/workloads" "$copy/bench"
 sed 's/^version = ".*"/version = "0.0.0-planted"/' "$root/Cargo.toml" >"$copy/Cargo.toml"
-printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/crates/sim/Cargo.toml"
+printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/testing/sim/Cargo.toml"
 
 [[ $# -gt 0 ]] || set -- no_stamp_check acknowledge_at_two_copies no_sync \
     resume_from_the_older_checkpoint \
