@@ -1,8 +1,6 @@
 """Jobs that leave their tiles to Stencil: NumPy's answers on any tiles, or else a refusal."""
 
 import math
-import time
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -152,27 +150,3 @@ def test_whatever_names_partitions_is_refused():
         ]:
             with pytest.raises(stencil.BadInput, match="tiles"):
                 mistake()
-
-
-def test_cores_share_a_tile_that_is_far_costlier_than_the_rest(cluster, tmp_path):
-    folder = str(tmp_path)
-
-    def step(u, task):
-        rows, columns = task.index
-        if rows.start < 8 and columns.start < 8:
-            time.sleep(0.01 * (min(rows.stop, 8) - rows.start))
-            Path(folder, f"{task.iteration} {rows.start} {rows.stop}").touch()
-        u[2:-2, 2:-2] = new = smooth(u)
-        return new
-
-    expected = WHOLE
-    with stencil.Job(cluster=cluster.folder, workers=1) as job:
-        u = job.grid(SHAPE, "auto", halo=2, periodic=True).field("u", WHOLE)
-        for _ in job.steps(40):
-            total = job.launch(step, write(halo(u)), TASK, reduce="sum")
-            expected = smooth(np.pad(expected, 2, "wrap"))
-        np.testing.assert_array_equal(u.fetch(), expected)
-        assert float(total) == math.fsum(expected.flat)
-        rows = u.grid.index(0)[0].stop
-    # After iteration 16 no check is due, so only a band can have had half of the tile's rows.
-    assert any((tmp_path / f"{late} 0 {rows // 2}").exists() for late in range(17, 40))

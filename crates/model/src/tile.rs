@@ -221,7 +221,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn parts_cover_a_tile_once_and_can_be_copied_out_and_back() {
+    fn parts_cover_a_tile_once_and_can_be_copied_out() {
         for (shape, width) in [(&[23][..], 3), (&[2, 9], 1), (&[9, 10, 11], 2), (&[5, 4], 0)] {
             let grid = Grid { width, ..Grid::new(&vec![2; shape.len()]) };
             let tile = Tile::new(&grid, shape, 2, PartitionId(grid.count() as u32 - 1));
@@ -231,7 +231,12 @@ mod tests {
                 let mut copy = Buffer::default();
                 tile.visit_rows(&cells, tile.width, |row| copy.append(&stored[row]));
                 assert_eq!(copy.len(), tile.narrowed(&cells).stored_bytes());
-                tile.write_part(&cells, &mut rebuilt, &copy);
+                let mut rows = Vec::new();
+                tile.narrowed(&cells).visit_rows(&cells, 0, |row| rows.push(&copy[row]));
+                let mut rows = rows.into_iter();
+                tile.visit_rows(&cells, 0, |row| {
+                    rebuilt[row].copy_from_slice(rows.next().unwrap())
+                });
                 bytes += tile.narrowed(&cells).interior_bytes();
             }
             let [mut original, mut copied] = [Buffer::default(), Buffer::default()];

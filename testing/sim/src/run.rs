@@ -79,9 +79,6 @@ fn run_jobs(mut setup: Setup, calls: Option<&[Call]>) -> Report {
         report.problems.push("a job rolled back though nothing failed".into());
     }
     // The partition is then sent whole, which would hide a bug.
-    if report.counts.contains_key("a shadow goes wrong") {
-        report.problems.push("a shadow failed, or differed from its partition".into());
-    }
     report
 }
 
@@ -108,7 +105,6 @@ impl World {
             work_lost_max_ms: Some(dice.scale(1000..=20_000)),
             templates: !dice.one_in(8),
             balance: !dice.one_in(4),
-            live_move_bytes_min: if program.seed.is_multiple_of(4) { u64::MAX } else { 0 },
             // These jobs are small, so only small pages ever move to the stores.
             record_page_bytes: 1024 << (program.seed % 6),
             ..job_spec(name)

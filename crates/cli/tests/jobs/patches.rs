@@ -168,9 +168,9 @@ fn spares_take_over_whole_from_a_drained_and_from_a_dead_machine() {
 }
 
 #[test]
-fn live_moves_cross_edits_and_a_kill_and_give_the_same_answers() {
+fn a_drain_and_a_move_cross_edits_and_a_kill_and_give_the_same_answers() {
     let bed = Bed::new(5, 1);
-    let spec = JobSpec { workers: Some(3), spares: 1, live_move_bytes_min: 0, ..spec() };
+    let spec = JobSpec { workers: Some(3), spares: 1, ..spec() };
     let mut twins = Twins::new(&bed, spec);
     let busy: Vec<_> = held(&bed).into_keys().collect();
     bed.lab().ask(&format!("drain {}", busy[0]));
@@ -179,10 +179,6 @@ fn live_moves_cross_edits_and_a_kill_and_give_the_same_answers() {
         twins.step_and_compare();
         !held(&bed).contains_key(&busy[0])
     });
-    let is_wave = |event: &&serde_json::Value| {
-        event["partitions"] == 1 && event["reason"].as_str().unwrap().contains("without work")
-    };
-    assert!(bed.lab().events("j", "patched").iter().filter(is_wave).count() >= 7);
     assert_eq!(rollbacks(&bed), 0);
 
     let most = Vec::from_iter((6..PARTITIONS).map(|p| p.to_string())).join(",");

@@ -47,7 +47,7 @@ fn an_export_keeps_its_tiles_on_a_cluster_of_another_size() {
 
 #[test]
 fn divided_launches_survive_moves_and_a_killed_worker() {
-    // Nine tiles for sixteen cores, so that workers compute bands and edges.
+    // Nine tiles for sixteen cores, so that workers compute edges first.
     let (bed, bench) = (Bed::new(4, 4), format!("{OCEAN} --steps 800"));
     let run = bed.lab().start(&format!("{bench} --tiles 3x3 --name sea --checkpoint-every 0.3"));
     bed.lab().await_event("sea", "checkpoint_saved");

@@ -38,7 +38,7 @@ pub(super) fn make_moves(recorder: &Recorder, job: &str) -> Vec<Move> {
     numbers.map(make).collect()
 }
 
-/// Provokes live moves. These jobs may end at any moment, so only their answers are checked.
+/// Moves the partitions of the jobs that have large ones. These jobs may end at any moment, so only their answers are checked.
 pub(super) fn move_large_partitions(recorder: &Recorder) {
     let cluster = recorder.briefly();
     for count in [1, 2].into_iter().cycle().take_while(|_| !recorder.is_stopping()) {

@@ -60,8 +60,6 @@ pub(super) fn ocean(load: &Load, workers: u32, number: u64) -> Plan {
     (ocean.state_mib, ocean.drift) = (load.state_mib, 20.0);
     ocean.steering = if number % 2 == 1 { Steering::Read } else { Steering::Unread };
     let spec = spec(load, format!("ocean-{}.{number}", load.seed), workers);
-    // Its partitions are too small to move live by themselves.
-    let spec = JobSpec { live_move_bytes_min: 0, ..spec };
     Plan { spec, work: Work::Ocean(ocean), deaths: Vec::new() }
 }
 

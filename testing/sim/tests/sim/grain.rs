@@ -1,4 +1,4 @@
-//! Launches that workers divide into edges or bands: when they choose to, and that it is safe.
+//! When workers choose to compute the edges of a tile first, and that it is safe.
 
 use stencil_protocol::client::Outcome;
 use stencil_protocol::status::JobState;
@@ -7,7 +7,6 @@ use stencil_sim::{LONE_LOSS_SEEDS, flawed_plate, plate, run_program};
 use crate::*;
 
 const EDGES: &str = "a task computes only edges";
-const BANDS: &str = "a task computes a band";
 
 /// Four machines of one core, with tasks of 2 ms and this latency between them.
 fn four_cores(latency: u64) -> World {
@@ -41,27 +40,13 @@ fn edges_that_differ_from_their_tile_fail_the_job() {
 }
 
 #[test]
-fn edges_and_bands_keep_every_promise_in_storms() {
-    let (mut edges, mut bands, mut recoveries) = (0, 0, 0);
+fn edges_keep_every_promise_in_storms() {
+    let (mut edges, mut recoveries) = (0, 0);
     for seed in (2..22).chain(LONE_LOSS_SEEDS + 2..LONE_LOSS_SEEDS + 42) {
         let report = run_program(Setup::new(seed), &plate([3, 2 + seed as u32 % 3]));
         assert!(report.problems.is_empty(), "seed {seed}: {:#?}", report.problems);
         edges += report.counts.get(EDGES).unwrap_or(&0);
-        bands += report.counts.get(BANDS).unwrap_or(&0);
         recoveries += report.counts.get("a rollback to a checkpoint").unwrap_or(&0);
     }
-    assert!(bands > 1000, "{bands} bands");
     assert!(edges > 1000 && recoveries > 0, "{edges} edges, {recoveries} recoveries");
-}
-
-#[test]
-fn cores_share_a_tile_only_if_it_takes_longer_than_a_stage() {
-    let bands = |tiles| {
-        let mut world = World::new(Setup { cores_max: 8, task_time: 2 * MS, ..setup(0, 3) });
-        world.run_for(2 * SECOND);
-        world.add_job(spec(NAME), plate(tiles), false);
-        conclude(world).get(BANDS).copied().unwrap_or(0)
-    };
-    assert!(bands([1, 3]) > 300);
-    assert_eq!(bands([9, 12]), 0);
 }

@@ -185,7 +185,7 @@ fn a_drained_machine_that_cannot_reach_its_replacement_costs_one_rollback() {
     for seed in 0..6 {
         let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(seed, 2) });
         world.run_for(2 * SECOND);
-        let spec = JobSpec { workers: Some(1), live_move_bytes_min: 0, ..spec(NAME) };
+        let spec = JobSpec { workers: Some(1), ..spec(NAME) };
         world.add_job(spec, ring(4, 500), false);
         wait_for_task(&mut world, 10);
         let hosts = world.machine_hosts().into_iter();
