@@ -30,7 +30,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [patch-cost.md](patch-cost.md): what a patch costs beside a rebuild, and where the time goes.
 - [measured-balancer.md](measured-balancer.md): the present balancer; costs by iteration and stage, three starting points, and what each heuristic is worth.
 - [balancer.md](balancer.md): the first balancer; direct trades with the idlest workers beat diffusion and recutting a curve.
-- [live-moves.md](live-moves.md): a shadow that replays a partition's inputs lets it move without stopping, and lets a spare replace a slow machine.
+- [live-moves.md](live-moves.md): partitions stop while they move. Copying them as they ran, swapping slow machines for spares, and sharing a tile among cores were built, lost and were removed.
 - [wary-balancer.md](wary-balancer.md): on noisy machines, wait out slow spells, price borders, and undo a patch that does harm.
 - [long-partitions.md](long-partitions.md): an even load left cores idle; spread costly partitions, and run them first.
 

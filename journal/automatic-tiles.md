@@ -12,7 +12,7 @@
    100 µs in Python, and is added only for each 100 µs of round trip that the core might otherwise wait.
 2. **Edges go first** in a tile that takes over a quarter of a stage, while its worker's cores wait for halos over a tenth of the time, and
    while the edges cost under a quarter of the task.
-3. **Cores share a tile as bands** if it alone takes over 1.25 stages.
+3. **Cores share a tile as bands** if it alone takes over 1.25 stages. (Bands were [removed later](live-moves.md).)
 
 The last two are each worker's own decision from measured times, made anew for every launch. The constants are in `protocol/src/grain.rs`.
 

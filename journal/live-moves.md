@@ -1,10 +1,40 @@
-# A shadow that replays a partition's inputs lets it move without stopping
+# Partitions stop while they move, because live moves lost on separate machines
+
+**Decision.** Every move stops its partition, and all the moves of one plan are made in one patch. Three mechanisms were removed: live
+moves, the swap of a slow worker for a spare, and bands that shared a tile among cores. Commit 46e52b2 holds their code, tests and
+benchmarks. Spares still replace lost workers, and automatic tile counts and computing edges first remain.
+
+## Why they were removed
+
+All three had been chosen from models, emulation and spinning kernels. These figures are **real**, from commit 46e52b2 on separate machines.
+
+| Live moves | On | Off |
+|---|---|---|
+| Ocean benchmark on 56 machines, 16 MiB partitions, fixed tiles, calm seed: goodput | 0.521 | 0.553 |
+| The same with automatic tiles | 0.513 | 0.627 |
+| The same with automatic tiles, another seed | 0.487 | 0.552 |
+| Time to correct a first placement that is 89-122% uneven | 13-34 s | 2-3 s |
+| A memory-bound C kernel with land on 16 machines: ms a step | 36, 45, 43, 36 | 35, 28 |
+
+- **Live moves lost in all three pairs.** We had minimised the stall of one move, but the job pays for every second in which it stays
+  unbalanced, and waves made that time about ten times as long.
+- **They failed outright for a 3-D model.** A shadow was dropped once its waiting inputs passed a fifth of its size. With halos of 40 levels,
+  nine shadows of nine were dropped, and each partition was then sent again, stopped.
+- **The swap made a job slower.** On 16 machines at full size, a step took 177 ms with a spare and 163 without. It made two swaps, of 32
+  and 69 s, and the second brought back the machine that the first had removed. In another run it replaced one of the two fastest machines
+  by one of the two slowest, because it looked only at stolen CPU time.
+- **Bands helped in one benchmark, where finer tiles did as well** (1.6 ms a stage against 1.7). They ran on copies of their rows, and
+  gave the engine three more kinds of task.
+
+The rest of this entry is the design as it was built, and what was measured then. The files that it names are in commit 46e52b2.
+
+## The first attempt
 
 **Problem.** A partition stood still while its bytes crossed the network, so its neighbours and soon the whole job did too. On 24 separate
 machines with 119 MiB partitions, the balancer's first patch stalled the job for 18 s. In a model of noisy machines, swapping a slow one
 for a spare gained about five points of goodput if nothing stopped, and lost two if partitions did.
 
-## Options
+### Options
 
 Only the last was built. The others failed on paper.
 
@@ -18,7 +48,7 @@ Only the last was built. The others failed on paper.
 
 A partition uses about 0.4 of a core, so a shadow with a core of its own gains 0.6 s on it in each second.
 
-## Decisions
+### Decisions
 
 **The switch is an ordinary patch.** The orders of a wave only prepare it, so the log, failover and rollback needed almost nothing new.
 Workers tell a new leader again that they have caught up. A rollback makes the remaining moves at once, since every partition is read
@@ -49,7 +79,7 @@ kernel's own prints and files cannot be held back, so they are repeated, as they
 well by less work. An episode is expected to last as long again as it has, so it must have outlasted the time that the swap takes. The
 thresholds are in `MoveTuning`. The 6 s come from the model and the 15 points are a guess. The swap has run only in the simulator.
 
-## Measurements
+### Measurements
 
 **Real** processes on one quiet host, with an **emulated** link of 150 MB/s for all traffic. Three workers of two cores hold five
 partitions of 119 MiB each, and save no checkpoints. Old and new took turns. `bench/live_moves/compare.py`, `bench/results/live-moves.jsonl`.

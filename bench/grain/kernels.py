@@ -4,7 +4,7 @@
 
 Without `delayed.sh` the network is the loopback. It prints a line of JSON for each run. A grain is
 a number of tiles for each of eight cores: `3` has fixed tiles, and `3e` the same tiles declared as
-automatic, so that workers may compute edges first, and share a costly tile among cores.
+automatic, so that workers may compute edges first.
 """
 
 import argparse

@@ -26,7 +26,6 @@ class Labelled(io.TextIOBase):
 
     place = ("", 0, 0)
     unfinished = ""
-    is_muted = False
 
     def writable(self) -> bool:
         return True
@@ -35,8 +34,6 @@ class Labelled(io.TextIOBase):
         return 1
 
     def write(self, text: str) -> int:
-        if self.is_muted:
-            return len(text)
         *lines, self.unfinished = (self.unfinished + text).split("\n")
         label = "[{}, partition {}, iteration {}] ".format(*self.place)
         for line in lines:
@@ -47,7 +44,7 @@ class Labelled(io.TextIOBase):
 def serve(host: _native.Host, printer: Labelled) -> None:
     kernels = Kernels(host)
     while True:
-        key, printer.place, printer.is_muted, arguments, reductions, sized = host.next()
+        key, printer.place, arguments, reductions, sized = host.next()
         try:
             try:
                 result = kernels.call(key, printer.place[0], arguments, reductions > 0)

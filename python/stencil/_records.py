@@ -60,16 +60,12 @@ def write_output(
     for copy, field in zip(staged, fields, strict=True):
         copy[...] = field
         copy[~task.sea] = no_data(copy.dtype)
-    if task.is_replay:
-        return
     with suppress(queue.Full):
         _background().put_nowait((plan, task.partition, stamp.copy(), [t.copy() for t in staged]))
 
 
 def flush_output(plan: Plan, task: Task, stamp: Array, *staged: Array) -> None:
     """Returns once the staged record is on disk."""
-    if task.is_replay:
-        return
     try:
         _save(plan, task.partition, stamp, staged)
     except OSError as error:

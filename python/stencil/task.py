@@ -17,23 +17,15 @@ Neighbour: TypeAlias = int | tuple[int, ...]
 class Task:
     """Where and when a kernel runs. Launch with `stencil.TASK` to get one."""
 
-    __slots__ = ("_sea", "_spans", "is_replay", "iteration", "partition")
+    __slots__ = ("_sea", "_spans", "iteration", "partition")
 
     def __init__(
-        self,
-        partition: int,
-        iteration: int,
-        spans: Sequence[tuple[int, int]],
-        sea: Array | None,
-        is_replay: bool,
+        self, partition: int, iteration: int, spans: Sequence[tuple[int, int]], sea: Array | None
     ) -> None:
         self.partition = partition
         """The partition's id."""
         self.iteration = iteration
         """How many iterations have ended."""
-        self.is_replay = is_replay
-        """Whether another worker runs this task too, while the partition moves here. The kernel
-        must compute the same, but should write no files. What it prints is discarded."""
         self._spans, self._sea = spans, sea
 
     @property

@@ -28,7 +28,7 @@ pub use inventory::{Attendance, Inventory, Owner, RollCall, Safety};
 pub use manifest::Manifest;
 pub use schedule::{Load, Policy, Schedule, binding_cap_ms, span};
 pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError};
-pub use transfer::{StoreServer, Throttle, WriteError, lower_priority, read_packs, write_shard};
+pub use transfer::{StoreServer, WriteError, lower_priority, read_packs, write_shard};
 
 /// How many distinct machines hold each pack of a saved checkpoint.
 pub const COPIES: usize = 3;

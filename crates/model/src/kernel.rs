@@ -75,9 +75,6 @@ pub struct Task<'a> {
     pub part: Option<&'a Rectangle>,
     /// When it runs.
     pub iteration: Iteration,
-    /// Whether another worker runs this task too, while the partition moves here. It must give the
-    /// same fields, and should have no other effect.
-    pub is_replay: bool,
     /// The launch's parameters.
     pub params: &'a [Scalar],
     /// The fields that it only reads.

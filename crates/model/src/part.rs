@@ -1,9 +1,9 @@
 //! Runs a kernel on a part of its tile.
 //!
 //! A job with [automatic tiles](crate::Grid::auto) promises that its kernels work on any rectangle
-//! of cells. Stencil uses that to compute a tile's edges ahead of the rest and to share a tile among
-//! cores, and checks it by comparing a task with the same task done in parts. A part always runs on
-//! a copy of its cells, laid out like any tile, so a kernel that writes in place is safe.
+//! of cells. Stencil uses that to compute a tile's edges ahead of the rest, and checks it by
+//! comparing a task with the same task done in parts. A part always runs on a copy of its cells,
+//! laid out like any tile, so a kernel that writes in place is safe.
 
 use std::sync::Arc;
 
@@ -25,19 +25,14 @@ pub struct Part {
 }
 
 impl Part {
-    /// Copies `cells` from the fields of `whole`, which are `stored`: its reads, and then its writes.
-    pub fn copy_from<'a>(
-        &mut self,
-        whole: &Task<'_>,
-        stored: impl Iterator<Item = &'a Buffer>,
-        cells: Rectangle,
-    ) {
+    /// Copies `cells` from the fields of `whole`.
+    pub fn copy_from(&mut self, whole: &Task<'_>, cells: Rectangle) {
         let Launch { reads, writes, .. } = whole.launch;
         self.reads.resize_with(self.reads.len().max(reads.len()), Arc::default);
         self.writes.resize_with(self.writes.len().max(writes.len()), Buffer::default);
         let copies =
             self.reads[..reads.len()].iter_mut().map(Arc::make_mut).chain(&mut self.writes);
-        for ((&field, stored), copy) in reads.iter().chain(writes).zip(stored).zip(copies) {
+        for ((&field, stored), copy) in reads.iter().chain(writes).zip(whole.stored()).zip(copies) {
             let tile = whole.tile(field).expect("only launches on tiled fields have parts");
             let bytes = tile.narrowed(&cells).stored_bytes();
             if copy.capacity() < bytes && !copy.is_shared() {
@@ -62,15 +57,6 @@ impl Part {
             ..*whole
         }
         .run(kernel)
-    }
-
-    /// Gives `whole` the cells that the part has written, and its terms.
-    pub fn copy_back(&self, whole: &mut Task<'_>) {
-        for (index, &field) in whole.launch.writes.iter().enumerate() {
-            let tile = whole.tile(field).expect("only launches on tiled fields have parts");
-            tile.write_part(&self.cells, &mut whole.writes[index], &self.writes[index]);
-        }
-        merge(whole.reductions, &self.reductions);
     }
 
     /// The part's copy of the field at `index` in the launch's writes, stored like a tile.
@@ -140,8 +126,7 @@ impl RectangleChecks {
         (own_turn + check).is_multiple_of(turns.into())
     }
 
-    /// Counts a task of `kernel` that does not go through [`Self::run`].
-    pub fn count(&mut self, kernel: KernelId) {
+    fn count(&mut self, kernel: KernelId) {
         self.runs.resize(self.runs.len().max(kernel.index() + 1), 0);
         self.runs[kernel.index()] += 1;
     }
@@ -177,7 +162,7 @@ impl Results {
         let partition = PartitionId((whole.partition.0 + 1) % tile_count(whole.schema));
         let aliased = Task { partition, writes: &mut [], reductions: &mut [], ..*whole };
         for cells in parts {
-            part.copy_from(whole, whole.stored(), cells.clone());
+            part.copy_from(whole, cells.clone());
             part.run(&aliased, kernel).map_err(|error| {
                 depends_on_tiles(&format!("it fails on a part of its tile ({error})"))
             })?;

@@ -108,23 +108,6 @@ impl Tile {
         Self { origin: cells.origin, extent: cells.extent, ..*self }
     }
 
-    /// Overwrites `cells` in `stored` from `copy`, which is stored as [`Self::narrowed`] to them.
-    pub(crate) fn write_part(&self, cells: &Rectangle, stored: &mut [u8], copy: &[u8]) {
-        let (part, mut nth_row) = (self.narrowed(cells), 0);
-        self.visit_rows(cells, 0, |row| {
-            // Where that row starts in the copy, counted in cells.
-            let (mut start, mut stride, mut rest) = (self.width, 1, nth_row);
-            for axis in (0..self.axes - 1).rev() {
-                stride *= part.padded(axis + 1);
-                start += (rest % part.extent[axis] + self.width) * stride;
-                rest /= part.extent[axis];
-            }
-            let len = row.len();
-            stored[row].copy_from_slice(&copy[start * self.cell_bytes..][..len]);
-            nth_row += 1;
-        });
-    }
-
     /// Cuts the interior into up to four spans on each axis: the strips at both ends, and two
     /// between them that meet at an odd index, so that a kernel that counts cells from its tile's
     /// corner gives other results in parts.

@@ -82,7 +82,7 @@ impl Placement {
     }
 
     /// The moves that change an owner, by ascending partition, unless the plan is unsound.
-    pub fn check(&self, plan: &Rearrangement) -> Result<Vec<Move>, PlacementError> {
+    pub(crate) fn check(&self, plan: &Rearrangement) -> Result<Vec<Move>, PlacementError> {
         self.check_members(&plan.leave, &plan.join)?;
         let mut moves = plan.moves.clone();
         moves.sort_unstable_by_key(|m| m.partition);

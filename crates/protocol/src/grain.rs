@@ -1,6 +1,6 @@
 //! The constants by which Stencil sizes the work of a job with automatic tiles.
 
-/// How a driver chooses tiles, and when a worker divides a tile's launch into several tasks.
+/// How a driver chooses tiles, and when a worker computes a tile's edges first.
 /// `journal/automatic-tiles.md` has the measurements behind each default.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct GrainTuning {
@@ -28,15 +28,6 @@ pub struct GrainTuning {
     pub waiting_to_stop: f32,
     /// How many recent tasks that share is averaged over.
     pub tasks_remembered: f32,
-    /// Cores share a tile that takes at least this many stages, since they would otherwise be idle
-    /// for longer than the copying of bands takes.
-    pub bands_stage_share_min: f32,
-    /// Each band should take about this share of a stage,
-    pub band_stage_share: f32,
-    /// and at least this many microseconds.
-    pub band_us_min: u32,
-    /// Bands are used only while copying them back takes at most this share of their own time.
-    pub join_cost_max: f32,
 }
 
 impl GrainTuning {
@@ -52,9 +43,5 @@ impl GrainTuning {
         waiting_to_begin: 0.1,
         waiting_to_stop: 0.04,
         tasks_remembered: 512.0,
-        bands_stage_share_min: 1.25,
-        band_stage_share: 0.4,
-        band_us_min: 200,
-        join_cost_max: 0.25,
     };
 }

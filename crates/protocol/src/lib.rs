@@ -10,7 +10,6 @@ pub mod export;
 pub mod fuzzing;
 mod grain;
 mod ids;
-pub mod live_move;
 pub mod node;
 pub mod peer;
 pub mod record;

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 use stencil_model::{Accumulator, FieldId, PartitionId, Scalar, Side};
 
-use crate::live_move::{FromShadow, ShadowId, ToShadow};
 use crate::*;
 
 /// The start of a frame. Bulk bytes follow it unencoded.
@@ -40,18 +39,4 @@ pub enum Content {
     Piece(PartitionId, FieldId, u64),
     /// The rest of a moving partition, which follows. It comes after all the pieces.
     Handover(PartitionId),
-    /// Part of a live move, from its source.
-    ToShadow {
-        /// The shadow.
-        id: ShadowId,
-        /// What it is told.
-        message: ToShadow,
-    },
-    /// Part of a live move, from its destination.
-    FromShadow {
-        /// The shadow.
-        id: ShadowId,
-        /// What has become of it.
-        message: FromShadow,
-    },
 }

@@ -80,8 +80,7 @@ impl Host {
         let sized: Vec<usize> = (0..request.arguments.len()).filter(is_sized).collect();
         let place = (request.name, request.partition.0, request.iteration.0);
         let hash = PyBytes::new(py, &request.kernel.0);
-        (hash, place, request.is_replay, arguments, self.reductions.len(), sized)
-            .into_bound_py_any(py)
+        (hash, place, arguments, self.reductions.len(), sized).into_bound_py_any(py)
     }
 
     /// Replies with a float or a flat array of 64-bit numbers for each reduction, and with
@@ -170,7 +169,7 @@ impl Views {
             }
             Given::Task(spans) => {
                 let sea = task.coast.as_ref().map(|coast| self.sea(py, coast)).transpose()?;
-                let place = (task.partition.0, task.iteration.0, spans, sea, task.is_replay);
+                let place = (task.partition.0, task.iteration.0, spans, sea);
                 classes.call_method1(intern!(py, "Task"), place)
             }
             Given::Random(stream) => {

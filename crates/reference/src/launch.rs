@@ -101,7 +101,6 @@ fn run_task(
     let mut task = Task {
         partition,
         part: None,
-        is_replay: false,
         iteration,
         params,
         reads: &reads,

@@ -291,7 +291,6 @@ impl Run {
                 values: Vec::new(),
                 busy_us: (worker.busy_ms * 1e3) as u64,
                 ungranted_us: 0,
-                stolen_percent: 0,
                 state_bytes: 0,
             };
             self.balancer.on_report(&report, Position(self.committed));

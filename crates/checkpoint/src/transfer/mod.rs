@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 pub use self::read::read_packs;
 pub use self::server::StoreServer;
-pub use self::throttle::Throttle;
+use self::throttle::Throttle;
 pub use self::write::{WriteError, write_shard};
 use crate::StoreError;
 

@@ -39,11 +39,6 @@ impl Throttle {
         Self { bytes_left: bytes, deadline, rate: RATE_FIRST, adjusted, due }
     }
 
-    /// Begins another transfer, at the rate that the last one reached.
-    pub fn restart(&mut self, bytes: u64, deadline: Duration) {
-        *self = Self { rate: self.rate, ..Self::new(bytes, deadline) };
-    }
-
     /// Notes that `bytes` were sent, and returns when the next may be.
     pub fn on_sent(
         &mut self,

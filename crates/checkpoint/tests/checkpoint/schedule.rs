@@ -16,7 +16,6 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
         work_lost_max_ms: Some(work_lost_max_ms),
         templates: true,
         balance: false,
-        live_move_bytes_min: stencil_protocol::live_move::MoveTuning::DEFAULT.live_bytes_min,
         driver_grace_ms: None,
         record_page_bytes: stencil_protocol::record::PAGE_BYTES,
         submission: None,

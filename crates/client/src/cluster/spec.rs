@@ -15,7 +15,6 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         work_lost_max_ms: None,
         templates: true,
         balance: true,
-        live_move_bytes_min: stencil_protocol::live_move::MoveTuning::DEFAULT.live_bytes_min,
         driver_grace_ms: None,
         record_page_bytes: stencil_protocol::record::PAGE_BYTES,
         submission: None,
@@ -27,9 +26,7 @@ pub(super) fn with_environment(spec: JobSpec) -> JobSpec {
     let submission = spec.submission.clone().or_else(|| submission(&spec.name));
     let grace_s = || std::env::var("STENCIL_DRIVER_GRACE").ok()?.parse::<f64>().ok();
     let driver_grace_ms = spec.driver_grace_ms.or_else(|| Some((grace_s()? * 1e3) as u64));
-    let must_stop = std::env::var("STENCIL_LIVE_MOVES").is_ok_and(|value| value == "off");
-    let live_move_bytes_min = if must_stop { u64::MAX } else { spec.live_move_bytes_min };
-    JobSpec { submission, live_move_bytes_min, driver_grace_ms, ..spec }
+    JobSpec { submission, driver_grace_ms, ..spec }
 }
 
 /// The job that a node started this process for, and that node's machine, if the job has this name.

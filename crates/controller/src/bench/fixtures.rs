@@ -74,7 +74,6 @@ pub(crate) fn spec(name: &str) -> JobSpec {
         work_lost_max_ms: Some(3_600_000),
         templates: true,
         balance: true,
-        live_move_bytes_min: stencil_protocol::live_move::MoveTuning::DEFAULT.live_bytes_min,
         // Stand-in drivers send no heartbeats.
         driver_grace_ms: Some(u64::MAX),
         record_page_bytes: stencil_protocol::record::PAGE_BYTES,

@@ -116,7 +116,6 @@ impl InstantWorker {
             Order::Declare(_)
             | Order::Instantiate(_)
             | Order::Upload(..)
-            | Order::Wave(_)
             | Order::Checkpoint(_) => {}
         }
         None
@@ -130,7 +129,6 @@ impl InstantWorker {
             values,
             busy_us: done.0,
             ungranted_us: 0,
-            stolen_percent: 0,
             state_bytes,
         }))
     }

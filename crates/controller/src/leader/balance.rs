@@ -5,9 +5,8 @@ use std::collections::BTreeSet;
 use stencil_balancer::{Advice, Situation, Width};
 use stencil_protocol::worker::ToWorker;
 
-use super::live_moves::planned_patch;
 use super::{Conductor, Scene};
-use crate::state::{AttemptOp, Job};
+use crate::state::{AttemptOp, Job, PlannedPatch};
 
 /// A sentence that says on how few machines `job` would run nearly as fast.
 pub(super) fn sizing_advice(job: &Job, width: Option<Width>) -> Option<String> {
@@ -28,11 +27,6 @@ pub(super) fn sizing_advice(job: &Job, width: Option<Width>) -> Option<String> {
 impl Conductor {
     pub fn balance(&mut self, scene: &mut Scene) {
         let (job, run, is_steady) = (scene.job, &scene.job.run, self.is_steady(scene));
-        if let Some(patch) = self.spare_swap.review(scene, &self.view.seats, is_steady) {
-            self.rearranging =
-                scene.out.propose_for_attempt(job, AttemptOp::Patch(Box::new(patch)));
-            return;
-        }
         let iterations = run.committed_mark.iteration.0;
         let now = Situation {
             time_ms: scene.now_us as f64 / 1e3,
@@ -60,8 +54,8 @@ impl Conductor {
                 }
             }
             Some(Advice::Rearrange { plan, reason }) => {
-                let patch =
-                    Box::new(planned_patch(job, &self.view.seats, plan, Vec::new(), reason));
+                let base = job.placement.epoch();
+                let patch = Box::new(PlannedPatch { base, plan, recruits: Vec::new(), reason });
                 self.rearranging = scene.out.propose_for_attempt(job, AttemptOp::Patch(patch));
             }
         }

@@ -60,7 +60,6 @@ impl Conductor {
             return view.alarm.raise(format!("{} ran beyond its grants", member.info.name));
         }
         self.ledger.on_report(&report, member.info.cores);
-        self.spare_swap.on_report(&report);
         self.balancer.on_report(&report, run.committed);
         let news = run.batches_after(seat.done).take_while(|batch| batch.until <= report.done);
         news.filter(|b| b.concerns(id, member)).for_each(|b| view.watermark.count_finished(b));

@@ -15,7 +15,6 @@ use super::grants::Seats;
 use super::health::Health;
 use super::hosting::Hosting;
 use super::ledger::Ledger;
-use super::live_moves::WaveProgress;
 use super::memory_admission::MemoryAdmission;
 use super::notices::Notices;
 use super::overruns::Overruns;
@@ -24,7 +23,6 @@ use super::printing::Transcript;
 use super::record::Archiver;
 use super::roster::Roster;
 use super::slow_eviction::SlowEviction;
-use super::spare_swap::SpareSwap;
 use super::staffing::Staffing;
 use super::survey::Gauge;
 use super::watchdog::Watchdog;
@@ -62,7 +60,6 @@ pub(super) struct Conductor {
     pub ledger: Ledger,
     pub gauge: Gauge,
     pub balancer: Balancer,
-    pub spare_swap: SpareSwap,
     pub overruns: Overruns,
     pub messages: u64,
     pub bytes: u64,
@@ -85,7 +82,6 @@ pub(super) struct View {
     pub alarm: Alarm,
     pub watchdog: Watchdog,
     pub slow_eviction: SlowEviction,
-    pub wave: WaveProgress,
 }
 
 impl Conductor {
@@ -119,7 +115,6 @@ impl Conductor {
         if attempt.is_some() {
             self.seat_members(scene);
             self.send_grants(scene);
-            self.view.wave.follow_state(scene);
             self.measure_exposure(scene);
         } else if scene.job.outcome.is_some() {
             self.stop_hosting(scene);
@@ -154,7 +149,6 @@ impl Conductor {
             }
             self.recover(scene);
             self.mention_setbacks(scene.job);
-            self.view.wave.review(scene, &self.view.seats);
             self.balance(scene);
         }
     }

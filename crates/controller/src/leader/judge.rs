@@ -4,9 +4,8 @@ use stencil_protocol::MachineName;
 use stencil_protocol::client::{Moves, Refusal};
 
 use super::Leader;
-use super::live_moves::planned_patch;
 use crate::State;
-use crate::state::Ask;
+use crate::state::{Ask, PlannedPatch};
 
 impl Leader {
     pub(super) fn plan_move(
@@ -42,8 +41,12 @@ impl Leader {
             }
         };
         let plan = plan.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let patch = planned_patch(job, seats, plan, Vec::new(), "a user asked for it".into());
-        Ok(Ask::Move(job.id, job.attempt, patch))
+        let (base, reason) = (job.placement.epoch(), "a user asked for it".into());
+        Ok(Ask::Move(
+            job.id,
+            job.attempt,
+            PlannedPatch { base, plan, recruits: Vec::new(), reason },
+        ))
     }
 
     pub(super) fn judge_drain(

@@ -59,7 +59,6 @@ impl Pacer {
         // The next patch, and a checkpoint's acknowledgement, wait for these commits.
         let committed = run.committed_mark.statement;
         let is_awaited = run.patched > run.committed
-            || run.live_moves.is_some()
             || run.pending.as_ref().is_some_and(|cut| cut.mark.statement > committed);
         if now_us - proposed_us >= COMMIT_INTERVAL_US || is_awaited {
             return false;

@@ -8,11 +8,13 @@
 //! job also gives up once it has lost a fixed time with no commit, beside the time to move the data.
 
 use stencil_model::Iteration;
-use stencil_protocol::live_move::MoveTuning;
 
 use super::Scene;
 use super::grants::Seats;
 use super::tolerances::Tolerances;
+
+/// The rate at which a machine is expected to send its partitions.
+const MOVE_BYTES_PER_SECOND: f64 = 100e6;
 
 /// What one attempt has lost while it waits for a stuttering machine to leave.
 #[derive(Default)]
@@ -33,12 +35,9 @@ impl SlowEviction {
     pub fn review(&mut self, scene: &Scene, ranks: &Seats) -> Option<String> {
         let (job, now) = (scene.job, scene.now_ms);
         let quarantined = scene.state.excluded.keys().filter(|name| !scene.state.is_drained(name));
-        // An eviction also waits for any live moves that are under way.
         let leaving = quarantined.filter(|machine| {
             let ranks = job.crew.members_on(machine).filter_map(|worker| job.crew.member(worker));
-            ranks
-                .filter_map(|rank| job.crew.get(rank))
-                .any(|rank| rank.left.is_some() || job.run.live_moves.is_some())
+            ranks.filter_map(|rank| job.crew.get(rank)).any(|rank| rank.left.is_some())
         });
         let shares =
             leaving.map(|machine| (machine, scene.health.stutter.latest_share(machine, now)));
@@ -61,7 +60,7 @@ impl SlowEviction {
         let rollback_ms = wait.unsaved_ms + tolerances.rollback_overhead_ms;
         let hosted = job.crew.members_on(machine).filter_map(|worker| job.crew.member(worker));
         let bytes: f64 = hosted.map(|rank| ranks.state_bytes_of(rank) as f64).sum();
-        let move_ms = bytes * 1000.0 / MoveTuning::DEFAULT.rate_typical as f64;
+        let move_ms = bytes * 1000.0 / MOVE_BYTES_PER_SECOND;
         let is_too_slow = wait.lost_ms >= rollback_ms as f64
             || wait.stalled_ms >= tolerances.eviction_stall_ms as f64 + move_ms;
         (is_too_slow && job.can_replay()).then(|| {

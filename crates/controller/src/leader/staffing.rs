@@ -5,7 +5,6 @@ use std::collections::{BTreeSet, VecDeque};
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{MemberId, WorkerName};
 
-use super::live_moves::planned_patch;
 use super::memory_admission::arrange;
 use super::notices::Topic;
 use super::{Conductor, Leader, Proposal, Scene, list};
@@ -177,7 +176,6 @@ impl Conductor {
     /// Whether the job has its shares and all its members, and no change to them is in flight.
     pub fn is_steady(&self, scene: &Scene) -> bool {
         scene.job.run.placed
-            && scene.job.run.live_moves.is_none()
             && self.view.seats.absent.is_empty()
             && self.view.seats.held_back.is_empty()
             && !self.view.alarm.is_raised()
@@ -193,18 +191,15 @@ impl Conductor {
         let job: &Job = scene.job;
         let held = |member| self.view.seats.state_bytes_of(member);
         let planner = job.placement.planner(&job.run.structure, &held);
-        // A machine in quarantine holds up the job for as long as it stays, so it leaves at once.
-        let machine_of = |&id| Some(&job.crew.get(id)?.info.name.machine);
-        let can_wait = evicted.iter().filter_map(machine_of).all(|it| scene.state.is_drained(it));
         let joining = job.crew.capacities(&recruits);
         let (plan, reason) = if evicted.is_empty() {
             (planner.grow(&joining), format!("{} joined", list(recruits.iter().map(|w| &w.name))))
         } else {
-            let machines = evicted.iter().filter_map(machine_of);
+            let machines =
+                evicted.iter().filter_map(|&id| Some(&job.crew.get(id)?.info.name.machine));
             let machines = list(machines.collect::<BTreeSet<_>>());
             (planner.drain(&evicted, &joining), format!("{machines} must be left without work"))
         };
-        let patch = planned_patch(job, &self.view.seats, plan.ok()?, recruits, reason);
-        Some(PlannedPatch { is_live: patch.is_live && can_wait, ..patch })
+        Some(PlannedPatch { base: job.placement.epoch(), plan: plan.ok()?, recruits, reason })
     }
 }

@@ -34,7 +34,6 @@ impl Leader {
             | FromWorker::Pulse(seat, _)
             | FromWorker::Trouble(seat, _)
             | FromWorker::Loads(seat, _)
-            | FromWorker::CaughtUp { seat, .. }
             | FromWorker::Waits(seat, _) => *seat,
         };
         if !self.jobs.get(&seat.job).is_some_and(|job| job.is_seated(seat, conn)) {
@@ -65,7 +64,6 @@ impl Leader {
                     }
                     job.balancer.on_loads(seat.member, loads);
                 }
-                FromWorker::CaughtUp { wave, .. } => job.view.wave.on_caught_up(seat.member, wave),
                 FromWorker::Hello(_)
                 | FromWorker::Pong
                 | FromWorker::Paused { .. }

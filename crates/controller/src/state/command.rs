@@ -161,11 +161,6 @@ pub enum AttemptOp {
     Fetch(RetryKey, Fetch),
     /// Order a patch.
     Patch(Box<PlannedPatch>),
-    /// Order the patch that ends a wave of live moves.
-    SwitchWave {
-        /// The position of the order that began it.
-        wave: Position,
-    },
     /// Order a checkpoint, written over about this many milliseconds, and whether it must be
     /// whole: with the fields that have not changed, too.
     Checkpoint(Box<Copysets>, u32, bool),
@@ -213,8 +208,6 @@ pub struct PlannedPatch {
     pub recruits: Vec<WorkerInfo>,
     /// Why.
     pub reason: String,
-    /// Whether its partitions are copied in the background first, and so move later, in waves.
-    pub is_live: bool,
 }
 
 /// What the leader knew when it called a checkpoint saved.

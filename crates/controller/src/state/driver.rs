@@ -52,7 +52,6 @@ impl Job {
                 templates: asked.templates && spec.templates,
                 balance: asked.balance && spec.balance,
                 driver_grace_ms: asked.driver_grace_ms.or(spec.driver_grace_ms),
-                live_move_bytes_min: asked.live_move_bytes_min,
                 record_page_bytes: asked.record_page_bytes,
                 name: spec.name,
                 submission: None,

@@ -195,7 +195,6 @@ impl Job {
             AttemptOp::Commit(until, values, horizon) => self.commit(until, &values, horizon, cx),
             AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),
             AttemptOp::Patch(patch) => drop(self.apply_patch(*patch, cx)),
-            AttemptOp::SwitchWave { wave } => self.switch_wave(wave, cx),
             AttemptOp::Checkpoint(copysets, deadline_ms, is_whole) => {
                 self.checkpoint(&copysets, deadline_ms, is_whole, cx)
             }

@@ -8,7 +8,7 @@ use stencil_protocol::MemberId;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::WorkerInfo;
 
-use super::crew::{Crew, capacity};
+use super::crew::capacity;
 use super::orders::{Joining, Run};
 use super::{Applying, Batch, Job, Rollback};
 
@@ -49,11 +49,9 @@ impl Job {
 
     pub(super) fn roll_back(&mut self, rollback: Rollback, cx: &mut Applying) {
         let Rollback { lost, recruits, reason } = rollback;
-        let gone = |crew: &Crew| {
-            let gone = crew.iter().filter(|(id, m)| m.left.is_some() || lost.contains(id));
-            Vec::from_iter(gone.map(|(id, _)| id))
-        };
-        if gone(&self.crew).len() == self.crew.iter().len() && recruits.is_empty() {
+        let gone = self.crew.iter().filter(|(id, m)| m.left.is_some() || lost.contains(id));
+        let gone: Vec<_> = gone.map(|(id, _)| id).collect();
+        if gone.len() == self.crew.iter().len() && recruits.is_empty() {
             return;
         }
         let base = self.history.base;
@@ -64,8 +62,7 @@ impl Job {
             );
             return self.fail(Failure::Unrecoverable(why), cx);
         }
-        self.finish_live_moves(recruits.len() >= lost.len(), cx);
-        for member in gone(&self.crew) {
+        for member in gone {
             let seat = self.seat(member);
             cx.effects.extend(self.crew.remove(member).map(|w| self.release(w, seat)));
         }

@@ -13,7 +13,6 @@ mod footprint;
 mod history;
 mod job;
 mod keys;
-mod live_moves;
 mod membership;
 mod orders;
 mod patches;

@@ -12,7 +12,6 @@ use stencil_template::{Cache, CurrentHalos, Template};
 use super::checkpoints::Cut;
 use super::crew::Member;
 use super::history::Mark;
-use super::live_moves::LiveMoves;
 use super::{Fetch, Horizon};
 
 /// The state of one attempt. A rollback replaces all of it.
@@ -32,7 +31,6 @@ pub(crate) struct Run {
     pub batches: VecDeque<Arc<Batch>>,
     /// The end of the latest patch.
     pub patched: Position,
-    pub live_moves: Option<LiveMoves>,
     /// The checkpoint that is being written.
     pub pending: Option<Cut>,
     /// How many of the next checkpoints must not rely on later statements.

@@ -1,16 +1,16 @@
 //! Applies a logged change of placement, and orders each member that it touches to make its part.
 
 use stencil_model::Channel;
-use stencil_placement::{Patches, Rearrangement};
+use stencil_placement::Patches;
 use stencil_protocol::status::EventKind;
-use stencil_protocol::worker::{Order, Patch, WorkerInfo};
+use stencil_protocol::worker::{Order, Patch};
 
 use super::{Applying, Batch, Job, PlannedPatch};
 
 impl Job {
     /// Returns false, having changed nothing, if the plan is stale.
     pub(super) fn apply_patch(&mut self, patch: PlannedPatch, cx: &Applying) -> bool {
-        let PlannedPatch { base, mut plan, recruits, reason, is_live } = patch;
+        let PlannedPatch { base, mut plan, recruits, reason } = patch;
         if plan.measured {
             // A driver may edit its graph more often than a plan can reach the log.
             plan.moves.retain(|step| self.placement.owner(step.partition).is_some());
@@ -22,36 +22,7 @@ impl Job {
         if !current {
             return false;
         }
-        // A later plan must not be undone by the rest of an earlier one, so it waits its turn.
-        match is_live || self.run.live_moves.is_some() {
-            true => self.move_live(plan, recruits, reason, cx),
-            false => self.make_patch(&plan, recruits, reason, cx),
-        }
-    }
-
-    /// Orders `plan` at once, and announces it. Returns false if it is unsound.
-    pub(super) fn make_patch(
-        &mut self,
-        plan: &Rearrangement,
-        recruits: Vec<WorkerInfo>,
-        reason: String,
-        cx: &Applying,
-    ) -> bool {
-        let epoch = self.placement.epoch();
-        let is_sound = self.order_rearrangement(plan, recruits);
-        if self.placement.epoch() != epoch {
-            self.note_patch(plan.moves.len(), reason, cx);
-        }
-        is_sound
-    }
-
-    /// Returns false, having changed nothing, if `plan` is unsound.
-    pub(super) fn order_rearrangement(
-        &mut self,
-        plan: &Rearrangement,
-        recruits: Vec<WorkerInfo>,
-    ) -> bool {
-        let Ok(patches) = self.placement.rearrange(&self.run.structure, plan) else {
+        let Ok(patches) = self.placement.rearrange(&self.run.structure, &plan) else {
             return false;
         };
         if patches.is_empty() {
@@ -63,9 +34,10 @@ impl Job {
             self.welcome(plan.join.keys().copied().collect(), false, &mut batch);
         }
         self.order_patches(patches, Vec::new(), &mut batch);
-        batch.leavers = plan.leave.iter().copied().collect();
+        batch.leavers = plan.leave.into_iter().collect();
         batch.leavers.iter().for_each(|&member| self.crew.dismiss(member, batch.until));
         self.close_batch(batch);
+        self.note_patch(plan.moves.len(), reason, cx);
         true
     }
 

@@ -71,7 +71,6 @@ fn meddle(world: &mut World, driver: &mut Driver, dice: u64) {
                     values,
                     busy_us: 1,
                     ungranted_us: 1,
-                    stolen_percent: 0,
                     state_bytes: 1,
                 }),
                 FromWorker::Trouble(seat, Trouble::LinkBroken(MemberId(1))),

@@ -82,7 +82,6 @@ impl Kernel for PythonKernel {
             code: &[],
             partition: task.partition,
             iteration: task.iteration,
-            is_replay: task.is_replay,
             arguments: request::arguments(&self.signature, task, &mut noise)?,
             coast: wants_coast.then(|| task.coast()).flatten(),
             reductions: task.launch.reductions.iter().map(|&(reduce, _)| reduce).collect(),

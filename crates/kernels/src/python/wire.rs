@@ -6,7 +6,7 @@ use stencil_model::{
 };
 
 /// Changes with anything in this file or in the mailbox. The host refuses to start on another.
-pub const WIRE_VERSION: u32 = 5;
+pub const WIRE_VERSION: u32 = 4;
 
 /// One task.
 #[derive(Debug, Serialize, Deserialize)]
@@ -22,8 +22,6 @@ pub struct Request<'a> {
     pub partition: PartitionId,
     /// When it runs.
     pub iteration: Iteration,
-    /// As in [`stencil_model::Task`].
-    pub is_replay: bool,
     /// What to call it with.
     pub arguments: Vec<Given>,
     /// The land in its tile, if it has any and the task needs to know.

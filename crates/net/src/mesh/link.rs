@@ -13,8 +13,8 @@ use super::outbound::Outbound;
 use super::queue::Queue;
 use super::switchboard::{Notice, Switchboard};
 use super::wire::Wire;
+use crate::Error;
 use crate::frame::{self, HEADER_BYTES, SPARE_BYTES_MAX};
-use crate::{Error, RoundTrip};
 
 /// A last defence for this process's memory; senders are meant to pace themselves far below it.
 const BACKLOG_BYTES_MAX: usize = 4 * MESH_FRAME_LIMIT;
@@ -81,12 +81,6 @@ impl Link {
     pub fn backlog(&self) -> usize {
         let backlog = self.backlog.load(Acquire);
         if self.is_broken() { 0 } else { backlog }
-    }
-
-    /// The round trip on its connection, if it has one.
-    pub fn round_trip(&self) -> Option<RoundTrip> {
-        let wire = self.outbound.lock().wire();
-        wire?.round_trip()
     }
 
     /// Whether the peer has accepted the link. It stays true if the link then breaks.

@@ -54,10 +54,6 @@ impl Outbound {
         Ok(())
     }
 
-    pub fn wire(&self) -> Option<Arc<Wire>> {
-        self.wire.clone()
-    }
-
     /// Stops using the wire.
     pub fn detach(&mut self) -> Option<Arc<Wire>> {
         self.wire.take()

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::buffer::Buffer;
 use super::session::{CHUNK_BYTES, Say, Session};
-use crate::{Error, Role, RoundTrip, socket};
+use crate::{Error, Role, socket};
 
 /// The most that one connection sends or receives before the others get their turn.
 pub(super) const TURN_BYTES: usize = 1 << 20;
@@ -69,10 +69,6 @@ impl Wire {
     /// How much of what was written the peer's system may not have.
     pub fn unacknowledged_bytes(&self) -> usize {
         socket::unacknowledged_bytes(&self.socket)
-    }
-
-    pub fn round_trip(&self) -> Option<RoundTrip> {
-        socket::round_trip(&self.socket)
     }
 
     pub fn peer_role(&self) -> Role {

@@ -28,9 +28,6 @@ pub struct JobSpec {
     pub templates: bool,
     /// Whether partitions move to even out measured load.
     pub balance: bool,
-    /// Partitions are copied in the background before they move, if a worker would otherwise wait
-    /// while it sends or receives this many bytes.
-    pub live_move_bytes_min: u64,
     /// How long the driver may be gone or frozen before the job saves a checkpoint and releases its
     /// workers. If `None`, [`DRIVER_GRACE_DEFAULT_MS`].
     pub driver_grace_ms: Option<u64>,

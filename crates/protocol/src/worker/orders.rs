@@ -10,7 +10,6 @@ use stencil_model::{
 use stencil_placement::SharePatch;
 use stencil_template::{Fixup, Template, TemplateId};
 
-use crate::live_move::Wave;
 use crate::trace::Window;
 use crate::*;
 
@@ -116,9 +115,6 @@ pub enum Order {
     Patch(Box<Patch>),
     /// Save the worker's partitions.
     Checkpoint(Box<ShardWrite>),
-    /// Copy partitions to where a later patch moves them. A source answers with
-    /// [`super::FromWorker::CaughtUp`].
-    Wave(Box<Wave>),
 }
 
 impl Order {

@@ -32,14 +32,6 @@ pub enum FromWorker {
     Offer(Seat, Position, u64),
     /// Whether it is getting anywhere.
     Pulse(Seat, Box<Pulse>),
-    /// Each partition that it was to copy has a shadow that has caught up, or will have none. Sent
-    /// again in each new session.
-    CaughtUp {
-        /// Its seat.
-        seat: Seat,
-        /// The position of the order.
-        wave: Position,
-    },
     /// It was pinged.
     Pong,
     /// Its process has just been unable to run, and not for lack of a CPU.
@@ -141,8 +133,6 @@ pub struct Report {
     /// How long it had nothing granted, since its last report, in microseconds.
     #[serde(with = "postcard::fixint::le")]
     pub ungranted_us: u64,
-    /// How much of its cores' time has lately gone to other programs or virtual machines.
-    pub stolen_percent: u8,
     /// The size of its partitions' fields.
     #[serde(with = "postcard::fixint::le")]
     pub state_bytes: u64,

@@ -6,17 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stencil_model::{
-    Accumulator, Buffer, Failure, Halo, Iteration, KernelError, Launch, Part, PartitionId, Place,
-    Scalar, Schema, Task, depends_on_tiles, halo, messages,
+    Accumulator, Buffer, Failure, Halo, Iteration, KernelError, Launch, PartitionId, Place, Scalar,
+    Schema, Task, depends_on_tiles, halo, messages,
 };
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::Trouble;
 use stencil_protocol::{MemberId, Seat, Tick};
 
 use super::context::Context;
+use super::grain::Portion;
 use super::grain::edges::{self, HaloHash};
-use super::grain::{Portion, bands};
-use super::live_move::Duty;
 use super::load::TIGHT_SLACK;
 use super::partition::Partition;
 use super::tape::{Exchange, Stamp};
@@ -29,12 +28,11 @@ const HALO_BYTES_MAX: usize = 1000 << 20;
 ///
 /// A task is a launch in one partition together with the sends that follow it; or sends alone; or
 /// a partition's departure. The core owns the partition meanwhile. On automatic tiles a task may
-/// also be a [portion](Portion) of a launch.
+/// also compute only the [edges](Portion::Edges) of a launch.
 #[derive(Default)]
 pub struct Core {
     pub(super) context: Option<Arc<Context>>,
     pub(super) wiring: u64,
-    pub(super) duty: Duty,
     pub(super) id: PartitionId,
     pub(super) partition: Option<Box<Partition>>,
     pub(super) stamp: Stamp,
@@ -45,9 +43,6 @@ pub struct Core {
     pub(super) departs_to: Option<MemberId>,
     pub(super) slack: f32,
     pub(super) portion: Portion,
-    /// The partition's memory for the edges or the band, while the task runs.
-    pub(super) part: Part,
-    pub(super) has_failed_on_part: bool,
     /// The last send that the edges of this launch have made already, and the hash of their halos.
     pub(super) sent_early: Option<(Tick, HaloHash)>,
     /// How long the core was idle before the task.
@@ -78,19 +73,6 @@ impl Core {
     pub fn place(&self) -> Option<(&str, PartitionId, Iteration)> {
         let (context, launch) = (self.context.as_ref()?, self.launch.as_ref()?);
         Some((&context.schema.kernel(launch.kernel).name, self.id, self.iteration))
-    }
-
-    /// Whether the task repeats one of another worker, on the shadow of a partition that is moving.
-    pub fn is_replay(&self) -> bool {
-        matches!(self.duty, Duty::Replay(_))
-    }
-
-    /// Sets up a task that is on no tape, and so far does nothing.
-    pub(super) fn assign(&mut self, duty: Duty, partition: Box<Partition>, stamp: Stamp) {
-        (self.duty, self.id, self.stamp) = (duty, partition.id, stamp);
-        (self.launch, self.departs_to, self.sent_early) = (None, None, None);
-        (self.partition, self.portion, self.slack) = (Some(partition), Portion::Whole, TIGHT_SLACK);
-        self.sends.clear();
     }
 
     /// What the task does of its launch.
@@ -126,7 +108,7 @@ impl Core {
         let partition = self.partition.as_ref()?;
         match self.portion {
             Portion::Whole => partition.luggage.load.latest(launch.kernel),
-            portion => partition.grain.latest(launch.kernel, portion),
+            Portion::Edges => partition.grain.edges_time(launch.kernel),
         }
     }
 
@@ -152,9 +134,6 @@ impl Core {
     /// Runs the task that [`Engine::start`](crate::Engine::start) gave. `send` takes frames for
     /// other workers, each in two parts that are to be joined.
     pub fn execute(&mut self, mut send: impl FnMut(SocketAddr, &[u8], &[u8])) {
-        if let Portion::Band { number, count } = self.portion {
-            return self.run_band((number, count));
-        }
         let (Some(context), Some(mut partition)) = (self.context.take(), self.partition.take())
         else {
             panic!("a core was told to execute without a task");
@@ -164,20 +143,9 @@ impl Core {
             frame::encode(&Header { to: context.seat_of(to), tick, epoch, content }, &mut header);
             send(context.addresses[&to], &header, payload);
         };
-        if let Duty::Verify(_, switch) = &mut self.duty {
-            self.partition = switch.complete(&mut partition, &context.schema).then_some(partition);
-        } else if let Some(to) = self.departs_to {
-            let send = |content, payload: &[u8]| post(to, self.stamp, content, payload);
-            match partition.recorder.take() {
-                None => handover::send(*partition, send),
-                Some(mut recorder) => {
-                    recorder.record_switch(&mut partition, send);
-                    partition.recorder = Some(recorder);
-                    self.partition = Some(partition);
-                }
-            }
-        } else if !matches!(self.duty, Duty::Dispose) {
-            self.record_launch(&mut partition, &mut post);
+        if let Some(to) = self.departs_to {
+            handover::send(*partition, |content, payload| post(to, self.stamp, content, payload));
+        } else {
             let count =
                 self.sends.iter().map(|&(exchange, _)| partition.links(exchange).0.len()).sum();
             self.outgoing.resize_with(self.outgoing.len().max(count), Halo::default);
@@ -194,53 +162,6 @@ impl Core {
         (self.header, self.context) = (header, Some(context));
     }
 
-    /// Forwards the launch's inputs to the partition's shadow, if it has one.
-    fn record_launch(
-        &self,
-        partition: &mut Partition,
-        mut post: impl FnMut(MemberId, Stamp, Content, &[u8]),
-    ) {
-        if let Some(launch) = self.launch.as_ref().filter(|_| self.portion.ends_launch())
-            && let Some(mut recorder) = partition.recorder.take()
-        {
-            let to = recorder.destination();
-            let send = |content, payload: &[u8]| post(to, self.stamp, content, payload);
-            recorder.record_launch(partition, (launch, &self.params, self.iteration), send);
-            partition.recorder = Some(recorder);
-        }
-    }
-
-    /// Gives a band the fields to copy its rows from: the launch's reads, and then its writes.
-    pub(super) fn share_fields(&mut self, from: &mut Partition, launch: &Launch, schema: &Schema) {
-        let fields = launch.reads.iter().chain(&launch.writes);
-        self.reads.extend(fields.map(|&field| from.field(field, schema).clone()));
-    }
-
-    fn run_band(&mut self, band: (usize, usize)) {
-        let (Some(context), Some(launch)) = (&self.context, &self.launch) else {
-            panic!("a core was told to execute without a task");
-        };
-        let whole = Task {
-            partition: self.id,
-            part: None,
-            iteration: self.iteration,
-            is_replay: false,
-            params: &self.params,
-            reads: &[],
-            writes: &mut [],
-            halos: &[],
-            reductions: &mut [],
-            links: &[],
-            launch,
-            schema: &context.schema,
-        };
-        let cells = bands::cells(&context.schema, launch, self.id, band);
-        self.part.copy_from(&whole, self.reads.iter().map(Arc::as_ref), cells);
-        self.reads.clear();
-        let outcome = context.kernel(launch.kernel).and_then(|k| self.part.run(&whole, k));
-        self.has_failed_on_part = outcome.is_err();
-    }
-
     fn run_launch(
         &mut self,
         context: &Context,
@@ -254,12 +175,11 @@ impl Core {
         self.gather(context, launch, partition).ok_or_else(|| {
             Trouble::Inconsistent(format!("{} was about to read stale halos", place()))
         })?;
-        let mut checks = take(&mut partition.checks);
+        let (mut checks, mut grain) = (take(&mut partition.checks), take(&mut partition.grain));
         let mut task = Task {
             partition: id,
             part: None,
             iteration,
-            is_replay: self.is_replay(),
             params: &self.params,
             reads: &self.reads,
             writes: &mut self.writes,
@@ -272,20 +192,18 @@ impl Core {
         let mut outcome = Ok(());
         match self.portion {
             Portion::Whole => outcome = checks.run(&mut task, kernel),
-            Portion::Fork | Portion::Band { .. } => {}
-            Portion::Join => partition.grain.bands().iter().for_each(|b| b.copy_back(&mut task)),
             Portion::Edges => {
                 let (_, owners) = partition.links(self.sends[0].0);
                 let is_remote = |link: usize| owners[link] != context.seat.member;
-                let (part, outgoing) = (&mut self.part, &mut self.outgoing);
+                let (part, outgoing) = (&mut grain.part, &mut self.outgoing);
                 if edges::compute((&task, kernel), part, &self.sends, is_remote, outgoing).is_err()
                 {
-                    self.has_failed_on_part = true;
+                    grain.abandon();
                     self.sends.clear();
                 }
             }
         }
-        partition.checks = checks;
+        (partition.checks, partition.grain) = (checks, grain);
         self.reads.clear();
         for (&field, buffer) in launch.writes.iter().zip(self.writes.drain(..)) {
             *partition.field_mut(field, schema) = buffer;

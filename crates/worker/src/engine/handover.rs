@@ -1,7 +1,5 @@
 //! A partition on its way from one worker to another.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use stencil_model::{Buffer, FieldId};
 use stencil_protocol::peer::Content;
@@ -23,7 +21,7 @@ struct Closing {
 /// Passes `partition` to `send`, frame by frame, freeing each field as it goes.
 pub fn send(partition: Partition, mut send: impl FnMut(Content, &[u8])) {
     let Partition { id, fields, luggage, .. } = partition;
-    let lengths = lengths(&fields);
+    let lengths = fields.iter().map(|field| field.as_ref().map(|buffer| buffer.len())).collect();
     for (field, buffer) in (0..).map(FieldId).zip(fields) {
         let Some(buffer) = buffer else { continue };
         if buffer.len() > PIECE_BYTES {
@@ -38,25 +36,11 @@ pub fn send(partition: Partition, mut send: impl FnMut(Content, &[u8])) {
     send(Content::Handover(id), &closing.expect("luggage can always be encoded"));
 }
 
-fn lengths(fields: &[Option<Arc<Buffer>>]) -> Vec<Option<usize>> {
-    fields.iter().map(|field| field.as_ref().map(|buffer| buffer.len())).collect()
-}
-
 /// What has come so far.
 #[derive(Default)]
 pub struct Parcel {
     fields: Vec<(FieldId, Buffer)>,
     closing: Option<Box<Closing>>,
-}
-
-impl From<Partition> for Parcel {
-    /// A closed parcel with the contents of a shadow.
-    fn from(Partition { fields, luggage, .. }: Partition) -> Self {
-        let lengths = lengths(&fields);
-        let made = (0..).map(FieldId).zip(fields).filter_map(|(id, field)| Some((id, field?)));
-        let fields = made.map(|(id, buffer)| (id, Arc::unwrap_or_clone(buffer))).collect();
-        Self { fields, closing: Some(Box::new(Closing { lengths, luggage })) }
-    }
 }
 
 impl Parcel {

@@ -10,7 +10,7 @@ use stencil_protocol::worker::PartitionLoad;
 pub const TIGHT_SLACK: f32 = 0.6;
 
 /// One partition's measured task times.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Load {
     iteration: Iteration,
     so_far_ns: u64,
@@ -73,10 +73,6 @@ impl Burden {
     pub fn remove(&mut self, load: PartitionLoad) {
         self.iteration_ns -= load.iteration_ns;
         self.state_bytes -= load.state_bytes;
-    }
-
-    pub fn cores(&self) -> u32 {
-        self.cores
     }
 
     /// A partition's time, as a share of what each core would have if the load were shared evenly.

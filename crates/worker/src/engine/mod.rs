@@ -8,7 +8,6 @@ pub mod fuzzing;
 mod grain;
 mod handover;
 mod inbox;
-mod live_move;
 mod load;
 mod partition;
 mod run;
@@ -31,7 +30,6 @@ use stencil_protocol::{CheckpointId, JobId, PackId, Seat, Term};
 
 pub use self::core::Core;
 pub use self::grain::Portion;
-pub use self::live_move::Snapshot;
 pub(crate) use self::run::Affinity;
 use self::run::Run;
 use self::task_times::Abandoned;
@@ -51,13 +49,11 @@ pub enum Action {
     Send(SocketAddr, Vec<u8>),
     /// Close the link to this address, if there is one. The next frame opens another.
     Redial(SocketAddr),
-    /// Send this in the background, without delaying other frames. Stop sending any earlier one.
-    Copy(Box<Snapshot>),
     /// Write a shard, and call [`Engine::on_not_saved`] if that fails.
     Save(Seat, ShardWrite, ShardData),
     /// Read these packs, then call [`Engine::on_restored`].
     Restore(Seat, Vec<PackRead>),
-    /// The seat is gone: close every link, and stop restoring and copying.
+    /// The seat is gone: close every link, and stop restoring.
     Vacate {
         /// Whether the job may still want the shards being written. If not, stop that too.
         keep_saving: bool,

@@ -13,7 +13,6 @@ use stencil_protocol::{Attempt, MemberId, Tick};
 
 use super::grain::Grain;
 use super::inbox::Pool;
-use super::live_move::Recorder;
 use super::load::Load;
 use super::stages::StageCosts;
 use super::tape::{Cursor, Exchange, Stamp};
@@ -35,8 +34,6 @@ pub struct Partition {
     /// The core that ran its last kernel, and may still have its fields in cache.
     pub last_core: Option<usize>,
     pub checks: RectangleChecks,
-    /// Present while it has a shadow on another worker.
-    pub recorder: Option<Box<Recorder>>,
     routes: Routes,
     /// The part of `routes` that the latest patch added.
     new_routes: Routes,
@@ -45,7 +42,7 @@ pub struct Partition {
 }
 
 /// What a partition takes along when it moves, besides its fields.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Luggage {
     pub held: Vec<Held>,
     /// The last step that could have written each field, here or in any other partition.
@@ -56,7 +53,7 @@ pub struct Luggage {
 }
 
 /// The halos last received on one channel.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Held {
     pub channel: Channel,
     pub stamp: Stamp,
@@ -181,12 +178,10 @@ impl Partition {
     pub fn discard_messages_over_changed_links(&mut self, new: &Routes, schema: &Schema) {
         let fields = self.fields.iter_mut().map(Option::as_mut);
         messages::follow_edit(schema, fields, &self.routes.links, &new.links);
-        self.recorder.iter_mut().for_each(|recorder| recorder.on_relinked(schema));
     }
 
     /// Keeps the messages that `launch` would deliver if it ran here. `None` if a stamp is wrong.
     pub fn keep_messages(&mut self, launch: &Launch, attempt: Attempt) -> Option<()> {
-        self.recorder.iter_mut().for_each(|it| it.on_changed(launch.receives.iter().copied()));
         for &channel in launch.halos.iter().filter(|c| launch.receives.contains(&c.field)) {
             let index = self.current_halos(channel, attempt)?;
             let mailbox = grown(&mut self.fields, channel.field).get_or_insert_default();

@@ -13,7 +13,7 @@ const TURNS_MISSED_MAX: f32 = 4.0;
 
 /// One partition's task times by stage. A stage's cost per iteration is the mean time of its runs
 /// divided by the mean gap between them, so it is steady even for a stage that seldom runs.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct StageCosts {
     /// The first iteration in which the partition ran a task, and the one that it is in.
     span: Option<(Iteration, Iteration)>,
@@ -25,7 +25,7 @@ pub struct StageCosts {
 }
 
 /// A *run* is all of a stage's tasks in one iteration.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Record {
     stage: Stage,
     /// The time of its run in the current iteration, so far.

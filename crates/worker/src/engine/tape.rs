@@ -65,8 +65,6 @@ pub enum Work {
     Fetch(Box<Fetch>),
     Checkpoint(Box<(ShardWrite, ShardData)>),
     Patch(BTreeMap<PartitionId, Amendment>),
-    /// Begins its live move, if it is one of this wave.
-    Wave,
 }
 
 /// Which halos move.

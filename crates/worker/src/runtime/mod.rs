@@ -5,7 +5,6 @@
 
 mod coalesce;
 mod compute;
-mod copier;
 mod hunger;
 mod links;
 mod mail;
@@ -112,7 +111,6 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         cores as usize,
         mesh,
         Transfers::new(access.clone(), config.timeouts, cores as usize)?,
-        copier::Copier::start()?,
     );
     let observer = Arc::new(overstay::Cores::new(
         cores,

@@ -106,9 +106,7 @@ fn complete(message: &mut FromWorker, shared: &Shared, hunger: &Mutex<Hunger>) {
     match message {
         FromWorker::Report(report) => {
             report.ungranted_us = hunger.lock().on_report(report.done).as_micros() as u64;
-            let mut stolen = shared.stolen.lock();
-            stolen.on_report(Duration::from_micros(report.busy_us));
-            report.stolen_percent = (stolen.per_mille() / 10) as u8;
+            shared.stolen.lock().on_report(Duration::from_micros(report.busy_us));
         }
         FromWorker::Loads(_, loads) => loads.stolen_per_mille = shared.stolen.lock().per_mille(),
         // One large frame on a slow link is progress too.

@@ -13,7 +13,6 @@ use stencil_protocol::worker::FromWorker;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::coalesce::Coalescer;
-use super::copier::Copier;
 use super::links::{Links, Unflushed};
 use super::mail::Mail;
 use super::stolen::Stolen;
@@ -53,7 +52,6 @@ pub struct State {
     pub coalescer: Coalescer,
     links: Links,
     transfers: Transfers,
-    copier: Copier,
 }
 
 impl State {
@@ -65,13 +63,7 @@ impl State {
 }
 
 impl Shared {
-    pub fn new(
-        engine: Engine,
-        cores: usize,
-        mesh: Mesh,
-        transfers: Transfers,
-        copier: Copier,
-    ) -> Arc<Self> {
+    pub fn new(engine: Engine, cores: usize, mesh: Mesh, transfers: Transfers) -> Arc<Self> {
         let (links, coalescer) = (Links::default(), Coalescer::new(cores));
         let state = State {
             engine,
@@ -83,7 +75,6 @@ impl Shared {
             coalescer,
             links,
             transfers,
-            copier,
         };
         Arc::new(Self {
             state: Mutex::new(state),
@@ -127,16 +118,11 @@ impl Shared {
                     unflushed.push(state.links.get(&self.mesh, address), &[&frame])
                 }
                 Action::Redial(address) => state.links.close(&self.mesh, address),
-                Action::Copy(snapshot) => {
-                    let link = state.links.get(&self.mesh, snapshot.address()).clone();
-                    state.copier.copy(link, snapshot);
-                }
                 Action::Save(seat, write, data) => state.transfers.save(self, seat, write, data),
                 Action::Restore(seat, reads) => state.transfers.restore(self, seat, reads),
                 Action::Vacate { keep_saving } => {
                     state.links.close_all(&self.mesh);
                     state.transfers.cancel(keep_saving);
-                    state.copier.cancel();
                 }
             }
         }

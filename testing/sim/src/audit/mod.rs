@@ -105,13 +105,11 @@ impl World {
         self.audit.observer.events(job, 0)
     }
 
-    /// Call it as a task ends, with its time unless it was a shadow's, which makes no progress.
-    pub(crate) fn audit_task(&mut self, seat: Seat, iteration: Iteration, time: Option<Micros>) {
+    /// Call it as a task ends.
+    pub(crate) fn audit_task(&mut self, seat: Seat, iteration: Iteration, time: Micros) {
         let job = &mut self.audit.jobs[seat.job.index()];
-        if let Some(time) = time {
-            job.work.note_task(seat, iteration, self.now - time, self.now);
-            self.audit.effort.note_task(self.now - time, self.now);
-        }
+        job.work.note_task(seat, iteration, self.now - time, self.now);
+        self.audit.effort.note_task(self.now - time, self.now);
         let earliest = job.earliest_tasks.entry(seat.attempt).or_insert(iteration);
         *earliest = iteration.min(*earliest);
         job.tasks += 1;
@@ -246,7 +244,6 @@ fn describe(event: &Event) -> &'static str {
         EventKind::Patched { reason, .. } if reason.contains("without work") => {
             "a patch for a drain"
         }
-        EventKind::Patched { reason, .. } if reason.contains("spare") => "a patch for a swap",
         EventKind::Patched { .. } => "a patch by the balancer",
         EventKind::CheckpointSaved { policy, .. } if policy.ends_with("held back for this one") => {
             "a job is held back for a checkpoint"

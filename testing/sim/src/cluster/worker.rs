@@ -5,11 +5,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use stencil_model::{KernelId, PartitionId};
-use stencil_protocol::live_move::{DropReason, FromShadow, ToShadow};
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, ToWorker, Trouble, WorkerInfo};
 use stencil_protocol::{Incarnation, JobId, Seat, Timeouts, WorkerName};
-use stencil_worker::{Action, Core, Engine, Portion, Snapshot};
+use stencil_worker::{Action, Core, Engine, Portion};
 
 use super::store::Wanted;
 use crate::network::{ConnectionId, Incoming, Service, decode};
@@ -182,8 +181,7 @@ impl World {
 
     /// Whether this task is the one that never ends.
     fn is_stuck(&mut self, pid: Pid, core: &Core) -> bool {
-        let is_due = self.mishap == Some(Mishap::Stuck)
-            || (self.mishap == Some(Mishap::StuckShadow) && core.is_replay());
+        let is_due = self.mishap == Some(Mishap::Stuck);
         let place = core.place().filter(|_| is_due);
         let Some((kernel, (_, partition, _))) = core.kernel().zip(place) else { return false };
         let begun = self.worker(pid).tasks_begun.entry((kernel, partition)).or_default();
@@ -208,10 +206,7 @@ impl World {
 
     fn task_time(&mut self, pid: Pid, core: &Core) -> Micros {
         let Some((_, partition, iteration)) = core.place() else { return self.dice.scale(2..=200) };
-        match core.is_replay() {
-            true => self.count("a shadow runs a task"),
-            false => self.moments.push(Moment::Task(pid, iteration)),
-        }
+        self.moments.push(Moment::Task(pid, iteration));
         if let Some(Mishap::Long { partitions, every, time }) = self.mishap
             && partition.0 < partitions
             && iteration.0.is_multiple_of(every.0)
@@ -225,14 +220,11 @@ impl World {
         let slowness = self.machines[&self.host_of(pid)].slowness;
         let usual = self.setup.task_time * slowness * if is_hot { 4 } else { 1 };
         let time = self.dice.within(usual / 2..=usual * 3 / 2);
-        let (path, share) = match core.portion() {
-            Portion::Whole => return time,
-            Portion::Edges => ("a task computes only edges", 16),
-            Portion::Band { count, .. } => ("a task computes a band", count as u64),
-            Portion::Fork | Portion::Join => ("a task prepares or joins bands", 32),
-        };
-        self.count(path);
-        time / share + 1
+        if core.portion() == Portion::Whole {
+            return time;
+        }
+        self.count("a task computes only edges");
+        time / 16 + 1
     }
 
     fn finish_task(&mut self, pid: Pid, mut core: Core, time: Micros) {
@@ -240,7 +232,7 @@ impl World {
         let mut frames = Vec::new();
         core.execute(|address, header, payload| frames.push((address, [header, payload].concat())));
         if let Some((_, _, iteration)) = core.place() {
-            self.audit_task(seat, iteration, (!core.is_replay()).then_some(time));
+            self.audit_task(seat, iteration, time);
             if self.sabotage.is_some_and(|(at, until)| at == iteration && seat.attempt < until) {
                 frames.clear();
             }
@@ -273,50 +265,18 @@ impl World {
         if self.setup.trace_frames {
             self.trace(pid, format_args!("c{link} to {address}: {header:?}"));
         }
-        let path = match header.content {
-            Content::Handover(_) => Some("a partition moves"),
-            Content::ToShadow { message: ToShadow::SnapshotEnd, .. } => Some("a shadow is sent"),
-            Content::FromShadow { message: FromShadow::Adopted, .. } => Some("a shadow is adopted"),
-            Content::FromShadow { message: FromShadow::Dropped(why), .. } => Some(match why {
-                DropReason::Cancelled => "a shadow is cancelled",
-                DropReason::TooSlow => "a shadow is too slow",
-                DropReason::Failed | DropReason::Differs => "a shadow goes wrong",
-            }),
-            _ => None,
-        };
-        if let Some(path) = path
+        if let Content::Handover(_) = header.content
             && let Some(&receiver) = self.network.listeners.get(&address)
         {
-            self.count(path);
-            if path == "a shadow is adopted" {
-                self.count("a partition moves");
-            }
-            self.moments.push(match header.content {
-                Content::FromShadow { .. } => Moment::Handover(receiver, pid),
-                _ => Moment::Handover(pid, receiver),
-            });
+            self.count("a partition moves");
+            self.moments.push(Moment::Handover(pid, receiver));
         }
         self.send_bytes(pid, link, frame);
     }
 
-    /// A snapshot takes from no time to that of hundreds of tasks.
-    fn copy_snapshot(&mut self, pid: Pid, snapshot: Snapshot) {
-        let (seat, delay) = (self.seat_of(pid), self.dice.scale(1..=200 * self.setup.task_time));
-        self.later(pid, delay.min(5 * SECOND), move |world| {
-            let address = snapshot.address();
-            if world.seat_of(pid) == seat {
-                snapshot.send(|head, tail| world.send_frame(pid, address, [head, tail].concat()));
-            }
-        });
-    }
-
     fn perform_for_worker(&mut self, pid: Pid, action: Action) {
         match action {
-            Action::Tell(mut message) => {
-                if let FromWorker::Report(report) = &mut message {
-                    let slowness = self.machines[&self.host_of(pid)].slowness;
-                    report.stolen_percent = (100 - 100 / slowness) as u8;
-                }
+            Action::Tell(message) => {
                 if let FromWorker::Trouble(_, trouble) = &message {
                     self.note_trouble(trouble);
                 }
@@ -326,7 +286,6 @@ impl World {
             }
             Action::HangUp => self.hang_up(pid, REDIAL),
             Action::Send(address, frame) => self.send_frame(pid, address, frame),
-            Action::Copy(snapshot) => self.copy_snapshot(pid, *snapshot),
             Action::Redial(address) => {
                 self.worker(pid)
                     .links

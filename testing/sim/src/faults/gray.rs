@@ -15,8 +15,6 @@ const FOR_EVER: Micros = 1_000_000 * SECOND;
 pub enum Mishap {
     /// The next task with a history never ends. Run again, it takes its usual time.
     Stuck,
-    /// The same, for the next such task of a shadow.
-    StuckShadow,
     /// The tasks of the first few partitions take this long in every iteration that is a multiple
     /// of `every`, however often they run.
     #[allow(missing_docs)]

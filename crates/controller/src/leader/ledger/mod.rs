@@ -183,7 +183,7 @@ impl Conductor {
         ledger.open.is_troubled |= is_missing || !view.seats.held_back.is_empty();
         // The first patch only hands out the shares.
         let is_moving = run.patched > run.committed && view.watermark.has_advanced;
-        ledger.open.is_disturbed |= is_moving || run.live_moves.is_some() || run.pending.is_some();
+        ledger.open.is_disturbed |= is_moving || run.pending.is_some();
         ledger.open.is_saving |= run.pending.is_some();
         ledger.open.is_held |= view.exposure.is_held;
 

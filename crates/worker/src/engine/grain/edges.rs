@@ -57,7 +57,7 @@ pub fn compute(
     };
     for (_, &Link { side, .. }) in remote().filter(|(_, l)| source(l.side) == Some(l.side)) {
         let cells = tile.strip(grid, side);
-        part.copy_from(task, task.stored(), cells.clone());
+        part.copy_from(task, cells.clone());
         part.run(task, kernel)?;
         for (index, link) in remote().filter(|(_, link)| source(link.side) == Some(side)) {
             for ((exchange, _), halos) in sends.iter().zip(outgoing.chunks_mut(links.len())) {

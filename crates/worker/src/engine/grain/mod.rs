@@ -1,19 +1,17 @@
-//! How a worker divides the launches of a job with automatic tiles into tasks.
+//! Decides when a worker computes the edges of an automatic tile before the tile.
 //!
-//! A launch in one partition is usually one task. From what it has measured, a worker may instead
-//! compute the tile's [edges] first, so that halos travel while the tile is computed; or have several
-//! cores compute it in [bands], if it alone takes longer than a stage. Either way the launch ends
-//! with one task that owns the partition, so the rest of the engine sees no difference. The choice
-//! changes no result, appears in no log, and is made anew for every launch
+//! A launch in one partition is usually one task. From what it has measured, a worker may first run
+//! a task that computes only the tile's [edges], so that halos travel while the tile is computed.
+//! The launch still ends with one task over the whole tile, so the rest of the engine sees no
+//! difference. The choice changes no result, appears in no log, and is made anew for every launch
 //! (`journal/automatic-tiles.md`).
 
-pub mod bands;
 pub mod edges;
 mod lateness;
 
 use std::time::Duration;
 
-use stencil_model::{KernelId, Launch, Part, Schema};
+use stencil_model::{KernelId, Part, Schema};
 use stencil_protocol::{GrainTuning, Tick};
 
 use self::edges::HaloHash;
@@ -32,24 +30,6 @@ pub enum Portion {
     Whole,
     /// It runs the kernel on the edges that other workers read, and sends them.
     Edges,
-    /// It fills the tile's margins, so that bands can be copied from it.
-    Fork,
-    /// It runs the kernel on one band. The partition stays with the engine meanwhile.
-    Band {
-        /// Which band, from zero.
-        number: usize,
-        /// How many the tile has.
-        count: usize,
-    },
-    /// It copies the bands back, and ends the launch.
-    Join,
-}
-
-impl Portion {
-    /// Whether the partition walks on afterwards.
-    pub fn ends_launch(self) -> bool {
-        matches!(self, Self::Whole | Self::Join)
-    }
 }
 
 /// How far one partition has come with the launch at its cursor, and what its launches have cost.
@@ -58,8 +38,8 @@ pub struct Grain {
     progress: Progress,
     /// By [`KernelId`].
     costs: Vec<Costs>,
-    /// Memory for its edges, or for each of its bands. It is kept while it is in use.
-    parts: Vec<Part>,
+    /// The memory in which its edges are computed.
+    pub part: Part,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -76,28 +56,16 @@ enum Progress {
         until: Tick,
         hash: HaloHash,
     },
-    BandsPlanned {
-        count: usize,
-    },
-    Bands {
-        count: usize,
-        started: usize,
-        finished: usize,
-        has_failed: bool,
-    },
 }
 
 /// The latest times of one kernel in one partition; zero until measured.
 #[derive(Clone, Copy, Default)]
 struct Costs {
-    /// Of the whole tile, or of all its bands together.
     whole: Duration,
     edges: Duration,
-    /// Of copying bands back.
-    join: Duration,
 }
 
-/// Decides how a partition that is ready to run divides its launch.
+/// Decides whether a partition that is ready to run computes its edges first.
 pub fn plan(
     partition: &mut Partition,
     (tape, schema): (&Tape, &Schema),
@@ -118,31 +86,11 @@ pub fn plan(
         && !partition.peers().is_empty()
         && sends.any(|send| edges::can_supply(schema, launch, send));
     let costs = partition.grain.costs_mut(launch.kernel);
-    let count = match stage_share >= TUNING.bands_stage_share_min {
-        true => bands::count(stage_share, costs.whole, burden.cores()).min(bands::rows(
-            schema,
-            launch,
-            partition.id,
-        )),
-        false => 1,
-    };
-    let progress = if partition.checks.is_due(schema, launch.kernel, partition.id) {
-        Progress::Checked
-    } else if count > 1 && is_affordable(&mut costs.join, costs.whole.mul_f32(TUNING.join_cost_max))
-    {
-        partition.checks.count(launch.kernel);
-        Progress::BandsPlanned { count }
-    } else if may_send_early
-        && is_affordable(&mut costs.edges, costs.whole.mul_f32(TUNING.edge_cost_max))
-    {
-        Progress::EdgesPlanned
-    } else {
-        Progress::Unplanned
-    };
-    let grain = &mut partition.grain;
-    grain.progress = progress;
-    if stage_share < 1.0 {
-        grain.parts.truncate(1);
+    let budget = costs.whole.mul_f32(TUNING.edge_cost_max);
+    if partition.checks.is_due(schema, launch.kernel, partition.id) {
+        partition.grain.progress = Progress::Checked;
+    } else if may_send_early && is_affordable(&mut costs.edges, budget) {
+        partition.grain.progress = Progress::EdgesPlanned;
     }
 }
 
@@ -163,72 +111,26 @@ fn remeasure(cost: &mut Duration, elapsed: Duration) {
 impl Grain {
     /// What the partition's next task does.
     pub fn next(&self) -> Portion {
-        match self.progress {
-            Progress::EdgesPlanned => Portion::Edges,
-            Progress::BandsPlanned { .. } => Portion::Fork,
-            Progress::Bands { count, started, .. } if started < count => {
-                Portion::Band { number: started, count }
-            }
-            Progress::Bands { .. } => Portion::Join,
-            _ => Portion::Whole,
+        if self.progress == Progress::EdgesPlanned { Portion::Edges } else { Portion::Whole }
+    }
+
+    /// Ends a task of `kernel` that took `elapsed`.
+    pub fn end(&mut self, kernel: KernelId, portion: Portion, elapsed: Duration) {
+        let was_checked = self.progress == Progress::Checked;
+        let costs = self.costs_mut(kernel);
+        if portion == Portion::Edges {
+            return remeasure(&mut costs.edges, elapsed);
         }
-    }
-
-    /// Begins the [next](Self::next) task, and swaps the memory that it needs into `part`.
-    pub fn begin(&mut self, part: &mut Part) -> Portion {
-        let portion = self.next();
-        self.swap_memory(portion, part);
-        if let (Portion::Band { .. }, Progress::Bands { started, .. }) =
-            (portion, &mut self.progress)
-        {
-            *started += 1;
+        if !was_checked || costs.whole.is_zero() {
+            remeasure(&mut costs.whole, elapsed);
         }
-        portion
-    }
-
-    /// Whether another task can begin, which is not so while the last bands are running.
-    pub fn is_ready(&self) -> bool {
-        !matches!(self.progress, Progress::Bands { count, started, finished, .. }
-            if started == count && finished < count)
-    }
-
-    /// Ends a task that took `elapsed`, and takes back the memory in `part`.
-    pub fn end(&mut self, launch: &Launch, portion: Portion, part: &mut Part, elapsed: Duration) {
-        self.swap_memory(portion, part);
-        let (progress, costs) = (self.progress, self.costs_mut(launch.kernel));
-        self.progress = match (portion, progress) {
-            (Portion::Whole, Progress::Checked) if !costs.whole.is_zero() => Progress::Unplanned,
-            (Portion::Whole, _) => {
-                remeasure(&mut costs.whole, elapsed);
-                Progress::Unplanned
-            }
-            (Portion::Edges, _) => {
-                remeasure(&mut costs.edges, elapsed);
-                progress
-            }
-            (Portion::Fork, Progress::BandsPlanned { count }) => {
-                costs.whole = Duration::ZERO;
-                Progress::Bands { count, started: 0, finished: 0, has_failed: false }
-            }
-            (Portion::Band { .. }, Progress::Bands { count, started, finished, has_failed }) => {
-                costs.whole += elapsed;
-                match finished + 1 {
-                    finished if finished == count && has_failed => Progress::Abandoned,
-                    finished => Progress::Bands { count, started, finished, has_failed },
-                }
-            }
-            (Portion::Join, _) => {
-                remeasure(&mut costs.join, elapsed);
-                Progress::Unplanned
-            }
-            _ => unreachable!("a launch's tasks end in the order that it planned"),
-        };
+        self.progress = Progress::Unplanned;
     }
 
     /// What to count as the partition's load for a task that has not [ended](Self::end) yet, and
     /// took `elapsed`. A check is left out, since it says nothing about the tasks to come.
     pub fn load(&self, kernel: KernelId, elapsed: Duration) -> Duration {
-        match self.latest(kernel, Portion::Whole) {
+        match self.costs.get(kernel.index()).map(|costs| costs.whole) {
             Some(usual) if self.progress == Progress::Checked && !usual.is_zero() => {
                 usual.min(elapsed)
             }
@@ -236,18 +138,9 @@ impl Grain {
         }
     }
 
-    /// Gives up dividing this launch, since its kernel has failed on a part.
+    /// Gives up on the edges of this launch, since its kernel has failed on them.
     pub fn abandon(&mut self) {
-        match &mut self.progress {
-            Progress::Bands { has_failed, .. } => *has_failed = true,
-            progress => *progress = Progress::Abandoned,
-        }
-    }
-
-    /// The bands that have been computed, in order.
-    pub fn bands(&self) -> &[Part] {
-        let Progress::Bands { count, .. } = self.progress else { return &[] };
-        &self.parts[..count]
+        self.progress = Progress::Abandoned;
     }
 
     /// Notes that the edges have made the sends up to `until`, with halos that have this hash.
@@ -261,23 +154,9 @@ impl Grain {
         Some((until, hash))
     }
 
-    /// How long a task of `kernel` that sends halos took last time.
-    pub fn latest(&self, kernel: KernelId, portion: Portion) -> Option<Duration> {
-        self.costs.get(kernel.index()).map(|costs| match portion {
-            Portion::Edges => costs.edges,
-            Portion::Join => costs.join,
-            _ => costs.whole,
-        })
-    }
-
-    fn swap_memory(&mut self, portion: Portion, part: &mut Part) {
-        let index = match portion {
-            Portion::Edges => 0,
-            Portion::Band { number, .. } => number,
-            _ => return,
-        };
-        self.parts.resize_with(self.parts.len().max(index + 1), Part::default);
-        std::mem::swap(&mut self.parts[index], part);
+    /// How long the edges of `kernel` took last time.
+    pub fn edges_time(&self, kernel: KernelId) -> Option<Duration> {
+        self.costs.get(kernel.index()).map(|costs| costs.edges)
     }
 
     fn costs_mut(&mut self, kernel: KernelId) -> &mut Costs {

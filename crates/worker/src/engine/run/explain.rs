@@ -54,8 +54,7 @@ impl Run {
     /// Whether it will get further without another message.
     pub fn is_busy(&self) -> bool {
         let has_task = |slot: &Slot| matches!(slot.state, State::Running(..) | State::Ready);
-        let has_move_task = self.shadows.is_busy() || self.outgoing.ready() > 0;
-        self.restored.is_none() || has_move_task || self.slots.values().any(has_task)
+        self.restored.is_none() || self.slots.values().any(has_task)
     }
 
     /// The tasks that are in a kernel.
@@ -64,13 +63,11 @@ impl Run {
             let State::Running(cursor, _) = slot.state else { return None };
             let step = self.tape.get(cursor)?;
             let Work::Launch(launch, _) = &step.work else { return None };
-            Some((id, launch.kernel, step.iteration, step.stamp.tick))
-        });
-        let tasks = tasks.chain(self.shadows.running()).map(|(id, kernel, iteration, tick)| {
+            let (kernel, iteration, tick) = (launch.kernel, step.iteration, step.stamp.tick);
             let name = self.context.schema.kernel(kernel).name.clone();
             let place = Place { kernel: name, partition: Some(id), iteration };
             let has_history = self.task_times.has_history(kernel, tick);
-            RunningTask { place, kernel, tick, has_history }
+            Some(RunningTask { place, kernel, tick, has_history })
         });
         tasks.collect()
     }

@@ -5,7 +5,6 @@
 
 mod explain;
 mod fetch;
-mod live_moves;
 mod moves;
 mod ready;
 mod reduce;
@@ -35,7 +34,6 @@ use self::unroll::Unroller;
 use super::context::Context;
 use super::grain::HaloLateness;
 use super::inbox::Pool;
-use super::live_move::{Outgoing, Shadows};
 use super::load::Burden;
 use super::tape::{Stamp, Tape};
 use super::task_times::TaskTimes;
@@ -55,8 +53,6 @@ pub struct Run {
     /// Partitions that may be able to walk on. Empty between calls.
     woken: Vec<PartitionId>,
     reductions: BTreeMap<Tick, Reduction>,
-    outgoing: Outgoing,
-    shadows: Shadows,
     pool: Pool,
     burden: Burden,
     lateness: HaloLateness,
@@ -87,8 +83,6 @@ impl Run {
             parked: Vec::new(),
             woken: Vec::new(),
             reductions: BTreeMap::new(),
-            outgoing: Outgoing::default(),
-            shadows: Shadows::default(),
             pool: Pool::default(),
             burden: Burden::new(cores),
             lateness: HaloLateness::default(),
@@ -141,9 +135,7 @@ impl Run {
 
     /// Takes a frame that is addressed to this seat.
     pub fn on_peer(&mut self, Header { to, tick, epoch, content }: Header, payload: &[u8]) {
-        // A shadow may be behind this worker's own orders.
-        let is_on_tape = !matches!(content, Content::ToShadow { .. } | Content::FromShadow { .. });
-        if self.halted || (is_on_tape && tick.position < self.watermark.done) {
+        if self.halted || tick.position < self.watermark.done {
             return;
         }
         let stamp = Stamp { attempt: to.attempt, epoch, tick };
@@ -159,8 +151,6 @@ impl Run {
                 self.parcel(id, stamp).add_piece(field, offset, payload)
             }
             Content::Handover(id) => self.on_handover(id, stamp, payload),
-            Content::ToShadow { id, message } => self.shadows.on_frame(id, stamp, message, payload),
-            Content::FromShadow { id, message } => self.outgoing.on_reply(id, message),
         }
         self.advance();
     }
@@ -201,8 +191,6 @@ impl Run {
     pub fn repeat_to_new_leader(&mut self) {
         self.actions.retain(|action| !matches!(action, Action::Tell(FromWorker::Report(_))));
         self.report_again();
-        self.outgoing.on_new_leader();
-        self.tend_live_moves();
         for trouble in self.troubles.clone() {
             self.tell(FromWorker::Trouble(self.seat(), trouble));
         }
@@ -218,7 +206,7 @@ impl Run {
             if self.unroll() {
                 self.woken.append(&mut self.parked);
             } else if self.woken.is_empty() {
-                return self.tend_live_moves();
+                return;
             }
         }
     }

@@ -71,7 +71,7 @@ impl Run {
     }
 
     /// Lets in a partition that is expected, if its last stay is over and its data has come.
-    pub(super) fn admit(&mut self, id: PartitionId) {
+    fn admit(&mut self, id: PartitionId) {
         let Some(slot) = self.slots.get_mut(&id).filter(|slot| slot.state == State::Away) else {
             return;
         };

@@ -39,7 +39,7 @@ struct Urgency {
     runs_kernel: bool,
     /// Then the oldest.
     cursor: Cursor,
-    /// Then the edges and bands of tiles, which are divided because others wait for them.
+    /// Then the edges of tiles, which are computed first because others wait for them.
     is_whole: bool,
     /// Then those that can least afford to wait.
     has_slack: bool,

@@ -68,10 +68,7 @@ impl Run {
                 let values = std::mem::take(&mut self.watermark.unreported);
                 self.watermark.unlogged.extend(&values);
                 self.watermark.done = until;
-                // A shadow may have yet to run a kernel that these orders discard.
-                if self.shadows.is_empty() {
-                    self.context.drop_discarded(until);
-                }
+                self.context.drop_discarded(until);
                 self.report(values);
             }
             Work::Fetch(fetch) => self.answer_fetch(step.stamp.tick.position, *fetch),
@@ -93,7 +90,6 @@ impl Run {
             values,
             busy_us,
             ungranted_us: 0,
-            stolen_percent: 0,
             state_bytes,
         }));
     }

@@ -38,8 +38,7 @@ pub enum State {
     Receiving(Stamp, usize),
     /// It is in the ready queue.
     Ready,
-    /// A core has it, at this step. This is what it cost and held before. Or cores have the last
-    /// of its bands, and it is still here.
+    /// A core has it, at this step. This is what it cost and held before.
     Running(Cursor, PartitionLoad),
 }
 

@@ -10,17 +10,12 @@ use super::slot::State;
 use super::{Affinity, Run};
 use crate::engine::Core;
 use crate::engine::grain::{Portion, edges};
-use crate::engine::live_move::Duty;
 use crate::engine::partition::Partition;
 use crate::engine::tape::{Amendment, Cursor, Tape, Work};
 
 impl Run {
     pub fn ready(&self) -> usize {
-        if self.halted {
-            0
-        } else {
-            self.ready.len() + self.shadows.ready() + self.outgoing.ready()
-        }
+        if self.halted { 0 } else { self.ready.len() }
     }
 
     pub fn start(&mut self, core: &mut Core, affinity: Option<Affinity>) -> bool {
@@ -31,9 +26,6 @@ impl Run {
         if !core.context.as_ref().is_some_and(|context| Arc::ptr_eq(context, &self.context)) {
             core.context = Some(self.context.clone());
         }
-        if self.start_live_move(core) {
-            return true;
-        }
         let Some((id, cursor)) = self.ready.pop(affinity) else { return false };
         let slot = self.slots.get_mut(&id).expect("a ready partition has a slot");
         let mut partition = slot.partition.take().expect("a ready partition is here");
@@ -43,34 +35,18 @@ impl Run {
         (core.launch, core.departs_to) = (None, None);
         core.slack = self.burden.slack(&partition.luggage.load);
         core.sent_early = partition.grain.edges_sent();
-        core.portion = partition.grain.begin(&mut core.part);
+        core.portion = partition.grain.next();
         core.sends.clear();
         match &step.work {
             Work::Launch(launch, params) => {
-                // The other bands of a tile are for other cores.
-                let is_band = matches!(core.portion, Portion::Band { .. });
-                partition.last_core = affinity.filter(|_| !is_band).map(|affinity| affinity.core);
+                partition.last_core = affinity.map(|affinity| affinity.core);
                 core.launch = Some(launch.clone());
                 core.params.clear();
                 core.params.extend(params.iter().filter_map(|cell| cell.get()));
                 partition.sent_until = list_sends(&self.tape, cursor.next(), core);
-                let schema = &*self.context.schema;
-                match core.portion {
-                    Portion::Whole | Portion::Join => {}
-                    Portion::Edges => {
-                        core.sends.retain(|&(send, _)| edges::can_supply(schema, launch, send))
-                    }
-                    Portion::Fork => core.sends.clear(),
-                    Portion::Band { number, count } => {
-                        core.sends.clear();
-                        core.share_fields(&mut partition, launch, schema);
-                        if number + 1 < count {
-                            slot.state = State::Ready;
-                            self.ready.push(&partition, &self.tape, &self.burden);
-                        }
-                        slot.partition = Some(partition);
-                        return true;
-                    }
+                if core.portion == Portion::Edges {
+                    let schema = &*self.context.schema;
+                    core.sends.retain(|&(send, _)| edges::can_supply(schema, launch, send));
                 }
             }
             Work::Patch(amendments) => {
@@ -82,36 +58,22 @@ impl Run {
             }
             _ => partition.sent_until = list_sends(&self.tape, cursor, core),
         }
-        self.review_recorder(&mut partition, core.departs_to);
         core.partition = Some(partition);
         true
     }
 
     pub fn finish(&mut self, core: &mut Core, elapsed: Duration) {
-        if !matches!(core.duty, Duty::Partition) {
-            return self.finish_live_move(core, elapsed);
-        }
         if let Some(trouble) = core.trouble.take() {
             *core = Core::default();
             return self.halt(trouble);
-        }
-        if let Portion::Band { .. } = core.portion {
-            return self.finish_band(core, elapsed);
         }
         let State::Running(cursor, before) = self.slots[&core.id].state else {
             unreachable!("only a running partition finishes");
         };
         self.burden.remove(before);
         match core.partition.take() {
-            Some(partition) if core.departs_to.is_none() => {
-                self.take_back(partition, core, elapsed)
-            }
-            departed => {
-                if let Some(mut partition) = departed
-                    && let Some(recorder) = partition.recorder.take()
-                {
-                    self.outgoing.keep(recorder.id(), partition, core.stamp);
-                }
+            Some(partition) => self.take_back(partition, core, elapsed),
+            None => {
                 self.count_passed(cursor);
                 self.on_departed(core.id);
             }
@@ -119,24 +81,10 @@ impl Run {
         self.advance();
     }
 
-    fn finish_band(&mut self, core: &mut Core, elapsed: Duration) {
-        let slot = self.slots.get_mut(&core.id).expect("a partition with bands has a slot");
-        let mut partition = slot.partition.take().expect("bands leave their partition here");
-        let was_queued = partition.grain.is_ready();
-        self.burden.remove(partition.load());
-        self.count_time(&mut partition, core, elapsed);
-        let slot = self.slots.get_mut(&core.id).expect("a partition with bands has a slot");
-        if !was_queued && partition.grain.is_ready() {
-            slot.state = State::Ready;
-            self.ready.push(&partition, &self.tape, &self.burden);
-        }
-        slot.partition = Some(partition);
-    }
-
     fn take_back(&mut self, mut partition: Box<Partition>, core: &mut Core, elapsed: Duration) {
         self.count_time(&mut partition, core, elapsed);
         // Otherwise the partition stays at the launch, for its next task.
-        if core.portion.ends_launch() {
+        if core.portion == Portion::Whole {
             self.deliver_local_halos(&partition, core);
             if core.launch.is_some() {
                 self.contribute(core.stamp.tick, &core.reductions);
@@ -169,10 +117,7 @@ impl Run {
         {
             let waited = if launch.halos.is_empty() { Duration::ZERO } else { core.waited };
             self.lateness.add(waited, elapsed);
-            if std::mem::take(&mut core.has_failed_on_part) {
-                partition.grain.abandon();
-            }
-            partition.grain.end(launch, core.portion, &mut core.part, elapsed);
+            partition.grain.end(launch.kernel, core.portion, elapsed);
         }
     }
 

@@ -181,7 +181,6 @@ impl Run {
                 self.push(Work::Fetch(Box::new(Fetch { field, wanted, found: Vec::new() })));
             }
             Order::Patch(patch) => self.unroll_patch(*patch),
-            Order::Wave(wave) => self.unroll_wave(*wave),
             Order::Checkpoint(write) => {
                 let data = write.fields.iter().map(|&field| (field, Vec::new())).collect();
                 self.push(Work::Checkpoint(Box::new((*write, data))));

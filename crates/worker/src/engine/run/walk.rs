@@ -1,13 +1,11 @@
 //! Moves one partition along the tape until it has to wait.
 
 use stencil_model::{Halo, PartitionId};
-use stencil_protocol::live_move::ShadowId;
 
 use super::Run;
 use super::slot::State;
 use crate::engine::grain;
 use crate::engine::inbox::Inbox;
-use crate::engine::live_move::Recorder;
 use crate::engine::partition::Partition;
 use crate::engine::tape::{Amendment, Stamp, TapeStep, Work};
 
@@ -50,7 +48,6 @@ impl Run {
                 (slot.state, slot.partition) = (state, Some(partition));
             }
             Stop::Removed => {
-                self.cancel_shadow(&mut partition);
                 self.burden.remove(partition.load());
                 self.count_passed(partition.cursor);
                 self.on_departed(id);
@@ -89,7 +86,7 @@ impl Run {
     /// Does what the step at the cursor asks, if that needs no core and no waiting.
     fn take_step(&mut self, partition: &mut Partition, inbox: &mut Inbox) -> Result<(), Stop> {
         let (schema, here, id) = (&*self.context.schema, self.context.seat.member, partition.id);
-        let TapeStep { work, stamp, .. } =
+        let TapeStep { work, .. } =
             self.tape.get_mut(partition.cursor).ok_or(Stop::Wait(State::Parked))?;
         match work {
             Work::Mark(_) => {}
@@ -128,7 +125,6 @@ impl Run {
                 if let Ok(index) = pieces.binary_search_by_key(&id, |&(partition, _)| partition) {
                     self.burden.remove(partition.load());
                     partition.set_field(*field, schema.stored(*field, id, &pieces[index].1));
-                    partition.recorder.iter_mut().for_each(|it| it.on_changed([*field]));
                     self.burden.add(partition.load());
                 }
             }
@@ -140,12 +136,6 @@ impl Run {
             Work::Checkpoint(shard) => {
                 for (field, pieces) in &mut shard.1 {
                     pieces.push((id, partition.snapshot(*field, schema)));
-                }
-            }
-            Work::Wave => {
-                let id = ShadowId { wave: stamp.tick.position, partition: id };
-                if let Some(to) = self.outgoing.on_reached(id) {
-                    partition.recorder = Some(Box::new(Recorder::new(id, to)));
                 }
             }
             Work::Patch(amendments) => {
