@@ -11,10 +11,10 @@ copy=$CARGO_TARGET_DIR/planted
 
 no_stamp_check() {
     expected='read wrong inputs'
-    plant worker/src/engine/mod.rs 'run.seat() == header.to' \
-        'run.seat().job == header.to.job && run.seat().attempt >= header.to.attempt'
+    plant worker/src/engine/mod.rs 'run.assignment() == header.to' \
+        'run.assignment().job == header.to.job && run.assignment().attempt >= header.to.attempt'
     plant worker/src/engine/run/mod.rs 'Stamp { attempt: to.attempt, epoch,' \
-        'Stamp { attempt: self.seat().attempt, epoch: Default::default(),'
+        'Stamp { attempt: self.assignment().attempt, epoch: Default::default(),'
     plant worker/src/engine/run/unroll.rs 'attempt, epoch, tick: Tick {' \
         'attempt, epoch: Default::default(), tick: Tick {'
 }
@@ -25,9 +25,9 @@ acknowledge_at_two_copies() {
     plant checkpoint/src/inventory/copies.rs '>= COPIES' '>= 2'
     plant checkpoint/src/inventory/mod.rs 'entry.holders.len() >= COPIES' 'entry.holders.len() >= 2'
     plant checkpoint/src/inventory/mod.rs 'fewest.unwrap_or(COPIES) as u32' '3'
-    plant checkpoint/src/inventory/roll_call.rs 'count() < COPIES' 'count() < 2'
-    plant checkpoint/src/inventory/roll_call.rs '..COPIES =>' '..2 =>'
-    plant checkpoint/src/inventory/roll_call.rs 'fewest.try_into().unwrap_or(u32::MAX)' '3'
+    plant checkpoint/src/inventory/confirmation.rs 'count() < COPIES' 'count() < 2'
+    plant checkpoint/src/inventory/confirmation.rs '..COPIES =>' '..2 =>'
+    plant checkpoint/src/inventory/confirmation.rs 'fewest.try_into().unwrap_or(u32::MAX)' '3'
 }
 
 no_sync() {

@@ -36,7 +36,7 @@ pub struct Config {
     /// Stolen CPU time counts as slowness at once if it slows a rank by this factor,
     pub stolen_slowness_urgent: f64,
     /// and otherwise only after this long, since most episodes end sooner.
-    pub stolen_patience_ms: f64,
+    pub stolen_timeout_ms: f64,
     /// Whether stolen CPU time is subtracted from task times.
     pub subtracts_stolen: bool,
     /// The share by which the stolen time may have been underestimated. No move relies on less.
@@ -114,7 +114,7 @@ impl Default for Config {
             slowness_half_life_ms: 10e3,
             agreement: 0.2,
             stolen_slowness_urgent: 2.0,
-            stolen_patience_ms: 60e3,
+            stolen_timeout_ms: 60e3,
             subtracts_stolen: true,
             stolen_error: 0.5,
 

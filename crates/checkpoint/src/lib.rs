@@ -24,7 +24,7 @@ mod transfer;
 
 pub use copysets::Copysets;
 pub use disk::{Disk, Folder, MemoryDisk};
-pub use inventory::{Attendance, Inventory, Owner, RollCall, Safety};
+pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, Safety};
 pub use manifest::Manifest;
 pub use schedule::{Load, Policy, Schedule, binding_cap_ms, span};
 pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError};

@@ -34,7 +34,7 @@ pub struct Manifest {
     omitted: BTreeSet<FieldId>,
     /// Those that the pending checkpoint neither writes nor inherits for that reason.
     left_out: BTreeSet<FieldId>,
-    cuts: BTreeMap<CheckpointId, Cut>,
+    cuts: BTreeMap<CheckpointId, Sharding>,
     /// The pages of the job's record are packs under this id, which no checkpoint ever reaches.
     /// Each has its page's number as its field, so that it can be let go by itself.
     record: CheckpointId,
@@ -43,7 +43,7 @@ pub struct Manifest {
 
 /// How one checkpoint divided the partitions into shards.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Cut {
+pub(crate) struct Sharding {
     /// In ascending order.
     shards: Vec<(PartitionId, ShardId)>,
     /// For each shard, its copyset.
@@ -52,7 +52,7 @@ pub(crate) struct Cut {
     repaired: BTreeMap<(ShardId, FieldId), Vec<MachineName>>,
 }
 
-impl Cut {
+impl Sharding {
     pub fn shard_count(&self) -> usize {
         self.holders.len()
     }
@@ -134,12 +134,12 @@ impl Manifest {
 
     /// Begins a checkpoint behind the orders sequenced so far, and abandons any that is pending.
     ///
-    /// `members` gives each member's machine and partitions. The result gives each one's part, in
+    /// `ranks` gives each rank's machine and partitions. The result gives each one's part, in
     /// the same order, or `None` if it has nothing to write.
     pub fn begin<'a>(
         &mut self,
         copysets: &Copysets,
-        members: impl IntoIterator<Item = (&'a MachineName, impl IntoIterator<Item = PartitionId>)>,
+        ranks: impl IntoIterator<Item = (&'a MachineName, impl IntoIterator<Item = PartitionId>)>,
         deadline_ms: u32,
     ) -> (CheckpointId, Vec<Option<ShardWrite>>) {
         if let Some(pending) = self.pending() {
@@ -150,7 +150,7 @@ impl Manifest {
         let unwanted = &std::mem::take(&mut self.omitted) | &self.dead;
         self.left_out = unwanted.into_iter().filter(|&field| self.has_contents(field)).collect();
         let fields = &std::mem::replace(&mut self.marked, self.left_out.clone()) - &self.left_out;
-        let mut cut = Cut::default();
+        let mut cut = Sharding::default();
         let mut add_shard = |machine, partitions: &mut dyn Iterator<Item = PartitionId>| {
             let shard = ShardId(cut.holders.len() as u32);
             let before = cut.shards.len();
@@ -163,7 +163,7 @@ impl Manifest {
             let fields = fields.iter().copied().collect();
             Some(ShardWrite { checkpoint, shard, fields, holders, deadline_ms })
         };
-        let writes = members
+        let writes = ranks
             .into_iter()
             .map(|(machine, partitions)| add_shard(machine, &mut partitions.into_iter()))
             .collect();
@@ -296,7 +296,7 @@ impl Manifest {
     }
 
     /// Panics unless the checkpoint is in use.
-    pub(crate) fn cut(&self, checkpoint: CheckpointId) -> &Cut {
+    pub(crate) fn cut(&self, checkpoint: CheckpointId) -> &Sharding {
         &self.cuts[&checkpoint]
     }
 

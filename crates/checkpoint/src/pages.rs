@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stencil_model::{Buffer, PartitionId};
-use stencil_protocol::node::{Errand, ErrandId, ErrandTarget, ToNode};
+use stencil_protocol::node::{StoreRequest, StoreRequestId, StoreRequestTarget, ToNode};
 use stencil_protocol::{MachineName, PackId};
 
 use crate::{COPIES, Disk, Inventory, Store, StoreError, pack};
@@ -16,9 +16,9 @@ use crate::{COPIES, Disk, Inventory, Store, StoreError, pack};
 /// How many pages may be on their way to the stores. They share connections with heartbeats.
 const IN_FLIGHT_MAX: usize = 8;
 /// How long a store may take to sync a page, before another is asked.
-const STORE_PATIENCE_MS: u64 = 5_000;
+const STORE_TIMEOUT_MS: u64 = 5_000;
 /// How long a store may take to return a page, before the next holder is asked.
-const READ_PATIENCE_MS: u64 = 1_000;
+const READ_TIMEOUT_MS: u64 = 1_000;
 
 /// The leader's side of storing one job's pages.
 #[derive(Debug, Default)]
@@ -63,13 +63,13 @@ impl PageWriter {
                 earlier => {
                     self.is_late |= earlier.is_some();
                     let targets = candidates(pack, inventory, now_ms).take(wanted - copies);
-                    let order = errand(pack, Errand::StorePage(pack, bytes.clone()));
+                    let order = store_request(pack, StoreRequest::StorePage(pack, bytes.clone()));
                     let before = storing.orders.len();
                     storing.orders.extend(targets.map(|name| (name.clone(), order.clone())));
                     if storing.orders.len() == before {
                         break;
                     }
-                    now_ms + STORE_PATIENCE_MS
+                    now_ms + STORE_TIMEOUT_MS
                 }
             };
             in_flight.insert(pack, deadline_ms);
@@ -122,14 +122,18 @@ impl PageReader {
             return None;
         }
         let holder = inventory.holders(pack).nth(self.attempts % holders)?;
-        (self.attempts, self.not_before_ms) = (self.attempts + 1, now_ms + READ_PATIENCE_MS);
-        Some((holder.clone(), errand(pack, Errand::ReadPage(pack))))
+        (self.attempts, self.not_before_ms) = (self.attempts + 1, now_ms + READ_TIMEOUT_MS);
+        Some((holder.clone(), store_request(pack, StoreRequest::ReadPage(pack))))
     }
 }
 
-fn errand(pack: PackId, errand: Errand) -> ToNode {
-    let id = ErrandId { job: pack.job, folder: String::new(), target: ErrandTarget::Pack(pack) };
-    ToNode::Errand(id, errand)
+fn store_request(pack: PackId, store_request: StoreRequest) -> ToNode {
+    let id = StoreRequestId {
+        job: pack.job,
+        folder: String::new(),
+        target: StoreRequestTarget::Pack(pack),
+    };
+    ToNode::StoreRequest(id, store_request)
 }
 
 /// Stores a page.

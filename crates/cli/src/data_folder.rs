@@ -12,7 +12,7 @@ use crate::{Error, Result};
 const IDENTITY_FILE: &str = "identity.json";
 
 /// A process that has just been killed holds its lock until the system has torn it down.
-const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Whose a data folder is.
 #[derive(Serialize, Deserialize)]
@@ -63,7 +63,7 @@ impl DataFolder {
 fn lock_soon(file: &File) -> bool {
     let start = Instant::now();
     while let Err(fs::TryLockError::WouldBlock) = file.try_lock() {
-        if start.elapsed() > LOCK_PATIENCE {
+        if start.elapsed() > LOCK_TIMEOUT {
             return false;
         }
         std::thread::sleep(Duration::from_millis(10));

@@ -18,8 +18,8 @@ const CONTROLLERS_FILE: &str = "controllers";
 pub(crate) fn read_controllers(cluster: &Path) -> Result<Vec<String>> {
     let path = cluster.join(CONTROLLERS_FILE);
     let bad = |why: String| {
-        let mend = "copy it from the folder that `stencil init` made";
-        Error::bad_input(format!("cannot use {}: {why}; {mend}", path.display()))
+        let fix = "copy it from the folder that `stencil init` made";
+        Error::bad_input(format!("cannot use {}: {why}; {fix}", path.display()))
     };
     let text = fs::read_to_string(&path).map_err(|error| bad(error.to_string()))?;
     let addresses = text.split_whitespace().map(address::host_and_port);

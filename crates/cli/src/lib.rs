@@ -38,7 +38,7 @@ pub use error::{Error, Exit, Result};
 pub use local::{Shape, TemporaryCluster};
 pub use program::Program;
 pub use stencil_model::Registry;
-use target::{ClusterArg, Target, Venue};
+use target::{ClusterArg, JobCluster, Target};
 
 /// Runs the command line `args`, whose first word is the program's name, and returns the exit code.
 /// Workers get `kernels` beside the built-in ones.

@@ -36,7 +36,7 @@ pub(crate) struct Target {
 }
 
 /// The cluster that a job runs on.
-pub(crate) enum Venue {
+pub(crate) enum JobCluster {
     /// One that was running already.
     Existing(PathBuf),
     /// One that ends when this is dropped.
@@ -45,19 +45,19 @@ pub(crate) enum Venue {
 
 impl Target {
     /// Finds or starts the cluster. `None` means the reference run.
-    pub fn open(&self, context: &Context) -> Result<Option<Venue>> {
+    pub fn open(&self, context: &Context) -> Result<Option<JobCluster>> {
         if self.reference {
             return Ok(None);
         }
         // A typed size outranks a cluster that came from the environment.
         Ok(Some(match &self.cluster {
-            Some(folder) if self.shape == Shape::default() => Venue::Existing(folder.clone()),
-            _ => Venue::Temporary(TemporaryCluster::start(&context.program, &self.shape)?),
+            Some(folder) if self.shape == Shape::default() => JobCluster::Existing(folder.clone()),
+            _ => JobCluster::Temporary(TemporaryCluster::start(&context.program, &self.shape)?),
         }))
     }
 }
 
-impl Venue {
+impl JobCluster {
     /// The folder that holds what a client needs.
     pub fn folder(&self) -> &Path {
         match self {

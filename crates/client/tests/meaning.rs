@@ -146,7 +146,7 @@ fn a_failure_names_the_lowest_partition_that_failed() {
 }
 
 #[test]
-fn a_rejected_call_says_how_to_mend_it_and_changes_nothing() {
+fn a_rejected_call_says_how_to_fix_it_and_changes_nothing() {
     let (mut job, mut other) = (job(), job());
     let (field, _, add) = row(&mut job, &[1.0]);
     let (foreign, _, foreign_add) = row(&mut other, &[1.0]);

@@ -72,13 +72,11 @@ impl Stage {
     }
 
     fn cluster(&self, addresses: &[String]) -> Cluster {
-        Cluster::new(self.access.1.clone(), addresses.to_vec())
-            .unwrap()
-            .with_patience(Duration::MAX)
+        Cluster::new(self.access.1.clone(), addresses.to_vec()).unwrap().with_timeout(Duration::MAX)
     }
 
     fn cancel(&self, address: String, key: Key) -> Error {
-        self.cluster(&[address]).with_patience(SHORT).cancel("job", key).unwrap_err()
+        self.cluster(&[address]).with_timeout(SHORT).cancel("job", key).unwrap_err()
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a member that has just started may conclude from the others' reports. No I/O.
 //!
 //! Any disk may be an old copy, which has forgotten votes and acknowledged entries. So a restarted
-//! member stays out of Raft until it has a [`Floor`]. That comes from the reports of *all* the
+//! member stays out of Raft until it has a [`CatchUpPoint`]. That comes from the reports of *all* the
 //! others, from a majority of reports together with the witnesses, or from a leader that commits a
 //! new entry without it. `journal/old-disks.md` and `journal/witnesses.md` have the arguments.
 
@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::{Lineage, LogId, Membership};
-use crate::witness::{Testimony, WitnessLists};
+use crate::types::{GroupId, LogId, Membership};
+use crate::witness::{WitnessLists, WitnessReplies};
 use crate::{Address, MemberId, Waiting};
 
 /// A member's account of itself. All of it was durable when sent.
@@ -18,7 +18,7 @@ use crate::{Address, MemberId, Waiting};
 pub(crate) struct Report {
     pub id: MemberId,
     /// `None` means blank.
-    pub lineage: Option<Lineage>,
+    pub group_id: Option<GroupId>,
     pub raft_term: u64,
     pub last_log_id: Option<LogId>,
     pub membership: Membership,
@@ -33,21 +33,21 @@ pub(crate) struct Report {
 
 /// An upper bound on whatever a member may have forgotten.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Floor {
+pub(crate) struct CatchUpPoint {
     /// It may have voted in any Raft term up to this one.
     pub raft_term: u64,
     /// It may have acknowledged entries up to this one.
     pub last_log_id: Option<LogId>,
 }
 
-impl Floor {
-    /// The floor given by an entry that was appended after this member started and committed
+impl CatchUpPoint {
+    /// The catch-up point given by an entry that was appended after this member started and committed
     /// without it. No candidate that the member voted for earlier can win any more.
     pub fn at_fence(fence: LogId) -> Self {
         Self { raft_term: fence.leader_id.term, last_log_id: Some(fence) }
     }
 
-    /// The least floor that bounds both.
+    /// The least catch-up point that bounds both.
     pub fn merge(self, other: Self) -> Self {
         let last_log_id = self.last_log_id.max(other.last_log_id);
         Self { raft_term: self.raft_term.max(other.raft_term), last_log_id }
@@ -55,17 +55,17 @@ impl Floor {
 }
 
 /// This member's report, and those that the others have given since it started.
-pub(crate) struct Survey {
+pub(crate) struct PeerReports {
     pub address: Address,
     pub own: Report,
     pub others: BTreeMap<Address, Report>,
 }
 
-impl Survey {
+impl PeerReports {
     /// The reports that concern our cluster, ours included.
     fn kin(&self) -> impl Iterator<Item = &Report> {
-        let ours = self.own.lineage;
-        let others = self.others.values().filter(move |r| ours.is_none() || r.lineage == ours);
+        let ours = self.own.group_id;
+        let others = self.others.values().filter(move |r| ours.is_none() || r.group_id == ours);
         others.chain([&self.own])
     }
 
@@ -98,23 +98,23 @@ impl Survey {
     }
 
     /// Sound only if nobody is [absent](Self::absent), or if our own disk is intact.
-    pub fn floor(&self) -> Floor {
-        Floor {
+    pub fn catch_up_point(&self) -> CatchUpPoint {
+        CatchUpPoint {
             raft_term: self.kin().map(|report| report.raft_term).max().unwrap_or(0),
             last_log_id: self.kin().filter_map(|report| report.last_log_id).max(),
         }
     }
 
-    /// The floor that holds although some voters are absent, or else what this member must wait for.
-    /// `testimony` is from the witnesses of the [newest](Self::newest) log.
+    /// The catch-up point that holds although some voters are absent, or else what this member must wait for.
+    /// `witness_replies` is from the witnesses of the [newest](Self::newest) log.
     ///
     /// A promise that Raft counted was made by every voter, and then a majority of reports includes
     /// one that remembers it. Or else the witnesses recorded it, or every voter that is not excused made it.
-    pub fn witnessed_floor(
+    pub fn witnessed_catch_up_point(
         &self,
-        testimony: &Testimony,
+        witness_replies: &WitnessReplies,
         own_machine: &str,
-    ) -> Result<Floor, Waiting> {
+    ) -> Result<CatchUpPoint, Waiting> {
         let Report { membership, witnesses, last_log_id, .. } = self.newest();
         let has_majority = membership.get_joint_config().iter().all(|voters| {
             2 * voters.iter().filter(|id| self.kin().any(|r| r.id == **id)).count() > voters.len()
@@ -122,35 +122,36 @@ impl Survey {
         if !has_majority || witnesses.current.is_empty() {
             return Err(Waiting::ForControllers(self.absent()));
         }
-        let floor = testimony.values().copied().fold(self.floor(), Floor::merge);
+        let catch_up_point =
+            witness_replies.values().copied().fold(self.catch_up_point(), CatchUpPoint::merge);
         // The entries that nobody here has may also have changed the witnesses.
-        if floor.last_log_id > *last_log_id {
+        if catch_up_point.last_log_id > *last_log_id {
             return Err(Waiting::ForLostEntries(self.absent()));
         }
         let has_reported =
             |id: &MemberId| membership.get_node(id).is_some_and(|it| self.has_heard(&it.addr));
         let absent: Vec<_> = membership.voter_ids().filter(|id| !has_reported(id)).collect();
-        if !witnesses.is_read_quorum(testimony, &absent, own_machine) {
-            let machines = witnesses.absent_machines(|id| testimony.contains_key(&id));
+        if !witnesses.is_read_quorum(witness_replies, &absent, own_machine) {
+            let machines = witnesses.absent_machines(|id| witness_replies.contains_key(&id));
             return Err(Waiting::ForWitnesses { controllers: self.absent(), machines });
         }
-        Ok(floor)
+        Ok(catch_up_point)
     }
 
     pub fn leader(&self) -> Option<&Address> {
         let all = self.others.iter().chain([(&self.address, &self.own)]);
         let leaders = all.filter(|(_, report)| {
-            report.leading && self.own.lineage.is_none_or(|ours| report.lineage == Some(ours))
+            report.leading && self.own.group_id.is_none_or(|ours| report.group_id == Some(ours))
         });
         leaders.max_by_key(|(_, report)| report.raft_term).map(|(address, _)| address)
     }
 
     /// Whether most of the listed controllers share a history that is not ours.
     pub fn outnumbered(&self) -> bool {
-        let lineages = || self.others.values().filter_map(|report| report.lineage);
-        let Some(ours) = self.own.lineage else { return false };
-        lineages().any(|theirs| {
-            let count = lineages().filter(|lineage| *lineage == theirs).count();
+        let group_ids = || self.others.values().filter_map(|report| report.group_id);
+        let Some(ours) = self.own.group_id else { return false };
+        group_ids().any(|theirs| {
+            let count = group_ids().filter(|group_id| *group_id == theirs).count();
             theirs != ours && 2 * count > self.own.listed.len()
         })
     }
@@ -161,7 +162,7 @@ impl Survey {
             *address == self.address
                 || self.others.get(address).is_some_and(|report| report.listed == self.own.listed)
         };
-        let blank = self.kin().all(|report| report.lineage.is_none() && !report.has_damaged_log);
+        let blank = self.kin().all(|report| report.group_id.is_none() && !report.has_damaged_log);
         blank.then(|| self.own.listed.iter().filter(|address| !ready(address)).cloned().collect())
     }
 
@@ -174,9 +175,9 @@ impl Survey {
 
     /// The voters of a cluster founded anew from this member's log, or else the listed controllers
     /// that are not yet present and blank.
-    pub fn refounders(&self) -> Result<BTreeMap<MemberId, Address>, Vec<Address>> {
+    pub fn recovering(&self) -> Result<BTreeMap<MemberId, Address>, Vec<Address>> {
         let is_ready =
-            |report: &Report| report.lineage.is_none() && report.listed == self.own.listed;
+            |report: &Report| report.group_id.is_none() && report.listed == self.own.listed;
         let others = self.own.listed.iter().filter(|address| **address != self.address);
         let missing: Vec<_> = others
             .filter(|address| !self.others.get(*address).is_some_and(is_ready))
@@ -193,7 +194,7 @@ impl Survey {
     /// Whether so many controllers have lost their logs that no quorum can ever form.
     pub fn has_lost_quorum(&self) -> bool {
         let reports = || self.others.values().chain([&self.own]);
-        let blank = reports().filter(|report| report.lineage.is_none()).count();
+        let blank = reports().filter(|report| report.group_id.is_none()).count();
         let has_led = reports().any(|report| report.last_log_id.is_some_and(|id| id.index() > 0));
         2 * blank > self.own.listed.len()
             && (has_led || reports().any(|report| report.has_damaged_log))

@@ -5,13 +5,13 @@
 //!
 //! - `store`: the folder, the log and the snapshot; `compaction` says when one is taken.
 //! - `rpc`: what members say to each other.
-//! - `machine`, `tenure`, `proposer`: from proposals to updates.
-//! - `admission`, `standing`, `roster`: who may vote, given that any disk may be empty or old
+//! - `machine`, `leadership`, `proposer`: from proposals to updates.
+//! - `admission`, `rejoin`, `membership`: who may vote, given that any disk may be empty or old
 //!   (`journal/old-disks.md`).
 //! - `certify`, `witness`: the evidence that lets a majority restart without the rest
 //!   (`journal/witnesses.md`).
-//! - `handover`: a leader that others cannot reach steps down.
-//! - `refound`: a new cluster from one surviving log.
+//! - `leadership_transfer`: a leader that others cannot reach steps down.
+//! - `recover`: a new cluster from one surviving log.
 //! - `member`: ties these together.
 
 mod admission;
@@ -21,18 +21,18 @@ mod config;
 mod error;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
-mod handover;
+mod leadership;
+mod leadership_transfer;
 mod log;
 mod machine;
 mod member;
+mod membership;
 mod proposer;
-mod refound;
-mod roster;
+mod recover;
+mod rejoin;
 mod rpc;
-mod standing;
 mod status;
 mod store;
-mod tenure;
 #[cfg(test)]
 mod tests;
 mod types;
@@ -41,11 +41,11 @@ mod witness;
 
 pub use config::{Compaction, Config, Timing};
 pub use error::{OpenError, ProposeError, ReplaceError};
-pub use handover::Callers;
+pub use leadership::COMMAND_BYTES_MAX;
+pub use leadership_transfer::Callers;
 pub use log::Log;
-pub use refound::refound;
+pub use recover::recover;
 pub use status::{MemberStatus, Role, Status, Waiting};
-pub use tenure::COMMAND_BYTES_MAX;
 pub use types::{Address, MemberId, Term};
 pub use update::{SnapshotReply, Update};
 pub use witness::{WitnessConfig, serve_witness};

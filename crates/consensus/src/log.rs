@@ -11,12 +11,12 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
 use crate::admission::Report;
+use crate::leadership::{Leadership, Proposal};
 use crate::member::Member;
 use crate::rpc::{self, Request};
 use crate::store::{LogStore, Snapshots};
-use crate::tenure::{Proposal, Tenure};
 use crate::{Callers, Config, OpenError, ProposeError, ReplaceError, Role, Status, Term, Update};
-use crate::{roster, store};
+use crate::{membership, store};
 
 const UPDATES_QUEUED: usize = 1024;
 
@@ -53,8 +53,8 @@ impl Log {
             opened => opened?,
         };
         let (updates, receiver) = mpsc::channel(UPDATES_QUEUED);
-        let (tenure, proposals) = Tenure::new(updates);
-        let member = Arc::new(Member::new(config, store, snapshots, tenure));
+        let (leadership, proposals) = Leadership::new(updates);
+        let member = Arc::new(Member::new(config, store, snapshots, leadership));
         let ((stop, stopped), (alive, running)) = (watch::channel(()), watch::channel(()));
         tokio::spawn(supervise(member.clone(), proposals, stopped, alive));
         Ok((Self { member, runtime: Handle::current(), stop, running }, receiver))
@@ -84,20 +84,21 @@ impl Log {
     /// is [`Update::Apply`], or unknown once [`Update::Following`] arrives. After an error the term
     /// is over, so an owner may just as well ignore it and wait for `Following`.
     pub fn propose(&self, term: Term, command: impl Into<Bytes>) -> Result<(), ProposeError> {
-        self.member.tenure.propose(term, command.into())
+        self.member.leadership.propose(term, command.into())
     }
 
     /// True only if a quorum still followed this member, in `term`, after the call began. Takes a
     /// round trip and no disk write; concurrent calls share it. Gives up after about a lease.
     pub async fn confirm(&self, term: Term) -> bool {
         let member = &self.member;
-        let (Some(raft), Some(raft_term)) = (member.raft(), member.tenure.raft_term(term)) else {
+        let (Some(raft), Some(raft_term)) = (member.raft(), member.leadership.raft_term(term))
+        else {
             return false;
         };
         let read = raft.get_read_linearizer(ReadPolicy::ReadIndex);
         let read = tokio::time::timeout(member.config.timing.lapse(), read).await;
         matches!(read, Ok(Ok(read)) if read.noop_log_id().leader_id.term == raft_term)
-            && member.tenure.raft_term(term).is_some()
+            && member.leadership.raft_term(term).is_some()
     }
 
     /// This member's view, without asking the others.
@@ -117,16 +118,16 @@ impl Log {
 
     /// Tells the log who calls on this member, so that an unreachable leader can step down.
     pub fn set_callers(&self, callers: Callers) {
-        self.member.handover.set_callers(callers);
+        self.member.leadership_transfer.set_callers(callers);
     }
 
-    /// On the leader: gives the seat of the controller at `old` to the one running at `new`, once
+    /// On the leader: gives the slot of the controller at `old` to the one running at `new`, once
     /// that has copied the log. A wiped controller that keeps its address needs no such call.
     pub async fn replace(&self, old: &str, new: &str) -> Result<(), ReplaceError> {
-        const PATIENCE: Duration = Duration::from_secs(60);
+        const TIMEOUT: Duration = Duration::from_secs(60);
         let report = self.member.dialer.link(new).call::<Report>(&Request::Report).await;
         let report = report.map_err(|_| ReplaceError::Unreachable(new.into()))?;
-        roster::seat(&self.member, (report.id, new), old, PATIENCE).await
+        membership::replace_voter(&self.member, (report.id, new), old, TIMEOUT).await
     }
 
     /// Stops the member, and returns once its folder can be opened again.
@@ -160,6 +161,6 @@ async fn supervise(
     drop(alive);
     if let Err(fault) = outcome {
         tracing::error!(%fault, "this controller's log has stopped");
-        member.tenure.fail(fault.to_string()).await;
+        member.leadership.fail(fault.to_string()).await;
     }
 }

@@ -12,15 +12,15 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::compaction::Compactor;
+use crate::leadership::Leadership;
 use crate::store::Snapshots;
-use crate::tenure::Tenure;
 use crate::types::{Entry, Image, LogId, Membership, Record, Snapshot};
 use crate::types::{SnapshotMeta, Types, entry_weight};
 use crate::witness::WitnessLists;
 use crate::{Compaction, SnapshotReply, Term, Update};
 
 pub(crate) struct Machine {
-    tenure: Arc<Tenure>,
+    leadership: Arc<Leadership>,
     snapshots: Arc<Snapshots>,
     applied: SnapshotMeta,
     term: Term,
@@ -31,13 +31,13 @@ pub(crate) struct Machine {
 impl Machine {
     /// Starts from the stored snapshot, which it sends to the owner.
     pub async fn start(
-        tenure: Arc<Tenure>,
+        leadership: Arc<Leadership>,
         snapshots: Arc<Snapshots>,
         witnesses: Arc<Mutex<WitnessLists>>,
     ) -> Self {
         let (applied, bytes_since_snapshot) = Default::default();
         let mut machine =
-            Self { tenure, snapshots, applied, term: 0, witnesses, bytes_since_snapshot };
+            Self { leadership, snapshots, applied, term: 0, witnesses, bytes_since_snapshot };
         if let Some(snapshot) = machine.snapshots.newest() {
             machine.restore(snapshot).await;
         }
@@ -53,7 +53,7 @@ impl Machine {
         (self.applied, self.term) = (meta, snapshot.term);
         *self.witnesses.lock() = snapshot.witnesses;
         self.bytes_since_snapshot.store(0, Ordering::Relaxed);
-        self.tenure.restore(snapshot.term, snapshot.state).await;
+        self.leadership.restore(snapshot.term, snapshot.state).await;
     }
 
     async fn apply_entry(&mut self, entry: Entry) {
@@ -68,16 +68,16 @@ impl Machine {
             EntryPayload::Normal(Record::Witnesses(new)) => {
                 *self.witnesses.lock() = WitnessLists { log_id: Some(log_id), ..*new };
             }
-            EntryPayload::Normal(Record::Refounded { term_min, command }) => {
+            EntryPayload::Normal(Record::Recovered { term_min, command }) => {
                 self.term = self.term.max(term_min);
-                self.tenure.apply(log_id.index(), command, weight).await;
+                self.leadership.apply(log_id.index(), command, weight).await;
             }
             EntryPayload::Normal(Record::Begin) => {
                 self.term += 1;
-                self.tenure.begun(self.term, log_id.leader_id.term).await;
+                self.leadership.begun(self.term, log_id.leader_id.term).await;
             }
             EntryPayload::Normal(Record::Command { term, bytes }) if term == self.term => {
-                self.tenure.apply(log_id.index(), bytes, weight).await;
+                self.leadership.apply(log_id.index(), bytes, weight).await;
             }
             EntryPayload::Normal(stale) => tracing::warn!(%stale, "skipping a stale command"),
         }
@@ -108,7 +108,7 @@ impl RaftStateMachine<Types> for Machine {
     async fn get_snapshot_builder(&mut self) -> PendingSnapshot {
         let (reply, state) = oneshot::channel();
         self.bytes_since_snapshot.store(0, Ordering::Relaxed);
-        self.tenure.deliver(Update::TakeSnapshot(SnapshotReply(reply))).await;
+        self.leadership.deliver(Update::TakeSnapshot(SnapshotReply(reply))).await;
         let (snapshots, witnesses) = (self.snapshots.clone(), self.witnesses.lock().clone());
         PendingSnapshot { meta: self.applied.clone(), term: self.term, witnesses, state, snapshots }
     }

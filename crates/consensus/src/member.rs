@@ -9,17 +9,17 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use crate::admission::{Floor, Report};
+use crate::admission::{CatchUpPoint, Report};
 use crate::certify::Certifier;
 use crate::compaction::Compactor;
-use crate::handover::Handover;
+use crate::leadership::{Leadership, Proposal, Sighting};
+use crate::leadership_transfer::LeadershipTransfer;
 use crate::machine::Machine;
 use crate::rpc::{Dialer, Network};
 use crate::store::{self, Identity, LogStore, Snapshots};
-use crate::tenure::{Proposal, Sighting, Tenure};
-use crate::types::{Lineage, LogId, Membership, Metrics, Raft, RunId};
+use crate::types::{GroupId, LogId, Membership, Metrics, Raft, RunId};
 use crate::witness::{self, WitnessLists, WitnessPool, WitnessQuery};
-use crate::{Config, MemberId, MemberStatus, Role, Status, Waiting, proposer, refound, standing};
+use crate::{Config, MemberId, MemberStatus, Role, Status, Waiting, proposer, recover, rejoin};
 
 /// How often leadership, catching up and compaction are looked at.
 const TICK: Duration = Duration::from_millis(20);
@@ -31,18 +31,18 @@ pub(crate) struct Member {
     pub config: Config,
     pub store: LogStore,
     pub snapshots: Arc<Snapshots>,
-    pub tenure: Arc<Tenure>,
+    pub leadership: Arc<Leadership>,
     pub dialer: Dialer,
     pub run_id: RunId,
     pub certifier: Certifier,
     pub witnesses: WitnessPool,
     /// The witnesses as of the entries applied, which are committed.
     pub applied_witnesses: Arc<Mutex<WitnessLists>>,
-    pub handover: Handover,
+    pub leadership_transfer: LeadershipTransfer,
     /// This member helps to elect nobody, itself included, whose log ends below this.
-    pub floor: Mutex<Option<LogId>>,
+    pub catch_up_point: Mutex<Option<LogId>>,
     pub disk_trusted: AtomicBool,
-    pub roster_change: tokio::sync::Mutex<()>,
+    pub membership_change: tokio::sync::Mutex<()>,
     /// Unset until this member is admitted; until then it only gives reports.
     raft: OnceLock<Raft>,
     waiting: Mutex<Option<Waiting>>,
@@ -56,13 +56,18 @@ pub(crate) fn metrics(raft: &Raft) -> Metrics {
 }
 
 impl Member {
-    pub fn new(config: Config, store: LogStore, snapshots: Arc<Snapshots>, tenure: Tenure) -> Self {
+    pub fn new(
+        config: Config,
+        store: LogStore,
+        snapshots: Arc<Snapshots>,
+        leadership: Leadership,
+    ) -> Self {
         let stored = store.identity();
         let blank = store.raft_term() == 0 && store.last_log_id().is_none();
-        // A lineage with nothing to show for it is left from a founding that was cut short.
+        // A group id with nothing to show for it is left from a founding that was cut short.
         store.update_identity(|_| Identity {
             id: stored.map_or_else(MemberId::random, |identity| identity.id),
-            lineage: stored.and_then(|identity| identity.lineage).filter(|_| !blank),
+            group_id: stored.and_then(|identity| identity.group_id).filter(|_| !blank),
         });
         Self {
             has_damaged_log: store::folder::has_damaged_log(&config.dir),
@@ -70,15 +75,15 @@ impl Member {
             config,
             store,
             snapshots,
-            tenure: Arc::new(tenure),
+            leadership: Arc::new(leadership),
             run_id: RunId(rand::random()),
             certifier: Certifier::default(),
             witnesses: WitnessPool::default(),
             applied_witnesses: Arc::default(),
-            handover: Handover::default(),
-            floor: Mutex::default(),
+            leadership_transfer: LeadershipTransfer::default(),
+            catch_up_point: Mutex::default(),
             disk_trusted: AtomicBool::new(false),
-            roster_change: tokio::sync::Mutex::default(),
+            membership_change: tokio::sync::Mutex::default(),
             raft: OnceLock::new(),
             waiting: Mutex::default(),
             newborn: stored.is_none(),
@@ -92,10 +97,11 @@ impl Member {
     ) -> Result<(), Fault> {
         self.store.flush().await?;
         let witnesses = self.applied_witnesses.clone();
-        let machine = Machine::start(self.tenure.clone(), self.snapshots.clone(), witnesses).await;
+        let machine =
+            Machine::start(self.leadership.clone(), self.snapshots.clone(), witnesses).await;
         let compactor = machine.compactor(self.config.compaction);
-        if !self.newborn && !refound::carry_out(self).await? {
-            standing::readmit(self).await?;
+        if !self.newborn && !recover::carry_out(self).await? {
+            rejoin::readmit(self).await?;
         }
         let settings = Arc::new(self.config.timing.raft_config().validate()?);
         let network = Network(self.clone());
@@ -103,17 +109,17 @@ impl Member {
         let raft = self.raft.get_or_init(|| raft);
         tokio::select! {
             outcome = self.watch(raft, compactor) => outcome,
-            outcome = standing::maintain(self, raft) => outcome,
+            outcome = rejoin::maintain(self, raft) => outcome,
             outcome = proposer::run(raft, proposals) => Ok(outcome?),
             never = self.certifier.keep_recording(self) => match never {},
             never = witness::selection::run(self) => match never {},
-            never = self.handover.run(self, raft) => match never {},
+            never = self.leadership_transfer.run(self, raft) => match never {},
         }
     }
 
     /// Stops Raft and releases the folder.
     pub async fn close(&self) {
-        self.tenure.resign();
+        self.leadership.resign();
         if let Some(raft) = self.raft() {
             let _ = raft.shutdown().await;
         }
@@ -125,10 +131,10 @@ impl Member {
         loop {
             let metrics = metrics(raft);
             metrics.running_state.clone()?;
-            if !raft.runtime_config().is_elect_enabled() && self.reached_floor() {
+            if !raft.runtime_config().is_elect_enabled() && self.reached_catch_up_point() {
                 raft.runtime_config().elect(true);
             }
-            self.tenure.observe(self.sighting(&metrics)).await;
+            self.leadership.observe(self.sighting(&metrics)).await;
             compactor.poll(raft, &metrics).await;
             tokio::time::sleep(TICK).await;
         }
@@ -163,20 +169,20 @@ impl Member {
         self.identity().id
     }
 
-    pub fn lineage(&self) -> Option<Lineage> {
-        self.identity().lineage
+    pub fn group_id(&self) -> Option<GroupId> {
+        self.identity().group_id
     }
 
-    /// Takes on `lineage` if this member is blank. Returns whether it has that lineage now.
-    pub fn adopt(&self, lineage: Lineage) -> bool {
+    /// Takes on `group_id` if this member is blank. Returns whether it has that group id now.
+    pub fn adopt(&self, group_id: GroupId) -> bool {
         let mut identity = self.identity();
-        if identity.lineage.is_none() {
+        if identity.group_id.is_none() {
             identity = self.store.update_identity(|latest| {
                 let latest = latest.unwrap_or(identity);
-                Identity { lineage: latest.lineage.or(Some(lineage)), ..latest }
+                Identity { group_id: latest.group_id.or(Some(group_id)), ..latest }
             });
         }
-        identity.lineage == Some(lineage)
+        identity.group_id == Some(group_id)
     }
 
     pub fn last_log_id(&self) -> Option<LogId> {
@@ -198,10 +204,10 @@ impl Member {
     }
 
     /// `None` while this member is blank.
-    pub fn witness_query(&self, mark: Floor) -> Option<WitnessQuery> {
+    pub fn witness_query(&self, mark: CatchUpPoint) -> Option<WitnessQuery> {
         let controllers = self.membership().nodes().map(|(_, node)| node.addr.clone()).collect();
         let silence_max_ms = self.config.timing.failure.as_millis() as u64;
-        Some(WitnessQuery { lineage: self.lineage()?, mark, controllers, silence_max_ms })
+        Some(WitnessQuery { group_id: self.group_id()?, mark, controllers, silence_max_ms })
     }
 
     /// Whether the last election may still be waiting for a disk, and should not be disturbed.
@@ -209,14 +215,14 @@ impl Member {
         self.store.election_unsettled() || self.certifier.is_recording_election()
     }
 
-    fn reached_floor(&self) -> bool {
-        let floor = *self.floor.lock();
-        self.last_log_id() >= floor
+    fn reached_catch_up_point(&self) -> bool {
+        let catch_up_point = *self.catch_up_point.lock();
+        self.last_log_id() >= catch_up_point
     }
 
     pub fn is_full_voter(&self) -> bool {
         let votes = |raft: &Raft| raft.voter_ids().any(|voter| voter == *raft.node_id());
-        self.raft().is_some_and(votes) && self.reached_floor()
+        self.raft().is_some_and(votes) && self.reached_catch_up_point()
     }
 
     /// Whether it has nothing to ask of the others.
@@ -243,10 +249,10 @@ impl Member {
     }
 
     pub async fn report(&self) -> std::io::Result<Report> {
-        let Identity { id, lineage } = self.identity();
+        let Identity { id, group_id } = self.identity();
         let report = Report {
             id,
-            lineage,
+            group_id,
             raft_term: self.store.raft_term(),
             last_log_id: self.last_log_id(),
             membership: self.membership(),
@@ -274,15 +280,15 @@ impl Member {
             address: node.addr.clone(),
             voter: membership.voter_ids().any(|voter| voter == *id),
         });
-        let (address, term) = (self.config.address.clone(), self.tenure.last_begun());
+        let (address, term) = (self.config.address.clone(), self.leadership.last_begun());
         let waiting = self.waiting.lock().clone();
         // Halfway through a swap, the member that it replaces still counts toward a quorum.
-        let is_seated = self.is_full_voter() && membership.get_joint_config().len() == 1;
+        let is_admitted = self.is_full_voter() && membership.get_joint_config().len() == 1;
         let (role, leader) = match self.current_sighting() {
-            _ if self.tenure.raft_term(term).is_some() => (Role::Leader, Some(address.clone())),
+            _ if self.leadership.raft_term(term).is_some() => (Role::Leader, Some(address.clone())),
             Sighting::Me { .. } => (Role::Follower, None),
-            Sighting::Other(Some(leader)) if is_seated => (Role::Follower, Some(leader)),
-            Sighting::Other(None) if is_seated && waiting.is_none() => (Role::Follower, None),
+            Sighting::Other(Some(leader)) if is_admitted => (Role::Follower, Some(leader)),
+            Sighting::Other(None) if is_admitted && waiting.is_none() => (Role::Follower, None),
             Sighting::Other(leader) => (Role::Joining, leader),
         };
         let lists = self.witness_lists();

@@ -8,7 +8,7 @@ use openraft::vote::leader_id_std::CommittedLeaderId;
 use tokio::sync::mpsc;
 use tokio::sync::oneshot::error::TryRecvError;
 
-use crate::tenure::Proposal;
+use crate::leadership::Proposal;
 use crate::types::{Raft, Types};
 
 const BATCH_ENTRIES: usize = 4096;

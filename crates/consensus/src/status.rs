@@ -83,7 +83,7 @@ pub enum Waiting {
     /// Most controllers have lost their logs, and only an operator can say to go on without them.
     ForRecovery,
     /// It is to found the cluster anew, once these are running on empty folders.
-    ToRefound(Vec<Address>),
+    ToRecover(Vec<Address>),
     /// It lacks entries that another member has, or is not yet a voter.
     ToCatchUp,
     /// The leader knows no member at its address.
@@ -140,10 +140,10 @@ impl fmt::Display for Waiting {
                 "most controllers have lost their logs; stop one that has not, and run `stencil \
                  recover` on its folder; if none is left, empty every folder to start afresh"
             ),
-            Self::ToRefound(missing) => write!(
+            Self::ToRecover(missing) => write!(
                 f,
                 "waiting for {} to start on an empty folder, with the same list of controllers, to \
-                 found the cluster anew; to call that off, delete log/refound and restart",
+                 found the cluster anew; to call that off, delete log/recover and restart",
                 missing.join(", ")
             ),
             Self::ToCatchUp => write!(f, "waiting to copy the log from a leader"),

@@ -42,9 +42,9 @@ impl fmt::Display for MemberId {
     }
 }
 
-/// Drawn when a cluster forms. Logs of different lineages share positions but not history.
+/// Drawn when a cluster forms. Logs of different group ids share positions but not history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Lineage(pub u64);
+pub(crate) struct GroupId(pub u64);
 
 /// Drawn each time that a member starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ pub(crate) enum Record {
     Command { term: Term, bytes: Bytes },
     /// The first of a cluster founded from one surviving log: raises the [`Term`] to at least
     /// `term_min`, and applies the owner's command.
-    Refounded { term_min: Term, command: Bytes },
+    Recovered { term_min: Term, command: Bytes },
     /// One step in a change of witnesses.
     Witnesses(Box<WitnessLists>),
 }
@@ -69,7 +69,7 @@ impl Record {
     pub fn weight(&self) -> usize {
         match self {
             Self::Begin | Self::Witnesses(_) => OVERHEAD_BYTES,
-            Self::Command { bytes, .. } | Self::Refounded { command: bytes, .. } => {
+            Self::Command { bytes, .. } | Self::Recovered { command: bytes, .. } => {
                 OVERHEAD_BYTES + bytes.len()
             }
         }
@@ -89,7 +89,7 @@ impl fmt::Display for Record {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Begin => write!(f, "begin"),
-            Self::Refounded { .. } => write!(f, "refounded"),
+            Self::Recovered { .. } => write!(f, "recovered"),
             Self::Witnesses(_) => write!(f, "witnesses"),
             Self::Command { term, bytes } => write!(f, "{} bytes in term {term}", bytes.len()),
         }

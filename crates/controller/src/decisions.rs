@@ -53,7 +53,7 @@ impl Before {
     fn of(state: &State, op: &Op) -> Self {
         let next_event = |job: &Job| (job.id, job.events.next());
         match op {
-            Op::Job(id, _) | Op::Attempt(id, ..) => Self {
+            Op::Job(id, _) | Op::Attempt { job: id, .. } => Self {
                 next_events: state.job(*id).map(next_event).into_iter().collect(),
                 excluded: None,
                 readmission: None,
@@ -98,7 +98,7 @@ fn log_event(job: &Job, Event { iteration, kind, .. }: &Event) {
     let decision = match kind {
         EventKind::Committed => return,
         EventKind::Started { .. } => {
-            text += &format!(": {}", list(job.crew.iter().map(|(_, rank)| &rank.info.name)));
+            text += &format!(": {}", list(job.allocation.iter().map(|(_, rank)| &rank.info.name)));
             "allocation"
         }
         EventKind::Resumed { reason, .. } => {
@@ -142,7 +142,7 @@ fn log_command(state: &State, op: &Op) {
         Op::Job(id, JobOp::Forget) => {
             (id, "checkpoint", "its history is dropped, since it cannot save a checkpoint".into())
         }
-        Op::Attempt(id, _, AttemptOp::Checkpoint(..)) => {
+        Op::Attempt { job: id, op: AttemptOp::Checkpoint(..), .. } => {
             (id, "checkpoint", "a checkpoint is due, and begins".into())
         }
         _ => return,

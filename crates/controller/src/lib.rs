@@ -19,7 +19,7 @@ mod tests;
 
 pub use action::{Action, ConnId, Now, Outgoing, Ticket};
 pub use controller::{Controller, TICK_MS};
-pub use server::{Config, ServeError, refound, serve};
+pub use server::{Config, ServeError, recover, serve};
 pub use state::{AttemptOp, Command, State};
 #[cfg(fuzzing)]
 pub use tests::fuzzing;

@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use stencil_client::model::PartitionId;
 use stencil_client::protocol::status::{Event, EventKind};
-use stencil_client::protocol::survey::{Map, Survey};
+use stencil_client::protocol::status_snapshot::{Map, StatusSnapshot};
 use stencil_client::{Cluster, Status};
 
 /// A little under the second that a page waits between its looks.
-const SURVEY_AGE_MAX: Duration = Duration::from_millis(900);
+const STATUS_SNAPSHOT_AGE_MAX: Duration = Duration::from_millis(900);
 /// A status lists every process, and a question goes to every worker that lags.
 const COSTLY_AGE_MAX: Duration = Duration::from_millis(2500);
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const PROGRESS_POINTS_MAX: usize = 1024;
 const EVENTS_MAX: usize = 500;
 
@@ -40,9 +40,9 @@ pub(crate) struct Cached<T> {
     asked: Option<Instant>,
 }
 
-/// A job's surveys, added up.
+/// A job's status snapshots, added up.
 pub(crate) struct Record {
-    pub latest: Survey,
+    pub latest: StatusSnapshot,
     pub map: Map,
     pub loads: HashMap<PartitionId, u64>,
     /// Times in milliseconds and iterations, evenly thinned. The last is the latest commit.
@@ -55,7 +55,7 @@ pub(crate) struct Record {
 impl Feed {
     pub fn new(cluster: Cluster) -> Self {
         Self {
-            cluster: cluster.with_patience(PATIENCE),
+            cluster: cluster.with_timeout(TIMEOUT),
             status: <_>::default(),
             jobs: <_>::default(),
         }
@@ -76,10 +76,12 @@ impl Feed {
     pub fn with_job<R>(&self, name: &str, look: impl FnOnce(&Cached<Record>) -> R) -> Option<R> {
         let job = self.job(name)?;
         let mut record = job.record.lock();
-        record.refresh(SURVEY_AGE_MAX, |kept| {
-            let survey = self.cluster.survey(name, kept.as_ref().map(|kept| kept.latest.known))?;
-            let same = kept.take().filter(|kept| kept.latest.known.job == survey.known.job);
-            *kept = Some(Record::extend(same, survey));
+        record.refresh(STATUS_SNAPSHOT_AGE_MAX, |kept| {
+            let status_snapshot =
+                self.cluster.status_snapshot(name, kept.as_ref().map(|kept| kept.latest.known))?;
+            let same =
+                kept.take().filter(|kept| kept.latest.known.job == status_snapshot.known.job);
+            *kept = Some(Record::extend(same, status_snapshot));
             Ok(())
         });
         Some(look(&record))
@@ -118,14 +120,16 @@ impl<T> Cached<T> {
 }
 
 impl Record {
-    fn extend(earlier: Option<Self>, mut survey: Survey) -> Self {
-        let (events, loads) =
-            (std::mem::take(&mut survey.events), std::mem::take(&mut survey.loads));
-        let map = survey.map.take();
+    fn extend(earlier: Option<Self>, mut status_snapshot: StatusSnapshot) -> Self {
+        let (events, loads) = (
+            std::mem::take(&mut status_snapshot.events),
+            std::mem::take(&mut status_snapshot.loads),
+        );
+        let map = status_snapshot.map.take();
         let mut record = match earlier {
-            Some(earlier) => Self { latest: survey, ..earlier },
+            Some(earlier) => Self { latest: status_snapshot, ..earlier },
             None => Self {
-                latest: survey,
+                latest: status_snapshot,
                 map: Map::default(),
                 loads: HashMap::new(),
                 progress: Vec::new(),

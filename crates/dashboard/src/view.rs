@@ -30,20 +30,23 @@ pub(crate) fn cluster(cached: &Cached<Status>) -> Value {
 
 pub(crate) fn job(cached: &Cached<Record>) -> Value {
     let Some(record) = &cached.value else { return json!({ "error": cached.error }) };
-    let (survey, job) = (&record.latest, &record.latest.status);
+    let (status_snapshot, job) = (&record.latest, &record.latest.status);
     let event = |event: &Event| {
         let Event { time_ms, iteration, ref kind, .. } = *event;
         json!({ "time": time_ms, "iteration": iteration, "kind": group(kind), "text": words::event(kind) })
     };
-    // An ended job has no crew, but its map is still worth a look.
-    let busy =
-        job.workers.iter().zip(&survey.busy).map(|((name, _), busy)| (name.to_string(), *busy));
+    // An ended job has no allocation, but its map is still worth a look.
+    let busy = job
+        .workers
+        .iter()
+        .zip(&status_snapshot.busy)
+        .map(|((name, _), busy)| (name.to_string(), *busy));
     let loads = record.map.shares.iter().flat_map(|share| &share.1);
     let loads =
         loads.map(|partition| record.loads.get(partition).map_or(0, |ns| ns.div_ceil(1000)));
     json!({
         "error": cached.error,
-        "now": survey.time_ms,
+        "now": status_snapshot.time_ms,
         "name": job.name,
         "state": words::state(&job.state),
         "iteration": job.iteration,
@@ -56,7 +59,7 @@ pub(crate) fn job(cached: &Cached<Record>) -> Value {
         "policy": job.checkpoint_policy,
         "sizing": job.sizing_advice,
         "total": parts(job.traffic.core_time),
-        "recent": parts(survey.recent),
+        "recent": parts(status_snapshot.recent),
         "progress": record.progress,
         "events": record.events.iter().map(event).collect::<Value>(),
         "busy": busy.collect::<Value>(),

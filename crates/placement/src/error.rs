@@ -2,7 +2,7 @@
 
 use stencil_model::PartitionId;
 
-use crate::MemberId;
+use crate::RankId;
 
 /// Why a change of placement is refused. A refusal changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -15,18 +15,18 @@ pub enum PlacementError {
     #[error("the job has only {partitions} partitions, so {asked} cannot move; ask for fewer")]
     TooMany { asked: u32, partitions: usize },
     #[error("worker {0} is not in the job, or is leaving it; `stencil status` lists its workers")]
-    UnknownMember(MemberId),
+    UnknownRank(RankId),
     #[error("worker {0} is in the job already")]
-    AlreadyMember(MemberId),
+    AlreadyRank(RankId),
     #[error("worker {0} cannot leave while it holds partition {1}; move that too")]
-    NotEmpty(MemberId, PartitionId),
+    NotEmpty(RankId, PartitionId),
     #[error("the job has no other worker to take the partitions; add a machine first")]
-    NoMembers,
+    NoRanks,
     #[error(
         "that worker would hold {needed} bytes, but has memory for {limit}; move fewer \
          partitions, or pick another worker"
     )]
-    OutOfMemory { member: MemberId, needed: u64, limit: u64 },
+    OutOfMemory { rank: RankId, needed: u64, limit: u64 },
     #[error("no other worker has the memory for partition {0}; add a machine first")]
     NoRoom(PartitionId),
 }

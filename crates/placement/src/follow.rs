@@ -10,7 +10,7 @@ use crate::{Patches, Placement, layout};
 
 impl Placement {
     /// Applies a checked `change` to `structure`, and places any new partitions. The job must have
-    /// started, so that it has members.
+    /// started, so that it has ranks.
     ///
     /// Costs O(changed × degree × log job). A new topology changes every partition.
     pub fn follow(&mut self, structure: &mut Structure, change: &Change) -> Patches {
@@ -61,7 +61,7 @@ impl Placement {
         };
         self.assign_all(&plan.moves);
         if plan.measured {
-            Vec::from_iter(self.members()).into_iter().for_each(|rank| self.count_as_fair(rank));
+            Vec::from_iter(self.ranks()).into_iter().for_each(|rank| self.count_as_fair(rank));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Which worker holds which partition, and the patches that change it.
 //!
 //! A [`Placement`] is replicated state. Each operation on it returns [`Patches`]: what to tell the
-//! members that it touches, at a cost in proportion to the change. A [`Planner`] chooses moves for
+//! ranks that it touches, at a cost in proportion to the change. A [`Planner`] chooses moves for
 //! an operator's request, and [`divide`] cuts a weighted [`Graph`] into compact regions. All of it
 //! is deterministic and free of I/O.
 
@@ -20,7 +20,7 @@ mod tree;
 pub use error::PlacementError;
 pub use graph::{Graph, neighbours};
 pub use layout::{divide, scatter};
-pub use placement::{Capacity, Members, Patches, Placement};
+pub use placement::{Capacity, Patches, Placement, Ranks};
 pub use plan::Planner;
 pub use rearrange::{Move, Rearrangement};
 pub use share::*;

@@ -6,15 +6,15 @@ use std::ops::Index;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use stencil_model::PartitionId;
 
-use crate::MemberId;
+use crate::RankId;
 
 /// Few enough that scattered ids do not waste much.
 const PAGE_IDS: u32 = 64;
-const NOBODY: MemberId = MemberId(u32::MAX);
+const NOBODY: RankId = RankId(u32::MAX);
 
-type Page = [MemberId; PAGE_IDS as usize];
+type Page = [RankId; PAGE_IDS as usize];
 
-/// A map from partitions to members. No page is empty.
+/// A map from partitions to ranks. No page is empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Owners {
     pages: BTreeMap<u32, Box<Page>>,
@@ -30,13 +30,13 @@ impl Owners {
         self.len == 0
     }
 
-    pub fn get(&self, PartitionId(id): PartitionId) -> Option<&MemberId> {
+    pub fn get(&self, PartitionId(id): PartitionId) -> Option<&RankId> {
         let page = self.pages.get(&(id / PAGE_IDS))?;
         Some(&page[(id % PAGE_IDS) as usize]).filter(|&&owner| owner != NOBODY)
     }
 
     /// Returns who had it.
-    pub fn insert(&mut self, PartitionId(id): PartitionId, owner: MemberId) -> Option<MemberId> {
+    pub fn insert(&mut self, PartitionId(id): PartitionId, owner: RankId) -> Option<RankId> {
         let page = self.pages.entry(id / PAGE_IDS).or_insert_with(|| Box::new([NOBODY; _]));
         let before = std::mem::replace(&mut page[(id % PAGE_IDS) as usize], owner);
         self.len += usize::from(before == NOBODY);
@@ -44,7 +44,7 @@ impl Owners {
     }
 
     /// Returns who had it.
-    pub fn remove(&mut self, partition @ PartitionId(id): PartitionId) -> Option<MemberId> {
+    pub fn remove(&mut self, partition @ PartitionId(id): PartitionId) -> Option<RankId> {
         let before = *self.get(partition)?;
         let page = self.pages.get_mut(&(id / PAGE_IDS))?;
         page[(id % PAGE_IDS) as usize] = NOBODY;
@@ -60,7 +60,7 @@ impl Owners {
         self.iter().map(|(partition, _)| partition)
     }
 
-    fn iter(&self) -> impl Iterator<Item = (PartitionId, MemberId)> {
+    fn iter(&self) -> impl Iterator<Item = (PartitionId, RankId)> {
         self.pages.iter().flat_map(|(&number, page)| {
             let ids = (0..PAGE_IDS).map(move |offset| PartitionId(number * PAGE_IDS + offset));
             ids.zip(page.iter().copied()).filter(|&(_, owner)| owner != NOBODY)
@@ -69,9 +69,9 @@ impl Owners {
 }
 
 impl Index<PartitionId> for Owners {
-    type Output = MemberId;
+    type Output = RankId;
 
-    fn index(&self, partition: PartitionId) -> &MemberId {
+    fn index(&self, partition: PartitionId) -> &RankId {
         self.get(partition).expect("every partition of the structure is placed")
     }
 }
@@ -100,12 +100,12 @@ mod tests {
     fn it_is_a_map_that_keeps_no_trace_of_what_was_removed() {
         let (mut owners, ids) = (Owners::default(), [0, 63, 64, u32::MAX].map(PartitionId));
         for id in ids {
-            assert_eq!(owners.insert(id, MemberId(1)), None);
-            assert_eq!(owners.insert(id, MemberId(2)), Some(MemberId(1)));
+            assert_eq!(owners.insert(id, RankId(1)), None);
+            assert_eq!(owners.insert(id, RankId(2)), Some(RankId(1)));
         }
         assert_eq!((owners.len(), owners.partitions().collect()), (4, ids.to_vec()));
         assert_eq!(owners.remove(PartitionId(1)), None);
-        assert_eq!(ids.map(|id| owners.remove(id)), [Some(MemberId(2)); 4]);
+        assert_eq!(ids.map(|id| owners.remove(id)), [Some(RankId(2)); 4]);
         assert_eq!(owners, Owners::default());
     }
 }

@@ -1,4 +1,4 @@
-//! The map from partitions to members, and its indexes.
+//! The map from partitions to ranks, and its indexes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,7 +7,7 @@ use stencil_model::{PartitionId, Structure};
 
 use crate::owners::Owners;
 use crate::tree::Tree;
-use crate::{Arrival, Epoch, MemberId, Move, Routes, SharePatch};
+use crate::{Arrival, Epoch, Move, RankId, Routes, SharePatch};
 
 /// What a worker offers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,34 +38,34 @@ impl Capacity {
 }
 
 /// Workers, with what each offers.
-pub type Members = BTreeMap<MemberId, Capacity>;
+pub type Ranks = BTreeMap<RankId, Capacity>;
 
-/// One patch, by the members that it touches. If it is empty, the epoch has not risen.
-pub type Patches = BTreeMap<MemberId, SharePatch>;
+/// One patch, by the ranks that it touches. If it is empty, the epoch has not risen.
+pub type Patches = BTreeMap<RankId, SharePatch>;
 
-/// A job's members, and the partitions that each holds.
+/// A job's ranks, and the partitions that each holds.
 ///
 /// Operations take the job's [`Structure`], whose partitions must be the ones placed here.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     pub(crate) epoch: Epoch,
     pub(crate) owners: Owners,
-    pub(crate) members: BTreeMap<MemberId, Member>,
-    /// Members by the level that one more partition would bring them to.
-    pub(crate) by_level: BTreeSet<(u64, MemberId)>,
+    pub(crate) ranks: BTreeMap<RankId, Rank>,
+    /// Ranks by the level that one more partition would bring them to.
+    pub(crate) by_level: BTreeSet<(u64, RankId)>,
     pub(crate) cores: u64,
     pub(crate) tree: Tree,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Member {
+pub(crate) struct Rank {
     pub capacity: Capacity,
     pub partitions: BTreeSet<PartitionId>,
     /// Its work, in average partitions. That is their count, until the balancer learns better.
     pub fill: u64,
 }
 
-impl Member {
+impl Rank {
     fn gain(&mut self, partition: PartitionId) {
         self.partitions.insert(partition);
         self.fill += 1;
@@ -84,51 +84,51 @@ impl Placement {
     }
 
     /// Who holds `partition`, if it is in the job.
-    pub fn owner(&self, partition: PartitionId) -> Option<MemberId> {
+    pub fn owner(&self, partition: PartitionId) -> Option<RankId> {
         self.owners.get(partition).copied()
     }
 
-    /// The members, in ascending order.
-    pub fn members(&self) -> impl ExactSizeIterator<Item = MemberId> {
-        self.members.keys().copied()
+    /// The ranks, in ascending order.
+    pub fn ranks(&self) -> impl ExactSizeIterator<Item = RankId> {
+        self.ranks.keys().copied()
     }
 
-    /// Whether `member` is in the job.
-    pub fn contains(&self, member: MemberId) -> bool {
-        self.members.contains_key(&member)
+    /// Whether `rank` is in the job.
+    pub fn contains(&self, rank: RankId) -> bool {
+        self.ranks.contains_key(&rank)
     }
 
-    /// What `member` holds: nothing, if it is not in the job.
-    pub fn partitions(&self, member: MemberId) -> &BTreeSet<PartitionId> {
+    /// What `rank` holds: nothing, if it is not in the job.
+    pub fn partitions(&self, rank: RankId) -> &BTreeSet<PartitionId> {
         static NONE: BTreeSet<PartitionId> = BTreeSet::new();
-        self.members.get(&member).map_or(&NONE, |member| &member.partitions)
+        self.ranks.get(&rank).map_or(&NONE, |rank| &rank.partitions)
     }
 
-    /// What `member` offers. Panics if it is not in the job.
-    pub fn capacity(&self, member: MemberId) -> Capacity {
-        self.members[&member].capacity
+    /// What `rank` offers. Panics if it is not in the job.
+    pub fn capacity(&self, rank: RankId) -> Capacity {
+        self.ranks[&rank].capacity
     }
 
-    /// The member at the top of the reduction tree.
-    pub fn root(&self) -> Option<MemberId> {
+    /// The rank at the top of the reduction tree.
+    pub fn root(&self) -> Option<RankId> {
         self.tree.root()
     }
 
-    /// Every member's whole share, built from nothing. Costs O(job).
+    /// Every rank's whole share, built from nothing. Costs O(job).
     pub fn shares(&self, structure: &Structure) -> Patches {
-        let share = |(&id, member): (&MemberId, &Member)| {
-            let arrivals = member.partitions.iter().map(|&p| self.arrival(structure, p, None));
+        let share = |(&id, rank): (&RankId, &Rank)| {
+            let arrivals = rank.partitions.iter().map(|&p| self.arrival(structure, p, None));
             let branch = Some(self.tree.branch(id));
             (id, SharePatch { arrivals: arrivals.collect(), branch, ..SharePatch::default() })
         };
-        self.members.iter().map(share).collect()
+        self.ranks.iter().map(share).collect()
     }
 
     pub(crate) fn arrival(
         &self,
         structure: &Structure,
         partition: PartitionId,
-        from: Option<MemberId>,
+        from: Option<RankId>,
     ) -> Arrival {
         Arrival { partition, from, routes: self.routes(structure, partition) }
     }
@@ -154,7 +154,7 @@ impl Placement {
     }
 
     /// Makes `moves`, and returns who had each partition.
-    pub(crate) fn assign_all(&mut self, moves: &[Move]) -> Vec<Option<MemberId>> {
+    pub(crate) fn assign_all(&mut self, moves: &[Move]) -> Vec<Option<RankId>> {
         let sources: Vec<_> = moves.iter().map(|m| self.owners.insert(m.partition, m.to)).collect();
         let losses =
             moves.iter().zip(&sources).filter_map(|(m, from)| Some(((*from)?, false, m.partition)));
@@ -162,9 +162,9 @@ impl Placement {
             moves.iter().map(|m| (m.to, true, m.partition)).chain(losses).collect();
         changes.sort_unstable();
         for changes in changes.chunk_by(|a, b| a.0 == b.0) {
-            self.update(changes[0].0, |member| {
+            self.update(changes[0].0, |rank| {
                 for &(_, gains, partition) in changes {
-                    if gains { member.gain(partition) } else { member.lose(partition) }
+                    if gains { rank.gain(partition) } else { rank.lose(partition) }
                 }
             });
         }
@@ -172,42 +172,42 @@ impl Placement {
     }
 
     /// Forgets `partition`, and returns who had it.
-    pub(crate) fn unassign(&mut self, partition: PartitionId) -> Option<MemberId> {
+    pub(crate) fn unassign(&mut self, partition: PartitionId) -> Option<RankId> {
         self.owners
             .remove(partition)
-            .inspect(|&from| self.update(from, |member| member.lose(partition)))
+            .inspect(|&from| self.update(from, |rank| rank.lose(partition)))
     }
 
-    /// Changes a member, and keeps the index in step.
-    pub(crate) fn update(&mut self, id: MemberId, change: impl FnOnce(&mut Member)) {
-        let member = self.members.get_mut(&id).expect("only members hold partitions");
-        let fill = member.fill;
-        change(member);
-        if member.fill != fill {
-            self.by_level.remove(&(member.capacity.level(fill + 1), id));
-            self.by_level.insert((member.capacity.level(member.fill + 1), id));
+    /// Changes a rank, and keeps the index in step.
+    pub(crate) fn update(&mut self, id: RankId, change: impl FnOnce(&mut Rank)) {
+        let rank = self.ranks.get_mut(&id).expect("only ranks hold partitions");
+        let fill = rank.fill;
+        change(rank);
+        if rank.fill != fill {
+            self.by_level.remove(&(rank.capacity.level(fill + 1), id));
+            self.by_level.insert((rank.capacity.level(rank.fill + 1), id));
         }
     }
 
-    /// Adds a member with no partitions, and notes whose branches changed.
+    /// Adds a rank with no partitions, and notes whose branches changed.
     pub(crate) fn admit(
         &mut self,
-        id: MemberId,
+        id: RankId,
         capacity: Capacity,
-        branches: &mut BTreeSet<MemberId>,
+        branches: &mut BTreeSet<RankId>,
     ) {
-        self.members.insert(id, Member { capacity, partitions: BTreeSet::new(), fill: 0 });
+        self.ranks.insert(id, Rank { capacity, partitions: BTreeSet::new(), fill: 0 });
         self.by_level.insert((capacity.level(1), id));
         self.cores += capacity.weight();
         self.tree.insert(id, branches);
     }
 
-    /// Removes a member that holds nothing, and notes whose branches changed.
-    pub(crate) fn dismiss(&mut self, id: MemberId, branches: &mut BTreeSet<MemberId>) {
-        let Some(member) = self.members.remove(&id) else { return };
-        assert!(member.partitions.is_empty(), "a member leaves only once it is empty");
-        self.by_level.remove(&(member.capacity.level(member.fill + 1), id));
-        self.cores -= member.capacity.weight();
+    /// Removes a rank that holds nothing, and notes whose branches changed.
+    pub(crate) fn dismiss(&mut self, id: RankId, branches: &mut BTreeSet<RankId>) {
+        let Some(rank) = self.ranks.remove(&id) else { return };
+        assert!(rank.partitions.is_empty(), "a rank leaves only once it is empty");
+        self.by_level.remove(&(rank.capacity.level(rank.fill + 1), id));
+        self.cores -= rank.capacity.weight();
         self.tree.remove(id, branches);
     }
 }

@@ -1,11 +1,11 @@
-//! Moves partitions, and lets members join and leave.
+//! Moves partitions, and lets ranks join and leave.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{PartitionId, Structure};
 
-use crate::{MemberId, Members, Patches, Placement, PlacementError, Reroute};
+use crate::{Patches, Placement, PlacementError, RankId, Ranks, Reroute};
 
 /// One partition's new owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,7 +13,7 @@ pub struct Move {
     /// The partition.
     pub partition: PartitionId,
     /// Where it goes. If it is there already, nothing happens.
-    pub to: MemberId,
+    pub to: RankId,
 }
 
 /// Everything that one patch does to a placement.
@@ -21,11 +21,11 @@ pub struct Move {
 pub struct Rearrangement {
     /// At most one for each partition.
     pub moves: Vec<Move>,
-    /// New members, which `moves` may name.
-    pub join: Members,
-    /// Members that go. `moves` must empty them.
-    pub leave: BTreeSet<MemberId>,
-    /// Whether the moves even out measured load. Their members then count as fairly loaded,
+    /// New ranks, which `moves` may name.
+    pub join: Ranks,
+    /// Ranks that go. `moves` must empty them.
+    pub leave: BTreeSet<RankId>,
+    /// Whether the moves even out measured load. Their ranks then count as fairly loaded,
     /// however many partitions they hold. Such a plan is applied even if the graph has changed since.
     pub measured: bool,
 }
@@ -56,24 +56,24 @@ impl Placement {
             let from = from.expect("moved partitions were checked to exist");
             patches.entry(from).or_default().departures.push((partition, Some(to)));
         }
-        for (&member, patch) in &mut patches {
+        for (&rank, patch) in &mut patches {
             patch.reroutes.sort_unstable();
             patch.reroutes.dedup();
             if plan.measured && !(patch.arrivals.is_empty() && patch.departures.is_empty()) {
-                self.count_as_fair(member);
+                self.count_as_fair(rank);
             }
         }
-        plan.leave.iter().for_each(|&member| self.dismiss(member, &mut branches));
-        for member in branches {
-            patches.entry(member).or_default().branch = Some(self.tree.branch(member));
+        plan.leave.iter().for_each(|&rank| self.dismiss(rank, &mut branches));
+        for rank in branches {
+            patches.entry(rank).or_default().branch = Some(self.tree.branch(rank));
         }
         Ok(self.seal(patches))
     }
 
     /// Notes that `rank` has its fair share of the work, however many partitions it holds.
-    pub(crate) fn count_as_fair(&mut self, rank: MemberId) {
+    pub(crate) fn count_as_fair(&mut self, rank: RankId) {
         let fair = self.fair_share(self.capacity(rank).weight(), 0);
-        self.update(rank, |member| member.fill = fair);
+        self.update(rank, |entry| entry.fill = fair);
     }
 
     /// How many partitions are due to this many cores, once `joining` more cores have joined.
@@ -83,7 +83,7 @@ impl Placement {
 
     /// The moves that change an owner, by ascending partition, unless the plan is unsound.
     pub(crate) fn check(&self, plan: &Rearrangement) -> Result<Vec<Move>, PlacementError> {
-        self.check_members(&plan.leave, &plan.join)?;
+        self.check_ranks(&plan.leave, &plan.join)?;
         let mut moves = plan.moves.clone();
         moves.sort_unstable_by_key(|m| m.partition);
         if let Some(pair) = moves.windows(2).find(|pair| pair[0].partition == pair[1].partition) {
@@ -93,33 +93,33 @@ impl Placement {
         for Move { partition, to } in moves {
             let from = self.owner(partition).ok_or(PlacementError::UnknownPartition(partition))?;
             if plan.leave.contains(&to) || !(self.contains(to) || plan.join.contains_key(&to)) {
-                return Err(PlacementError::UnknownMember(to));
+                return Err(PlacementError::UnknownRank(to));
             }
             moved.extend((from != to).then_some(Move { partition, to }));
         }
         let stays = |p: &&PartitionId| moved.binary_search_by_key(*p, |m| m.partition).is_err();
-        for &member in &plan.leave {
-            if let Some(&partition) = self.partitions(member).iter().find(stays) {
-                return Err(PlacementError::NotEmpty(member, partition));
+        for &rank in &plan.leave {
+            if let Some(&partition) = self.partitions(rank).iter().find(stays) {
+                return Err(PlacementError::NotEmpty(rank, partition));
             }
         }
         Ok(moved)
     }
 
     /// Checks that these can leave and those can join.
-    pub(crate) fn check_members(
+    pub(crate) fn check_ranks(
         &self,
-        leave: &BTreeSet<MemberId>,
-        join: &Members,
+        leave: &BTreeSet<RankId>,
+        join: &Ranks,
     ) -> Result<(), PlacementError> {
-        if let Some(&member) = leave.iter().find(|&&member| !self.contains(member)) {
-            return Err(PlacementError::UnknownMember(member));
+        if let Some(&rank) = leave.iter().find(|&&rank| !self.contains(rank)) {
+            return Err(PlacementError::UnknownRank(rank));
         }
-        if let Some(&member) = join.keys().find(|&&member| self.contains(member)) {
-            return Err(PlacementError::AlreadyMember(member));
+        if let Some(&rank) = join.keys().find(|&&rank| self.contains(rank)) {
+            return Err(PlacementError::AlreadyRank(rank));
         }
-        if self.members.len() + join.len() == leave.len() {
-            return Err(PlacementError::NoMembers);
+        if self.ranks.len() + join.len() == leave.len() {
+            return Err(PlacementError::NoRanks);
         }
         Ok(())
     }

@@ -4,39 +4,39 @@ use std::collections::BTreeSet;
 
 use stencil_model::Structure;
 
-use crate::{MemberId, Members, Move, Patches, Placement, PlacementError};
+use crate::{Move, Patches, Placement, PlacementError, RankId, Ranks};
 
 impl Placement {
-    /// Goes back to `structure`, without the `lost` members and with the `fresh` ones, and returns
-    /// every member's whole share. A job starts by restarting the default placement.
+    /// Goes back to `structure`, without the `lost` ranks and with the `fresh` ones, and returns
+    /// every rank's whole share. A job starts by restarting the default placement.
     ///
-    /// Fresh members take over the partitions of lost ones whole, in order. Those of the other
-    /// lost members are spread evenly, and the other fresh members get a fair share. Everything
+    /// Fresh ranks take over the partitions of lost ones whole, in order. Those of the other
+    /// lost ranks are spread evenly, and the other fresh ranks get a fair share. Everything
     /// else stays where it is, near its own checkpoint. Costs O(job), as the rollback does.
     pub fn restart(
         &mut self,
         structure: &Structure,
-        lost: &BTreeSet<MemberId>,
-        fresh: &Members,
+        lost: &BTreeSet<RankId>,
+        fresh: &Ranks,
     ) -> Result<Patches, PlacementError> {
-        self.check_members(lost, fresh)?;
+        self.check_ranks(lost, fresh)?;
         let undone = self.owners.partitions().filter(|p| !structure.partitions().contains(p));
         for partition in undone.collect::<Vec<_>>() {
             self.unassign(partition);
         }
         let (mut newcomers, mut branches) = (fresh.clone(), BTreeSet::new());
-        for &member in lost {
-            let (partitions, fill) = (self.partitions(member).clone(), self.members[&member].fill);
+        for &rank in lost {
+            let (partitions, fill) = (self.partitions(rank).clone(), self.ranks[&rank].fill);
             for &partition in &partitions {
                 self.unassign(partition);
             }
-            self.dismiss(member, &mut branches);
-            let Some((heir, capacity)) = newcomers.pop_first() else { continue };
-            self.admit(heir, capacity, &mut branches);
+            self.dismiss(rank, &mut branches);
+            let Some((replacement, capacity)) = newcomers.pop_first() else { continue };
+            self.admit(replacement, capacity, &mut branches);
             self.assign_all(&Vec::from_iter(
-                partitions.into_iter().map(|partition| Move { partition, to: heir }),
+                partitions.into_iter().map(|partition| Move { partition, to: replacement }),
             ));
-            self.update(heir, |heir| heir.fill = fill);
+            self.update(replacement, |replacement| replacement.fill = fill);
         }
         let growth = match self.owners.len() == structure.partitions().len() {
             true => self.planner(structure, &|_| 0).grow(&newcomers).unwrap_or_default().moves,

@@ -5,34 +5,34 @@ use stencil_model::{Link, PartitionId, SetId, id_type};
 
 id_type! {
     /// A worker's number within one job. Never reused: a worker that leaves and comes back gets another.
-    MemberId(u32)
+    RankId(u32)
 }
 id_type! {
     /// The version of a job's placement and graph. It rises at each patch.
     Epoch(u64)
 }
 
-/// One member's part in a patch. Only sources, destinations and their neighbours get one.
+/// One rank's part in a patch. Only sources, destinations and their neighbours get one.
 ///
 /// A patch either moves partitions or follows one change of structure, never both. It costs the
 /// same however many templates are installed, since templates hold no routes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SharePatch {
-    /// Partitions that this member gains.
+    /// Partitions that this rank gains.
     pub arrivals: Vec<Arrival>,
     /// Partitions that it loses, and to whom; to nobody if they were removed from the job.
-    pub departures: Vec<(PartitionId, Option<MemberId>)>,
+    pub departures: Vec<(PartitionId, Option<RankId>)>,
     /// Neighbours that moved, of partitions that stay.
     pub reroutes: Vec<Reroute>,
     /// Partitions that stay, but whose links or sets changed.
     pub relinks: Vec<(PartitionId, Routes)>,
-    /// Its new place in the reduction tree. A member that leaves the job is given `Branch::Outside`.
+    /// Its new place in the reduction tree. A rank that leaves the job is given `Branch::Outside`.
     pub branch: Option<Branch>,
 }
 
 impl SharePatch {
-    /// The members that it names, in ascending order, whose addresses its receiver needs.
-    pub fn members(&self) -> Vec<MemberId> {
+    /// The ranks that it names, in ascending order, whose addresses its receiver needs.
+    pub fn ranks(&self) -> Vec<RankId> {
         let arriving = self.arrivals.iter().map(|arrival| &arrival.routes);
         let routes = arriving.chain(self.relinks.iter().map(|(_, routes)| routes));
         let mut named = Vec::with_capacity(32);
@@ -49,13 +49,13 @@ impl SharePatch {
     }
 }
 
-/// A partition that a member gains.
+/// A partition that a rank gains.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Arrival {
     /// The partition.
     pub partition: PartitionId,
     /// Who sends its data. If nobody, it is restored from a checkpoint or starts as declared.
-    pub from: Option<MemberId>,
+    pub from: Option<RankId>,
     /// Its routes once the whole patch has been made.
     pub routes: Routes,
 }
@@ -66,7 +66,7 @@ pub struct Routes {
     /// Its links, for every declared topology.
     pub links: Vec<Vec<Link>>,
     /// The owner of the neighbour on each of those links.
-    pub owners: Vec<Vec<MemberId>>,
+    pub owners: Vec<Vec<RankId>>,
     /// The sets that hold it, in ascending order.
     pub sets: Vec<SetId>,
 }
@@ -79,10 +79,10 @@ pub struct Reroute {
     /// The one that moved.
     pub neighbour: PartitionId,
     /// Where it went.
-    pub owner: MemberId,
+    pub owner: RankId,
 }
 
-/// A member's place in the tree that reductions go up and results come down.
+/// A rank's place in the tree that reductions go up and results come down.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Branch {
     /// It is not in the tree, and holds no partitions.
@@ -91,8 +91,8 @@ pub enum Branch {
     /// It is in the tree.
     Inside {
         /// `None` at the root, which reports values to the controller.
-        parent: Option<MemberId>,
+        parent: Option<RankId>,
         /// Those that it waits for.
-        children: Vec<MemberId>,
+        children: Vec<RankId>,
     },
 }

@@ -4,40 +4,40 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Branch, MemberId};
+use crate::{Branch, RankId};
 
-/// Each level costs a round trip, and each child a message. This gives 4,369 members three hops.
+/// Each level costs a round trip, and each child a message. This gives 4,369 ranks three hops.
 const FAN_OUT: usize = 16;
 
-/// Members laid out as a heap, so that one joins or leaves without shifting the others.
+/// Ranks laid out as a heap, so that one joins or leaves without shifting the others.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tree {
-    heap: Vec<MemberId>,
-    slots: BTreeMap<MemberId, usize>,
+    heap: Vec<RankId>,
+    slots: BTreeMap<RankId, usize>,
 }
 
 impl Tree {
-    pub fn root(&self) -> Option<MemberId> {
+    pub fn root(&self) -> Option<RankId> {
         self.heap.first().copied()
     }
 
-    pub fn branch(&self, member: MemberId) -> Branch {
-        let Some(&slot) = self.slots.get(&member) else { return Branch::Outside };
+    pub fn branch(&self, rank: RankId) -> Branch {
+        let Some(&slot) = self.slots.get(&rank) else { return Branch::Outside };
         Branch::Inside { parent: self.parent(slot), children: self.children(slot).collect() }
     }
 
     /// Adds a leaf, and notes whose branches changed.
-    pub fn insert(&mut self, member: MemberId, changed: &mut BTreeSet<MemberId>) {
+    pub fn insert(&mut self, rank: RankId, changed: &mut BTreeSet<RankId>) {
         let slot = self.heap.len();
-        self.heap.push(member);
-        self.slots.insert(member, slot);
-        changed.extend(self.parent(slot).into_iter().chain([member]));
+        self.heap.push(rank);
+        self.slots.insert(rank, slot);
+        changed.extend(self.parent(slot).into_iter().chain([rank]));
     }
 
-    /// Puts the last leaf in the place of `member`, and notes whose branches changed.
-    pub fn remove(&mut self, member: MemberId, changed: &mut BTreeSet<MemberId>) {
-        let Some(slot) = self.slots.remove(&member) else { return };
-        changed.extend(self.parent(self.heap.len() - 1).into_iter().chain([member]));
+    /// Puts the last leaf in the place of `rank`, and notes whose branches changed.
+    pub fn remove(&mut self, rank: RankId, changed: &mut BTreeSet<RankId>) {
+        let Some(slot) = self.slots.remove(&rank) else { return };
+        changed.extend(self.parent(self.heap.len() - 1).into_iter().chain([rank]));
         self.heap.swap_remove(slot);
         if let Some(&leaf) = self.heap.get(slot) {
             self.slots.insert(leaf, slot);
@@ -45,11 +45,11 @@ impl Tree {
         }
     }
 
-    fn parent(&self, slot: usize) -> Option<MemberId> {
+    fn parent(&self, slot: usize) -> Option<RankId> {
         slot.checked_sub(1).map(|before| self.heap[before / FAN_OUT])
     }
 
-    fn children(&self, slot: usize) -> impl Iterator<Item = MemberId> {
+    fn children(&self, slot: usize) -> impl Iterator<Item = RankId> {
         self.heap.get(slot * FAN_OUT + 1..).unwrap_or_default().iter().take(FAN_OUT).copied()
     }
 }

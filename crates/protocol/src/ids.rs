@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{FieldId, id_type};
-use stencil_placement::MemberId;
+use stencil_placement::RankId;
 
 id_type! {
     /// A job. Never reused in one cluster, unlike its name.
@@ -14,7 +14,7 @@ id_type! {
 }
 id_type! {
     /// Rises each time that one leader asks who holds a checkpoint.
-    RollCallId(u64)
+    ConfirmationId(u64)
 }
 id_type! {
     /// Rises at each rollback of one job.
@@ -33,7 +33,7 @@ id_type! {
     CheckpointId(u64)
 }
 id_type! {
-    /// One member's partitions in one checkpoint.
+    /// One rank's partitions in one checkpoint.
     ShardId(u32)
 }
 
@@ -65,13 +65,13 @@ impl std::fmt::Display for WorkerName {
 
 /// One worker's part in one attempt at one job. Every message about a job's data is stamped with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Assignment {
     /// The job.
     pub job: JobId,
     /// The attempt.
     pub attempt: Attempt,
     /// The worker.
-    pub member: MemberId,
+    pub rank: RankId,
 }
 
 /// One step of an attempt, with loops unrolled. It is the same on every worker.

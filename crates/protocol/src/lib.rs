@@ -14,7 +14,7 @@ pub mod node;
 pub mod peer;
 pub mod record;
 pub mod status;
-pub mod survey;
+pub mod status_snapshot;
 mod timeouts;
 pub mod trace;
 pub mod words;
@@ -23,7 +23,7 @@ pub mod worker;
 pub use core_time::CoreTime;
 pub use grain::GrainTuning;
 pub use ids::*;
-pub use stencil_placement::{Epoch, MemberId};
+pub use stencil_placement::{Epoch, RankId};
 pub use timeouts::{InvalidTimeouts, Timeouts};
 
 /// The size of a message on the wire, without framing.

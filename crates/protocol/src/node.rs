@@ -31,10 +31,10 @@ pub enum FromNode {
     DriverEnded(JobId, DriverEnd),
     /// Lines that a process printed. A flood is cut short, and only the node's files have it all.
     Printed(Printer, String),
-    /// An errand succeeded, or why it failed.
-    ErrandDone(ErrandId, Result<(), String>),
-    /// It was still there when this roll call came.
-    Present(RollCallId),
+    /// A store request succeeded, or why it failed.
+    StoreRequestDone(StoreRequestId, Result<(), String>),
+    /// It was still there when this replica confirmation came.
+    Present(ConfirmationId),
     /// It has read a copy from its disk since it was asked to, and found it sound.
     Verified {
         /// The checkpoint that the request named.
@@ -42,7 +42,7 @@ pub enum FromNode {
         /// The pack.
         pack: PackId,
     },
-    /// The page of a record that [`Errand::ReadPage`] asked for.
+    /// The page of a record that [`StoreRequest::ReadPage`] asked for.
     Page(PackId, Bytes),
 }
 
@@ -134,15 +134,22 @@ pub enum ToNode {
     /// Delete these packs, which no checkpoint will ever need again.
     Delete(Vec<PackId>),
     /// Run the driver of the job with this id and name, unless it is running here already.
-    StartDriver(JobId, String, Driver),
+    StartDriver {
+        /// The job.
+        job: JobId,
+        /// The job's name.
+        name: String,
+        /// What to run.
+        driver: Driver,
+    },
     /// Kill this job's driver.
     StopDriver(JobId),
     /// Replace this worker process by a fresh one, unless it has ended. It holds no job.
     RestartWorker(Incarnation),
     /// Write or read part of an export, or a page of a record.
-    Errand(ErrandId, Errand),
+    StoreRequest(StoreRequestId, StoreRequest),
     /// Answer at once. A checkpoint waits to hear that its holders are all still there.
-    RollCall(RollCallId),
+    ReplicaConfirmation(ConfirmationId),
     /// Read these copies from disk, and report each as `Verified` or `Lost`.
     Verify {
         /// The pending checkpoint, which inherits them.
@@ -159,21 +166,21 @@ pub enum ToNode {
     },
 }
 
-/// Names an errand by what it achieves, so that an answer is true whichever leader asked.
+/// Names a store request by what it achieves, so that an answer is true whichever leader asked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ErrandId {
+pub struct StoreRequestId {
     /// The job that it is for.
     pub job: JobId,
-    /// The export's own folder, on shared storage. Empty if the errand concerns no export.
+    /// The export's own folder, on shared storage. Empty if the store request concerns no export.
     pub folder: String,
     /// What it writes or reads.
-    pub target: ErrandTarget,
+    pub target: StoreRequestTarget,
 }
 
-/// The part of an export, or the page, that an errand deals with.
+/// The part of an export, or the page, that a store request deals with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum ErrandTarget {
-    /// The draft of the description, which every later errand reads.
+pub enum StoreRequestTarget {
+    /// The draft of the description, which every later store request reads.
     Draft,
     /// A pack, as the store names it. It may be a page of the record.
     Pack(PackId),
@@ -190,7 +197,7 @@ pub enum ErrandTarget {
 
 /// A node's part in an export, an import or the keeping of a record. Each can safely be repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Errand {
+pub enum StoreRequest {
     /// Make the export's folder, with a draft of these contents.
     Draft(Arc<Contents>),
     /// Write these partitions of a pack from the store to the folder.

@@ -8,8 +8,8 @@ use crate::*;
 /// The start of a frame. Bulk bytes follow it unencoded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Header {
-    /// The receiver. A worker in any other seat never acts on it.
-    pub to: Seat,
+    /// The receiver. A worker in any other assignment never acts on it.
+    pub to: Assignment,
     /// The step that it belongs to.
     pub tick: Tick,
     /// The sender's epoch at that step, which must be the receiver's too.
@@ -31,12 +31,19 @@ pub enum Content {
         side: Side,
     },
     /// The reductions of one launch over a child and everything below it.
-    Partials(MemberId, Vec<Accumulator>),
+    Partials(RankId, Vec<Accumulator>),
     /// Their results, from the parent.
     Totals(Vec<Scalar>),
     /// The bytes from this offset on, which follow, of one field of a moving partition.
     /// An empty piece may come first, whose offset is the length.
-    Piece(PartitionId, FieldId, u64),
+    Piece {
+        /// The partition.
+        partition: PartitionId,
+        /// The field.
+        field: FieldId,
+        /// Where in the field the bytes belong.
+        offset: u64,
+    },
     /// The rest of a moving partition, which follows. It comes after all the pieces.
-    Handover(PartitionId),
+    PartitionTransfer(PartitionId),
 }

@@ -1,12 +1,12 @@
 //! Kernels that only the labs' workers have.
 
 use stencil_client::model::{Registry, Task};
-use stencil_programs::Witness;
+use stencil_programs::InputMonitor;
 
 /// Contributes a random number to its one reduction, and so is not deterministic.
 pub const FICKLE: &str = "fickle";
 /// Writes a word in every page of its one field, sleeps for its parameter's microseconds, and is a
-/// [`Witness`] with the seed 0.
+/// [`InputMonitor`] with the seed 0.
 pub const BALLAST: &str = "ballast";
 
 /// Both kernels.
@@ -17,9 +17,9 @@ pub fn registry() -> Registry {
         Ok(())
     });
     kernels.add_configured(BALLAST, |_| {
-        let witness = Witness::new(0);
+        let input_monitor = InputMonitor::new(0);
         Ok(move |task: &mut Task<'_>| {
-            witness.see(task.iteration);
+            input_monitor.see(task.iteration);
             let words = task.writes[0].as_mut_slice::<u64>().iter_mut();
             words.step_by(512).for_each(|word| *word += 1);
             std::thread::sleep(std::time::Duration::from_micros(task.params[0].u64()));

@@ -18,7 +18,7 @@ use crate::lab::{Lab, Loss, Shape, eventually};
 use crate::log::now_us;
 
 const JOB: &str = "measured";
-const MEMBERS: usize = 4;
+const RANKS: usize = 4;
 const TASK_US: u64 = 2000;
 
 /// What to measure.
@@ -43,7 +43,7 @@ pub enum Benchmark {
 pub fn measure(benchmark: Benchmark, partition_bytes: u64, folder: &Path) -> anyhow::Result<Value> {
     let (shape, workers, partitions_each) = match benchmark {
         Benchmark::Memory => (Shape { stores: 2, cores: 8, ..Shape::new(1, 1) }, 1, 20),
-        _ => (Shape { cores: 2, ..Shape::new(MEMBERS as u32 + 1, 1) }, MEMBERS as u32, 5),
+        _ => (Shape { cores: 2, ..Shape::new(RANKS as u32 + 1, 1) }, RANKS as u32, 5),
     };
     let lab = Lab::start(&std::env::current_exe()?, folder, shape);
     let spec = JobSpec { workers: Some(workers), checkpoint_every_ms: Some(2000), ..job_spec(JOB) };
@@ -109,7 +109,7 @@ fn recovery(lab: &Lab, benchmark: Benchmark) -> Value {
     };
     let last_us = eventually("every worker runs tasks again", || {
         let times: Vec<_> = lab.machines.iter().filter_map(first_task).collect();
-        times.iter().copied().max().filter(|_| times.len() >= MEMBERS)
+        times.iter().copied().max().filter(|_| times.len() >= RANKS)
     });
     json!({ "until_tasks_run_s": last_us as f64 / 1e6 })
 }

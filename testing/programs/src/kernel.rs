@@ -11,7 +11,7 @@ use stencil_client::model::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::stamp::{self, Stamp, hash, is_member, keeps_messages, subset_of};
-use crate::{Audit, Program, WRONG_INPUT, Witness};
+use crate::{Audit, InputMonitor, Program, WRONG_INPUT};
 
 pub const NAME: &str = "random";
 
@@ -33,9 +33,9 @@ pub fn register(registry: &mut Registry, audit: Arc<Audit>) {
     registry.add_configured(NAME, move |config| {
         let [seed, sleep_us_max]: [u64; 2] =
             bytemuck::try_pod_read_unaligned(config).map_err(|_| "bad settings")?;
-        let (audit, witness) = (audit.clone(), Witness::new(seed));
+        let (audit, input_monitor) = (audit.clone(), InputMonitor::new(seed));
         Ok(move |task: &mut Task<'_>| {
-            witness.see(task.iteration);
+            input_monitor.see(task.iteration);
             let mut inputs = Inputs { task, seed, hash: seed, checked: 0 };
             let outcome = inputs.take_all();
             audit.count(inputs.checked, outcome.is_err());

@@ -18,22 +18,22 @@
 mod audit;
 mod driver;
 mod faulty;
+mod input_monitor;
 mod kernel;
 mod plan;
 mod script;
 mod stamp;
-mod witness;
 mod world;
 
 use std::sync::Arc;
 
 pub use audit::{Audit, WRONG_INPUT};
 pub use faulty::Fault;
+pub use input_monitor::{FIRST_TASK, FirstTask, INPUT_MONITOR, InputMonitor};
 pub use kernel::BLEND;
 pub use script::{Call, record};
 use stencil_client::model::{FieldId, Iteration, Registry, Scalar, ValueId};
 use stencil_client::{Job, Result};
-pub use witness::{FIRST_TASK, FirstTask, WITNESS, Witness};
 
 /// One random program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -74,7 +74,7 @@ impl World {
         for (machine, _) in
             status.excluded.into_iter().filter(|(_, why)| is_idle && why == "drained")
         {
-            self.request(|key| Request::Drain(key, machine, false));
+            self.request(|key| Request::Drain { key, machine, drained: false });
         }
         for job in status.jobs {
             match &job.state {

@@ -23,7 +23,7 @@ pub enum Moment {
     /// The leader sent this worker a patch.
     PatchSent(Pid),
     /// The first worker sent the second a partition.
-    Handover(Pid, Pid),
+    PartitionTransfer(Pid, Pid),
     /// This worker began to read a checkpoint.
     Restoring(Pid),
 }

@@ -50,7 +50,7 @@ fn run_jobs(mut setup: Setup, calls: Option<&[Call]>) -> Report {
     // Tasks take as long as makes the jobs last through several faults.
     let length = world.dice.scale(SECOND..=12 * SECOND) / haste * if is_gray { 4 } else { 1 };
     let cores: u32 = world.machines.values().map(|machine| machine.workers * machine.cores).sum();
-    let tasks = world.audit.witness.learned().max(1);
+    let tasks = world.audit.input_monitor.learned().max(1);
     world.setup.task_time = (length * u64::from(cores.min(6)) / tasks).clamp(20, 100 * MS);
 
     let mut storm = Storm::new(&mut world.dice, has_faults, is_gray, haste);

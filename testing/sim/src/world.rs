@@ -177,13 +177,13 @@ impl World {
         self.run_until(duration, |_| false);
     }
 
-    /// Runs until `is_done`, or for `patience`. Says whether it is done.
+    /// Runs until `is_done`, or for `timeout`. Says whether it is done.
     pub fn run_until(
         &mut self,
-        patience: Micros,
+        timeout: Micros,
         mut is_done: impl FnMut(&mut Self) -> bool,
     ) -> bool {
-        let deadline = self.now + patience;
+        let deadline = self.now + timeout;
         while self.now < deadline {
             self.step();
             if is_done(self) {

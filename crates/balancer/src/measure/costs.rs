@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stencil_model::PartitionId;
-use stencil_protocol::MemberId;
+use stencil_protocol::RankId;
 use stencil_protocol::worker::{Loads, Stage};
 
 use super::speed;
@@ -18,7 +18,7 @@ const STOLEN_MAX: f64 = 0.95;
 #[derive(Default)]
 pub(crate) struct Costs {
     samples: Vec<Sample>,
-    episodes: BTreeMap<MemberId, Episode>,
+    episodes: BTreeMap<RankId, Episode>,
 }
 
 /// A period in which every survey has found a rank losing CPU time.
@@ -33,7 +33,7 @@ pub(crate) struct Sample {
     pub time_ms: f64,
     pub iteration: u64,
     pub partitions: BTreeMap<PartitionId, Observation>,
-    pub ranks: BTreeMap<MemberId, Machine>,
+    pub ranks: BTreeMap<RankId, Machine>,
     /// How many times an average partition sends halos in an iteration.
     pub exchanges: f64,
     /// How many bytes it sends each time.
@@ -42,7 +42,7 @@ pub(crate) struct Sample {
 
 /// One partition's task time in an iteration on the rank that held it, without stolen time.
 pub(crate) struct Observation {
-    pub rank: MemberId,
+    pub rank: RankId,
     pub bytes: u64,
     pub total_ms: f64,
     pub stages_ms: Vec<(Stage, f64)>,
@@ -58,7 +58,7 @@ pub(crate) struct Machine {
 }
 
 impl Sample {
-    fn new(answers: BTreeMap<MemberId, Loads>, now: &Situation, config: &Config) -> Self {
+    fn new(answers: BTreeMap<RankId, Loads>, now: &Situation, config: &Config) -> Self {
         let exchanges = answers.values().filter(|loads| !loads.partitions.is_empty());
         let exchanges = mean(exchanges.map(|loads| f64::from(loads.exchanges_per_mille) / 1e3));
         let exchange_bytes = mean(answers.values().map(|loads| loads.exchange_bytes as f64));
@@ -89,19 +89,19 @@ impl Sample {
     }
 
     /// The slowness of `rank` without stolen time, or 1 if it was not surveyed.
-    pub fn slowness(&self, rank: MemberId) -> f64 {
+    pub fn slowness(&self, rank: RankId) -> f64 {
         self.ranks.get(&rank).map_or(1.0, |machine| machine.slowness)
     }
 
     /// The share of its CPU time that `rank` lost.
-    pub fn stolen(&self, rank: MemberId) -> f64 {
+    pub fn stolen(&self, rank: RankId) -> f64 {
         self.ranks.get(&rank).map_or(0.0, |machine| machine.stolen)
     }
 }
 
 impl Costs {
     /// Adds the answers to a survey.
-    pub fn add(&mut self, answers: BTreeMap<MemberId, Loads>, now: &Situation, config: &Config) {
+    pub fn add(&mut self, answers: BTreeMap<RankId, Loads>, now: &Situation, config: &Config) {
         let sample = Sample::new(answers, now, config);
         self.episodes.retain(|&rank, _| now.placement.contains(rank));
         for (&rank, machine) in &sample.ranks {
@@ -115,7 +115,7 @@ impl Costs {
                 // The job's own checkpoint may be the thief, so this time proves nothing.
                 episode.since_ms = now.time_ms;
             }
-            episode.is_lasting |= now.time_ms > episode.since_ms + config.stolen_patience_ms;
+            episode.is_lasting |= now.time_ms > episode.since_ms + config.stolen_timeout_ms;
         }
         self.samples.insert(0, sample);
         if config.infers_speed {
@@ -147,7 +147,7 @@ impl Costs {
     }
 
     /// The slowness to plan for, as of `sample`. It includes stolen time that is severe or lasting.
-    pub fn slowness(&self, sample: &Sample, rank: MemberId, config: &Config) -> f64 {
+    pub fn slowness(&self, sample: &Sample, rank: RankId, config: &Config) -> f64 {
         let stolen = |sample: &Sample| sample.stolen(rank);
         let factor = 1.0 / (1.0 - self.samples.iter().take(2).map(stolen).fold(1.0, f64::min));
         let is_lasting = self.episodes.get(&rank).is_some_and(|episode| episode.is_lasting);

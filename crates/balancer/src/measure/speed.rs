@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_model::{PartitionId, Structure};
 use stencil_placement::neighbours;
-use stencil_protocol::MemberId;
+use stencil_protocol::RankId;
 
 use super::Sample;
 use crate::{Config, Situation, mean, quantile};
@@ -30,8 +30,8 @@ const BORDER_STEP_MIN: f64 = 2.0;
 
 /// Two task times on different ranks, which are expected to reflect the same cost.
 struct Comparison {
-    from: MemberId,
-    to: MemberId,
+    from: RankId,
+    to: RankId,
     /// The logarithm of their ratio, less what the ranks' slownesses explain.
     surprise: f64,
 }
@@ -101,17 +101,17 @@ fn compare_surveys(samples: &mut [Sample], now: &Situation, config: &Config) {
 /// The logarithm of the factor by which each rank's tasks changed, if that can be put down to its
 /// machine. `stayed` has the same for each partition that has not moved.
 fn uniform_changes(
-    stayed: &BTreeMap<MemberId, BTreeMap<PartitionId, f64>>,
+    stayed: &BTreeMap<RankId, BTreeMap<PartitionId, f64>>,
     now: &Situation,
     config: &Config,
-) -> BTreeMap<MemberId, f64> {
+) -> BTreeMap<RankId, f64> {
     let machine = |rank| now.placement.contains(rank).then(|| now.placement.capacity(rank).machine);
     let own =
         |changes: &BTreeMap<_, f64>| consensus(&Vec::from_iter(changes.values().copied()), config);
     let owns =
         BTreeMap::from_iter(stayed.iter().filter_map(|(&rank, all)| Some((rank, own(all)?))));
     let common = quantile(owns.values().copied(), 0.5).unwrap_or(0.0);
-    let is_its_own = |(rank, change): &(MemberId, f64)| {
+    let is_its_own = |(rank, change): &(RankId, f64)| {
         let (changes, deviation) = (&stayed[rank], change - common);
         let across = changes.keys().flat_map(|&p| neighbours(now.structure, p)).filter_map(|p| {
             let owner = now.placement.owner(p).filter(|&owner| machine(owner) != machine(*rank))?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use stencil_protocol::worker::Report;
-use stencil_protocol::{MemberId, Position};
+use stencil_protocol::{Position, RankId};
 
 use crate::{Config, Situation};
 
@@ -11,7 +11,7 @@ use crate::{Config, Situation};
 /// moment, so a rank that runs ahead of the others does not look busier.
 #[derive(Default)]
 pub(crate) struct Watch {
-    ranks: BTreeMap<MemberId, Marks>,
+    ranks: BTreeMap<RankId, Marks>,
     /// When the current window opened, and the count of committed iterations then.
     opened: Option<(f64, u64)>,
     iterations_seen: u64,
@@ -40,7 +40,7 @@ pub(crate) struct Window {
     pub iterations: u64,
     pub iteration_ms: f64,
     /// Each rank's task time, divided by its cores.
-    pub loads_ms: BTreeMap<MemberId, f64>,
+    pub loads_ms: BTreeMap<RankId, f64>,
     /// The job's task time, divided by all its cores.
     pub mean_ms: f64,
     /// The highest of the loads.
@@ -76,7 +76,7 @@ impl Marks {
 impl Watch {
     /// Takes a report. Costs O(log ranks).
     pub fn on_report(&mut self, report: &Report, committed: Position) {
-        let marks = self.ranks.entry(report.seat.member).or_default();
+        let marks = self.ranks.entry(report.assignment.rank).or_default();
         let ungranted_before = marks.reports.back().map_or(0, |mark| mark.ungranted_us);
         let ungranted_us = ungranted_before.saturating_add(report.ungranted_us);
         marks.reports.pop_back_if(|mark| mark.done >= report.done);
@@ -118,7 +118,7 @@ impl Watch {
         let loads_ms: BTreeMap<_, _> = loads.collect();
         let all_cores: f64 = loads_ms.keys().map(|&rank| cores(rank)).sum();
         let mean_ms = each_ms(spent.iter().map(|rank| rank.1 as f64).sum()) / all_cores;
-        (spent.len() == now.placement.members().len() && mean_ms > 0.0).then(|| Window {
+        (spent.len() == now.placement.ranks().len() && mean_ms > 0.0).then(|| Window {
             opened_ms,
             iterations,
             iteration_ms: (now.time_ms - opened_ms) / iterations as f64,

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stencil_model::Structure;
 use stencil_placement::{Move, Placement, Rearrangement};
 use stencil_protocol::worker::{Loads, Report};
-use stencil_protocol::{MemberId, Position};
+use stencil_protocol::{Position, RankId};
 
 use self::trial::{Pace, Trial, Verdict};
 use self::trigger::Trigger;
@@ -49,7 +49,7 @@ pub struct Situation<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Advice {
     /// Ask these ranks what their partitions cost, and pass the answers to [`Balancer::on_loads`].
-    Survey(Vec<MemberId>),
+    Survey(Vec<RankId>),
     /// Make a patch. It stays valid if the driver edits the graph meanwhile.
     Rearrange {
         /// The moves.
@@ -95,8 +95,8 @@ enum Phase {
     Watching,
     Surveying {
         since_ms: f64,
-        awaited: BTreeSet<MemberId>,
-        answers: BTreeMap<MemberId, Loads>,
+        awaited: BTreeSet<RankId>,
+        answers: BTreeMap<RankId, Loads>,
     },
     Searching(Box<Search>),
     /// A patch is on its way. `until` is where it ends, once it is in the log.
@@ -120,7 +120,7 @@ impl Balancer {
     }
 
     /// Takes a rank's answer to [`Advice::Survey`].
-    pub fn on_loads(&mut self, rank: MemberId, loads: Loads) {
+    pub fn on_loads(&mut self, rank: RankId, loads: Loads) {
         if let Phase::Surveying { awaited, answers, .. } = &mut self.phase
             && awaited.remove(&rank)
         {
@@ -363,13 +363,13 @@ impl Balancer {
     /// Advises `moves`, unless someone else has moved one of their partitions or removed a rank.
     fn patch(
         &mut self,
-        moves: &[(MemberId, Move)],
+        moves: &[(RankId, Move)],
         bytes: u64,
         trial: Trial,
         reason: String,
         now: &Situation,
     ) -> Option<Advice> {
-        let is_current = |&(from, step): &(MemberId, Move)| {
+        let is_current = |&(from, step): &(RankId, Move)| {
             now.placement.owner(step.partition).is_none_or(|owner| owner == from)
                 && now.placement.contains(step.to)
         };

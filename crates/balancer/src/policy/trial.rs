@@ -1,7 +1,7 @@
 //! Checks a patch against the clock, since the model that chose it may be wrong.
 
 use stencil_placement::Move;
-use stencil_protocol::MemberId;
+use stencil_protocol::RankId;
 
 use crate::Config;
 use crate::measure::Window;
@@ -72,7 +72,7 @@ impl Pace {
 pub(super) struct Trial {
     /// The moves that would reverse it, each with the rank that the partition would leave. `None`
     /// if the patch is itself a reversal.
-    reversal: Option<Vec<(MemberId, Move)>>,
+    reversal: Option<Vec<(RankId, Move)>>,
     /// The share of an iteration that it promised to save, and the stall that it causes.
     gain: f64,
     stall_ms: f64,
@@ -92,7 +92,7 @@ pub(super) enum Verdict {
     /// It slowed the job, and `moves` reverse it. They get a trial of their own.
     Reverse {
         pause_ms: f64,
-        moves: Vec<(MemberId, Move)>,
+        moves: Vec<(RankId, Move)>,
         trial: Trial,
         before_ms: f64,
         after_ms: f64,
@@ -104,13 +104,13 @@ pub(super) enum Verdict {
 impl Trial {
     /// Begins the trial of `moves`, each of which comes with the rank that the partition leaves.
     pub fn new(
-        moves: &[(MemberId, Move)],
+        moves: &[(RankId, Move)],
         gain: f64,
         stall_ms: f64,
         before: Pace,
         may_be_followed: bool,
     ) -> Self {
-        let back = |&(from, step): &(MemberId, Move)| (step.to, Move { to: from, ..step });
+        let back = |&(from, step): &(RankId, Move)| (step.to, Move { to: from, ..step });
         let reversal = Some(moves.iter().map(back).collect());
         Self { reversal, gain, stall_ms, may_be_followed, before, after: Pace::default() }
     }

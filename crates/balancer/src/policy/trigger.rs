@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_placement::neighbours;
-use stencil_protocol::MemberId;
+use stencil_protocol::RankId;
 
 use crate::measure::Window;
 use crate::{Config, Situation};
@@ -35,7 +35,7 @@ pub(super) struct Trigger {
     /// The lowest and highest loads that have been put up with since that patch. Only a load far
     /// outside them cuts a rest or a pause short.
     tolerated: Option<(f64, f64)>,
-    ranks: BTreeMap<MemberId, Trend>,
+    ranks: BTreeMap<RankId, Trend>,
     /// Since when the load has been uneven.
     uneven_since_ms: Option<f64>,
 }
@@ -148,9 +148,9 @@ impl Trigger {
         window: &Window,
         now: &Situation,
         config: &Config,
-    ) -> Option<BTreeSet<MemberId>> {
+    ) -> Option<BTreeSet<RankId>> {
         *self.burst.as_mut().filter(|_| now.time_ms >= self.resumes_ms)? += 1;
-        let excess = |rank: &MemberId| window.loads_ms[rank] / window.mean_ms - 1.0;
+        let excess = |rank: &RankId| window.loads_ms[rank] / window.mean_ms - 1.0;
         let mut ranks: Vec<_> = window.loads_ms.keys().copied().collect();
         ranks.sort_by(|a, b| excess(a).total_cmp(&excess(b)));
         let busy = &ranks[ranks.partition_point(|rank| excess(rank) <= config.excess_min)..];

@@ -27,13 +27,13 @@ pub(super) fn estimate(pace: &Pace, now: &Situation, config: &Config) -> Option<
         return None;
     }
     // All times are shares of the present iteration. Waiting for the driver overlaps with nothing.
-    let (present, serial) = (now.placement.members().len(), pace.ungranted().min(1.0));
+    let (present, serial) = (now.placement.ranks().len(), pace.ungranted().min(1.0));
     let waiting = ((1.0 - serial).powf(OVERLAP) - pace.peak_utilisation().powf(OVERLAP)).max(0.0);
     let time_on = |workers: usize| {
         let load = pace.utilisation() * present as f64 / workers as f64;
         serial + (load.max(pace.peak_utilisation()).powf(OVERLAP) + waiting).powf(1.0 / OVERLAP)
     };
-    let capacity = now.placement.capacity(now.placement.members().next()?);
+    let capacity = now.placement.capacity(now.placement.ranks().next()?);
     let fits = |workers| {
         capacity.holds((now.state_bytes as f64 / MEMORY_SHARE_MAX) as u64 / workers as u64)
     };

@@ -7,7 +7,7 @@ mod starts;
 
 use stencil_model::Structure;
 use stencil_placement::Move;
-use stencil_protocol::MemberId;
+use stencil_protocol::RankId;
 
 use self::anneal::Annealer;
 use self::assignment::Assignment;
@@ -19,7 +19,7 @@ use crate::Config;
 pub(crate) struct Candidate {
     pub start: Start,
     /// Each move, with the rank that the partition leaves.
-    pub moves: Vec<(MemberId, Move)>,
+    pub moves: Vec<(RankId, Move)>,
     /// The predicted time of an iteration.
     pub iteration_ms: f64,
     /// The highest task time of a rank, divided by its cores. No iteration can be shorter.

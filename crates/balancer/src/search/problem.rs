@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_model::PartitionId;
 use stencil_placement::{Capacity, Graph};
-use stencil_protocol::MemberId;
+use stencil_protocol::RankId;
 use stencil_protocol::worker::Stage;
 
 use crate::measure::{Costs, Sample};
@@ -44,7 +44,7 @@ pub(super) struct Item {
 
 #[derive(Clone)]
 pub(super) struct Rank {
-    pub id: MemberId,
+    pub id: RankId,
     pub capacity: Capacity,
     pub cores: f64,
     pub slowness: f64,
@@ -291,7 +291,7 @@ impl Problem {
 fn scenarios(
     costs: &Costs,
     partitions: &[PartitionId],
-    ranks: &[MemberId],
+    ranks: &[RankId],
     config: &Config,
 ) -> Vec<Scenario> {
     let samples = costs.recent(config);

@@ -2,7 +2,7 @@
 //! under the same number, and not from what the code happens to reach.
 
 use stencil_balancer::Config;
-use stencil_placement::MemberId;
+use stencil_placement::RankId;
 
 use crate::run::Run;
 use crate::world::World;
@@ -39,7 +39,7 @@ fn r1_a_hot_region_that_jumps_loses_under_8_percent_after_the_first_400_steps() 
 fn r1_every_worker_gets_its_share_of_each_coupled_component() {
     let mut run = start("coupled", 8);
     run.until(400);
-    for rank in run.placement.members() {
+    for rank in run.placement.ranks() {
         let of_first = run.placement.partitions(rank).iter().filter(|p| p.0 < 80).count();
         assert_eq!((of_first, run.placement.partitions(rank).len()), (10, 20));
     }
@@ -90,13 +90,13 @@ fn r6_a_worker_slowed_for_10_seconds_is_relieved_within_3_and_then_used_again() 
     let mut run = start("ring+slowed", 8);
     let first_s = run.finish().patches[0].0;
     assert!((10.0..13.0).contains(&first_s), "{:?}", run.patches);
-    assert_eq!(run.placement.partitions(MemberId(1)).len(), 20);
+    assert_eq!(run.placement.partitions(RankId(1)).len(), 20);
 }
 
 #[test]
 fn r6_a_machine_that_is_too_slow_for_any_partition_is_emptied() {
     let mut run = start("ring+crawling", 20);
-    assert!(run.until(400).placement.partitions(MemberId(1)).is_empty(), "{:?}", run.patches);
+    assert!(run.until(400).placement.partitions(RankId(1)).is_empty(), "{:?}", run.patches);
 }
 
 #[test]
@@ -114,7 +114,7 @@ fn r7_no_worker_is_filled_beyond_its_memory() {
     world.memory_bytes = 21 * world.partition_bytes;
     let mut run = Run::new(world, Config::default());
     assert!(run.until(400).moves() > 0);
-    assert!(run.placement.members().all(|rank| run.placement.partitions(rank).len() <= 21));
+    assert!(run.placement.ranks().all(|rank| run.placement.partitions(rank).len() <= 21));
 }
 
 #[test]
@@ -122,7 +122,7 @@ fn r7_dear_checkpoints_keep_the_bytes_of_the_fullest_worker_near_the_mean() {
     let mut run = start("ocean+shared+large", 24);
     run.world.iterations = 40_000;
     assert!(run.until(240).moves() > 0);
-    let fullest = run.placement.members().map(|rank| run.placement.partitions(rank).len()).max();
+    let fullest = run.placement.ranks().map(|rank| run.placement.partitions(rank).len()).max();
     let slowdown = run.world.checkpoint_share() * (fullest.unwrap() as f64 / 20.0 - 1.0);
     assert!(slowdown <= 0.06, "{fullest:?} after {:?}", run.patches);
 }

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use stencil_balancer::{Advice, Balancer, Config, Situation};
 use stencil_model::{KernelId, PartitionId};
-use stencil_placement::{Capacity, MemberId, Placement, neighbours};
+use stencil_placement::{Capacity, Placement, RankId, neighbours};
 use stencil_protocol::worker::{Loads, PartitionLoad, Report, Stage, StageLoads};
-use stencil_protocol::{Attempt, JobId, Position, Seat};
+use stencil_protocol::{Assignment, Attempt, JobId, Position};
 
 use crate::world::{CORES, STAGES, World, chance};
 
@@ -88,9 +88,9 @@ impl Run {
             memory_bytes: world.memory_bytes,
             machine: id.into(),
         };
-        let members = (0..world.workers).map(|id| (MemberId(id), capacity(id))).collect();
+        let ranks = (0..world.workers).map(|id| (RankId(id), capacity(id))).collect();
         let mut placement = Placement::default();
-        placement.restart(&world.structure, &BTreeSet::new(), &members).unwrap();
+        placement.restart(&world.structure, &BTreeSet::new(), &ranks).unwrap();
         let partition = |&id: &PartitionId| {
             let neighbours: Vec<_> = neighbours(&world.structure, id).map(|p| p.index()).collect();
             let (worker, halos) = (placement.owner(id).unwrap().index(), [neighbours.len(), 0]);
@@ -286,7 +286,7 @@ impl Run {
         for ((id, worker), more_ms) in (0..).zip(&mut self.workers).zip(busy_ms) {
             worker.busy_ms += more_ms;
             let report = Report {
-                seat: Seat { job: JobId(0), attempt: Attempt(0), member: MemberId(id) },
+                assignment: Assignment { job: JobId(0), attempt: Attempt(0), rank: RankId(id) },
                 done: Position(self.committed + GRANT),
                 values: Vec::new(),
                 busy_us: (worker.busy_ms * 1e3) as u64,
@@ -336,7 +336,7 @@ impl Run {
         }
     }
 
-    fn loads(&self, rank: MemberId) -> Loads {
+    fn loads(&self, rank: RankId) -> Loads {
         let held =
             || self.placement.partitions(rank).iter().map(|&id| (id, &self.partitions[id.index()]));
         let ns =

@@ -10,11 +10,11 @@
 
 mod arrays;
 mod blocks;
-mod errands;
 mod files;
 mod loader;
 mod metadata;
 mod plans;
+mod store_requests;
 mod writing;
 
 use std::path::{Path, PathBuf};
@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 pub use self::files::{FORMAT, find};
 pub use self::loader::Loader;
 pub use self::plans::{Export, Import, Step};
-pub(crate) use self::writing::run_errand;
+pub(crate) use self::writing::run_store_request;
 
 /// Why an export could not be written or read.
 #[derive(Debug, thiserror::Error)]

@@ -1,5 +1,5 @@
 //! The leader's side of exports and imports. Neither is replicated: a new leader starts afresh,
-//! which is safe because every errand can be repeated.
+//! which is safe because every store request can be repeated.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
@@ -8,17 +8,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stencil_model::FieldId;
 use stencil_protocol::export::{Contents, RecordDescription};
-use stencil_protocol::node::{Errand, ErrandId, ErrandTarget, ToNode};
+use stencil_protocol::node::{StoreRequest, StoreRequestId, StoreRequestTarget, ToNode};
 use stencil_protocol::{MachineName, PackId};
 
 use super::arrays::Array;
-use super::errands::Errands;
 use super::files::FolderName;
+use super::store_requests::StoreRequests;
 use crate::{COPIES, Inventory, Manifest};
 
 /// How long an export waits when no machine that is connected has one of its packs.
 const ABSENCE_MAX_MS: u64 = 30_000;
-/// The most errands that assemble one list. Each of them looks up the length of every piece.
+/// The most store requests that assemble one list. Each of them looks up the length of every piece.
 const LIST_SHARES_MAX: usize = 16;
 
 /// What the leader should do about an export or an import.
@@ -33,9 +33,9 @@ pub enum Step {
 /// The writing of one export. [`Inventory::keep`] must keep its [packs](Self::packs) meanwhile.
 #[derive(Clone, Debug)]
 pub struct Export {
-    errands: Errands,
-    /// The errands that remain. Those of one stage run side by side, once the stage before is done.
-    stages: VecDeque<BTreeMap<ErrandTarget, Errand>>,
+    store_requests: StoreRequests,
+    /// The store requests that remain. Those of one stage run side by side, once the stage before is done.
+    stages: VecDeque<BTreeMap<StoreRequestTarget, StoreRequest>>,
     absent_since_ms: Option<u64>,
 }
 
@@ -55,7 +55,7 @@ impl Export {
         let pieces = manifest.saved_pieces().into_iter();
         let mut copying: BTreeMap<_, _> = pieces
             .map(|(pack, partitions)| {
-                (ErrandTarget::Pack(pack), Errand::ExportPieces(pack, partitions))
+                (StoreRequestTarget::Pack(pack), StoreRequest::ExportPieces(pack, partitions))
             })
             .collect();
         let mut packs = BTreeMap::<FieldId, usize>::new();
@@ -69,22 +69,26 @@ impl Export {
                 false => 0,
             };
             assembling.extend((0..shares).map(|share| {
-                (ErrandTarget::Chunks { field, share }, Errand::Assemble { field, share, shares })
+                (
+                    StoreRequestTarget::Chunks { field, share },
+                    StoreRequest::Assemble { field, share, shares },
+                )
             }));
         }
         if let Some(record) = &contents.description.record {
             for number in record.pages_below(record.bytes.div_ceil(record.page_bytes.into())) {
                 let pack = manifest.page(number);
                 copying.insert(
-                    ErrandTarget::Pack(pack),
-                    Errand::ExportPage(pack, unstored_page(number)),
+                    StoreRequestTarget::Pack(pack),
+                    StoreRequest::ExportPage(pack, unstored_page(number)),
                 );
             }
         }
-        let drafting = [(ErrandTarget::Draft, Errand::Draft(Arc::new(contents)))].into();
-        let sealing = [(ErrandTarget::Seal, Errand::Seal)].into();
+        let drafting =
+            [(StoreRequestTarget::Draft, StoreRequest::Draft(Arc::new(contents)))].into();
+        let sealing = [(StoreRequestTarget::Seal, StoreRequest::Seal)].into();
         Self {
-            errands: Errands::new(manifest.job(), folder),
+            store_requests: StoreRequests::new(manifest.job(), folder),
             stages: [drafting, copying, assembling, sealing].into(),
             absent_since_ms: None,
         }
@@ -92,7 +96,7 @@ impl Export {
 
     /// The export's own folder.
     pub fn folder(&self) -> &str {
-        &self.errands.folder
+        &self.store_requests.folder
     }
 
     /// The packs that it has yet to read from the stores.
@@ -100,53 +104,68 @@ impl Export {
         self.stages.iter().flat_map(|stage| stage.values()).filter_map(source)
     }
 
-    /// Takes a node's answer. Those to other errands are ignored.
-    pub fn on_done(&mut self, name: &MachineName, id: &ErrandId, outcome: &Result<(), String>) {
-        if self.errands.on_done(name, id, outcome) {
+    /// Takes a node's answer. Those to other store requests are ignored.
+    pub fn on_done(
+        &mut self,
+        name: &MachineName,
+        id: &StoreRequestId,
+        outcome: &Result<(), String>,
+    ) {
+        if self.store_requests.on_done(name, id, outcome) {
             self.stages.iter_mut().for_each(|stage| drop(stage.remove(&id.target)));
         }
     }
 
     /// Moves it on. Call this several times a second.
     pub fn poll(&mut self, inventory: &Inventory, now_ms: u64) -> Step {
-        self.errands.review(inventory, now_ms);
+        self.store_requests.review(inventory, now_ms);
         let absent = self.packs().any(|pack| inventory.holders(pack).next().is_none());
         self.absent_since_ms = absent.then(|| self.absent_since_ms.unwrap_or(now_ms));
         while self.stages.pop_front_if(|stage| stage.is_empty()).is_some() {}
         let Some(stage) = self.stages.front() else { return Step::Done(Ok(())) };
-        if let Some(failure) = &self.errands.failure {
+        if let Some(failure) = &self.store_requests.failure {
             return Step::Done(Err(failure.clone()));
         } else if self.absent_since_ms.is_some_and(|since_ms| now_ms >= since_ms + ABSENCE_MAX_MS) {
             return Step::Done(Err("no machine that is up has all of the checkpoint".into()));
         }
-        let (errands, mut orders) = (&mut self.errands, Vec::new());
-        for (&target, errand) in stage {
-            orders.extend(match source(errand) {
-                Some(pack) => {
-                    errands.assign(target, errand, inventory.holders(pack), inventory, now_ms)
-                }
-                None if errands.is_saturated(inventory) => None,
-                None => errands.assign(target, errand, inventory.connected(), inventory, now_ms),
+        let (store_requests, mut orders) = (&mut self.store_requests, Vec::new());
+        for (&target, store_request) in stage {
+            orders.extend(match source(store_request) {
+                Some(pack) => store_requests.assign(
+                    target,
+                    store_request,
+                    inventory.holders(pack),
+                    inventory,
+                    now_ms,
+                ),
+                None if store_requests.is_saturated(inventory) => None,
+                None => store_requests.assign(
+                    target,
+                    store_request,
+                    inventory.connected(),
+                    inventory,
+                    now_ms,
+                ),
             });
         }
         Step::Continue(orders)
     }
 }
 
-/// The pack that an errand reads from its machine's store.
-fn source(errand: &Errand) -> Option<PackId> {
-    match *errand {
-        Errand::ExportPieces(pack, _) | Errand::ExportPage(pack, None) => Some(pack),
+/// The pack that a store request reads from its machine's store.
+fn source(store_request: &StoreRequest) -> Option<PackId> {
+    match *store_request {
+        StoreRequest::ExportPieces(pack, _) | StoreRequest::ExportPage(pack, None) => Some(pack),
         _ => None,
     }
 }
 
 /// The reading of an export's record into the stores.
 ///
-/// Each page is read once, and [`Inventory::tend`] makes the other copies.
+/// Each page is read once, and [`Inventory::reconcile`] makes the other copies.
 #[derive(Clone, Debug)]
 pub struct Import {
-    errands: Errands,
+    store_requests: StoreRequests,
     pages: Vec<PackId>,
 }
 
@@ -156,21 +175,26 @@ impl Import {
         let numbers =
             record.into_iter().flat_map(|record| record.pages_below(record.whole_pages()));
         Self {
-            errands: Errands::new(manifest.job(), folder.to_owned()),
+            store_requests: StoreRequests::new(manifest.job(), folder.to_owned()),
             pages: numbers.map(|number| manifest.page(number)).collect(),
         }
     }
 
-    /// Takes a node's answer. Those to other errands are ignored.
-    pub fn on_done(&mut self, name: &MachineName, id: &ErrandId, outcome: &Result<(), String>) {
-        self.errands.on_done(name, id, outcome);
+    /// Takes a node's answer. Those to other store requests are ignored.
+    pub fn on_done(
+        &mut self,
+        name: &MachineName,
+        id: &StoreRequestId,
+        outcome: &Result<(), String>,
+    ) {
+        self.store_requests.on_done(name, id, outcome);
     }
 
     /// Moves it on. It is done when each page has all its copies, or has one in a cluster that is
     /// too small for more.
     pub fn poll(&mut self, inventory: &mut Inventory, now_ms: u64) -> Step {
-        self.errands.review(inventory, now_ms);
-        if let Some(failure) = &self.errands.failure {
+        self.store_requests.review(inventory, now_ms);
+        if let Some(failure) = &self.store_requests.failure {
             return Step::Done(Err(failure.clone()));
         }
         let wanted = if inventory.connected().count() >= COPIES { COPIES } else { 1 };
@@ -180,10 +204,17 @@ impl Import {
             is_done &= copies >= wanted;
             if copies > 0 {
                 inventory.hasten_repair(pack);
-            } else if !self.errands.is_saturated(inventory) {
-                let (target, errand) = (ErrandTarget::Pack(pack), Errand::ImportPage(pack));
+            } else if !self.store_requests.is_saturated(inventory) {
+                let (target, store_request) =
+                    (StoreRequestTarget::Pack(pack), StoreRequest::ImportPage(pack));
                 let machines = inventory.connected();
-                orders.extend(self.errands.assign(target, &errand, machines, inventory, now_ms));
+                orders.extend(self.store_requests.assign(
+                    target,
+                    &store_request,
+                    machines,
+                    inventory,
+                    now_ms,
+                ));
             }
         }
         if is_done { Step::Done(Ok(())) } else { Step::Continue(orders) }

@@ -1,4 +1,4 @@
-//! A node's errands: its part in writing an export, and in keeping the pages of a record.
+//! A node's store requests: its part in writing an export, and in keeping the pages of a record.
 
 use std::fs;
 use std::path::Path;
@@ -7,49 +7,53 @@ use bytes::Bytes;
 use stencil_model::{FieldId, PartitionId};
 use stencil_protocol::PackId;
 use stencil_protocol::export::{Contents, Description};
-use stencil_protocol::node::{Errand, ErrandId, FromNode};
+use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId};
 
 use super::arrays::Array;
 use super::files::{self, DESCRIPTION, DRAFT, page_path, sync_folder, write_checked, write_whole};
 use super::{Result, metadata, unusable};
 use crate::{Disk, Store, pages};
 
-/// Runs one errand to its end.
-pub fn run_errand<D: Disk>(store: &Store<D>, id: &ErrandId, errand: &Errand) -> Result<()> {
+/// Runs one store request to its end.
+pub fn run_store_request<D: Disk>(
+    store: &Store<D>,
+    id: &StoreRequestId,
+    store_request: &StoreRequest,
+) -> Result<()> {
     let folder = Path::new(&id.folder);
     let read_page = |pack| pages::get(store, pack, PartitionId(0));
     let path_of = |pack: PackId| page_path(folder, pack.field.0.into());
-    match errand {
-        Errand::StorePage(pack, page) => Ok(pages::put(store, *pack, page)?),
-        Errand::ReadPage(pack) => {
+    match store_request {
+        StoreRequest::StorePage(pack, page) => Ok(pages::put(store, *pack, page)?),
+        StoreRequest::ReadPage(pack) => {
             store.report(FromNode::Page(*pack, Bytes::copy_from_slice(&read_page(*pack)?)));
             Ok(())
         }
-        Errand::ImportPage(pack) => {
+        StoreRequest::ImportPage(pack) => {
             Ok(pages::put(store, *pack, &files::read_checked(&path_of(*pack))?)?)
         }
-        // A new leader repeats every errand, perhaps after the staged pieces have been removed.
-        Errand::Seal if is_sealed(folder) => tidy(folder),
+        // A new leader repeats every store request, perhaps after the staged pieces have been removed.
+        StoreRequest::Seal if is_sealed(folder) => tidy(folder),
         _ if is_sealed(folder) => Ok(()),
-        Errand::Draft(contents) => draft(folder, contents),
-        Errand::ExportPieces(pack, partitions) => with_array(folder, pack.field, |array| {
+        StoreRequest::Draft(contents) => draft(folder, contents),
+        StoreRequest::ExportPieces(pack, partitions) => with_array(folder, pack.field, |array| {
             let geometry = array.geometry_with(&[]);
             for &partition in partitions {
                 array.write_piece(&geometry, partition, &pages::get(store, *pack, partition)?)?;
             }
             array.sync_pieces()
         }),
-        Errand::ExportPage(pack, page) => {
+        StoreRequest::ExportPage(pack, page) => {
             match page {
                 Some(page) => write_checked(&path_of(*pack), page)?,
                 None => write_checked(&path_of(*pack), &read_page(*pack)?)?,
             }
             sync_folder(&folder.join("stencil"))
         }
-        &Errand::Assemble { field, share, shares } => {
+        &StoreRequest::Assemble { field, share, shares } => {
             with_array(folder, field, |array| array.assemble(share as usize, shares as usize))
         }
-        Errand::Seal => seal(folder),
+        StoreRequest::Seal => seal(folder),
     }
 }
 

@@ -112,7 +112,7 @@ impl Copies {
         });
     }
 
-    /// Changes an entry and mends the indexes. A repair that is already set is never put off, or a
+    /// Changes an entry and fixes the indexes. A repair that is already set is never put off, or a
     /// flapping holder could keep it from happening.
     fn edit(&mut self, pack: PackId, repair_at_ms: u64, change: impl FnOnce(&mut Entry)) {
         let group = self.groups.entry(group_of(pack)).or_default();

@@ -1,21 +1,21 @@
 //! The leader's knowledge of which machine holds which pack.
 
+mod confirmation;
 mod copies;
+mod reconcile;
 mod restore;
-mod roll_call;
-mod tend;
 mod verify;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use stencil_protocol::node::{FromNode, Hello};
-use stencil_protocol::{MachineName, PackId, RollCallId, Timeouts};
+use stencil_protocol::{ConfirmationId, MachineName, PackId, Timeouts};
 
+pub use self::confirmation::{ConfirmationStatus, ReplicaConfirmation};
 use self::copies::{Copies, GroupId};
-pub use self::roll_call::{Attendance, RollCall};
-pub use self::tend::Owner;
-use self::tend::Repair;
+pub use self::reconcile::Owner;
+use self::reconcile::Repair;
 use self::verify::Verification;
 use crate::{COPIES, Copysets, Manifest};
 
@@ -44,7 +44,7 @@ pub struct Inventory {
     kept: BTreeSet<GroupId>,
     sessions: u64,
     /// The latest.
-    roll_call: RollCallId,
+    confirmation: ConfirmationId,
     repairs: BTreeMap<PackId, Repair>,
     repaired: BTreeSet<(PackId, MachineName)>,
 }
@@ -54,13 +54,13 @@ struct Machine {
     session: u64,
     store: SocketAddr,
     packs: BTreeSet<PackId>,
-    /// The latest roll call that it has answered in this session.
-    answered: RollCallId,
+    /// The latest replica confirmation that it has answered in this session.
+    answered: ConfirmationId,
     /// For the inherited packs that it has been asked to read again in this session.
     verifications: BTreeMap<PackId, Verification>,
 }
 
-/// The evidence that a checkpoint may be acknowledged, if a [`RollCall`] bears it out.
+/// The evidence that a checkpoint may be acknowledged, if a [`ReplicaConfirmation`] bears it out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Safety {
     /// The fewest distinct machines that hold any of its packs.
@@ -81,7 +81,7 @@ impl Inventory {
             copies: Copies::default(),
             kept: BTreeSet::new(),
             sessions: 0,
-            roll_call: RollCallId(0),
+            confirmation: ConfirmationId(0),
             repairs: BTreeMap::new(),
             repaired: BTreeSet::new(),
         }
@@ -97,7 +97,7 @@ impl Inventory {
         self.copies.forget_away(name);
         let packs = hello.packs.iter().map(|&(pack, _)| pack).collect();
         self.sessions += 1;
-        let (session, store, answered) = (self.sessions, hello.store, RollCallId(0));
+        let (session, store, answered) = (self.sessions, hello.store, ConfirmationId(0));
         let machine = Machine { session, store, packs, answered, verifications: BTreeMap::new() };
         self.machines.insert(name.clone(), machine);
     }
@@ -135,7 +135,7 @@ impl Inventory {
                 self.failed_at_ms.insert(name.clone(), now_ms);
                 self.postpone_repair(pack, name);
             }
-            FromNode::Present(id) if id <= self.roll_call => machine.answered = id,
+            FromNode::Present(id) if id <= self.confirmation => machine.answered = id,
             _ => {}
         }
     }
@@ -179,7 +179,7 @@ impl Inventory {
 
     /// The machine that alone keeps the pending checkpoint from being saved: others' packs are safe,
     /// and the rest are on it or nowhere. `writer` is one that no store took from. It costs O(packs).
-    pub fn stranded<'a>(
+    pub fn unreachable<'a>(
         &'a self,
         manifest: &Manifest,
         writer: Option<&'a MachineName>,

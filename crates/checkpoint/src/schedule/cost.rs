@@ -12,13 +12,13 @@ pub struct CostMeter {
     last: Option<(u64, Iteration)>,
     /// Whether a checkpoint has run since then.
     disturbed: bool,
-    quiet: Stretch,
-    saving: Stretch,
+    quiet: Window,
+    saving: Window,
     cost_ms: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Stretch {
+struct Window {
     ms: u64,
     iterations: u64,
 }
@@ -33,9 +33,9 @@ impl CostMeter {
         self.disturbed |= is_saving;
         let (then_ms, before) = *self.last.get_or_insert((now_ms, iterations));
         if iterations > before {
-            let stretch = if self.disturbed { &mut self.saving } else { &mut self.quiet };
-            stretch.ms += now_ms.saturating_sub(then_ms);
-            stretch.iterations += iterations.0 - before.0;
+            let window = if self.disturbed { &mut self.saving } else { &mut self.quiet };
+            window.ms += now_ms.saturating_sub(then_ms);
+            window.iterations += iterations.0 - before.0;
             (self.last, self.disturbed) = (Some((now_ms, iterations)), is_saving);
         }
     }

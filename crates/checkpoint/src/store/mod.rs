@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use stencil_model::PartitionId;
 use stencil_protocol::PackId;
-use stencil_protocol::node::{Errand, ErrandId, FromNode};
+use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId};
 
 pub use self::error::StoreError;
 pub use self::reader::PackReader;
@@ -143,10 +143,11 @@ impl<D: Disk> Store<D> {
         self.state.lock().report(FromNode::NotStored(pack, why.to_string()));
     }
 
-    /// Writes or reads part of an export or a page of a record, and reports `ErrandDone`.
-    pub fn run_errand(&self, id: ErrandId, errand: &Errand) {
-        let outcome = crate::export::run_errand(self, &id, errand).map_err(|why| why.to_string());
-        self.report(FromNode::ErrandDone(id, outcome));
+    /// Writes or reads part of an export or a page of a record, and reports `StoreRequestDone`.
+    pub fn run_store_request(&self, id: StoreRequestId, store_request: &StoreRequest) {
+        let outcome = crate::export::run_store_request(self, &id, store_request)
+            .map_err(|why| why.to_string());
+        self.report(FromNode::StoreRequestDone(id, outcome));
     }
 
     pub(crate) fn report(&self, event: FromNode) {

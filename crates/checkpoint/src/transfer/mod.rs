@@ -30,15 +30,15 @@ const NICENESS: i32 = 5;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// These packs follow. The store gives its [`Verdict`] once they are synced.
+    /// These packs follow. The store gives its [`WriteOutcome`] once they are synced.
     Put(Vec<PackId>),
-    /// The store gives its [`Verdict`], and then a pack of these partitions, or else of all. It
+    /// The store gives its [`WriteOutcome`], and then a pack of these partitions, or else of all. It
     /// hangs up if the copy turns out to be corrupt. A job waits for the partitions that it asks
     /// for, so they are sent at once. A whole pack is for a repair, and gives way to other traffic.
     Get(PackId, Option<Vec<PartitionId>>),
 }
 
-type Verdict = Result<(), String>;
+type WriteOutcome = Result<(), String>;
 
 /// Makes the calling thread, and those that it starts, give way to tasks without starving.
 pub fn lower_priority() {
@@ -49,12 +49,12 @@ pub fn lower_priority() {
 }
 
 /// A [`Throttle`] on the real clock.
-struct Pace {
+struct TimedThrottle {
     began: Instant,
     throttle: Throttle,
 }
 
-impl Pace {
+impl TimedThrottle {
     fn new(bytes: u64, deadline: Duration) -> Self {
         Self { began: Instant::now(), throttle: Throttle::new(bytes, deadline) }
     }
@@ -80,23 +80,23 @@ async fn ask(
     access: &Access,
     store: SocketAddr,
     request: &Request,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<Connection, StoreError> {
     let mut connection =
-        connect_within(&store.to_string(), access, Service::Store, patience).await?;
-    within(patience, connection.send(request)).await?;
+        connect_within(&store.to_string(), access, Service::Store, timeout).await?;
+    within(timeout, connection.send(request)).await?;
     Ok(connection)
 }
 
-async fn hear_verdict(connection: &mut Connection, patience: Duration) -> Result<(), StoreError> {
-    within(patience, connection.recv::<Verdict>()).await?.map_err(StoreError::Remote)
+async fn hear_verdict(connection: &mut Connection, timeout: Duration) -> Result<(), StoreError> {
+    within(timeout, connection.recv::<WriteOutcome>()).await?.map_err(StoreError::Remote)
 }
 
 async fn within<T>(
-    patience: Duration,
+    timeout: Duration,
     step: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, StoreError> {
-    Ok(tokio::time::timeout(patience, step).await.map_err(|_| silent_for(patience))??)
+    Ok(tokio::time::timeout(timeout, step).await.map_err(|_| silent_for(timeout))??)
 }
 
 fn silent_for(time: Duration) -> StoreError {

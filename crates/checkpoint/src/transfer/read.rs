@@ -58,8 +58,8 @@ async fn read_pack(
     let mut turns = holders.clone().into_iter();
     while !holders.is_empty() {
         let turn = turns.next();
-        let (stores, patience) = turn.map_or((holders.clone(), long), |store| (vec![store], brief));
-        let (failed, why) = match first_to_answer(access, &stores, patience, read).await {
+        let (stores, timeout) = turn.map_or((holders.clone(), long), |store| (vec![store], brief));
+        let (failed, why) = match first_to_answer(access, &stores, timeout, read).await {
             Err(why) => (stores, why),
             Ok((store, download)) => match receive(download, read).await {
                 Err(why) => (vec![store], why),
@@ -80,12 +80,12 @@ async fn read_pack(
 async fn first_to_answer(
     access: &Access,
     stores: &[SocketAddr],
-    patience: Duration,
+    timeout: Duration,
     read: &PackRead,
 ) -> Result<(SocketAddr, Download), StoreError> {
     let start = |&store| {
         let wanted = Some(read.partitions.clone());
-        let download = Download::start(access, store, patience, read.pack, wanted);
+        let download = Download::start(access, store, timeout, read.pack, wanted);
         Box::pin(download.map_ok(move |download| (store, download)))
     };
     select_ok(stores.iter().map(start)).await.map(|(first, _)| first)
@@ -110,30 +110,30 @@ async fn receive(
 
 /// The stores to try in turn, and how long each may be silent.
 pub(super) fn attempts(stores: &[SocketAddr], timeouts: Timeouts) -> Vec<(SocketAddr, Duration)> {
-    let patience = timeouts.store_read_ms().map(Duration::from_millis);
-    patience.iter().flat_map(|&patience| stores.iter().map(move |&s| (s, patience))).collect()
+    let timeout = timeouts.store_read_ms().map(Duration::from_millis);
+    timeout.iter().flat_map(|&timeout| stores.iter().map(move |&s| (s, timeout))).collect()
 }
 
 /// A pack coming from a store. Nothing has checked its bytes yet.
 pub(super) struct Download {
     connection: Connection,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Download {
     pub async fn start(
         access: &Access,
         store: SocketAddr,
-        patience: Duration,
+        timeout: Duration,
         pack: PackId,
         wanted: Option<Vec<PartitionId>>,
     ) -> Result<Self, StoreError> {
-        let mut connection = ask(access, store, &Request::Get(pack, wanted), patience).await?;
-        hear_verdict(&mut connection, patience).await?;
-        Ok(Self { connection, patience })
+        let mut connection = ask(access, store, &Request::Get(pack, wanted), timeout).await?;
+        hear_verdict(&mut connection, timeout).await?;
+        Ok(Self { connection, timeout })
     }
 
     pub async fn next_chunk(&mut self) -> Result<Vec<u8>, StoreError> {
-        within(self.patience, self.connection.recv_bytes()).await
+        within(self.timeout, self.connection.recv_bytes()).await
     }
 }

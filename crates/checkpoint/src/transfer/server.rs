@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use stencil_net::{Access, Listener, Service};
-use stencil_protocol::node::{Errand, ErrandId, FromNode};
+use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId};
 use stencil_protocol::{CheckpointId, PackId};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -32,7 +32,7 @@ enum Chore {
     Copy(PackId, Vec<SocketAddr>),
     Delete(Vec<PackId>),
     Verify(CheckpointId, Vec<PackId>),
-    Errand(ErrandId, Errand),
+    StoreRequest(StoreRequestId, StoreRequest),
 }
 
 impl StoreServer {
@@ -91,9 +91,9 @@ impl StoreServer {
         self.assign(Chore::Delete(packs));
     }
 
-    /// Starts to write or read part of an export. It ends in `ErrandDone`.
-    pub fn run_errand(&self, id: ErrandId, errand: Errand) {
-        self.assign(Chore::Errand(id, errand));
+    /// Starts to write or read part of an export. It ends in `StoreRequestDone`.
+    pub fn run_store_request(&self, id: StoreRequestId, store_request: StoreRequest) {
+        self.assign(Chore::StoreRequest(id, store_request));
     }
 
     fn assign(&self, chore: Chore) {
@@ -137,8 +137,8 @@ async fn run(
                     sessions.spawn(async move |store| store.verify(checkpoint, &packs));
                 }
                 Some(Chore::Delete(packs)) => sessions.spawn(async move |store| store.delete(&packs)),
-                Some(Chore::Errand(id, errand)) => {
-                    sessions.spawn(async move |store| store.run_errand(id, &errand));
+                Some(Chore::StoreRequest(id, store_request)) => {
+                    sessions.spawn(async move |store| store.run_store_request(id, &store_request));
                 }
                 None => break,
             },

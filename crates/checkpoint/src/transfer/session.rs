@@ -10,7 +10,7 @@ use stencil_protocol::{PackId, Timeouts};
 use tokio::time::{Instant, sleep};
 
 use super::read::{Download, attempts};
-use super::{Pace, Request, Verdict, within};
+use super::{Request, TimedThrottle, WriteOutcome, within};
 use crate::{Folder, Store, StoreError};
 
 /// Longer than a writer waits for its other holders.
@@ -24,7 +24,7 @@ const SCRUB_TICK: Duration = Duration::from_millis(250);
 const SCRUB_CHUNKS: usize = 8;
 /// The least time from the start of one pass to the start of the next.
 const SCRUB_PERIOD: Duration = Duration::from_secs(5);
-const ROLL_CALL_PERIOD: Duration = Duration::from_secs(2);
+const CONFIRMATION_PERIOD: Duration = Duration::from_secs(2);
 
 /// Answers one connection.
 pub async fn serve(store: &Store<Folder>, mut connection: Connection) {
@@ -71,7 +71,7 @@ async fn send(
     let mut reader = reader?;
     let bytes = reader.stored_bytes();
     let deadline = Duration::from_millis(bytes / REPAIR_BYTES_PER_MS_MIN);
-    let mut pace = wanted.is_none().then(|| Pace::new(bytes, deadline));
+    let mut pace = wanted.is_none().then(|| TimedThrottle::new(bytes, deadline));
     while let Some(chunk) = reader.next_chunk()? {
         within(SILENCE_MAX, connection.send_bytes(chunk)).await?;
         if let Some(pace) = &mut pace {
@@ -82,7 +82,7 @@ async fn send(
 }
 
 async fn give_verdict(to: &mut Connection, failure: Option<&StoreError>) -> Result<(), StoreError> {
-    let verdict: Verdict = failure.map_or(Ok(()), |why| Err(why.to_string()));
+    let verdict: WriteOutcome = failure.map_or(Ok(()), |why| Err(why.to_string()));
     within(SILENCE_MAX, to.send(&verdict)).await
 }
 
@@ -90,12 +90,12 @@ async fn give_verdict(to: &mut Connection, failure: Option<&StoreError>) -> Resu
 pub async fn copy(store: &Store<Folder>, access: &Access, pack: PackId, sources: &[SocketAddr]) {
     let mut failure = StoreError::Missing;
     // The leader orders a copy again if it fails, so this need not be as patient as the cluster.
-    for (source, patience) in attempts(sources, Timeouts::default()) {
+    for (source, timeout) in attempts(sources, Timeouts::default()) {
         if store.announce(pack) {
             return;
         }
         let attempt = async {
-            let mut download = Download::start(access, source, patience, pack, None).await?;
+            let mut download = Download::start(access, source, timeout, pack, None).await?;
             let mut writer = store.write(pack)?;
             while !writer.is_whole() {
                 writer.append(&download.next_chunk().await?)?;
@@ -115,14 +115,14 @@ pub async fn copy(store: &Store<Folder>, access: &Access, pack: PackId, sources:
 
 /// Looks for lost copies, slowly and for ever.
 pub async fn scrub(store: &Store<Folder>) {
-    let mut roll_called = Instant::now();
+    let mut asked_to_confirm = Instant::now();
     loop {
         let (began, mut scrubber) = (Instant::now(), store.scrub());
         while (0..SCRUB_CHUNKS).all(|_| scrubber.step()) || began.elapsed() < SCRUB_PERIOD {
             sleep(SCRUB_TICK).await;
-            if roll_called.elapsed() >= ROLL_CALL_PERIOD {
+            if asked_to_confirm.elapsed() >= CONFIRMATION_PERIOD {
                 store.call_roll();
-                roll_called = Instant::now();
+                asked_to_confirm = Instant::now();
             }
         }
     }

@@ -11,7 +11,7 @@ use stencil_protocol::{JobId, PackId, Timeouts};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::{Pace, Request, ask, hear_verdict, silent_for, within};
+use super::{Request, TimedThrottle, ask, hear_verdict, silent_for, within};
 use crate::StoreError;
 use crate::pack::{self, Encoder};
 
@@ -49,7 +49,8 @@ pub async fn write_shard(
         }
     }
     let total: usize = fields.iter().flat_map(|(_, all)| all).map(|(_, data)| data.len()).sum();
-    let mut pace = Pace::new(total as u64, Duration::from_millis(write.deadline_ms.into()));
+    let mut pace =
+        TimedThrottle::new(total as u64, Duration::from_millis(write.deadline_ms.into()));
     for (field, partitions) in fields {
         let mut encoder = Encoder::new(id(field), partitions);
         while let Some(chunk) = encoder.next_chunk() {

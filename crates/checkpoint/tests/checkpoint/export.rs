@@ -8,14 +8,14 @@ use stencil_checkpoint::export::{Export, ExportError, Import, Step, find};
 use stencil_checkpoint::{Manifest, MemoryDisk, Store, pack};
 use stencil_model::{Buffer, PartitionId};
 use stencil_protocol::export::*;
-use stencil_protocol::node::{Errand, ErrandId, ErrandTarget, FromNode, ToNode};
+use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId, StoreRequestTarget, ToNode};
 use stencil_protocol::{JobId, PackId};
 use tempfile::TempDir;
 
 use crate::world::{World, number};
 
 /// A draft, three packs, three pages, three shares of chunks, and the seal.
-const ERRANDS: usize = 11;
+const STORE_REQUESTS: usize = 11;
 const PARTITIONS: u32 = 18;
 const PAGE: &[u8] = b"a page";
 
@@ -42,8 +42,8 @@ fn contents(world: &World, name: &str) -> Contents {
     Contents { description, record_tail: PAGE[..3].into(), ..Contents::default() }
 }
 
-/// Runs an errand on a store that holds these packs.
-fn run(packs: &[PackId], order: ToNode) -> (Store<MemoryDisk>, ErrandId, Result<(), String>) {
+/// Runs a store request on a store that holds these packs.
+fn run(packs: &[PackId], order: ToNode) -> (Store<MemoryDisk>, StoreRequestId, Result<(), String>) {
     let store = Store::open(MemoryDisk::default(), "ours").unwrap();
     let list = |id| (PartitionId(id), Buffer::from(&vec![id as u8; id as usize * 1000][..]).into());
     for &id in packs {
@@ -51,14 +51,18 @@ fn run(packs: &[PackId], order: ToNode) -> (Store<MemoryDisk>, ErrandId, Result<
     }
     let (sender, events) = mpsc::channel();
     store.watch(move |event| drop(sender.send(event)));
-    let ToNode::Errand(id, errand) = order else { panic!("{order:?}") };
-    store.run_errand(id, &errand);
-    let Some(FromNode::ErrandDone(id, outcome)) = events.try_iter().last() else { panic!() };
+    let ToNode::StoreRequest(id, store_request) = order else { panic!("{order:?}") };
+    store.run_store_request(id, &store_request);
+    let Some(FromNode::StoreRequestDone(id, outcome)) = events.try_iter().last() else { panic!() };
     (store, id, outcome)
 }
 
-/// Runs at most `errands` errands, and returns the outcome if there is one by then.
-fn drive(world: &World, export: &mut Export, mut errands: usize) -> Option<Result<(), String>> {
+/// Runs at most `store_requests` store requests, and returns the outcome if there is one by then.
+fn drive(
+    world: &World,
+    export: &mut Export,
+    mut store_requests: usize,
+) -> Option<Result<(), String>> {
     loop {
         let orders = match export.poll(&world.inventory, world.now_ms) {
             Step::Continue(orders) => orders,
@@ -66,7 +70,7 @@ fn drive(world: &World, export: &mut Export, mut errands: usize) -> Option<Resul
         };
         assert!(!orders.is_empty());
         for (name, order) in orders {
-            errands = errands.checked_sub(1)?;
+            store_requests = store_requests.checked_sub(1)?;
             let held: Vec<_> = world.disks[usize::from(number(&name))].iter().copied().collect();
             let (_, id, outcome) = run(&held, order);
             export.on_done(&name, &id, &outcome);
@@ -89,13 +93,13 @@ fn saved_world() -> World {
 fn an_export_interrupted_anywhere_leaves_the_one_before() {
     let (mut world, shared) = (saved_world(), TempDir::new().unwrap());
     let (first, mut export) = (contents(&world, "job"), start(&world, &shared, 5, "job"));
-    assert_eq!(drive(&world, &mut export.clone(), ERRANDS - 1), None);
+    assert_eq!(drive(&world, &mut export.clone(), STORE_REQUESTS - 1), None);
     assert!(matches!(find(shared.path(), None), Err(ExportError::NoExport(_))));
-    assert_eq!(drive(&world, &mut export, ERRANDS), Some(Ok(())));
+    assert_eq!(drive(&world, &mut export, STORE_REQUESTS), Some(Ok(())));
     world.save(&[0]);
-    for errands in 0..=ERRANDS {
+    for store_requests in 0..=STORE_REQUESTS {
         assert_eq!(find(shared.path(), None).unwrap().1, first);
-        drive(&world, &mut start(&world, &shared, 5, "job"), errands);
+        drive(&world, &mut start(&world, &shared, 5, "job"), store_requests);
     }
     assert_eq!(find(shared.path(), None).unwrap().1, contents(&world, "job"));
     assert_eq!(shared.path().read_dir().unwrap().count(), 1);
@@ -120,7 +124,7 @@ fn other_runs_exports_are_kept_and_told_apart() {
 fn a_folder_that_lacks_a_chunk_is_not_sealed() {
     let (world, shared) = (saved_world(), TempDir::new().unwrap());
     let mut export = start(&world, &shared, 5, "job");
-    assert_eq!(drive(&world, &mut export, ERRANDS - 1), None);
+    assert_eq!(drive(&world, &mut export, STORE_REQUESTS - 1), None);
     std::fs::remove_file(Path::new(export.folder()).join("list/c.0")).unwrap();
     let mut world = world;
     // The seal was handed out, and is handed out again when its session ends.
@@ -156,9 +160,9 @@ fn an_import_reads_each_whole_page_once_and_ends_with_three_copies_of_it() {
     let mut reads = 0;
     while let Step::Continue(orders) = import.poll(&mut world.inventory, 0) {
         for (name, order) in orders {
-            assert!(matches!(order, ToNode::Errand(_, Errand::ImportPage(_))));
+            assert!(matches!(order, ToNode::StoreRequest(_, StoreRequest::ImportPage(_))));
             let (store, id, outcome) = run(&[], order);
-            let ErrandTarget::Pack(pack) = id.target else { panic!("{id:?}") };
+            let StoreRequestTarget::Pack(pack) = id.target else { panic!("{id:?}") };
             let stored = pack::decode(pack, &store.get(pack, None).unwrap());
             assert_eq!(stored, Ok(vec![(PartitionId(0), PAGE.into())]));
             world.store(number(&name), pack);

@@ -54,14 +54,14 @@ fn a_silent_machine_gets_a_grace_but_a_wiped_one_does_not() {
     let mut world = World::new(5);
     world.save(&[0]);
     world.disconnect(0);
-    assert_eq!(world.tend(2_000), []);
+    assert_eq!(world.reconcile(2_000), []);
     world.connect(0);
-    assert_eq!(world.tend(60_000), []);
+    assert_eq!(world.reconcile(60_000), []);
     world.disconnect(0);
-    assert_eq!(world.clone().tend(6_000).len(), 3);
+    assert_eq!(world.clone().reconcile(6_000).len(), 3);
     world.disks[0].clear();
     world.connect(0);
-    assert_eq!(world.tend(0).len(), 3);
+    assert_eq!(world.reconcile(0).len(), 3);
 }
 
 #[test]
@@ -69,12 +69,12 @@ fn repairs_are_bounded_and_move_on_from_targets_that_fail() {
     let mut world = World::new(6);
     world.save(&(0..50).collect::<Vec<_>>());
     world.disconnect(0);
-    let orders = world.tend(6_000);
+    let orders = world.reconcile(6_000);
     assert!((1..=20).contains(&orders.len()));
-    assert_eq!(world.tend(1_000), []);
+    assert_eq!(world.reconcile(1_000), []);
     let (target, ToNode::Copy(pack, sources)) = &orders[0] else { panic!() };
     assert_eq!(sources.len(), 2);
-    let retries = world.tend(20_000);
+    let retries = world.reconcile(20_000);
     let retry = retries.iter().find(|(_, order)| matches!(order, ToNode::Copy(p, _) if p == pack));
     assert_ne!(&retry.unwrap().0, target);
     world.settle(20_000);
@@ -112,12 +112,12 @@ fn packs_go_only_when_superseded_or_their_job_has_ended() {
     world.save(&[0, 1]);
     world.begin(&[1]);
     world.deliver(0);
-    assert_eq!(world.tend(60_000), []);
+    assert_eq!(world.reconcile(60_000), []);
     assert!(world.acknowledge());
     world.settle(0);
     assert_eq!(world.disks[0], world.manifest.saved_packs().collect());
-    assert_eq!(world.inventory.tend(world.now_ms, |_| Owner::Unknown), []);
-    assert_eq!(world.inventory.tend(world.now_ms, |_| Owner::Ended).len(), 3);
+    assert_eq!(world.inventory.reconcile(world.now_ms, |_| Owner::Unknown), []);
+    assert_eq!(world.inventory.reconcile(world.now_ms, |_| Owner::Ended).len(), 3);
 }
 
 #[test]
@@ -213,18 +213,18 @@ proptest! {
 }
 
 #[test]
-fn a_machine_is_stranded_only_if_all_that_is_lacking_is_on_it_alone() {
+fn a_machine_is_unreachable_only_if_all_that_is_lacking_is_on_it_alone() {
     let mut world = World::new(5);
     world.begin(&[0, 1]);
-    assert_eq!(world.inventory.stranded(&world.manifest, None), None);
-    assert_eq!(world.inventory.stranded(&world.manifest, Some(&machine(2))), None);
+    assert_eq!(world.inventory.unreachable(&world.manifest, None), None);
+    assert_eq!(world.inventory.unreachable(&world.manifest, Some(&machine(2))), None);
     let (own, others): (Vec<_>, Vec<_>) = world.unsent.iter().partition(|(_, p)| p.shard.0 == 2);
     own.iter().filter(|(holder, _)| *holder == 2).for_each(|&(_, pack)| world.store(2, pack));
-    assert_eq!(world.inventory.stranded(&world.manifest, None), None);
+    assert_eq!(world.inventory.unreachable(&world.manifest, None), None);
     others.into_iter().for_each(|(holder, pack)| world.store(holder, pack));
-    assert_eq!(world.inventory.stranded(&world.manifest, None), Some(&machine(2)));
+    assert_eq!(world.inventory.unreachable(&world.manifest, None), Some(&machine(2)));
     world.store(0, own[0].1);
-    assert_eq!(world.inventory.stranded(&world.manifest, None), None);
+    assert_eq!(world.inventory.unreachable(&world.manifest, None), None);
 }
 
 #[test]
@@ -261,16 +261,16 @@ fn a_new_pack_whose_holder_is_gone_is_copied_without_a_grace() {
     world.now_ms = 60_000;
     world.begin(&[0]);
     world.disconnect(4);
-    let tend = |world: &mut World| {
+    let reconcile = |world: &mut World| {
         let manifest = world.manifest.clone();
-        world.inventory.tend(world.now_ms, |_| Owner::Live(&manifest)).len()
+        world.inventory.reconcile(world.now_ms, |_| Owner::Live(&manifest)).len()
     };
     let mut copies = std::mem::take(&mut world.unsent);
     let lost = copies.extract_if(.., |(holder, _)| *holder == 4).collect::<Vec<_>>();
     let late = copies.iter().position(|(_, pack)| *pack == lost[0].1).unwrap();
     let (late_holder, late_pack) = copies.remove(late);
     copies.into_iter().for_each(|(holder, pack)| world.store(holder, pack));
-    assert_eq!(tend(&mut world), lost.len() - 1, "a copy that is on its way is waited for");
+    assert_eq!(reconcile(&mut world), lost.len() - 1, "a copy that is on its way is waited for");
     world.store(late_holder, late_pack);
-    assert_eq!(tend(&mut world), 1);
+    assert_eq!(reconcile(&mut world), 1);
 }

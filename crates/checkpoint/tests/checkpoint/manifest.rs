@@ -58,10 +58,10 @@ fn uneven_states_are_spread_so_that_no_disk_gets_much_more_than_the_mean() {
     }
 }
 
-/// Begins a checkpoint of one member, beside one with no partitions, and gives its fields.
+/// Begins a checkpoint of one rank, beside one with no partitions, and gives its fields.
 fn begin(manifest: &mut Manifest) -> (CheckpointId, Vec<u32>) {
-    let members = [(&machine(0), vec![]), (&machine(1), vec![PartitionId(0)])];
-    let (id, writes) = manifest.begin(&copysets(0..3).unwrap(), members, 0);
+    let ranks = [(&machine(0), vec![]), (&machine(1), vec![PartitionId(0)])];
+    let (id, writes) = manifest.begin(&copysets(0..3).unwrap(), ranks, 0);
     assert_eq!(writes[0], None);
     (id, writes[1].iter().flat_map(|write| &write.fields).map(|field| field.0).collect())
 }

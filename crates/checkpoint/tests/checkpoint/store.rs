@@ -77,7 +77,7 @@ fn a_corrupt_copy_is_never_served_but_removed_and_reported() {
 }
 
 #[test]
-fn the_scrubber_and_the_roll_call_find_what_nobody_reads() {
+fn the_scrubber_and_the_confirmation_find_what_nobody_reads() {
     let disk = MemoryDisk::default();
     let (store, events) = filled(&disk);
     let scrub = || {
@@ -144,7 +144,7 @@ fn a_foreign_folder_is_refused_and_left_alone() {
 
 /// The lengths put partitions across the blocks that a real folder writes and reads.
 #[test]
-fn a_real_folder_gives_back_any_part_and_mends_itself() {
+fn a_real_folder_gives_back_any_part_and_fixes_itself() {
     let parent = tempfile::tempdir().unwrap();
     let path = parent.path().join("a/b");
     let disk = Folder::new(&path);

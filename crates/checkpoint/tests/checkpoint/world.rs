@@ -67,8 +67,8 @@ impl World {
         let Some(copysets) = self.inventory.copysets(self.now_ms) else { return };
         fields.iter().for_each(|&field| self.manifest.mark_written(FieldId(field)));
         let names: Vec<_> = (0..self.disks.len() as u16).map(machine).collect();
-        let members = names.iter().map(|name| (name, owned_by(number(name))));
-        let (checkpoint, writes) = self.manifest.begin(&copysets, members, 0);
+        let ranks = names.iter().map(|name| (name, owned_by(number(name))));
+        let (checkpoint, writes) = self.manifest.begin(&copysets, ranks, 0);
         for write in writes.into_iter().flatten() {
             for &field in &write.fields {
                 let pack =
@@ -95,14 +95,14 @@ impl World {
         assert!(self.acknowledge());
     }
 
-    pub fn tend(&mut self, after_ms: u64) -> Vec<(MachineName, ToNode)> {
+    pub fn reconcile(&mut self, after_ms: u64) -> Vec<(MachineName, ToNode)> {
         self.now_ms += after_ms;
-        self.inventory.tend(self.now_ms, |_| Owner::Live(&self.manifest))
+        self.inventory.reconcile(self.now_ms, |_| Owner::Live(&self.manifest))
     }
 
     /// Tends until nothing more is ordered, and carries out the orders.
     pub fn settle(&mut self, after_ms: u64) {
-        let orders = self.tend(after_ms);
+        let orders = self.reconcile(after_ms);
         for (name, order) in &orders {
             match order {
                 ToNode::Copy(pack, _) => self.store(number(name), *pack),

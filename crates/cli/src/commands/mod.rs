@@ -94,7 +94,7 @@ pub(crate) enum Command {
     Controller(roles::controller::Args),
     /// Run a machine's node and its workers, in the foreground
     Node(roles::node::Args),
-    /// Give a controller's seat to one at another address
+    /// Give a controller's voting slot to one at another address
     ReplaceController(replace::Args),
     /// Found the cluster anew from one controller's log, after most logs were lost for good
     Recover(recover::Args),

@@ -9,7 +9,7 @@ use stencil_protocol::client::{Refusal, Reply, Request};
 use crate::{ClusterArg, Context, Error, Result, address, roles};
 
 /// Longer than the leader gives the newcomer to copy the log.
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -32,14 +32,16 @@ pub(crate) fn run(Args { old, new, cluster }: Args, context: &Context) -> Result
         let mut connection =
             connect(&leader, &access, Service::Client).await.map_err(Error::refused)?;
         connection.send(&request).await.map_err(Error::unknown)?;
-        let reply = tokio::time::timeout(PATIENCE, connection.recv()).await;
+        let reply = tokio::time::timeout(TIMEOUT, connection.recv()).await;
         reply.map_err(Error::unknown)?.map_err(Error::unknown)
     })?;
     if let Reply::Refused(refusal) = reply {
         return Err(Error::refused(refusal));
     }
     context.emit(&json!({ "outcome": "accepted", "old": old, "new": new }), || {
-        format!("{new} has the seat of {old}. Put it in every copy of the `controllers` file.")
+        format!(
+            "{new} has the voting slot of {old}. Put it in every copy of the `controllers` file."
+        )
     });
     Ok(())
 }

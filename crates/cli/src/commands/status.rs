@@ -15,7 +15,7 @@ use crate::table::{self, optional};
 use crate::{ClusterArg, Context, Result};
 
 /// People ask for the status when something is wrong, so it does not wait long.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize)]
 struct Row {
@@ -26,7 +26,7 @@ struct Row {
 }
 
 pub(crate) fn run(cluster: ClusterArg, context: &Context) -> Result<()> {
-    let asked = cluster.connect()?.with_patience(PATIENCE).status();
+    let asked = cluster.connect()?.with_timeout(TIMEOUT).status();
     let census = Layout::read(&cluster.folder)?.map(|_| Census::take(&cluster.folder));
     let mut status = match asked {
         Err(stencil_client::Error::Unreachable(why))

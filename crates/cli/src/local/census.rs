@@ -16,9 +16,9 @@ use stencil_protocol::status::{Process, Role};
 use crate::{Error, Result};
 
 /// A process cannot die while it waits for a disk.
-const DEATH_PATIENCE: Duration = Duration::from_secs(60);
+const DEATH_TIMEOUT: Duration = Duration::from_secs(60);
 /// The wait for dead processes to leave the process table, which in some containers they never do.
-const REAPING_PATIENCE: Duration = Duration::from_secs(3);
+const REAPING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A row of the system's process table.
 struct Entry {
@@ -129,7 +129,7 @@ impl Census {
         // A node can start a child between the count and its own death, and that child follows it.
         while !self.family.is_empty() {
             self.family.iter().for_each(Entry::kill);
-            self.outwait(DEATH_PATIENCE, |row| !row.is_dead);
+            self.outwait(DEATH_TIMEOUT, |row| !row.is_dead);
             if let Some(row) = self.family.iter().filter_map(Entry::again).find(|row| !row.is_dead)
             {
                 let pid = row.pid;
@@ -137,16 +137,16 @@ impl Census {
                     "process {pid} will not end; it may be another user's, or stuck on a disk"
                 )));
             }
-            self.outwait(REAPING_PATIENCE, |_| true);
+            self.outwait(REAPING_TIMEOUT, |_| true);
             self = Self::take(&self.cluster);
         }
         Ok(())
     }
 
-    fn outwait(&self, patience: Duration, lingers: impl Fn(&Entry) -> bool) {
+    fn outwait(&self, timeout: Duration, lingers: impl Fn(&Entry) -> bool) {
         let start = Instant::now();
         for row in &self.family {
-            while row.again().is_some_and(|row| lingers(&row)) && start.elapsed() < patience {
+            while row.again().is_some_and(|row| lingers(&row)) && start.elapsed() < timeout {
                 std::thread::sleep(Duration::from_millis(2));
             }
         }

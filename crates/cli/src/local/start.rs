@@ -17,7 +17,7 @@ use super::{Census, Layout, Shape};
 use crate::{Error, Exit, Program, Result, folder, host};
 
 /// How long `up` waits with no process becoming ready.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(10);
 const SPARE_FILES: u64 = 256;
 /// Where a process's last words go, such as why it could not start.
@@ -81,7 +81,7 @@ struct Startup<'a> {
 
 impl Startup<'_> {
     fn until_ready(&mut self, layout: &Layout, mut census: Census) -> Result<()> {
-        let client = Cluster::connect(&self.cluster)?.with_patience(Duration::ZERO);
+        let client = Cluster::connect(&self.cluster)?.with_timeout(Duration::ZERO);
         let parts = layout.parts();
         let (mut fewest, mut progressed) = (usize::MAX, Instant::now());
         loop {
@@ -146,7 +146,7 @@ impl Startup<'_> {
     }
 
     fn check_for_stall(&self, census: &Census, absent: usize, progressed: Instant) -> Result<()> {
-        if progressed.elapsed() < PATIENCE {
+        if progressed.elapsed() < TIMEOUT {
             return Ok(());
         }
         let stopped = census.processes.iter().find(|process| census.is_stopped(process.pid));
@@ -156,7 +156,7 @@ impl Startup<'_> {
             }
             None => format!(
                 "the cluster did not become ready, with {} missing; see {}/*/logs",
-                count(absent, "member"),
+                count(absent, "rank"),
                 self.cluster.display()
             ),
         }))

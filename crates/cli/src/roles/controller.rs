@@ -28,18 +28,18 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     host::require_files(FILES_MIN)?;
-    let membership = args.common.membership()?;
-    let advertise = own_address(&args, &membership.controllers)?;
+    let cluster = args.common.cluster()?;
+    let advertise = own_address(&args, &cluster.controllers)?;
     let listen = args.listen.clone().unwrap_or_else(|| default_listen(&advertise));
-    let data = args.common.settle("controller", &membership)?;
+    let data = args.common.settle("controller", &cluster)?;
     let config = Config {
         dir: data.path.clone(),
         machine: args.common.machine(),
         listen,
         advertise,
-        controllers: membership.controllers,
-        access: membership.access,
-        timeouts: membership.timeouts,
+        controllers: cluster.controllers,
+        access: cluster.access,
+        timeouts: cluster.timeouts,
         trust_disk: args.trust_disk,
     };
     runtime()?.block_on(stencil_controller::serve(config)).map_err(|error| match error {

@@ -35,7 +35,7 @@ pub(crate) struct Common {
 }
 
 /// What a cluster's folder says.
-struct Membership {
+struct ClusterSettings {
     folder: PathBuf,
     access: Access,
     controllers: Vec<String>,
@@ -47,13 +47,13 @@ impl Common {
         MachineName(self.machine.clone().unwrap_or_else(host::name))
     }
 
-    fn membership(&self) -> Result<Membership> {
+    fn cluster(&self) -> Result<ClusterSettings> {
         let folder = std::path::absolute(&self.cluster.folder).map_err(Error::bad_input)?;
         let access = Access::load_from(&folder, Role::Cluster)?;
         if access.role() != Role::Cluster {
             return Err(Error::bad_input(stencil_net::Error::Forbidden));
         }
-        Ok(Membership {
+        Ok(ClusterSettings {
             controllers: folder::read_controllers(&folder)?,
             timeouts: timeouts::read(&folder)?,
             folder,
@@ -62,22 +62,22 @@ impl Common {
     }
 
     /// Takes the data folder and starts the log in it.
-    fn settle(&self, role: &str, membership: &Membership) -> Result<DataFolder> {
+    fn settle(&self, role: &str, cluster: &ClusterSettings) -> Result<DataFolder> {
         // Before the folder is stamped with the cluster of a wrong access file.
         if !DataFolder::is_claimed(&self.data) {
-            runtime()?.block_on(probe(membership))?;
+            runtime()?.block_on(probe(cluster))?;
         }
-        let data = DataFolder::claim(&self.data, role, membership.access.cluster_id())?;
+        let data = DataFolder::claim(&self.data, role, cluster.access.cluster_id())?;
         logging::to_folder(&data.path, role, !self.quiet)?;
         Ok(data)
     }
 }
 
 /// Fails if a controller refuses our credentials or release, and none accepts them.
-async fn probe(membership: &Membership) -> Result<()> {
+async fn probe(cluster: &ClusterSettings) -> Result<()> {
     let mut dials = JoinSet::new();
-    for address in membership.controllers.clone() {
-        let access = membership.access.clone();
+    for address in cluster.controllers.clone() {
+        let access = cluster.access.clone();
         dials.spawn(async move {
             (connect_within(&address, &access, Service::Client, PROBE_TIMEOUT).await, address)
         });

@@ -44,25 +44,25 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let workers = u32::from(args.workers);
     host::require_files(FILES_MIN + FILES_PER_WORKER * u64::from(workers))?;
-    let membership = args.common.membership()?;
+    let cluster = args.common.cluster()?;
     let advertise = match (&args.advertise, args.listen) {
         (Some(name), _) => address::resolve(name)?,
         (None, Some(listen)) if !listen.is_unspecified() => listen,
-        (None, _) => address::towards(&membership.controllers)?,
+        (None, _) => address::towards(&cluster.controllers)?,
     };
     let open =
         if advertise.is_loopback() { advertise } else { address::every_interface(advertise) };
     let listen = args.listen.unwrap_or(open);
-    let data = args.common.settle("node", &membership)?;
+    let data = args.common.settle("node", &cluster)?;
     let cores = args.cores.unwrap_or_else(|| (host::cores() / workers.max(1)).max(1));
     let cpus = host::cpus();
     let fills_machine = cpus.len() == workers as usize * cores as usize;
     let config = Config {
         machine: args.common.machine(),
-        access: membership.access,
-        cluster_dir: membership.folder,
+        access: cluster.access,
+        cluster_dir: cluster.folder,
         data_dir: data.path.clone(),
-        controllers: membership.controllers,
+        controllers: cluster.controllers,
         workers,
         cores,
         cpus: if args.no_pin || !fills_machine { Vec::new() } else { cpus },

@@ -32,8 +32,8 @@ impl TaskObserver for Observer {
 
 pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let Supervised { setup, leader, scoreboard } = Supervised::attach().map_err(|error| {
-        let mend = "workers are started by `stencil node`";
-        Error::bad_input(format!("worker {} has no node ({error}); {mend}", args.name))
+        let fix = "workers are started by `stencil node`";
+        Error::bad_input(format!("worker {} has no node ({error}); {fix}", args.name))
     })?;
     // A full disk is no reason to stay down.
     if logging::to_folder(&setup.data_dir, &format!("worker-{}", setup.name.index), false).is_err()

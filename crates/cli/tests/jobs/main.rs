@@ -33,7 +33,7 @@ impl Bed {
         let local =
             TemporaryCluster::start(&support::program(), &Shape::new(machines, 1, cores)).unwrap();
         let start = Instant::now();
-        let cluster = Cluster::connect(local.folder()).unwrap().with_patience(TEST_TIME_MAX);
+        let cluster = Cluster::connect(local.folder()).unwrap().with_timeout(TEST_TIME_MAX);
         Self {
             cluster: cluster.with_interrupt(Arc::new(move || start.elapsed() > TEST_TIME_MAX)),
             local,

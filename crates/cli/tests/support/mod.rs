@@ -12,7 +12,7 @@ use serde_json::Value;
 use stencil_cli::{Program, Shape, TemporaryCluster};
 
 /// Only a hang takes this long, however loaded the machine.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn program() -> Program {
     Program::new([env!("CARGO_BIN_EXE_stencil")])
@@ -57,7 +57,7 @@ pub fn reference(bench: &str) -> Value {
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let start = Instant::now();
     while !holds() {
-        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        assert!(start.elapsed() < TIMEOUT, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(50));
     }
 }

@@ -80,8 +80,8 @@ impl Events {
             }
         }
         let (name, from, follow) = (self.name.clone(), self.next_index, self.follow);
-        let patience = self.job.is_none().then_some(self.cluster.patience);
-        let answer = self.cluster.ask(Request::Events { name, from, follow }, false, patience)?;
+        let timeout = self.job.is_none().then_some(self.cluster.timeout);
+        let answer = self.cluster.ask(Request::Events { name, from, follow }, false, timeout)?;
         self.connection = Some(answer.1);
         Ok(answer.0)
     }

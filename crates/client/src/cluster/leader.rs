@@ -26,7 +26,7 @@ const CONNECT_MIN: Duration = Duration::from_secs(1);
 const STEP_MAX: Duration = Duration::from_secs(8);
 /// After failing to connect to the leader for this long, the client tells the other controllers.
 const COMPLAINT_DELAY: Duration = Duration::from_secs(3);
-/// How long replies that are on their way are awaited once patience has run out.
+/// How long replies that are on their way are awaited once the timeout has run out.
 const GRACE: Duration = Duration::from_secs(2);
 
 /// The leader's reply, which is not a refusal, and the connection that it came over.
@@ -95,13 +95,13 @@ impl Controllers {
         connect_within(to, &self.access, Service::Client, limit).await
     }
 
-    /// Sends `request` until a leader answers or `patience` runs out. With `was_sent`, it is in
+    /// Sends `request` until a leader answers or `timeout` runs out. With `was_sent`, it is in
     /// doubt from the start.
     pub async fn ask(
         self: Arc<Self>,
         request: Request,
         was_sent: bool,
-        patience: Option<Duration>,
+        timeout: Option<Duration>,
     ) -> Result<Answer> {
         let (news, mut inbox) = mpsc::channel(16);
         let search = Search {
@@ -115,7 +115,7 @@ impl Controllers {
         let doubt = was_sent.then(|| "it was sent before, and no leader answers now".to_owned());
         let mut tally = Tally { doubt, ..Tally::default() };
         let (mut dialled, mut tasks) = (BTreeSet::new(), JoinSet::new());
-        let mut deadline = patience.and_then(|patience| Instant::now().checked_add(patience));
+        let mut deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         loop {
             for address in self.addresses().into_iter().filter(|to| dialled.insert(to.clone())) {
                 tasks.spawn(search.clone().keep_trying(address));
@@ -259,11 +259,13 @@ impl Tally {
 fn retry_key(request: &Request) -> Option<RetryKey> {
     use Request::*;
     match request {
-        Open(key, ..) | Submit(key, ..) | Cancel(key, ..) | Move(key, ..) | Drain(key, ..) => {
-            Some(*key)
-        }
-        Export(key, ..) | Resume(key, ..) | Retry(key, ..) => Some(*key),
+        Open(key, ..)
+        | Submit { key, .. }
+        | Cancel(key, ..)
+        | Move { key, .. }
+        | Drain { key, .. } => Some(*key),
+        Export { key, .. } | Resume { key, .. } | Retry(key, ..) => Some(*key),
         Status | Events { .. } | Why(_) | Logs(..) | ReplaceController(..) => None,
-        Survey(..) | Trace(..) | CannotReach { .. } => None,
+        StatusSnapshot(..) | Trace { .. } | CannotReach { .. } => None,
     }
 }

@@ -142,11 +142,11 @@ impl Link {
         open: &Request,
         job: JobId,
     ) -> Result<(Connection, Timeouts), End> {
-        let mut patience = Some(LEADERLESS_NOTICE);
+        let mut timeout = Some(LEADERLESS_NOTICE);
         loop {
-            match controllers.clone().ask(open.clone(), true, patience).await {
+            match controllers.clone().ask(open.clone(), true, timeout).await {
                 Ok((Reply::Opened(opened), connection)) if opened.job == job => {
-                    if patience.is_none() {
+                    if timeout.is_none() {
                         self.monitor.notify("a controller leads again".into());
                     }
                     self.session.lock().on_opened(opened.past);
@@ -154,7 +154,7 @@ impl Link {
                 }
                 Ok((reply, _)) => return Err(End::Broken(format!("job {job} became {reply:?}"))),
                 Err(Error::Refused(refusal)) => return Err(End::Refused(refusal)),
-                Err(_) if patience.take().is_some() => self.monitor.notify(
+                Err(_) if timeout.take().is_some() => self.monitor.notify(
                     "no controller leads or can be reached; the job goes on when one does".into(),
                 ),
                 Err(_) => sleep(RETRY).await,

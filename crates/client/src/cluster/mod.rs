@@ -35,18 +35,18 @@ use crate::backend::Interrupter;
 use crate::{Error, Interrupt, Job, Result};
 
 /// Long enough for an election, or for a cluster that has only just been started.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The way to one cluster's controllers. Clones are cheap, and share a background thread.
 ///
-/// Every request ends within the [patience](Self::with_patience) as accepted (`Ok`), refused
+/// Every request ends within the [timeout](Self::with_timeout) as accepted (`Ok`), refused
 /// ([`Error::Refused`] or [`Error::Unreachable`]: it will never be applied) or [`Error::Unknown`].
 /// A job that is open waits for a leader as long as it takes.
 #[derive(Clone)]
 pub struct Cluster {
     controllers: Arc<Controllers>,
     background: Arc<Background>,
-    patience: Duration,
+    timeout: Duration,
     interrupter: Interrupter,
 }
 
@@ -68,7 +68,7 @@ impl Cluster {
         Ok(Self {
             controllers: Arc::new(Controllers::new(access, addresses)),
             background: Background::start().map_err(Error::Thread)?,
-            patience: PATIENCE,
+            timeout: TIMEOUT,
             interrupter: Interrupter::default(),
         })
     }
@@ -76,8 +76,8 @@ impl Cluster {
     /// Sets how long a request looks for a leader: ten seconds unless set. It then waits up to two
     /// more for replies that are on their way.
     #[must_use]
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     /// Sets the hook that can end waits early, here and in jobs opened later. The outcome of an
@@ -105,7 +105,7 @@ impl Cluster {
 
     /// Starts a job whose driver the cluster runs, and runs again if it dies.
     pub fn submit(&self, spec: JobSpec, driver: Driver, key: Key) -> Result<()> {
-        self.apply(key, |key| Request::Submit(key, spec, driver))
+        self.apply(key, |key| Request::Submit { key, spec, driver })
     }
 
     /// Ends the job `name`.
@@ -120,23 +120,28 @@ impl Cluster {
 
     /// Moves partitions of the job `name` while it runs. Returns once the patch is logged.
     pub fn move_partitions(&self, name: &str, moves: Moves, key: Key) -> Result<()> {
-        self.apply(key, |key| Request::Move(key, name.to_owned(), moves))
+        self.apply(key, |key| Request::Move { key, name: name.to_owned(), moves })
     }
 
     /// Takes all work off `machine` and keeps it off, or lets it back if `drained` is false.
     pub fn drain(&self, machine: MachineName, drained: bool, key: Key) -> Result<()> {
-        self.apply(key, |key| Request::Drain(key, machine, drained))
+        self.apply(key, |key| Request::Drain { key, machine, drained })
     }
 
     /// Has the job `name` written to `folder`, which every machine must reach under that absolute
     /// path. Returns once the wish is logged; an [`EventKind::Exported`] follows.
     pub fn export(&self, name: &str, folder: &str, when: Exporting, key: Key) -> Result<()> {
-        self.apply(key, |key| Request::Export(key, name.to_owned(), folder.to_owned(), when))
+        self.apply(key, |key| Request::Export {
+            key,
+            name: name.to_owned(),
+            folder: folder.to_owned(),
+            how: when,
+        })
     }
 
     /// Makes a job from an export. The job goes on when a driver opens it by name.
     pub fn resume(&self, spec: JobSpec, origin: Origin, key: Key) -> Result<()> {
-        self.apply(key, |key| Request::Resume(key, spec, Box::new(origin)))
+        self.apply(key, |key| Request::Resume { key, spec, origin: Box::new(origin) })
     }
 
     /// What the job `name` waits for, in a sentence.
@@ -157,7 +162,7 @@ impl Cluster {
 
     /// The processes and jobs, from every controller that answers. It needs no leader.
     pub fn status(&self) -> Result<Status> {
-        self.block_on(status::gather(self.controllers.clone(), self.patience))?
+        self.block_on(status::gather(self.controllers.clone(), self.timeout))?
     }
 
     /// The events of the job `name` from its start: those so far, or with `follow` all until it ends.
@@ -189,19 +194,19 @@ impl Cluster {
 
     fn apply(&self, key: Key, request: impl FnOnce(RetryKey) -> Request) -> Result<()> {
         let was_sent = matches!(key, Key::Again(_));
-        match self.ask(request(key.resolve()), was_sent, Some(self.patience))?.0 {
+        match self.ask(request(key.resolve()), was_sent, Some(self.timeout))?.0 {
             Reply::Accepted => Ok(()),
             reply => Err(unexpected(&reply)),
         }
     }
 
-    /// Sends a request that has never been sent, with the usual patience.
+    /// Sends a request that has never been sent, with the usual timeout.
     fn ask_first(&self, request: Request) -> Result<Answer> {
-        self.ask(request, false, Some(self.patience))
+        self.ask(request, false, Some(self.timeout))
     }
 
-    fn ask(&self, request: Request, was_sent: bool, patience: Option<Duration>) -> Result<Answer> {
-        self.block_on(self.controllers.clone().ask(request, was_sent, patience))?
+    fn ask(&self, request: Request, was_sent: bool, timeout: Option<Duration>) -> Result<Answer> {
+        self.block_on(self.controllers.clone().ask(request, was_sent, timeout))?
     }
 
     /// Runs `work` in the background and waits for it, unless interrupted, which cancels it.

@@ -36,7 +36,7 @@ pub struct Status {
     pub witnesses: Vec<MachineName>,
 }
 
-pub(super) async fn gather(controllers: Arc<Controllers>, patience: Duration) -> Result<Status> {
+pub(super) async fn gather(controllers: Arc<Controllers>, timeout: Duration) -> Result<Status> {
     let start = Instant::now();
     loop {
         let mut tasks = JoinSet::new();
@@ -70,7 +70,7 @@ pub(super) async fn gather(controllers: Arc<Controllers>, patience: Duration) ->
         if errors.iter().all(stencil_net::Error::is_misconfiguration) {
             return Err(Error::Misconfigured(why));
         }
-        if start.elapsed() >= patience {
+        if start.elapsed() >= timeout {
             return Err(Error::Unreachable(why));
         }
         sleep(RETRY).await;

@@ -2,17 +2,17 @@
 
 use stencil_protocol::WorkerName;
 use stencil_protocol::client::{Reply, Request};
-use stencil_protocol::survey::{Known, Survey};
+use stencil_protocol::status_snapshot::{Known, StatusSnapshot};
 use stencil_protocol::trace::{Trace, Window};
 
 use super::{Cluster, unexpected};
 use crate::Result;
 
 impl Cluster {
-    /// The job `name` in detail, less what is `known` from the last survey.
-    pub fn survey(&self, name: &str, known: Option<Known>) -> Result<Survey> {
-        match self.ask_first(Request::Survey(name.to_owned(), known))?.0 {
-            Reply::Survey(survey) => Ok(*survey),
+    /// The job `name` in detail, less what is `known` from the last status snapshot.
+    pub fn status_snapshot(&self, name: &str, known: Option<Known>) -> Result<StatusSnapshot> {
+        match self.ask_first(Request::StatusSnapshot(name.to_owned(), known))?.0 {
+            Reply::StatusSnapshot(status_snapshot) => Ok(*status_snapshot),
             reply => Err(unexpected(&reply)),
         }
     }
@@ -27,7 +27,7 @@ impl Cluster {
         only: Vec<WorkerName>,
         mut on_trace: impl FnMut(&WorkerName, Trace),
     ) -> Result<Vec<WorkerName>> {
-        let request = Request::Trace(name.to_owned(), window, only);
+        let request = Request::Trace { name: name.to_owned(), window, workers: only };
         let (reply, mut connection) = self.ask_first(request)?;
         let Reply::Tracing(mut awaited) = reply else { return Err(unexpected(&reply)) };
         while !awaited.is_empty() {

@@ -59,7 +59,11 @@ impl Fetcher {
         }
         let waiting = self.waiting.as_mut().filter(|waiting| !waiting.is_sent)?;
         waiting.is_sent = true;
-        Some(FromDriver::Fetch(waiting.at, waiting.field, waiting.partitions.clone()))
+        Some(FromDriver::Fetch {
+            after: waiting.at,
+            field: waiting.field,
+            partitions: waiting.partitions.clone(),
+        })
     }
 
     pub fn on_part(&mut self, at: StatementId, pieces: Pieces, is_last: bool) {

@@ -92,7 +92,9 @@ impl Session {
         match message {
             ToDriver::Notice(notice) => return Some(notice),
             ToDriver::Progress(progress) => self.on_progress(progress),
-            ToDriver::Fetched(at, pieces, is_last) => self.fetcher.on_part(at, pieces, is_last),
+            ToDriver::Fetched { after: at, pieces, is_last } => {
+                self.fetcher.on_part(at, pieces, is_last)
+            }
             ToDriver::Traffic(traffic) => (self.is_counting, self.traffic) = (false, Some(traffic)),
             ToDriver::Resources(resources) => self.resources = Some(resources),
             ToDriver::Refused(refusal) => self.close(End::Refused(refusal)),

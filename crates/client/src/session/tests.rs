@@ -78,7 +78,7 @@ fn a_new_connection_gets_only_what_was_not_accepted() {
         FromDriver::Watch(ValueId(2)),
         FromDriver::Issue(StatementId(3), vec![block(); 2]),
         FromDriver::AskTraffic,
-        FromDriver::Fetch(StatementId(5), FIELD, None),
+        FromDriver::Fetch { after: StatementId(5), field: FIELD, partitions: None },
     ];
     assert_eq!(sent(&mut session), expected);
     assert!(!session.is_catching_up(), "what it logged itself is nobody else's");
@@ -130,7 +130,10 @@ fn a_recorded_fetch_is_answered_here_unless_its_last_chunk_is_missing() {
     assert_eq!(session.fetched(), Some(whole));
     session.issue(block());
     session.fetch(FIELD, None);
-    assert_eq!(sent(&mut session), [FromDriver::Fetch(StatementId(4), FIELD, None)]);
+    assert_eq!(
+        sent(&mut session),
+        [FromDriver::Fetch { after: StatementId(4), field: FIELD, partitions: None }]
+    );
 }
 
 #[test]
@@ -178,11 +181,23 @@ fn a_fetch_is_assembled_and_recorded_unless_the_finish_follows() {
         let (mut session, at) = (opened(1), StatementId(1));
         session.fetch(FIELD, None);
         sent(&mut session);
-        session.on_message(ToDriver::Fetched(at, vec![piece(2, "c"), piece(0, "a")], false));
-        session.on_message(ToDriver::Fetched(StatementId(0), vec![piece(7, "stale")], true));
+        session.on_message(ToDriver::Fetched {
+            after: at,
+            pieces: vec![piece(2, "c"), piece(0, "a")],
+            is_last: false,
+        });
+        session.on_message(ToDriver::Fetched {
+            after: StatementId(0),
+            pieces: vec![piece(7, "stale")],
+            is_last: true,
+        });
         assert!(session.fetched().is_none() && !session.has_room());
         assert_eq!(sent(&mut session), [FromDriver::Taken(1)]);
-        session.on_message(ToDriver::Fetched(at, vec![piece(1, "b"), piece(2, "c")], true));
+        session.on_message(ToDriver::Fetched {
+            after: at,
+            pieces: vec![piece(1, "b"), piece(2, "c")],
+            is_last: true,
+        });
         let whole = vec![piece(0, "a"), piece(1, "b"), piece(2, "c")];
         assert_eq!(session.fetched(), Some(whole.clone()));
 

@@ -16,9 +16,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::tally::{Certificate, Electorate, Promise, Tally};
+pub(crate) use self::tally::{Certificate, Promise, Tally, VoterSet};
 use crate::member::Member;
-use crate::rpc::{DISK_PATIENCE, Link, Request};
+use crate::rpc::{DISK_TIMEOUT, Link, Request};
 use crate::types::RunId;
 use crate::{MemberId, Waiting};
 
@@ -72,10 +72,9 @@ impl Certifier {
         if self.tally.borrow().is_certified(from, promise) || member.witness_lists().is_empty() {
             return Ok(());
         }
-        let certificate = self.wait_for(member, |tally, electorate| {
-            tally.certificate(from, run, promise, electorate)
-        });
-        let reach = match timeout(2 * DISK_PATIENCE, certificate).await? {
+        let certificate = self
+            .wait_for(member, |tally, voter_set| tally.certificate(from, run, promise, voter_set));
+        let reach = match timeout(2 * DISK_TIMEOUT, certificate).await? {
             Certificate::Unanimous(reach) => reach,
             // Had it restarted before the mark was recorded, it could have missed the mark.
             Certificate::Witnessed(reach) if link.call::<RunId>(&Request::Run).await? == run => {
@@ -96,8 +95,8 @@ impl Certifier {
             let (promise, was_lagging) = self.wait_for(member, Tally::unrecorded).await;
             if !was_lagging {
                 // Usually the last voter is only a moment behind, and witnesses are not needed.
-                let caught_up = self.wait_for(member, |tally, electorate| {
-                    (tally.unanimous(electorate) >= Some(promise)).then_some(())
+                let caught_up = self.wait_for(member, |tally, voter_set| {
+                    (tally.unanimous(voter_set) >= Some(promise)).then_some(())
                 });
                 if timeout(member.config.timing.straggler(), caught_up).await.is_ok() {
                     continue;
@@ -118,7 +117,7 @@ impl Certifier {
         let (lists, pool) = (member.witness_lists(), &member.witnesses);
         let Some(query) = member.witness_query(promise) else { return false };
         let is_vote = promise.last_log_id.is_none();
-        let lagging = || self.look(member, |tally, electorate| tally.lagging(promise, electorate));
+        let lagging = || self.look(member, |tally, voter_set| tally.lagging(promise, voter_set));
         let can_record =
             lists.may_leave_out(&lagging()) && lists.is_write_quorum(|id| pool.is_connected(id));
         self.is_recording_election.store(is_vote && can_record, Ordering::Relaxed);
@@ -144,16 +143,16 @@ impl Certifier {
         false
     }
 
-    fn look<T>(&self, member: &Member, look: impl Fn(&Tally, &Electorate) -> T) -> T {
+    fn look<T>(&self, member: &Member, look: impl Fn(&Tally, &VoterSet) -> T) -> T {
         let (membership, durable) = (member.membership(), *member.store.durable().borrow());
         let (own_id, tally) = (member.id(), self.tally.borrow());
-        look(&tally, &tally.electorate(membership, own_id, durable))
+        look(&tally, &tally.voter_set(membership, own_id, durable))
     }
 
     async fn wait_for<T>(
         &self,
         member: &Member,
-        find: impl Fn(&Tally, &Electorate) -> Option<T>,
+        find: impl Fn(&Tally, &VoterSet) -> Option<T>,
     ) -> T {
         let (mut tally, mut durable) = (self.tally.subscribe(), member.store.durable());
         loop {

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::MemberId;
-use crate::admission::Floor;
+use crate::admission::CatchUpPoint;
 use crate::types::{LogId, Membership, RunId};
 
 /// A vote in a term, if it has no log position, or else an acknowledgement of entries up to that
 /// position. Within a term, a greater promise includes all lesser ones.
-pub(crate) type Promise = Floor;
+pub(crate) type Promise = CatchUpPoint;
 
 #[derive(Default)]
 pub(crate) struct Tally {
@@ -24,7 +24,7 @@ pub(crate) struct Tally {
 }
 
 /// Who votes, and what the candidate or leader itself has on its disk.
-pub(crate) struct Electorate {
+pub(crate) struct VoterSet {
     pub membership: Membership,
     own_id: MemberId,
     own_promise: Promise,
@@ -45,14 +45,14 @@ impl Tally {
     }
 
     /// `durable` is the last entry on the disk of the member `own_id`, which keeps this tally.
-    pub fn electorate(
+    pub fn voter_set(
         &self,
         membership: Membership,
         own_id: MemberId,
         durable: Option<LogId>,
-    ) -> Electorate {
+    ) -> VoterSet {
         let last_log_id = durable.filter(|id| id.leader_id.term == self.raft_term);
-        Electorate {
+        VoterSet {
             membership,
             own_id,
             own_promise: Promise { raft_term: self.raft_term, last_log_id },
@@ -103,36 +103,36 @@ impl Tally {
         self.received.get(&member).filter(|(made_in, _)| *made_in == run).map(|(_, made)| *made)
     }
 
-    fn promise_of(&self, member: MemberId, electorate: &Electorate) -> Option<Promise> {
-        match member == electorate.own_id {
-            true => Some(electorate.own_promise),
+    fn promise_of(&self, member: MemberId, voter_set: &VoterSet) -> Option<Promise> {
+        match member == voter_set.own_id {
+            true => Some(voter_set.own_promise),
             false => self.received.get(&member).map(|(_, promise)| *promise),
         }
     }
 
     /// The greatest promise that every voter has made.
-    pub fn unanimous(&self, electorate: &Electorate) -> Option<Promise> {
-        electorate.membership.voter_ids().map(|id| self.promise_of(id, electorate)).min()?
+    pub fn unanimous(&self, voter_set: &VoterSet) -> Option<Promise> {
+        voter_set.membership.voter_ids().map(|id| self.promise_of(id, voter_set)).min()?
     }
 
     /// The greatest promise that a quorum of voters has made.
-    fn of_quorum(&self, electorate: &Electorate) -> Option<Promise> {
+    fn of_quorum(&self, voter_set: &VoterSet) -> Option<Promise> {
         let of_majority = |voters: &BTreeSet<MemberId>| {
             let mut promises: Vec<_> =
-                voters.iter().map(|&id| self.promise_of(id, electorate)).collect();
+                voters.iter().map(|&id| self.promise_of(id, voter_set)).collect();
             promises.sort_by(|a, b| b.cmp(a));
             *promises.get(voters.len() / 2)?
         };
-        electorate.membership.get_joint_config().iter().map(of_majority).min()?
+        voter_set.membership.get_joint_config().iter().map(of_majority).min()?
     }
 
     /// The promise that the witnesses should record next, and whether some voter has not even made
     /// the one that they recorded last. Only what a quorum holds is recorded, so that any majority
     /// of intact disks can satisfy the record.
-    pub fn unrecorded(&self, electorate: &Electorate) -> Option<(Promise, bool)> {
-        let unanimous = self.unanimous(electorate);
+    pub fn unrecorded(&self, voter_set: &VoterSet) -> Option<(Promise, bool)> {
+        let unanimous = self.unanimous(voter_set);
         let promise =
-            self.of_quorum(electorate).filter(|p| Some(*p) > unanimous.max(self.recorded))?;
+            self.of_quorum(voter_set).filter(|p| Some(*p) > unanimous.max(self.recorded))?;
         Some((promise, unanimous < self.recorded))
     }
 
@@ -142,7 +142,7 @@ impl Tally {
         member: MemberId,
         run: RunId,
         promise: Promise,
-        electorate: &Electorate,
+        voter_set: &VoterSet,
     ) -> Option<Certificate> {
         let is_standing = |made: &Promise| made.raft_term == promise.raft_term && *made >= promise;
         let Some(made) = self.received_in(member, run).filter(is_standing) else {
@@ -150,14 +150,14 @@ impl Tally {
         };
         let reach =
             |bound: Option<Promise>| bound.filter(|it| *it >= promise).map(|it| it.min(made));
-        let unanimous = reach(self.unanimous(electorate)).map(Certificate::Unanimous);
+        let unanimous = reach(self.unanimous(voter_set)).map(Certificate::Unanimous);
         unanimous.or_else(|| reach(self.recorded).map(Certificate::Witnessed))
     }
 
     /// The voters that have not made `promise`, except those known to have lost their disks.
-    pub fn lagging(&self, promise: Promise, electorate: &Electorate) -> Vec<MemberId> {
-        let lags = |id: &MemberId| self.promise_of(*id, electorate) < Some(promise);
-        electorate
+    pub fn lagging(&self, promise: Promise, voter_set: &VoterSet) -> Vec<MemberId> {
+        let lags = |id: &MemberId| self.promise_of(*id, voter_set) < Some(promise);
+        voter_set
             .membership
             .voter_ids()
             .filter(lags)

@@ -12,10 +12,10 @@ use crate::Address;
 
 /// How long a member may take over a small request. Generous, because elections, not this,
 /// detect failures; it only clears away connections that will never answer.
-pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(2);
 /// A member that has just shaken hands is alive, so its first reply, which may have to wait for a
 /// slow disk, gets longer. Votes and reports are always first replies.
-pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(15);
+pub(crate) const DISK_TIMEOUT: Duration = Duration::from_secs(15);
 /// Large requests are given time to cross a link or a disk as slow as this.
 const SLOWEST_BYTES_PER_S: f64 = 2e6;
 const CHUNK_BYTES: usize = 1 << 20;
@@ -60,9 +60,9 @@ impl Link {
         request: &Request,
         bytes: usize,
     ) -> io::Result<R> {
-        let patience = if self.idle.is_some() { PATIENCE } else { DISK_PATIENCE };
+        let timeout = if self.idle.is_some() { TIMEOUT } else { DISK_TIMEOUT };
         let connection = self.send(request, bytes).await?;
-        self.finish(connection, patience + transfer_time(bytes)).await
+        self.finish(connection, timeout + transfer_time(bytes)).await
     }
 
     /// Sends a request and then `body`, in chunks.
@@ -74,33 +74,33 @@ impl Link {
         let mut connection = self.send(request, 0).await?;
         let chunks = body.chunks(CHUNK_BYTES).map(|chunk| body.slice_ref(chunk));
         for chunk in chunks.chain([Bytes::new()]) {
-            within(PATIENCE + transfer_time(CHUNK_BYTES), connection.send(&chunk)).await?;
+            within(TIMEOUT + transfer_time(CHUNK_BYTES), connection.send(&chunk)).await?;
         }
-        self.finish(connection, DISK_PATIENCE + transfer_time(body.len())).await
+        self.finish(connection, DISK_TIMEOUT + transfer_time(body.len())).await
     }
 
     async fn send(&mut self, request: &Request, bytes: usize) -> io::Result<Connection> {
         #[cfg(test)]
-        within(PATIENCE, self.uncut()).await?;
+        within(TIMEOUT, self.uncut()).await?;
         let mut connection = match self.idle.take() {
             Some(connection) => connection,
             None => {
                 let access = &self.dialer.access;
-                within(PATIENCE, stencil_net::connect(&self.address, access, Service::Raft)).await?
+                within(TIMEOUT, stencil_net::connect(&self.address, access, Service::Raft)).await?
             }
         };
-        within(PATIENCE + transfer_time(bytes), connection.send(request)).await?;
+        within(TIMEOUT + transfer_time(bytes), connection.send(request)).await?;
         Ok(connection)
     }
 
     async fn finish<R: DeserializeOwned>(
         &mut self,
         mut connection: Connection,
-        patience: Duration,
+        timeout: Duration,
     ) -> io::Result<R> {
-        let reply = within(patience, connection.recv()).await?;
+        let reply = within(timeout, connection.recv()).await?;
         #[cfg(test)]
-        within(PATIENCE, self.uncut()).await?;
+        within(TIMEOUT, self.uncut()).await?;
         self.idle = Some(connection);
         Ok(reply)
     }

@@ -8,12 +8,12 @@ mod server;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use link::{DISK_PATIENCE, Dialer, Link};
+pub(crate) use link::{DISK_TIMEOUT, Dialer, Link};
 pub(crate) use network::Network;
 pub(crate) use server::serve;
 
-use crate::handover::Complaint;
-use crate::types::{Lineage, RunId, SnapshotMeta, Types, Vote};
+use crate::leadership_transfer::Complaint;
+use crate::types::{GroupId, RunId, SnapshotMeta, Types, Vote};
 use crate::witness::WitnessLists;
 use crate::{Address, MemberId, Term};
 
@@ -25,11 +25,11 @@ pub(crate) enum Request {
     Run,
     /// Asks the leader to commit an empty entry. Answered with its [`crate::types::LogId`].
     Fence,
-    /// Asks the leader for the seat at `address`. Answered with [`Joined`].
+    /// Asks the leader for the slot at `address`. Answered with [`Joined`].
     Join { id: MemberId, address: Address },
     /// For one identity only: its successor at the same address must not answer for it.
     /// Answered with an [`Answer`].
-    Raft { to: MemberId, lineage: Lineage, message: Box<Message> },
+    Raft { to: MemberId, group_id: GroupId, message: Box<Message> },
 }
 
 #[derive(Serialize, Deserialize)]

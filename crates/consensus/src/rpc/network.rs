@@ -59,16 +59,16 @@ struct Held<R> {
 
 impl Channel {
     fn address(&self, message: Message) -> Result<Request, Unreachable<Types>> {
-        let lineage = self.member.lineage();
-        let lineage = lineage.ok_or_else(|| unreachable(io::Error::other("no cluster yet")))?;
-        Ok(Request::Raft { to: self.id, lineage, message: Box::new(message) })
+        let group_id = self.member.group_id();
+        let group_id = group_id.ok_or_else(|| unreachable(io::Error::other("no cluster yet")))?;
+        Ok(Request::Raft { to: self.id, group_id, message: Box::new(message) })
     }
 
     /// Takes the reply out of its envelope.
     fn open<R>(&self, answer: Answer<R>) -> Result<(RunId, R), Unreachable<Types>> {
         match answer {
             Answer::Reply { run, complaint, reply } => {
-                self.member.handover.on_complaint(self.id, complaint);
+                self.member.leadership_transfer.on_complaint(self.id, complaint);
                 Ok((run, reply))
             }
             Answer::OtherIdentity => {

@@ -6,14 +6,14 @@ use bytes::Bytes;
 use openraft::raft::{StreamAppendResult, VoteRequest};
 use stencil_net::Connection;
 
-use super::link::PATIENCE;
+use super::link::TIMEOUT;
 use super::{Answer, Joined, Message, Request};
 use crate::member::{Fault, Member};
 use crate::types::{Image, Raft, Snapshot, Types};
-use crate::{ReplaceError, roster};
+use crate::{ReplaceError, membership};
 
 /// How long a snapshot's sender may be silent.
-const CHUNK_PATIENCE: Duration = Duration::from_secs(30);
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Returns only with the reason for hanging up.
 pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result<(), Fault> {
@@ -23,25 +23,27 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
             Request::Run => connection.send(&member.run_id).await?,
             Request::Fence => {
                 let raft = member.raft().ok_or("not admitted yet")?;
-                let written = tokio::time::timeout(PATIENCE * 5, raft.write_blank()).await??;
+                let written = tokio::time::timeout(TIMEOUT * 5, raft.write_blank()).await??;
                 connection.send(&written.log_id).await?;
             }
             Request::Join { id, address } => {
                 let joined =
-                    match roster::seat(member, (id, &address), &address, PATIENCE / 2).await {
+                    match membership::replace_voter(member, (id, &address), &address, TIMEOUT / 2)
+                        .await
+                    {
                         Ok(()) => Joined::Yes,
                         Err(ReplaceError::UnknownMember(_)) => Joined::Stranger,
                         Err(_) => Joined::NotYet,
                     };
                 connection.send(&joined).await?;
             }
-            Request::Raft { to, lineage, message } => {
+            Request::Raft { to, group_id, message } => {
                 if to != member.id() {
                     connection.send(&Answer::<()>::OtherIdentity).await?;
                     return Err("the message is for an earlier holder of this address".into());
                 }
                 let raft = member.raft().ok_or("not admitted yet")?;
-                if !member.adopt(lineage) {
+                if !member.adopt(group_id) {
                     return Err("the message is from a cluster with another history".into());
                 }
                 answer(member, raft, *message, &mut connection).await?;
@@ -63,16 +65,16 @@ async fn answer(
             connection.send(&enclose(member, reply)).await?;
         }
         Message::PreVote(request) => {
-            let mut reply = raft.pre_vote(above_floor(member, request)?).await?;
+            let mut reply = raft.pre_vote(above_catch_up_point(member, request)?).await?;
             reply.vote_granted &= !member.election_unsettled();
             connection.send(&enclose(member, reply)).await?;
         }
         Message::Vote(request) => {
-            let reply = raft.vote(above_floor(member, request)?).await?;
+            let reply = raft.vote(above_catch_up_point(member, request)?).await?;
             connection.send(&enclose(member, reply)).await?;
         }
         Message::TransferLeader(request) => {
-            // The successor campaigns at once, which a member below its floor must not do.
+            // The successor campaigns at once, which a member below its catch-up point must not do.
             if *request.to_node_id() == member.id() && !member.is_full_voter() {
                 return Err("this member cannot lead yet".into());
             }
@@ -88,12 +90,15 @@ async fn answer(
 }
 
 fn enclose<R>(member: &Member, reply: R) -> Answer<R> {
-    let complaint = member.handover.complaint(member.witnesses.connected_count());
+    let complaint = member.leadership_transfer.complaint(member.witnesses.connected_count());
     Answer::Reply { run: member.run_id, complaint, reply }
 }
 
-fn above_floor(member: &Member, request: VoteRequest<Types>) -> Result<VoteRequest<Types>, Fault> {
-    if request.last_log_id < *member.floor.lock() {
+fn above_catch_up_point(
+    member: &Member,
+    request: VoteRequest<Types>,
+) -> Result<VoteRequest<Types>, Fault> {
+    if request.last_log_id < *member.catch_up_point.lock() {
         return Err("the candidate lacks entries that this member may have acknowledged".into());
     }
     Ok(request)
@@ -102,7 +107,7 @@ fn above_floor(member: &Member, request: VoteRequest<Types>) -> Result<VoteReque
 async fn download(connection: &mut Connection) -> Result<Bytes, Fault> {
     let mut state = Vec::new();
     loop {
-        let chunk: Bytes = tokio::time::timeout(CHUNK_PATIENCE, connection.recv()).await??;
+        let chunk: Bytes = tokio::time::timeout(CHUNK_TIMEOUT, connection.recv()).await??;
         if chunk.is_empty() {
             return Ok(state.into());
         }

@@ -13,7 +13,7 @@ use tokio::sync::{oneshot, watch};
 
 use super::folder::{damaged, io_error};
 use crate::OpenError;
-use crate::types::{Entry, Lineage, LogId, MemberId, Record, Types, Vote};
+use crate::types::{Entry, GroupId, LogId, MemberId, Record, Types, Vote};
 
 pub(super) const FILE: &str = "log.redb";
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -28,7 +28,7 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 pub(crate) struct Identity {
     pub id: MemberId,
     /// `None` until it founds a cluster or hears from one.
-    pub lineage: Option<Lineage>,
+    pub group_id: Option<GroupId>,
 }
 
 /// Everything that is stored.

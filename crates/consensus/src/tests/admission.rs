@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use openraft::BasicNode;
 
-use crate::admission::{Floor, Report, Survey};
-use crate::types::{Lineage, LogId, MemberId, Membership};
+use crate::admission::{CatchUpPoint, PeerReports, Report};
+use crate::types::{GroupId, LogId, MemberId, Membership};
 
 fn report(raft_term: u64, last: (u64, u64), voters: &[&str]) -> Report {
     let nodes = voters.iter().zip(0..).map(|(at, id)| (MemberId::from(id), BasicNode::new(at)));
     Report {
-        lineage: Some(Lineage(1)),
+        group_id: Some(GroupId(1)),
         raft_term,
         last_log_id: Some(LogId::new_term_index(last.0, last.1)),
         membership: Membership::new(None, nodes.collect::<BTreeMap<_, _>>().into()),
@@ -18,34 +18,41 @@ fn report(raft_term: u64, last: (u64, u64), voters: &[&str]) -> Report {
     }
 }
 
-fn survey(own: Report, b: Report, c: Report) -> Survey {
-    Survey { address: "a".into(), own, others: [("b".into(), b), ("c".into(), c)].into() }
+fn gather_reports(own: Report, b: Report, c: Report) -> PeerReports {
+    PeerReports { address: "a".into(), own, others: [("b".into(), b), ("c".into(), c)].into() }
 }
 
 #[test]
 fn a_voter_added_since_the_copy_was_made_is_a_witness_too() {
     let old = report(1, (1, 5), &["a", "b", "c"]);
-    let survey = survey(old.clone(), report(1, (1, 9), &["a", "b", "d"]), old);
-    assert_eq!(survey.absent(), ["d"]);
+    let peer_reports = gather_reports(old.clone(), report(1, (1, 9), &["a", "b", "d"]), old);
+    assert_eq!(peer_reports.absent(), ["d"]);
 }
 
 #[test]
-fn the_floor_takes_the_highest_term_and_the_newest_log_of_our_lineage() {
+fn the_catch_up_point_takes_the_highest_term_and_the_newest_log_of_our_group_id() {
     let at = |term, last| report(term, last, &["a", "b", "c"]);
-    let floor = |raft_term, term, index| Floor {
+    let catch_up_point = |raft_term, term, index| CatchUpPoint {
         raft_term,
         last_log_id: Some(LogId::new_term_index(term, index)),
     };
-    assert_eq!(survey(at(1, (1, 5)), at(7, (2, 90)), at(3, (3, 8))).floor(), floor(7, 3, 8));
-    let foreign = Report { lineage: Some(Lineage(2)), ..at(9, (9, 9)) };
-    assert_eq!(survey(at(1, (1, 5)), foreign, at(3, (3, 8))).floor(), floor(3, 3, 8));
+    assert_eq!(
+        gather_reports(at(1, (1, 5)), at(7, (2, 90)), at(3, (3, 8))).catch_up_point(),
+        catch_up_point(7, 3, 8)
+    );
+    let foreign = Report { group_id: Some(GroupId(2)), ..at(9, (9, 9)) };
+    assert_eq!(
+        gather_reports(at(1, (1, 5)), foreign, at(3, (3, 8))).catch_up_point(),
+        catch_up_point(3, 3, 8)
+    );
 }
 
 #[test]
 fn controllers_with_different_lists_form_nothing() {
     let blank =
         |listed: [&str; 3]| Report { listed: listed.map(String::from).into(), ..Report::default() };
-    let survey = survey(blank(["a", "b", "c"]), blank(["a", "b", "c"]), blank(["c", "d", "e"]));
-    assert_eq!(survey.missing_to_form(), Some(vec!["c".into()]));
-    assert_eq!(survey.founders(), None);
+    let peer_reports =
+        gather_reports(blank(["a", "b", "c"]), blank(["a", "b", "c"]), blank(["c", "d", "e"]));
+    assert_eq!(peer_reports.missing_to_form(), Some(vec!["c".into()]));
+    assert_eq!(peer_reports.founders(), None);
 }

@@ -131,7 +131,7 @@ async fn three_members_keep_one_history() {
 /// Seeds that once found bugs: a voter's old disk comes back while its successor is a learner,
 /// and two of five restart behind cut links just before a third is wiped.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn past_failures_stay_mended() {
+async fn past_failures_stay_fixed() {
     tokio::join!(run(3, 14), run(3, 16), run(3, 17), run(5, 16));
 }
 

@@ -16,7 +16,7 @@ use crate::{Compaction, Config, Log, Role, Status, Term, WitnessConfig};
 /// Long enough for several elections, were they possible.
 pub const A_WHILE: Duration = Duration::from_secs(3);
 
-pub struct Seat {
+pub struct Slot {
     pub config: Config,
     pub owner: Arc<Mutex<Owner>>,
     log: Arc<Mutex<Option<Log>>>,
@@ -24,7 +24,7 @@ pub struct Seat {
 }
 
 pub struct Cluster {
-    pub seats: Vec<Seat>,
+    pub slots: Vec<Slot>,
     pub witnesses: Vec<Node>,
     pub history: Arc<Mutex<History>>,
     cuts: Vec<(usize, usize)>,
@@ -39,7 +39,7 @@ impl Cluster {
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let (access, root) = (Access::generate().unwrap().0, TempDir::new().unwrap());
         let mut cluster = Self {
-            seats: vec![],
+            slots: vec![],
             witnesses: vec![],
             history: Arc::default(),
             cuts: vec![],
@@ -47,11 +47,11 @@ impl Cluster {
             root,
         };
         for _ in 0..size {
-            cluster.add_seat().await;
+            cluster.add_slot().await;
         }
-        let all: Vec<_> = cluster.seats.iter().map(|seat| seat.config.address.clone()).collect();
-        for seat in &mut cluster.seats {
-            (seat.config.controllers, seat.config.compaction) = (all.clone(), compaction);
+        let all: Vec<_> = cluster.slots.iter().map(|slot| slot.config.address.clone()).collect();
+        for slot in &mut cluster.slots {
+            (slot.config.controllers, slot.config.compaction) = (all.clone(), compaction);
         }
         cluster
     }
@@ -64,13 +64,13 @@ impl Cluster {
     }
 
     /// The listener outlives restarts, so no other test can take its port.
-    pub async fn add_seat(&mut self) -> usize {
+    pub async fn add_slot(&mut self) -> usize {
         let mut listener = Listener::bind("127.0.0.1:0", &self.access).await.unwrap();
-        let dir = self.root.path().join(self.seats.len().to_string());
+        let dir = self.root.path().join(self.slots.len().to_string());
         let config =
             Config::new(dir, listener.local_addr().to_string(), vec![], self.access.clone());
         let log = Arc::new(Mutex::new(None::<Log>));
-        self.seats.push(Seat { config, owner: Arc::default(), log: log.clone(), reader: None });
+        self.slots.push(Slot { config, owner: Arc::default(), log: log.clone(), reader: None });
         tokio::spawn(async move {
             loop {
                 let connection = listener.accept().await;
@@ -79,7 +79,7 @@ impl Cluster {
                 }
             }
         });
-        self.seats.len() - 1
+        self.slots.len() - 1
     }
 
     /// Starts more witnesses, and waits until the running members list exactly those that there are.
@@ -87,7 +87,7 @@ impl Cluster {
         for _ in 0..count {
             let machine = format!("node-{:x}", rand::random::<u64>());
             let (file, access) = (self.root.path().join(&machine), self.access.clone());
-            let controllers = self.seats[0].config.controllers.clone();
+            let controllers = self.slots[0].config.controllers.clone();
             self.witnesses.push(Node::running(WitnessConfig {
                 file,
                 machine,
@@ -102,16 +102,16 @@ impl Cluster {
     }
 
     pub async fn start(&mut self, i: usize) {
-        let seat = &mut self.seats[i];
-        let (log, updates) = Log::open(seat.config.clone()).await.unwrap();
-        let reader = owner::run(seat.owner.clone(), self.history.clone(), updates);
-        seat.reader = Some(tokio::spawn(reader));
-        *seat.log.lock() = Some(log);
+        let slot = &mut self.slots[i];
+        let (log, updates) = Log::open(slot.config.clone()).await.unwrap();
+        let reader = owner::run(slot.owner.clone(), self.history.clone(), updates);
+        slot.reader = Some(tokio::spawn(reader));
+        *slot.log.lock() = Some(log);
         self.apply_cuts();
     }
 
     pub async fn start_all(&mut self) {
-        for i in 0..self.seats.len() {
+        for i in 0..self.slots.len() {
             if !self.is_up(i) {
                 self.start(i).await;
             }
@@ -119,38 +119,38 @@ impl Cluster {
     }
 
     pub async fn stop(&mut self, i: usize) {
-        let seat = &mut self.seats[i];
-        let (Some(log), Some(reader)) = (seat.log.lock().take(), seat.reader.take()) else {
+        let slot = &mut self.slots[i];
+        let (Some(log), Some(reader)) = (slot.log.lock().take(), slot.reader.take()) else {
             return;
         };
         log.shutdown().await;
         reader.abort();
         let _ = reader.await;
-        seat.owner = Arc::default();
+        slot.owner = Arc::default();
     }
 
     pub async fn stop_all(&mut self) {
-        for i in 0..self.seats.len() {
+        for i in 0..self.slots.len() {
             self.stop(i).await;
         }
     }
 
     pub async fn wipe(&mut self, i: usize) {
         self.stop(i).await;
-        std::fs::remove_dir_all(&self.seats[i].config.dir).unwrap();
+        std::fs::remove_dir_all(&self.slots[i].config.dir).unwrap();
     }
 
     /// Stops a member and copies its folder.
     pub async fn back_up(&mut self, i: usize) -> PathBuf {
         self.stop(i).await;
         let copy = TempDir::new_in(self.root.path()).unwrap().keep();
-        copy_folder(&self.seats[i].config.dir, &copy);
+        copy_folder(&self.slots[i].config.dir, &copy);
         copy
     }
 
     pub async fn restore(&mut self, i: usize, copy: &Path) {
         self.wipe(i).await;
-        copy_folder(copy, &self.seats[i].config.dir);
+        copy_folder(copy, &self.slots[i].config.dir);
     }
 
     pub fn cut(&mut self, a: usize, b: usize) {
@@ -181,23 +181,23 @@ impl Cluster {
     }
 
     pub fn is_up(&self, i: usize) -> bool {
-        self.seats[i].reader.is_some()
+        self.slots[i].reader.is_some()
     }
 
     pub fn up(&self) -> Vec<usize> {
-        (0..self.seats.len()).filter(|&i| self.is_up(i)).collect()
+        (0..self.slots.len()).filter(|&i| self.is_up(i)).collect()
     }
 
     pub fn others(&self, i: usize) -> Vec<usize> {
-        (0..self.seats.len()).filter(|&other| other != i).collect()
+        (0..self.slots.len()).filter(|&other| other != i).collect()
     }
 
     pub fn log(&self, i: usize) -> Log {
-        self.seats[i].log.lock().clone().unwrap()
+        self.slots[i].log.lock().clone().unwrap()
     }
 
     pub fn address(&self, i: usize) -> String {
-        self.seats[i].config.address.clone()
+        self.slots[i].config.address.clone()
     }
 
     pub fn status(&self, i: usize) -> Status {
@@ -205,16 +205,16 @@ impl Cluster {
     }
 
     pub fn term_led_by(&self, i: usize) -> Option<Term> {
-        self.seats[i].owner.lock().leading
+        self.slots[i].owner.lock().leading
     }
 
     pub fn has(&self, i: usize, command: Command) -> bool {
-        self.seats[i].owner.lock().applied.iter().rev().any(|applied| *applied == command)
+        self.slots[i].owner.lock().applied.iter().rev().any(|applied| *applied == command)
     }
 
     /// Proposes the next command of member `i`'s term, if it believes that it leads.
     pub fn propose(&self, i: usize, padding: usize) -> Option<Command> {
-        let mut owner = self.seats[i].owner.lock();
+        let mut owner = self.slots[i].owner.lock();
         let command = (owner.leading?, owner.proposed);
         owner.proposed += 1;
         let mut bytes = postcard::to_stdvec(&command).unwrap();
@@ -248,7 +248,7 @@ impl Cluster {
         let command = self.commit(1, 0).await;
         let done = |i| {
             let status = self.status(i);
-            let size = self.seats[i].config.controllers.len();
+            let size = self.slots[i].config.controllers.len();
             self.has(i, command) && status.role != Role::Joining && status.members.len() == size
         };
         self.until("all members to catch up", || self.up().into_iter().all(done)).await;

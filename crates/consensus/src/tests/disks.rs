@@ -179,8 +179,8 @@ async fn with_one_of_three_dead_a_restart_waits_for_the_operator() {
 async fn a_dead_member_is_replaced_at_a_new_address() {
     let mut cluster = Cluster::running(3).await;
     cluster.stop(0).await;
-    let new = cluster.add_seat().await;
-    cluster.seats[new].config.controllers = [1, 2, new].map(|i| cluster.address(i)).into();
+    let new = cluster.add_slot().await;
+    cluster.slots[new].config.controllers = [1, 2, new].map(|i| cluster.address(i)).into();
     cluster.start(new).await;
     wait_until_waiting(&cluster, new, Waiting::ToBeAdded).await;
     let (from, to) = (cluster.address(0), cluster.address(new));
@@ -211,7 +211,7 @@ async fn a_disk_from_an_earlier_cluster_at_the_same_addresses_is_turned_away() {
     cluster.converge().await;
     cluster.restore(0, &copy).await;
     cluster.start(0).await;
-    let failure = cluster.wait_for("a failure", || cluster.seats[0].owner.lock().failure.clone());
+    let failure = cluster.wait_for("a failure", || cluster.slots[0].owner.lock().failure.clone());
     assert!(failure.await.contains("earlier cluster"));
     cluster.commit(1, 0).await;
 }

@@ -14,7 +14,7 @@ mod witnesses;
 /// A member whose folder has this file syncs slowly.
 const SLOW_DISK: &str = "slow";
 
-/// Longer than a lease, an election timeout, and the patience for a small request.
+/// Longer than a lease, an election timeout, and the timeout for a small request.
 pub(crate) fn sync_delay(dir: &std::path::Path) -> std::time::Duration {
     std::time::Duration::from_millis(if dir.join(SLOW_DISK).exists() { 2200 } else { 0 })
 }

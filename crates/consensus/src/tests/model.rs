@@ -1,7 +1,7 @@
 //! A randomised model check of the witnesses' safety argument (`journal/witnesses.md`).
 //!
 //! A small Raft runs on one thread, over messages that are lost, repeated and delayed without bound.
-//! Its members use the production rules: [`Tally`], [`Survey`] and [`WitnessLists`]. Members and
+//! Its members use the production rules: [`Tally`], [`PeerReports`] and [`WitnessLists`]. Members and
 //! witnesses come back on old disks, and the witnesses keep changing. Each [`Flaw`] takes one rule
 //! out, and the check must then find a violation.
 
@@ -12,10 +12,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::MemberId;
-use crate::admission::{Floor, Report, Survey};
-use crate::certify::{Certificate, Electorate, Promise, Tally};
-use crate::types::{Lineage, LogId, Membership, RunId};
-use crate::witness::{Testimony, WitnessId, WitnessList, WitnessLists};
+use crate::admission::{CatchUpPoint, PeerReports, Report};
+use crate::certify::{Certificate, Promise, Tally, VoterSet};
+use crate::types::{GroupId, LogId, Membership, RunId};
+use crate::witness::{WitnessId, WitnessList, WitnessLists, WitnessReplies};
 
 const WITNESSES: usize = 9;
 const STEPS: usize = 4000;
@@ -66,9 +66,9 @@ fn last_id(log: &[Entry]) -> Option<LogId> {
 struct Memory {
     run: u64,
     /// `None` until it is admitted.
-    floor: Option<Floor>,
+    catch_up_point: Option<CatchUpPoint>,
     reports: BTreeMap<String, Report>,
-    testimony: Testimony,
+    witness_replies: WitnessReplies,
     is_campaigning: bool,
     is_leading: bool,
     tally: Tally,
@@ -119,8 +119,8 @@ struct Model {
     disks: Vec<Disk>,
     backups: Vec<Disk>,
     memories: Vec<Memory>,
-    witnesses: [Floor; WITNESSES],
-    witness_backups: [Floor; WITNESSES],
+    witnesses: [CatchUpPoint; WITNESSES],
+    witness_backups: [CatchUpPoint; WITNESSES],
     /// Whether witness 0 shares the machine of member 0. Then lists of any size are safe.
     shares_machine: bool,
     /// Whether some lists excuse voters instead of naming nodes.
@@ -211,7 +211,7 @@ impl Model {
         let disk = &self.disks[i];
         Report {
             id: MemberId::from(i as u64),
-            lineage: Some(Lineage(1)),
+            group_id: Some(GroupId(1)),
             raft_term: disk.raft_term,
             last_log_id: disk.last(),
             membership: self.membership.clone(),
@@ -223,7 +223,7 @@ impl Model {
     /// Hears one more member and some more witnesses, and is admitted if that is enough.
     fn seek_admission(&mut self, i: usize, w: usize) {
         let size = self.disks.len();
-        if self.memories[i].floor.is_some() || self.is_cut_off[i] {
+        if self.memories[i].catch_up_point.is_some() || self.is_cut_off[i] {
             return;
         }
         let other = (i + 1 + w % (size - 1)) % size;
@@ -235,20 +235,24 @@ impl Model {
         for w in
             (0..WITNESSES).filter(|w| !self.is_cut_off[size + w] && self.random.random_bool(0.6))
         {
-            memory.testimony.entry(WitnessId(w as u64)).or_insert(self.witnesses[w]);
+            memory.witness_replies.entry(WitnessId(w as u64)).or_insert(self.witnesses[w]);
         }
-        let survey = Survey { address: format!("c{i}"), own, others: memory.reports.clone() };
-        let (mut testimony, asked) = (memory.testimony.clone(), survey.newest().witnesses.ids());
-        testimony.retain(|id, _| asked.contains(id));
-        memory.floor = match survey.absent().is_empty() {
-            true => Some(survey.floor()),
-            false => survey.witnessed_floor(&testimony, &survey.address).ok(),
+        let peer_reports =
+            PeerReports { address: format!("c{i}"), own, others: memory.reports.clone() };
+        let (mut witness_replies, asked) =
+            (memory.witness_replies.clone(), peer_reports.newest().witnesses.ids());
+        witness_replies.retain(|id, _| asked.contains(id));
+        memory.catch_up_point = match peer_reports.absent().is_empty() {
+            true => Some(peer_reports.catch_up_point()),
+            false => {
+                peer_reports.witnessed_catch_up_point(&witness_replies, &peer_reports.address).ok()
+            }
         };
-        if let Some(floor) = memory.floor {
-            self.witnessed_restarts += usize::from(!survey.absent().is_empty());
+        if let Some(catch_up_point) = memory.catch_up_point {
+            self.witnessed_restarts += usize::from(!peer_reports.absent().is_empty());
             let disk = &mut self.disks[i];
-            if floor.raft_term > disk.raft_term {
-                (disk.raft_term, disk.voted_for) = (floor.raft_term, Some(i));
+            if catch_up_point.raft_term > disk.raft_term {
+                (disk.raft_term, disk.voted_for) = (catch_up_point.raft_term, Some(i));
             }
         }
     }
@@ -262,7 +266,10 @@ impl Model {
 
     fn campaign(&mut self, i: usize) {
         let (disk, memory) = (&mut self.disks[i], &mut self.memories[i]);
-        if memory.floor.is_some_and(|floor| disk.last() >= floor.last_log_id) && !memory.is_leading
+        if memory
+            .catch_up_point
+            .is_some_and(|catch_up_point| disk.last() >= catch_up_point.last_log_id)
+            && !memory.is_leading
         {
             (disk.raft_term, disk.voted_for) = (disk.raft_term + 1, Some(i));
             (memory.is_campaigning, memory.counted) = (true, BTreeMap::new());
@@ -295,16 +302,16 @@ impl Model {
         self.broadcast(i, &append);
     }
 
-    fn electorate(&self, i: usize) -> Electorate {
+    fn voter_set(&self, i: usize) -> VoterSet {
         let own_id = MemberId::from(i as u64);
-        self.memories[i].tally.electorate(self.membership.clone(), own_id, self.disks[i].last())
+        self.memories[i].tally.voter_set(self.membership.clone(), own_id, self.disks[i].last())
     }
 
     fn begin_recording(&mut self, i: usize) {
-        let Some((mark, _)) = self.memories[i].tally.unrecorded(&self.electorate(i)) else {
+        let Some((mark, _)) = self.memories[i].tally.unrecorded(&self.voter_set(i)) else {
             return;
         };
-        let lagging = self.memories[i].tally.lagging(mark, &self.electorate(i));
+        let lagging = self.memories[i].tally.lagging(mark, &self.voter_set(i));
         let (lists, memory) = (self.disks[i].lists().clone(), &mut self.memories[i]);
         if !(lists.may_leave_out(&lagging) || self.flaw == Some(Flaw::AnyVoterMayBeLeftOut))
             || memory.recording.is_some() && self.random.random_bool(0.8)
@@ -367,15 +374,15 @@ impl Model {
         Ok(())
     }
 
-    /// Raft's rules for a voter or a follower, with the floor.
+    /// Raft's rules for a voter or a follower, with the catch-up point.
     fn promise(&mut self, from: usize, i: usize, request: &Message) -> Option<Promise> {
         let (disk, memory) = (&mut self.disks[i], &mut self.memories[i]);
-        let floor = memory.floor?;
+        let catch_up_point = memory.catch_up_point?;
         let promise = match request {
             &Message::Vote { raft_term, last } => {
                 let is_free = raft_term > disk.raft_term
                     || (raft_term == disk.raft_term && disk.voted_for == Some(from));
-                (is_free && last >= disk.last().max(floor.last_log_id))
+                (is_free && last >= disk.last().max(catch_up_point.last_log_id))
                     .then_some(Promise { raft_term, last_log_id: None })?
             }
             Message::Append { raft_term, log } if *raft_term >= disk.raft_term => {
@@ -409,7 +416,7 @@ impl Model {
         let is_same_run =
             self.memories[from].run == run || self.flaw == Some(Flaw::RestartsAreNotCheckedFor);
         let promise =
-            match self.memories[to].tally.certificate(id, run_id, promise, &self.electorate(to)) {
+            match self.memories[to].tally.certificate(id, run_id, promise, &self.voter_set(to)) {
                 _ if self.disks[to].lists().is_empty() || self.flaw == Some(unchecked) => promise,
                 Some(Certificate::Unanimous(reach)) => reach,
                 Some(Certificate::Witnessed(reach)) if is_same_run => reach,

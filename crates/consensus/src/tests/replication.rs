@@ -96,11 +96,11 @@ async fn a_member_far_behind_gets_a_snapshot() {
         }
         cluster.start(behind).await;
         cluster.converge().await;
-        assert!(cluster.seats[behind].owner.lock().restores > 0);
+        assert!(cluster.slots[behind].owner.lock().restores > 0);
         cluster.stop_all().await;
         cluster.start_all().await;
         cluster.converge().await;
-        assert!(cluster.seats.iter().all(|seat| seat.owner.lock().restores > 0));
+        assert!(cluster.slots.iter().all(|slot| slot.owner.lock().restores > 0));
     }
 }
 
@@ -108,7 +108,7 @@ async fn a_member_far_behind_gets_a_snapshot() {
 async fn large_commands_and_snapshots_get_through() {
     let mut cluster = Cluster::plan(3, Compaction { entries: u64::MAX, bytes: 1 << 20 }).await;
     cluster.start_all().await;
-    cluster.seats.iter().for_each(|seat| seat.owner.lock().ballast_bytes = 9 << 20);
+    cluster.slots.iter().for_each(|slot| slot.owner.lock().ballast_bytes = 9 << 20);
     let purged = |i| crate::member::metrics(cluster.log(i).member.raft().unwrap()).purged;
     cluster.converge().await;
     while (0..3).any(|i| purged(i).is_none()) {
@@ -118,7 +118,7 @@ async fn large_commands_and_snapshots_get_through() {
     cluster.wipe(0).await;
     cluster.start(0).await;
     cluster.converge().await;
-    assert!(cluster.seats[0].owner.lock().restores > 0);
+    assert!(cluster.slots[0].owner.lock().restores > 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -127,10 +127,10 @@ async fn a_leader_that_cannot_write_stops_alone() {
     cluster.start_all().await;
     cluster.converge().await;
     let broken = cluster.leader().await;
-    let draft = cluster.seats[broken].config.dir.join("snapshot.new");
+    let draft = cluster.slots[broken].config.dir.join("snapshot.new");
     std::fs::create_dir(&draft).unwrap();
     cluster.commit(100, 0).await;
-    cluster.until("a failure", || cluster.seats[broken].owner.lock().failure.is_some()).await;
+    cluster.until("a failure", || cluster.slots[broken].owner.lock().failure.is_some()).await;
     assert_eq!(cluster.status(broken).role, Role::Stopped);
     cluster.commit(1, 0).await;
     cluster.stop(broken).await;
@@ -144,8 +144,8 @@ async fn members_whose_syncs_take_seconds_still_elect_a_leader() {
     let mut cluster = Cluster::running(3).await;
     let last = cluster.commit(5, 0).await;
     cluster.stop_all().await;
-    for seat in &cluster.seats {
-        std::fs::write(seat.config.dir.join(super::SLOW_DISK), "").unwrap();
+    for slot in &cluster.slots {
+        std::fs::write(slot.config.dir.join(super::SLOW_DISK), "").unwrap();
     }
     cluster.start_all().await;
     cluster.converge().await;

@@ -10,9 +10,9 @@ use stencil_net::Access;
 use tempfile::TempDir;
 
 use super::cluster::Cluster;
+use crate::leadership::Leadership;
 use crate::machine::Machine;
 use crate::store::{self, LogStore};
-use crate::tenure::Tenure;
 use crate::types::Types;
 use crate::{Compaction, Config, Log, OpenError, Update, Waiting};
 
@@ -33,7 +33,7 @@ impl StoreBuilder<Types, LogStore, Machine, TempDir> for Builder {
         Ok((
             dir,
             log,
-            Machine::start(Arc::new(Tenure::new(updates).0), snapshots, Arc::default()).await,
+            Machine::start(Arc::new(Leadership::new(updates).0), snapshots, Arc::default()).await,
         ))
     }
 }
@@ -55,7 +55,7 @@ async fn refusal(config: &Config) -> OpenError {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_folder_that_is_not_ours_is_refused_and_left_alone() {
     let mut cluster = Cluster::running(1).await;
-    let config = cluster.seats[0].config.clone();
+    let config = cluster.slots[0].config.clone();
     assert!(matches!(refusal(&config).await, OpenError::InUse(_)));
     cluster.stop(0).await;
     let before = files(&config.dir);
@@ -77,7 +77,7 @@ async fn a_folder_that_is_not_ours_is_refused_and_left_alone() {
 async fn a_flipped_bit_is_noticed() {
     let mut cluster = Cluster::plan(1, Compaction { entries: 10, bytes: u64::MAX }).await;
     cluster.start(0).await;
-    let config = cluster.seats[0].config.clone();
+    let config = cluster.slots[0].config.clone();
     cluster.commit(20, 4000).await;
     cluster.until("a snapshot", || config.dir.join("snapshot").exists()).await;
     cluster.stop(0).await;
@@ -98,7 +98,7 @@ async fn a_flipped_bit_is_noticed() {
 async fn a_truncated_file_is_set_aside_and_the_log_is_copied() {
     let mut cluster = Cluster::plan(3, Compaction { entries: 10, bytes: u64::MAX }).await;
     cluster.start_all().await;
-    let dir = cluster.seats[0].config.dir.clone();
+    let dir = cluster.slots[0].config.dir.clone();
     let damages =
         [("log.redb", 2), ("log.redb", 100), ("log.redb", 100_000), ("snapshot", 2), ("format", 2)];
     for (round, (name, divisor)) in damages.into_iter().enumerate() {
@@ -118,8 +118,8 @@ async fn a_truncated_file_is_set_aside_and_the_log_is_copied() {
 async fn a_cluster_whose_logs_are_all_damaged_does_not_start_afresh() {
     let mut cluster = Cluster::running(3).await;
     cluster.stop_all().await;
-    for seat in &cluster.seats {
-        std::fs::write(seat.config.dir.join("log.redb"), "rubbish").unwrap();
+    for slot in &cluster.slots {
+        std::fs::write(slot.config.dir.join("log.redb"), "rubbish").unwrap();
     }
     cluster.start_all().await;
     super::disks::wait_until_waiting(&cluster, 0, Waiting::ForRecovery).await;

@@ -129,9 +129,9 @@ async fn a_leader_that_accepts_no_connections_hands_over() {
 async fn three_machines() -> Cluster {
     let mut cluster = Cluster::plan(3, Compaction::default()).await;
     cluster.add_witnesses(3).await;
-    for (seat, node) in cluster.seats.iter_mut().zip(&cluster.witnesses) {
-        seat.config.machine.clone_from(&node.config.machine);
-        seat.config.timing.failure = Duration::from_millis(600);
+    for (slot, node) in cluster.slots.iter_mut().zip(&cluster.witnesses) {
+        slot.config.machine.clone_from(&node.config.machine);
+        slot.config.timing.failure = Duration::from_millis(600);
     }
     cluster.start_all().await;
     cluster.add_witnesses(0).await;

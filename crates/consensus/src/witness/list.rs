@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use super::WitnessId;
 use crate::MemberId;
-use crate::admission::Floor;
+use crate::admission::CatchUpPoint;
 use crate::types::LogId;
 
 /// The records that witnesses have given in answer to one query.
-pub(crate) type Testimony = BTreeMap<WitnessId, Floor>;
+pub(crate) type WitnessReplies = BTreeMap<WitnessId, CatchUpPoint>;
 
 /// Who vouches for a commit that leaves a voter out: either some nodes, with their machines' names,
 /// or all the voters that are not excused.
@@ -71,19 +71,19 @@ impl WitnessList {
         self.ids().filter(|&id| has_it(id)).count() >= self.write_quorum
     }
 
-    /// Whether every recorded mark must show in `testimony`, or in the reports of all but the
+    /// Whether every recorded mark must show in `witness_replies`, or in the reports of all but the
     /// `absent` voters. The witness on `own_machine` may have been restored together with the
     /// reader's disk. In a large list, so may any other one.
     fn is_read_quorum(
         &self,
-        testimony: &Testimony,
+        witness_replies: &WitnessReplies,
         absent: &[MemberId],
         own_machine: &str,
     ) -> bool {
         if !self.excused.is_empty() {
             return self.excuses_all(absent);
         }
-        let answered = self.machines.iter().filter(|(id, _)| testimony.contains_key(id));
+        let answered = self.machines.iter().filter(|(id, _)| witness_replies.contains_key(id));
         let elsewhere = answered.clone().filter(|(_, machine)| *machine != own_machine).count();
         let distrusted = usize::from(self.machines.len() >= Self::SIZE_TO_DISTRUST_ONE);
         let trusted = elsewhere.min(answered.count().saturating_sub(distrusted));
@@ -126,11 +126,11 @@ impl WitnessLists {
 
     pub fn is_read_quorum(
         &self,
-        testimony: &Testimony,
+        witness_replies: &WitnessReplies,
         absent: &[MemberId],
         own_machine: &str,
     ) -> bool {
-        self.lists().all(|list| list.is_read_quorum(testimony, absent, own_machine))
+        self.lists().all(|list| list.is_read_quorum(witness_replies, absent, own_machine))
     }
 
     /// The members that are excused by either list.

@@ -8,23 +8,23 @@
 //! - `service`: the part that runs on a node.
 //! - `pool`: a controller's connections to them.
 //! - `selection`: how the leader keeps the list up to date.
-//! - `attendance`: how it finds out which voters are gone.
+//! - `peer_liveness`: how it finds out which voters are gone.
 
-mod attendance;
 mod list;
+mod peer_liveness;
 mod pool;
 pub(crate) mod selection;
 mod service;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use list::{Testimony, WitnessList, WitnessLists};
+pub(crate) use list::{WitnessList, WitnessLists, WitnessReplies};
 pub(crate) use pool::WitnessPool;
 pub use service::{WitnessConfig, serve_witness};
 
 use crate::Address;
-use crate::admission::Floor;
-use crate::types::Lineage;
+use crate::admission::CatchUpPoint;
+use crate::types::GroupId;
 
 /// Names one witness's file. A node that has lost the file draws a new one, and so is not
 /// mistaken for a witness that was never told anything.
@@ -38,12 +38,12 @@ pub(crate) struct WitnessHello {
     pub machine: String,
 }
 
-/// A controller's only request. The witness raises its durable record for `lineage` to `mark`, and
+/// A controller's only request. The witness raises its durable record for `group_id` to `mark`, and
 /// answers with that record. A mark that raises nothing makes it a read, or a ping.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct WitnessQuery {
-    pub lineage: Lineage,
-    pub mark: Floor,
+    pub group_id: GroupId,
+    pub mark: CatchUpPoint,
     /// The members' addresses, from which the witness learns of replacements.
     pub controllers: Vec<Address>,
     /// If no further query comes within this time, the witness should dial again.

@@ -8,10 +8,10 @@ use stencil_net::Connection;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use super::{Testimony, WitnessHello, WitnessId, WitnessLists, WitnessQuery};
-use crate::admission::Floor;
+use super::{WitnessHello, WitnessId, WitnessLists, WitnessQuery, WitnessReplies};
+use crate::admission::CatchUpPoint;
 use crate::member::Fault;
-use crate::rpc::DISK_PATIENCE;
+use crate::rpc::DISK_TIMEOUT;
 
 /// Nodes dial every controller, because a node's own address changes when it restarts. Only the
 /// connections of listed witnesses carry any traffic.
@@ -39,12 +39,12 @@ struct Node {
 #[derive(Clone, Copy)]
 struct Answer {
     round: u64,
-    record: Floor,
+    record: CatchUpPoint,
     at: Instant,
 }
 
 impl Connected {
-    fn testimony(&self, ids: &[WitnessId], round: u64) -> Testimony {
+    fn witness_replies(&self, ids: &[WitnessId], round: u64) -> WitnessReplies {
         let answers = ids.iter().filter_map(|id| Some((*id, self.nodes.get(id)?.answer?)));
         answers.filter(|(_, answer)| answer.round >= round).map(|(id, a)| (id, a.record)).collect()
     }
@@ -53,7 +53,7 @@ impl Connected {
 impl WitnessPool {
     /// Serves one node's connection until it fails, or the node makes another.
     pub async fn serve(&self, mut connection: Connection) -> Result<(), Fault> {
-        let WitnessHello { id, machine } = timeout(DISK_PATIENCE, connection.recv()).await??;
+        let WitnessHello { id, machine } = timeout(DISK_TIMEOUT, connection.recv()).await??;
         let asked = Arc::new(Notify::new());
         self.state.send_modify(|state| {
             let node = Node { machine, asked: asked.clone(), answer: None };
@@ -84,8 +84,8 @@ impl WitnessPool {
                 let node = state.nodes.get(&id).filter(|node| Arc::ptr_eq(&node.asked, asked));
                 (node.and(state.query.clone()).ok_or("the node has dialled again")?, state.round)
             };
-            timeout(DISK_PATIENCE, connection.send(&query)).await??;
-            let record = timeout(DISK_PATIENCE, connection.recv()).await??;
+            timeout(DISK_TIMEOUT, connection.send(&query)).await??;
+            let record = timeout(DISK_TIMEOUT, connection.recv()).await??;
             self.state.send_modify(|state| {
                 let answer = Some(Answer { round, record, at: Instant::now() });
                 state.nodes.entry(id).and_modify(|node| node.answer = answer);
@@ -108,9 +108,10 @@ impl WitnessPool {
 
     /// Records the mark of `query` on a quorum.
     pub async fn record(&self, lists: &WitnessLists, query: WitnessQuery) -> bool {
-        let is_enough =
-            |testimony: &Testimony| lists.is_write_quorum(|id| testimony.contains_key(&id));
-        is_enough(&self.gather(&lists.ids(), query, DISK_PATIENCE, is_enough).await)
+        let is_enough = |witness_replies: &WitnessReplies| {
+            lists.is_write_quorum(|id| witness_replies.contains_key(&id))
+        };
+        is_enough(&self.gather(&lists.ids(), query, DISK_TIMEOUT, is_enough).await)
     }
 
     /// Collects answers until they are enough, all who were asked have answered, or time is up.
@@ -118,19 +119,19 @@ impl WitnessPool {
         &self,
         ids: &[WitnessId],
         query: WitnessQuery,
-        patience: Duration,
-        is_enough: impl Fn(&Testimony) -> bool,
-    ) -> Testimony {
+        timeout: Duration,
+        is_enough: impl Fn(&WitnessReplies) -> bool,
+    ) -> WitnessReplies {
         let asked: Vec<_> = ids.iter().copied().filter(|&id| self.is_connected(id)).collect();
         let round = self.ask(&asked, query);
         let is_over = |state: &Connected| {
-            let testimony = state.testimony(ids, round);
-            let is_done = |id| testimony.contains_key(id) || !state.nodes.contains_key(id);
-            is_enough(&testimony) || asked.iter().all(is_done)
+            let witness_replies = state.witness_replies(ids, round);
+            let is_done = |id| witness_replies.contains_key(id) || !state.nodes.contains_key(id);
+            is_enough(&witness_replies) || asked.iter().all(is_done)
         };
         let mut changes = self.state.subscribe();
-        let _ = timeout(patience, changes.wait_for(is_over)).await.map(drop);
-        self.state.borrow().testimony(ids, round)
+        let _ = tokio::time::timeout(timeout, changes.wait_for(is_over)).await.map(drop);
+        self.state.borrow().witness_replies(ids, round)
     }
 
     pub fn is_connected(&self, id: WitnessId) -> bool {

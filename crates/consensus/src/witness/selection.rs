@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Instant;
 
-use super::attendance::Attendance;
+use super::peer_liveness::PeerLiveness;
 use super::{WitnessId, WitnessList, WitnessLists};
 use crate::MemberId;
-use crate::admission::Floor;
+use crate::admission::CatchUpPoint;
 use crate::member::Member;
 use crate::types::Record;
 
@@ -16,25 +16,25 @@ const SIZE_TO_DO_WITHOUT_ONE: usize = 3;
 
 /// Runs for as long as the member does.
 pub(crate) async fn run(member: &Member) -> Infallible {
-    let attendance = Attendance::default();
+    let peer_liveness = PeerLiveness::default();
     tokio::select! {
-        never = attendance.run(member) => never,
-        never = keep_listed(member, &attendance) => never,
+        never = peer_liveness.run(member) => never,
+        never = keep_listed(member, &peer_liveness) => never,
     }
 }
 
-async fn keep_listed(member: &Member, attendance: &Attendance) -> Infallible {
+async fn keep_listed(member: &Member, peer_liveness: &PeerLiveness) -> Infallible {
     let mut leading: Option<Selection> = None;
     loop {
         let mut pinged = member.witness_lists().ids();
-        let raft_term = member.tenure.raft_term(member.tenure.last_begun());
+        let raft_term = member.leadership.raft_term(member.leadership.last_begun());
         // A lone voter's quorum is always unanimous.
         if let Some(raft_term) = raft_term.filter(|_| member.membership().voter_ids().count() > 1) {
             let kept = leading.take().filter(|selection| selection.raft_term == raft_term);
             let selection = leading.insert(kept.unwrap_or_else(|| Selection::new(raft_term)));
-            pinged.extend(selection.review(member, attendance).await);
+            pinged.extend(selection.review(member, peer_liveness).await);
         }
-        if let Some(query) = member.witness_query(Floor::default()) {
+        if let Some(query) = member.witness_query(CatchUpPoint::default()) {
             member.witnesses.ask(&pinged, query);
         }
         tokio::time::sleep(member.config.timing.lease / 4).await;
@@ -56,7 +56,7 @@ impl Selection {
     }
 
     /// Proposes the next step of a change, if one is due. Returns the candidates to ping.
-    async fn review(&mut self, member: &Member, attendance: &Attendance) -> Vec<WitnessId> {
+    async fn review(&mut self, member: &Member, peer_liveness: &PeerLiveness) -> Vec<WitnessId> {
         // A leader has applied every entry of earlier terms, so only its own proposal can be newer.
         let WitnessLists { current, next, .. } = member.applied_witnesses.lock().clone();
         if self.proposed.as_ref().is_some_and(|(c, n)| (c, n) != (&current, &next)) {
@@ -84,11 +84,11 @@ impl Selection {
             chosen.retain(|_, other| *other != machine);
             chosen.insert(id, machine);
         }
-        let mut excused = voters_to_excuse(member, attendance, &current, &chosen);
+        let mut excused = voters_to_excuse(member, peer_liveness, &current, &chosen);
         if !excused.is_subset(current.excused()) {
             // One may have returned since its last probe, and its operator may stop the next.
-            attendance.probe_now(member, &excused).await;
-            excused = voters_to_excuse(member, attendance, &current, &chosen);
+            peer_liveness.probe_now(member, &excused).await;
+            excused = voters_to_excuse(member, peer_liveness, &current, &chosen);
         }
         if !excused.is_empty() {
             if excused != *current.excused() {
@@ -107,7 +107,7 @@ impl Selection {
     fn propose(&mut self, member: &Member, current: WitnessList, next: Option<WitnessList>) {
         self.proposed = Some((current.clone(), next.clone()));
         let lists = WitnessLists { log_id: None, current, next };
-        member.tenure.append(self.raft_term, Record::Witnesses(Box::new(lists)));
+        member.leadership.append(self.raft_term, Record::Witnesses(Box::new(lists)));
     }
 }
 
@@ -115,7 +115,7 @@ impl Selection {
 /// Those must be a bare majority, so that every commit needs them all in any case.
 fn voters_to_excuse(
     member: &Member,
-    attendance: &Attendance,
+    peer_liveness: &PeerLiveness,
     current: &WitnessList,
     chosen: &BTreeMap<WitnessId, String>,
 ) -> BTreeSet<MemberId> {
@@ -124,9 +124,9 @@ fn voters_to_excuse(
     let voters: BTreeSet<_> = member.membership().voter_ids().collect();
     // An excuse outlasts a change of leader, and the restart of the leader's own node.
     let mut excused = current.excused() & &voters;
-    excused.retain(|&id| id != member.id() && !attendance.has_answered(id));
+    excused.retain(|&id| id != member.id() && !peer_liveness.has_answered(id));
     if machines.contains(&&member.config.machine) {
-        excused.extend(&attendance.gone() & &voters);
+        excused.extend(&peer_liveness.gone() & &voters);
     }
     let is_bare_majority = excused.len() == (voters.len() - 1) / 2;
     if machines.len() < SIZE_TO_DO_WITHOUT_ONE && is_bare_majority { excused } else { [].into() }

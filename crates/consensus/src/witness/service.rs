@@ -17,18 +17,18 @@ use tokio::time::{sleep, timeout};
 
 use super::{WitnessHello, WitnessId, WitnessQuery};
 use crate::Address;
-use crate::admission::Floor;
+use crate::admission::CatchUpPoint;
 use crate::member::Fault;
 use crate::store::SmallFile;
-use crate::types::Lineage;
+use crate::types::GroupId;
 
-const DIAL_PATIENCE: Duration = Duration::from_secs(3);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const REDIAL_MIN: Duration = Duration::from_millis(20);
 const REDIAL_MAX: Duration = Duration::from_secs(1);
 /// After its disk has failed, a node is no witness for this long.
 const REST_AFTER_DISK_FAULT: Duration = Duration::from_secs(10);
-/// A cluster changes its lineage only when it is founded anew.
-const LINEAGES_MAX: usize = 8;
+/// A cluster changes its group id only when it is founded anew.
+const GROUP_IDS_MAX: usize = 8;
 
 /// What a node needs to act as a witness for the controllers.
 #[derive(Clone)]
@@ -105,16 +105,16 @@ impl Witness {
     ) -> Result<io::Error, Fault> {
         let WitnessConfig { access, machine, .. } = &self.config;
         let mut connection =
-            connect_within(address, access, Service::Witness, DIAL_PATIENCE).await?;
+            connect_within(address, access, Service::Witness, DIAL_TIMEOUT).await?;
         connection.send(&WitnessHello { id: self.id, machine: machine.clone() }).await?;
         // A node that has not been chosen hears nothing at all.
         let mut query: WitnessQuery = connection.recv().await?;
         *delay = REDIAL_MIN;
         loop {
-            let WitnessQuery { lineage, mark, controllers, silence_max_ms } = query;
+            let WitnessQuery { group_id, mark, controllers, silence_max_ms } = query;
             controllers.into_iter().for_each(|address| self.learn(address));
             let records = self.records.clone();
-            match spawn_blocking(move || records.lock().raise(lineage, mark)).await? {
+            match spawn_blocking(move || records.lock().raise(group_id, mark)).await? {
                 Ok(record) => connection.send(&record).await?,
                 Err(disk_fault) => return Ok(disk_fault),
             }
@@ -127,7 +127,7 @@ impl Witness {
 struct WitnessFile {
     id: WitnessId,
     /// Oldest first.
-    marks: Vec<(Lineage, Floor)>,
+    marks: Vec<(GroupId, CatchUpPoint)>,
 }
 
 struct Records {
@@ -148,15 +148,15 @@ impl Records {
         Ok(Self { file, stored })
     }
 
-    fn raise(&mut self, lineage: Lineage, mark: Floor) -> io::Result<Floor> {
-        let known = self.stored.marks.iter().find(|(of, _)| *of == lineage);
-        let known = known.map_or_else(Floor::default, |(_, record)| *record);
+    fn raise(&mut self, group_id: GroupId, mark: CatchUpPoint) -> io::Result<CatchUpPoint> {
+        let known = self.stored.marks.iter().find(|(of, _)| *of == group_id);
+        let known = known.map_or_else(CatchUpPoint::default, |(_, record)| *record);
         let raised = known.merge(mark);
         if raised != known {
             let mut new = self.stored.clone();
-            new.marks.retain(|(of, _)| *of != lineage);
-            new.marks.drain(..new.marks.len().saturating_sub(LINEAGES_MAX - 1));
-            new.marks.push((lineage, raised));
+            new.marks.retain(|(of, _)| *of != group_id);
+            new.marks.drain(..new.marks.len().saturating_sub(GROUP_IDS_MAX - 1));
+            new.marks.push((group_id, raised));
             self.file.write(&new)?;
             self.stored = new;
         }

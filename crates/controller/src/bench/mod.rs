@@ -22,7 +22,7 @@ use crate::Config;
 
 const PARTITIONS_PER_WORKER: u32 = 20;
 const WARM_UP: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
@@ -93,7 +93,7 @@ pub fn control(
         };
         start.send(config).ok();
     }
-    let limit = PATIENCE + bench.duration;
+    let limit = TIMEOUT + bench.duration;
     let measure = async {
         let leader = find_leader(&addresses, access).await;
         start_peers(&addresses[leader])?;

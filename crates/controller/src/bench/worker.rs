@@ -6,12 +6,12 @@ use bytes::Bytes;
 use stencil_model::{PartitionId, Scalar, ValueId};
 use stencil_placement::Branch;
 use stencil_protocol::worker::*;
-use stencil_protocol::{Position, Seat};
+use stencil_protocol::{Assignment, Position};
 
 /// Each value is its own id, plus [`Self::bias`].
 pub(crate) struct InstantWorker {
     pub info: WorkerInfo,
-    pub seat: Option<Seat>,
+    pub assignment: Option<Assignment>,
     pub partitions: BTreeSet<PartitionId>,
     pub bias: u64,
     done: Position,
@@ -24,17 +24,26 @@ pub(crate) struct InstantWorker {
 impl InstantWorker {
     pub fn new(info: WorkerInfo) -> Self {
         let (partitions, done, registers, unlogged) = Default::default();
-        Self { info, seat: None, partitions, bias: 0, done, is_root: false, registers, unlogged }
+        Self {
+            info,
+            assignment: None,
+            partitions,
+            bias: 0,
+            done,
+            is_root: false,
+            registers,
+            unlogged,
+        }
     }
 
     pub fn hello(&self) -> FromWorker {
-        let seated = self.seat.map(|seat| (seat, self.done));
+        let assigned = self.assignment.map(|assignment| (assignment, self.done));
         FromWorker::Hello(Box::new(Hello {
             round_trip_us: 0,
             dedicated_to: None,
             worker: self.info.clone(),
             builtins: Vec::new(),
-            seated,
+            assigned,
         }))
     }
 
@@ -47,40 +56,44 @@ impl InstantWorker {
             }
             ToWorker::Join(join) => {
                 *self = Self { bias: self.bias, ..Self::new(self.info.clone()) };
-                (self.seat, self.done) = (Some(join.seat), join.position);
+                (self.assignment, self.done) = (Some(join.assignment), join.position);
                 self.registers = join.templates.iter().map(|t| t.registers).enumerate().collect();
             }
             ToWorker::Grant(grant) => {
                 assert_eq!(
-                    (Some(grant.seat), grant.from),
-                    (self.seat, self.done),
+                    (Some(grant.assignment), grant.from),
+                    (self.assignment, self.done),
                     "a gap in grants"
                 );
                 self.unlogged = self.unlogged.split_off(&grant.values_logged);
                 let mut values = Vec::new();
                 for entry in grant.entries {
-                    answers.extend(self.obey(grant.seat, entry, &mut values));
+                    answers.extend(self.obey(grant.assignment, entry, &mut values));
                 }
                 self.unlogged.extend(values.iter().copied());
                 self.done = grant.until;
                 answers.extend(self.report(values));
             }
-            ToWorker::Leave(seat) => self.seat = self.seat.filter(|&held| held != seat),
-            ToWorker::Explain(seat) => answers.push(FromWorker::Waits(seat, Vec::new())),
+            ToWorker::Leave(assignment) => {
+                self.assignment = self.assignment.filter(|&held| held != assignment)
+            }
+            ToWorker::Explain(assignment) => {
+                answers.push(FromWorker::Waits(assignment, Vec::new()))
+            }
             ToWorker::NotLeader(_)
             | ToWorker::Measure(..)
             | ToWorker::Probe(_)
             | ToWorker::Pull(..)
             | ToWorker::Ping
             | ToWorker::TestLink { .. }
-            | ToWorker::Trace(..) => {}
+            | ToWorker::Trace { .. } => {}
         }
         answers
     }
 
     fn obey(
         &mut self,
-        seat: Seat,
+        assignment: Assignment,
         entry: Entry,
         values: &mut Vec<(ValueId, Scalar)>,
     ) -> Option<FromWorker> {
@@ -111,7 +124,12 @@ impl InstantWorker {
             Order::Fetch(_, named) => {
                 let partitions = named.unwrap_or_else(|| self.partitions.iter().copied().collect());
                 let pieces = partitions.into_iter().map(|p| (p, Bytes::new())).collect();
-                return Some(FromWorker::Fetched(seat, entry.position, pieces, true));
+                return Some(FromWorker::Fetched {
+                    assignment,
+                    position: entry.position,
+                    pieces,
+                    is_last: true,
+                });
             }
             Order::Declare(_)
             | Order::Instantiate(_)
@@ -124,7 +142,7 @@ impl InstantWorker {
     fn report(&self, values: Vec<(ValueId, Scalar)>) -> Option<FromWorker> {
         let (done, state_bytes) = (self.done, 1024 * self.partitions.len() as u64);
         Some(FromWorker::Report(Report {
-            seat: self.seat?,
+            assignment: self.assignment?,
             done,
             values,
             busy_us: done.0,

@@ -7,12 +7,12 @@
 use stencil_checkpoint::{binding_cap_ms, span};
 use stencil_protocol::{CheckpointId, Position};
 
-use super::{Conductor, Scene};
-use crate::state::{Cut, Job};
+use super::{JobCoordinator, Scene};
+use crate::state::{CheckpointPosition, Job};
 
 /// How much of one attempt's progress a failure would undo.
 #[derive(Default)]
-pub(super) struct Exposure {
+pub(super) struct UnsavedWork {
     /// The progress since the saved checkpoint was ordered, and since the pending one was. Progress
     /// is time in which workers had orders to run.
     unsaved_ms: u64,
@@ -25,10 +25,10 @@ pub(super) struct Exposure {
     pub is_held: bool,
 }
 
-impl Exposure {
+impl UnsavedWork {
     /// For an attempt that began under another leader. All its time is taken to be progress.
     pub fn inherited(job: &Job, wall_ms: u64) -> Self {
-        let age_ms = |cut: &Cut| wall_ms.saturating_sub(cut.began_ms);
+        let age_ms = |cut: &CheckpointPosition| wall_ms.saturating_sub(cut.began_ms);
         let unsaved_ms = match &job.saved {
             _ if job.run.sequenced == job.history.base => 0,
             Some(cut) => age_ms(cut),
@@ -45,29 +45,29 @@ impl Exposure {
     }
 }
 
-fn id_of(cut: &Option<Cut>) -> Option<CheckpointId> {
+fn id_of(cut: &Option<CheckpointPosition>) -> Option<CheckpointId> {
     cut.as_ref().map(|cut| cut.id)
 }
 
-impl Conductor {
-    /// Brings the exposure up to date. Call it whenever workers may have gained or finished orders.
-    pub fn measure_exposure(&mut self, scene: &Scene) {
-        let (job, exposure) = (scene.job, &mut self.view.exposure);
-        if let Some((own_ms, wall_ms)) = exposure.working_since {
+impl JobCoordinator {
+    /// Brings the unsaved work up to date. Call it whenever workers may have gained or finished orders.
+    pub fn measure_unsaved_work(&mut self, scene: &Scene) {
+        let (job, unsaved_work) = (scene.job, &mut self.view.unsaved_work);
+        if let Some((own_ms, wall_ms)) = unsaved_work.working_since {
             // The first clock stops while this process is paused, and the second can be set back.
             let passed_ms = (scene.now_ms - own_ms).max(scene.out.wall_ms.saturating_sub(wall_ms));
-            exposure.unsaved_ms = exposure.unsaved_ms.saturating_add(passed_ms);
-            exposure.pending_ms = exposure.pending_ms.saturating_add(passed_ms);
+            unsaved_work.unsaved_ms = unsaved_work.unsaved_ms.saturating_add(passed_ms);
+            unsaved_work.pending_ms = unsaved_work.pending_ms.saturating_add(passed_ms);
         }
         let is_working = self.view.watermark.lowest().is_some();
-        exposure.working_since = is_working.then_some((scene.now_ms, scene.out.wall_ms));
+        unsaved_work.working_since = is_working.then_some((scene.now_ms, scene.out.wall_ms));
 
         let (saved, pending) = (id_of(&job.saved), id_of(&job.run.pending));
-        if std::mem::replace(&mut exposure.saved, saved) != saved {
-            (exposure.unsaved_ms, exposure.is_held) = (exposure.pending_ms, false);
+        if std::mem::replace(&mut unsaved_work.saved, saved) != saved {
+            (unsaved_work.unsaved_ms, unsaved_work.is_held) = (unsaved_work.pending_ms, false);
         }
-        if std::mem::replace(&mut exposure.pending, pending) != pending {
-            exposure.pending_ms = 0;
+        if std::mem::replace(&mut unsaved_work.pending, pending) != pending {
+            unsaved_work.pending_ms = 0;
         }
     }
 
@@ -76,7 +76,7 @@ impl Conductor {
         let (job, run) = (scene.job, &scene.job.run);
         let ends_job =
             job.history.finished && run.sequenced == job.history.head && until == run.next;
-        self.view.exposure.room_ms(job) == Some(0)
+        self.view.unsaved_work.room_ms(job) == Some(0)
             && run.sequenced != job.history.base
             && !ends_job
             && self.can_save(scene)
@@ -84,7 +84,7 @@ impl Conductor {
 
     /// The reason for the user, while the job is held back.
     pub fn why_held(&self, job: &Job) -> Option<String> {
-        job.spec.work_lost_max_ms.filter(|_| self.view.exposure.is_held).map(|cap_ms| {
+        job.spec.work_lost_max_ms.filter(|_| self.view.unsaved_work.is_held).map(|cap_ms| {
             let cap = span(cap_ms);
             format!(
                 "the job is held back until a checkpoint is saved, so that a failure undoes at \

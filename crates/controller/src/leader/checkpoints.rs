@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_checkpoint::{Attendance, Load, RollCall, Safety, Schedule};
+use stencil_checkpoint::{ConfirmationStatus, Load, ReplicaConfirmation, Safety, Schedule};
 use stencil_protocol::node::ToNode;
-use stencil_protocol::{CheckpointId, MachineName, RollCallId};
+use stencil_protocol::{CheckpointId, ConfirmationId, MachineName};
 
-use super::conductor::View;
+use super::coordinator::View;
 use super::notices::Topic;
-use super::{Conductor, Proposal, Scene};
-use crate::state::{Acknowledgement, Advance, AttemptOp, Cut, Job, JobOp};
+use super::{JobCoordinator, Proposal, Scene};
+use crate::state::{Acknowledgement, Advance, AttemptOp, CheckpointPosition, Job, JobOp};
 
 /// A history this large is worth a checkpoint before one is due.
 const HISTORY_BYTES_EARLY: u64 = 256 << 20;
@@ -28,13 +28,13 @@ pub(super) struct Checkpoints {
     /// Only one proposal about checkpoints is in flight.
     proposal: Proposal,
     began_ms: u64,
-    roll_call: Option<(CheckpointId, RollCall)>,
+    confirmation: Option<(CheckpointId, ReplicaConfirmation)>,
     /// How many machines have yet to answer it.
     unheard: usize,
     /// How many have failed since one was saved.
     failures: u32,
     /// The machines that have each kept one from being saved, since one last was.
-    stranded: BTreeSet<MachineName>,
+    cut_off: BTreeSet<MachineName>,
     /// Whether no connected machine has some part of the saved one. The next then inherits nothing.
     is_lost: bool,
     next_census_ms: u64,
@@ -44,7 +44,7 @@ pub(super) struct Checkpoints {
 impl Checkpoints {
     pub fn on_new_attempt(&mut self, scene: &Scene) {
         let (job, now) = (scene.job, scene.now_ms);
-        self.roll_call = None;
+        self.confirmation = None;
         match &mut self.schedule {
             _ if !job.is_running() => self.schedule = None,
             Some(schedule) => schedule.on_rollback(now),
@@ -60,49 +60,49 @@ impl Checkpoints {
         }
     }
 
-    /// Whether this was the last answer to this job's roll call.
-    pub fn count_answer(&mut self, id: RollCallId) -> bool {
-        let is_ours = self.roll_call.as_ref().is_some_and(|(_, call)| call.id == id);
+    /// Whether this was the last answer to this job's replica confirmation.
+    pub fn count_answer(&mut self, id: ConfirmationId) -> bool {
+        let is_ours = self.confirmation.as_ref().is_some_and(|(_, call)| call.id == id);
         self.unheard = self.unheard.saturating_sub(is_ours.into());
         is_ours && self.unheard == 0
     }
 
     /// Calls the roll once every copy has been reported or verified, and is `None` until enough have answered.
     fn proven_safety(&mut self, scene: &mut Scene, id: CheckpointId) -> Option<Safety> {
-        let call = self.roll_call.as_ref().filter(|(of, _)| *of == id);
-        let present = match call.map(|(_, call)| scene.inventory.attendance(call)) {
-            Some(Attendance::Waiting) => return None,
-            Some(Attendance::Enough(present)) => Some(present),
-            Some(Attendance::Void) | None => None,
+        let call = self.confirmation.as_ref().filter(|(of, _)| *of == id);
+        let present = match call.map(|(_, call)| scene.inventory.confirmation_status(call)) {
+            Some(ConfirmationStatus::Waiting) => return None,
+            Some(ConfirmationStatus::Enough(present)) => Some(present),
+            Some(ConfirmationStatus::Void) | None => None,
         };
         let Some(safety) = scene.inventory.safety(&scene.job.manifest) else {
             // Any copy that replaces the lost one is younger than the call.
-            self.roll_call = None;
+            self.confirmation = None;
             return None;
         };
         if !scene.inventory.is_verified(&scene.job.manifest) {
             for (machine, request) in scene.inventory.request_verification(&scene.job.manifest) {
-                if let Some(conn) = scene.roster.node_conn(&machine) {
+                if let Some(conn) = scene.registry.node_conn(&machine) {
                     scene.out.tell_node(conn, request);
                 }
             }
-            self.roll_call = None;
+            self.confirmation = None;
             return None;
         }
         if let Some(present) = present {
             return Some(Safety { machines_min: safety.machines_min.min(present), ..safety });
         }
         let call = scene.inventory.call_roll(&scene.job.manifest);
-        for conn in call.machines().filter_map(|machine| scene.roster.node_conn(machine)) {
-            scene.out.tell_node(conn, ToNode::RollCall(call.id));
+        for conn in call.machines().filter_map(|machine| scene.registry.node_conn(machine)) {
+            scene.out.tell_node(conn, ToNode::ReplicaConfirmation(call.id));
         }
         self.unheard = call.machines().count();
-        self.roll_call = Some((id, call));
+        self.confirmation = Some((id, call));
         None
     }
 }
 
-impl Conductor {
+impl JobCoordinator {
     pub fn review_checkpoints(&mut self, scene: &mut Scene) {
         self.observe_load(scene);
         if !scene.out.is_applied(self.checkpoints.proposal) {
@@ -140,18 +140,18 @@ impl Conductor {
             checkpoints.schedule.iter_mut().for_each(|schedule| schedule.on_failed(scene.now_ms));
             checkpoints.failures += 1;
             // Once may be chance, and only a machine with work is in the way.
-            if let Some(machine) = scene.inventory.stranded(&job.manifest, writer).cloned()
-                && job.crew.members_on(&machine).next().is_some()
-                && !checkpoints.stranded.insert(machine.clone())
+            if let Some(machine) = scene.inventory.unreachable(&job.manifest, writer).cloned()
+                && job.allocation.ranks_on(&machine).next().is_some()
+                && !checkpoints.cut_off.insert(machine.clone())
             {
-                scene.leave_out_stranded(machine);
+                scene.leave_out_cut_off(machine);
             }
         }
     }
 
     /// Says so if there are too few machines, as soon as that is known.
     pub fn check_machines(&mut self, scene: &mut Scene) {
-        let few = scene.roster.node_conns().len() < 3 && self.has_heard_all(scene);
+        let few = scene.registry.node_conns().len() < 3 && self.has_heard_all(scene);
         let (job, checkpoints) = (scene.job, &mut self.checkpoints);
         if !few {
             checkpoints.impossible = None;
@@ -166,14 +166,14 @@ impl Conductor {
     /// Whether a checkpoint can be expected, even if nothing more is committed.
     pub fn can_save(&self, scene: &Scene) -> bool {
         let Checkpoints { impossible, failures, .. } = &self.checkpoints;
-        impossible.is_none() && *failures < FAILURES_MAX && !self.is_leaving_stranded(scene)
+        impossible.is_none() && *failures < FAILURES_MAX && !self.is_leaving_cut_off(scene)
     }
 
-    /// A checkpoint that began before the work has left a stranded machine could only time out.
-    fn is_leaving_stranded(&self, scene: &Scene) -> bool {
-        self.checkpoints.stranded.iter().any(|machine| {
+    /// A checkpoint that began before the work has left a cut-off machine could only time out.
+    fn is_leaving_cut_off(&self, scene: &Scene) -> bool {
+        self.checkpoints.cut_off.iter().any(|machine| {
             scene.state.excluded.contains_key(machine)
-                && scene.job.crew.staying().any(|(_, worker)| worker.name.machine == *machine)
+                && scene.job.allocation.staying().any(|(_, worker)| worker.name.machine == *machine)
         })
     }
 
@@ -185,7 +185,7 @@ impl Conductor {
     }
 
     fn begin_checkpoint(&mut self, scene: &mut Scene) {
-        if self.is_leaving_stranded(scene) {
+        if self.is_leaving_cut_off(scene) {
             return;
         }
         let (job, now, checkpoints) = (scene.job, scene.now_ms, &mut self.checkpoints);
@@ -193,14 +193,15 @@ impl Conductor {
         let bulky = job.history.bytes() > HISTORY_BYTES_EARLY;
         let due = schedule.is_due(now)
             || (checkpoints.is_lost && schedule.may_retry(now))
-            || self.view.exposure.is_held
+            || self.view.unsaved_work.is_held
             || (self.driver_absence.wants_checkpoint(job) && checkpoints.failures < FAILURES_MAX)
             || job.is_export_checkpoint_due(self.driver.is_some(), scene.out.wall_ms)
             || (bulky && now >= checkpoints.began_ms + EARLY_GAP_MS);
         let has_news =
             job.run.placed && (job.run.sequenced != job.history.base || checkpoints.is_lost);
-        let is_well = self.view.seats.absent.is_empty() && self.view.seats.held_back.is_empty();
-        if !(due && has_news && is_well) || self.view.alarm.is_raised() {
+        let is_well =
+            self.view.assignments.absent.is_empty() && self.view.assignments.held_back.is_empty();
+        if !(due && has_news && is_well) || self.view.fault_set.is_raised() {
             return;
         }
         if let Some(mut copysets) = scene.inventory.copysets(now) {
@@ -208,7 +209,7 @@ impl Conductor {
             copysets.balance(|machine| bytes.get(machine).copied().unwrap_or(0));
             let is_whole = std::mem::take(&mut checkpoints.is_lost);
             // One that begins late must hurry.
-            let room_ms = self.view.exposure.room_ms(job).map_or(u64::MAX, |ms| ms - ms / 6);
+            let room_ms = self.view.unsaved_work.room_ms(job).map_or(u64::MAX, |ms| ms - ms / 6);
             let deadline_ms = schedule.begin(now).min(room_ms.try_into().unwrap_or(u32::MAX));
             let begin = AttemptOp::Checkpoint(Box::new(copysets), deadline_ms, is_whole);
             checkpoints.proposal = scene.out.propose_for_attempt(job, begin);
@@ -220,14 +221,14 @@ impl Conductor {
         (checkpoints.began_ms, checkpoints.impossible) = (now, None);
     }
 
-    fn finish_checkpoint(&mut self, scene: &mut Scene, cut: &Cut) {
+    fn finish_checkpoint(&mut self, scene: &mut Scene, cut: &CheckpointPosition) {
         let job = scene.job;
         if job.awaits_history(cut) {
             return self.wait_for_history(scene, cut);
         }
         let is_committed = cut.until <= job.run.committed;
         let is_reached = is_committed || cut.until <= self.finished();
-        let is_held = self.view.exposure.is_held && is_reached;
+        let is_held = self.view.unsaved_work.is_held && is_reached;
         // An export cannot wait out a long kernel. It takes the saved checkpoint once this one fails.
         if !is_reached && !job.export_needs_checkpoint() {
             self.checkpoints.schedule.iter_mut().for_each(|each| each.on_unreached(scene.now_ms));
@@ -247,13 +248,13 @@ impl Conductor {
 
     /// The statements that a checkpoint needs may never be committed, if the cap on lost work holds
     /// commits back or an export cannot wait. It is then exchanged for one that needs none.
-    fn wait_for_history(&mut self, scene: &mut Scene, cut: &Cut) {
+    fn wait_for_history(&mut self, scene: &mut Scene, cut: &CheckpointPosition) {
         let (job, checkpoints) = (scene.job, &mut self.checkpoints);
         let Some(schedule) = &mut checkpoints.schedule else { return };
         if !job.export_needs_checkpoint() {
             schedule.on_unreached(scene.now_ms);
         }
-        if self.view.exposure.is_held || schedule.is_overdue(scene.now_ms) {
+        if self.view.unsaved_work.is_held || schedule.is_overdue(scene.now_ms) {
             schedule.on_failed(scene.now_ms);
             let reason = format!(
                 "checkpoint {} was dropped: it left out fields that later launches overwrite, and \
@@ -276,13 +277,13 @@ impl Conductor {
         let schedule = checkpoints.schedule.as_mut().expect("a running job has a schedule");
         schedule.on_saved(scene.now_ms);
         let mut policy = schedule.policy().reason;
-        if self.view.exposure.is_held {
+        if self.view.unsaved_work.is_held {
             policy += "; the job was held back for this one";
         }
         let saved = Box::new(Acknowledgement { checkpoint, machines_min, bytes, policy, advance });
         checkpoints.proposal =
             scene.out.propose_for_attempt(scene.job, AttemptOp::Acknowledge(saved));
-        checkpoints.stranded.clear();
+        checkpoints.cut_off.clear();
         checkpoints.is_lost = false;
         checkpoints.failures = 0;
     }
@@ -294,14 +295,14 @@ impl Conductor {
         {
             checkpoints.next_observation_ms = scene.now_ms + OBSERVE_EVERY_MS;
             let load = Load {
-                machines: job.crew.iter().len().min(scene.roster.node_conns().len()) as u32,
-                cores: job.crew.cores,
-                state_bytes: self.view.seats.state_bytes,
+                machines: job.allocation.iter().len().min(scene.registry.node_conns().len()) as u32,
+                cores: job.allocation.cores,
+                state_bytes: self.view.assignments.state_bytes,
                 machine_bytes_max: bytes_by_machine(job, &self.view)
                     .into_values()
                     .max()
                     .unwrap_or(0),
-                is_held: self.view.exposure.is_held,
+                is_held: self.view.unsaved_work.is_held,
                 iterations: job.run.committed_mark.iteration,
                 lag_ms: job.run.blocks_ahead() * self.view.pacer.block_us().unwrap_or(0) / 1000,
             };
@@ -318,9 +319,9 @@ impl Conductor {
 /// The size of the job's state on each of its machines, as their workers last reported it.
 fn bytes_by_machine<'a>(job: &'a Job, view: &View) -> BTreeMap<&'a MachineName, u64> {
     let mut bytes = BTreeMap::<_, u64>::new();
-    for (rank, worker) in job.crew.staying() {
+    for (rank, worker) in job.allocation.staying() {
         let total = bytes.entry(&worker.name.machine).or_default();
-        *total = total.saturating_add(view.seats.state_bytes_of(rank));
+        *total = total.saturating_add(view.assignments.state_bytes_of(rank));
     }
     bytes
 }

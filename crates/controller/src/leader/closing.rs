@@ -7,17 +7,17 @@ impl Leader {
     pub fn on_closed(&mut self, state: &State, conn: ConnId) {
         self.unsettled = true;
         let now = self.now_ms();
-        if let Some(worker) = self.roster.remove_worker(conn, now) {
-            self.staffing.stir();
+        if let Some(worker) = self.registry.remove_worker(conn, now) {
+            self.allocator.mark_dirty();
             if let Some(job) = state.holder(&worker.name)
-                && let Some(member) = job.crew.member(&worker)
+                && let Some(rank) = job.allocation.rank(&worker)
             {
-                self.conduct(state, job.id, |job, _| job.view.seats.on_absent(member, now));
+                self.coordinate(state, job.id, |job, _| job.view.assignments.on_absent(rank, now));
             }
-        } else if let Some(machine) = self.roster.remove_node(conn) {
+        } else if let Some(machine) = self.registry.remove_node(conn) {
             self.inventory.disconnect(&machine, now);
         } else if let Some(id) = self.drivers.remove(&conn) {
-            self.conduct(state, id, |job, scene| job.on_driver_closed(scene, conn));
+            self.coordinate(state, id, |job, scene| job.on_driver_closed(scene, conn));
             self.jobs.entry(id).and_modify(|job| drop(job.driver.take_if(|s| s.conn == conn)));
         } else {
             self.requests.forget(conn);

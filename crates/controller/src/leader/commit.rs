@@ -6,18 +6,18 @@ use stencil_model::{Scalar, ValueId};
 use stencil_protocol::Position;
 use stencil_protocol::worker::Report;
 
-use super::conductor::View;
-use super::{Conductor, Proposal, Scene};
+use super::coordinator::View;
+use super::{JobCoordinator, Proposal, Scene};
 use crate::state::{Advance, AttemptOp, Batch, Job};
 
 /// More would only make the log's writes smaller.
 const COMMITS_IN_FLIGHT_MAX: usize = 8;
 
-/// Counts for each batch the members that have yet to finish it, so a report costs O(log batches)
-/// and nobody scans the members.
+/// Counts for each batch the ranks that have yet to finish it, so a report costs O(log batches)
+/// and nobody scans the ranks.
 #[derive(Default)]
 pub(super) struct Watermark {
-    /// By the batch's end: its start, and how many members owe it.
+    /// By the batch's end: its start, and how many ranks owe it.
     owed: BTreeMap<Position, (Position, usize)>,
     /// Reported, and not yet proposed.
     values: BTreeMap<ValueId, Scalar>,
@@ -30,43 +30,45 @@ pub(super) struct Watermark {
 }
 
 impl Watermark {
-    pub fn expect(&mut self, batch: &Batch, members: usize) {
-        self.owed.insert(batch.until, (batch.from, members));
+    pub fn expect(&mut self, batch: &Batch, ranks: usize) {
+        self.owed.insert(batch.until, (batch.from, ranks));
     }
 
-    /// The start of the first batch that some member has not finished.
+    /// The start of the first batch that some rank has not finished.
     pub fn lowest(&self) -> Option<Position> {
         self.owed.first_key_value().map(|(_, &(from, _))| from)
     }
 
     fn count_finished(&mut self, batch: &Batch) {
-        if let Some((_, members)) = self.owed.get_mut(&batch.until) {
-            *members -= 1;
-            if *members == 0 {
+        if let Some((_, ranks)) = self.owed.get_mut(&batch.until) {
+            *ranks -= 1;
+            if *ranks == 0 {
                 self.owed.remove(&batch.until);
             }
         }
     }
 }
 
-impl Conductor {
+impl JobCoordinator {
     pub fn on_report(&mut self, scene: &Scene, report: Report) {
-        let (id, run, view) = (report.seat.member, &scene.job.run, &mut self.view);
-        let (Some(member), Some(seat)) = (scene.job.crew.get(id), view.seats.all.get_mut(&id))
+        let (id, run, view) = (report.assignment.rank, &scene.job.run, &mut self.view);
+        let (Some(rank), Some(assignment)) =
+            (scene.job.allocation.get(id), view.assignments.all.get_mut(&id))
         else {
             return;
         };
-        if Some(report.done) > seat.granted {
-            return view.alarm.raise(format!("{} ran beyond its grants", member.info.name));
+        if Some(report.done) > assignment.granted {
+            return view.fault_set.raise(format!("{} ran beyond its grants", rank.info.name));
         }
-        self.ledger.on_report(&report, member.info.cores);
+        self.ledger.on_report(&report, rank.info.cores);
         self.balancer.on_report(&report, run.committed);
-        let news = run.batches_after(seat.done).take_while(|batch| batch.until <= report.done);
-        news.filter(|b| b.concerns(id, member)).for_each(|b| view.watermark.count_finished(b));
-        seat.done = seat.done.max(report.done);
-        let before = std::mem::replace(&mut seat.state_bytes, report.state_bytes);
-        view.seats.state_bytes =
-            view.seats.state_bytes.wrapping_sub(before).wrapping_add(seat.state_bytes);
+        let news =
+            run.batches_after(assignment.done).take_while(|batch| batch.until <= report.done);
+        news.filter(|b| b.concerns(id, rank)).for_each(|b| view.watermark.count_finished(b));
+        assignment.done = assignment.done.max(report.done);
+        let before = std::mem::replace(&mut assignment.state_bytes, report.state_bytes);
+        view.assignments.state_bytes =
+            view.assignments.state_bytes.wrapping_sub(before).wrapping_add(assignment.state_bytes);
 
         let awaited = run.committed_mark.value..run.sequenced.value;
         view.watermark.values.extend(report.values.into_iter().filter(|v| awaited.contains(&v.0)));
@@ -79,9 +81,9 @@ impl Conductor {
         }
         let is_log_busy = mark.in_flight.len() >= COMMITS_IN_FLIGHT_MAX;
         let until = self.finished();
-        self.view.exposure.is_held =
+        self.view.unsaved_work.is_held =
             until > self.committing(scene.job) && self.would_pass_cap(scene, until);
-        if self.view.exposure.is_held || is_log_busy {
+        if self.view.unsaved_work.is_held || is_log_busy {
             return;
         }
         let awaited = self.driver.as_ref().and_then(|driver| driver.awaited);
@@ -90,14 +92,14 @@ impl Conductor {
             return;
         }
         let Some(Advance { values, horizon }) = self.advance_to(scene, until) else { return };
-        let commit = AttemptOp::Commit(until, values, horizon);
+        let commit = AttemptOp::Commit { position: until, values, horizon };
         let proposal = scene.out.propose_for_attempt(scene.job, commit);
         self.view.watermark.in_flight.push_back((proposal, scene.now_us));
     }
 
-    /// Every member has finished the orders before this.
+    /// Every rank has finished the orders before this.
     pub fn finished(&self) -> Position {
-        self.view.watermark.lowest().unwrap_or(self.view.seats.dispatched)
+        self.view.watermark.lowest().unwrap_or(self.view.assignments.dispatched)
     }
 
     /// The orders before this are committed, or proposed to be.
@@ -108,13 +110,13 @@ impl Conductor {
     /// What commits the orders before `until`, which are finished. The caller must propose it.
     pub fn advance_to(&mut self, scene: &Scene, until: Position) -> Option<Advance> {
         let (job, from) = (scene.job, self.committing(scene.job));
-        let View { watermark: mark, pacer, alarm, .. } = &mut self.view;
+        let View { watermark: mark, pacer, fault_set, .. } = &mut self.view;
         let finished = job.run.batches_after(from).take_while(|batch| batch.until <= until);
         let reached = finished.last()?.mark;
 
         let first_new = mark.values_proposed.max(job.history.values_logged());
         if !(first_new.0..reached.value.0).all(|id| mark.values.contains_key(&ValueId(id))) {
-            alarm.raise("a block was finished without its values".into());
+            fault_set.raise("a block was finished without its values".into());
             return None;
         }
         let later = mark.values.split_off(&reached.value);

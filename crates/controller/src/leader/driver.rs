@@ -10,7 +10,7 @@ use stencil_protocol::client::{
 use super::fetch::Fetching;
 use super::notices::Topic;
 use super::record::Reading;
-use super::{Conductor, Leader, Proposal, Scene};
+use super::{JobCoordinator, Leader, Proposal, Scene};
 use crate::state::{Fetch, JobOp};
 use crate::{Action, ConnId, State, TICK_MS};
 use stencil_protocol::encoded_len;
@@ -50,7 +50,7 @@ impl Leader {
     pub fn on_driver(&mut self, state: &State, conn: ConnId, message: FromDriver) {
         self.unsettled = true;
         let taken = self.drivers.get(&conn).copied().and_then(|id| {
-            self.conduct(state, id, |job, scene| job.on_driver(scene, conn, message))
+            self.coordinate(state, id, |job, scene| job.on_driver(scene, conn, message))
         });
         if taken != Some(true) {
             self.hang_up(state, conn);
@@ -58,7 +58,7 @@ impl Leader {
     }
 }
 
-impl Conductor {
+impl JobCoordinator {
     /// Makes this connection the driver's, in place of any other.
     pub fn attach_driver(&mut self, scene: &mut Scene, conn: ConnId, key: RetryKey) {
         self.dismiss_replaced_driver(scene);
@@ -79,7 +79,7 @@ impl Conductor {
             told_end: false,
             throttled: false,
         });
-        let (job, builtins) = (scene.job, scene.roster.builtins.clone());
+        let (job, builtins) = (scene.job, scene.registry.builtins.clone());
         let opened = Opened {
             job: job.id,
             past: job.past().into(),
@@ -111,7 +111,7 @@ impl Conductor {
         let (first, statements) = std::mem::take(&mut session.issued);
         if !statements.is_empty() && job.outcome.is_none() {
             let bytes = encoded_len(&statements);
-            let issue = JobOp::Issue(session.key, first, statements);
+            let issue = JobOp::Issue { key: session.key, first, statements };
             session.unlogged.push_back((scene.out.propose_for_job(job, issue), bytes));
         }
         let head = job.history.head;
@@ -133,7 +133,7 @@ impl Conductor {
         }
     }
 
-    pub fn tend_record(&mut self, scene: &mut Scene) {
+    pub fn reconcile_record(&mut self, scene: &mut Scene) {
         self.archiver.poll(scene);
         let reading = self.driver.as_mut().map(|session| &mut session.reading);
         let is_stuck = reading.is_some_and(|reading| {
@@ -171,12 +171,13 @@ impl Conductor {
         for text in self.notices.take_unheard() {
             scene.out.tell_driver(session.conn, ToDriver::Notice(text));
         }
-        if !session.told_resources && job.crew.staying().next().is_some() {
+        if !session.told_resources && job.allocation.staying().next().is_some() {
             session.told_resources = true;
-            let resources = scene.roster.resources(job.crew.staying().map(|(_, worker)| worker));
+            let resources =
+                scene.registry.resources(job.allocation.staying().map(|(_, worker)| worker));
             scene.out.tell_driver(session.conn, ToDriver::Resources(resources));
         }
-        let news = (job.history.head.statement, job.committed.statement, job.crew.cores);
+        let news = (job.history.head.statement, job.committed.statement, job.allocation.cores);
         let mut due = session.told.replace(news) != Some(news)
             || scene.now_ms >= session.told_ms + scene.timeouts.heartbeat_ms() - TICK_MS;
         while due {
@@ -227,7 +228,7 @@ impl Conductor {
                         .for_each(|s| s.issued = (first, std::mem::take(&mut statements)));
                 }
             }
-            FromDriver::Fetch(after, field, partitions) => {
+            FromDriver::Fetch { after, field, partitions } => {
                 session.fetch = Some(Fetching::new(Fetch { after, field, partitions }));
             }
             FromDriver::Taken(parts) => session.fetch.iter_mut().for_each(|f| f.on_taken(parts)),

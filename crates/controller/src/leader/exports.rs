@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use stencil_checkpoint::COPIES;
 use stencil_checkpoint::export::{Export, Import, Step};
 use stencil_model::{Failure, Iteration};
-use stencil_protocol::node::ErrandId;
+use stencil_protocol::node::StoreRequestId;
 use stencil_protocol::{CheckpointId, JobId, MachineName};
 
 use super::notices::Topic;
-use super::{Conductor, Leader, Proposal};
+use super::{JobCoordinator, Leader, Proposal};
 use crate::State;
 use crate::state::{Exported, Job, JobOp};
 
@@ -20,24 +20,34 @@ pub(super) struct Exports(BTreeMap<JobId, Work>);
 enum Work {
     Importing(Import),
     /// For this request, of this checkpoint.
-    Exporting(Box<Export>, Option<u64>, CheckpointId, Iteration),
+    Exporting {
+        export: Box<Export>,
+        request: Option<u64>,
+        checkpoint: CheckpointId,
+        iteration: Iteration,
+    },
     /// The outcome is on its way into the log.
     Ending(Proposal),
 }
 
 impl Exports {
-    pub fn on_done(&mut self, machine: &MachineName, id: &ErrandId, outcome: &Result<(), String>) {
+    pub fn on_done(
+        &mut self,
+        machine: &MachineName,
+        id: &StoreRequestId,
+        outcome: &Result<(), String>,
+    ) {
         match self.0.get_mut(&id.job) {
             Some(Work::Importing(import)) => import.on_done(machine, id, outcome),
-            Some(Work::Exporting(export, ..)) => export.on_done(machine, id, outcome),
+            Some(Work::Exporting { export, .. }) => export.on_done(machine, id, outcome),
             _ => {}
         }
     }
 }
 
 impl Leader {
-    /// Must come before the stores are tended, so that an export's packs are kept.
-    pub(super) fn tend_exports(&mut self, state: &State) {
+    /// Must come before the stores are reconciled, so that an export's packs are kept.
+    pub(super) fn reconcile_exports(&mut self, state: &State) {
         let mut before = std::mem::take(&mut self.exports.0);
         // Until the nodes have found a new leader, it would take every pack for missing.
         if self.inherited && self.now_ms() < self.timeouts.failure_ms() {
@@ -54,7 +64,7 @@ impl Leader {
             }
         }
         let exported = self.exports.0.values().filter_map(|work| match work {
-            Work::Exporting(export, ..) => Some(export.packs()),
+            Work::Exporting { export, .. } => Some(export.packs()),
             _ => None,
         });
         // A job can finish while its driver is still reading the record.
@@ -71,8 +81,8 @@ impl Leader {
             let record = origin.contents.description.record.as_ref();
             return Some(Work::Importing(Import::new(&job.manifest, &origin.folder, record)));
         }
-        let is_stalled = self.jobs.get(&job.id).is_some_and(Conductor::is_stalled);
-        let can_save = self.roster.node_conns().len() >= COPIES && !is_stalled;
+        let is_stalled = self.jobs.get(&job.id).is_some_and(JobCoordinator::is_stalled);
+        let can_save = self.registry.node_conns().len() >= COPIES && !is_stalled;
         let has_driver = self.jobs.get(&job.id).is_some_and(|job| job.driver.is_some());
         let awaits_point = has_driver && job.export_awaits_point(self.out.wall_ms);
         let (folder, request) = match (&exports.request, &exports.periodic) {
@@ -115,7 +125,7 @@ impl Leader {
         let record = &job.history.record;
         let page = |number| record.read(number * record.page_bytes());
         let export = Box::new(Export::new(folder, job.started_ms, &job.manifest, contents, page));
-        Some(Work::Exporting(export, request, checkpoint, job.history.base.iteration))
+        Some(Work::Exporting { export, request, checkpoint, iteration: job.history.base.iteration })
     }
 
     fn advance(&mut self, state: &State, job: &Job, mut work: Work) -> Work {
@@ -123,27 +133,29 @@ impl Leader {
         let step = match &mut work {
             Work::Importing(import) => {
                 let text = "the job waits for its export's record to be read onto three machines";
-                self.conduct(state, job.id, |job, _| job.notices.set(Topic::Workers, Some(text)));
+                self.coordinate(state, job.id, |job, _| {
+                    job.notices.set(Topic::Workers, Some(text))
+                });
                 import.poll(&mut self.inventory, now)
             }
-            Work::Exporting(export, ..) => export.poll(&self.inventory, now),
+            Work::Exporting { export, .. } => export.poll(&self.inventory, now),
             Work::Ending(_) => return work,
         };
         match (step, work) {
             (Step::Continue(orders), work) => {
                 for (machine, order) in orders {
-                    if let Some(conn) = self.roster.node_conn(&machine) {
+                    if let Some(conn) = self.registry.node_conn(&machine) {
                         self.out.tell_node(conn, order);
                     }
                 }
                 work
             }
-            (Step::Done(outcome), Work::Exporting(export, request, checkpoint, iteration)) => {
+            (Step::Done(outcome), Work::Exporting { export, request, checkpoint, iteration }) => {
                 let outcome = outcome.map(|()| (checkpoint, iteration, export.folder().into()));
                 self.end_with(job, JobOp::Exported(Exported { request, outcome }))
             }
             (Step::Done(Ok(())), _) => {
-                self.staffing.stir();
+                self.allocator.mark_dirty();
                 self.end_with(job, JobOp::Imported)
             }
             (Step::Done(Err(why)), _) => {

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use stencil_model::Pieces;
 use stencil_protocol::client::ToDriver;
 use stencil_protocol::worker::ToWorker;
-use stencil_protocol::{MemberId, Position};
+use stencil_protocol::{Position, RankId};
 
-use super::{Conductor, Scene};
+use super::{JobCoordinator, Scene};
 use crate::state::{AttemptOp, Fetch};
 
 /// The most that may be pulled and not yet taken by the driver. A larger part travels alone.
@@ -32,12 +32,12 @@ enum Stage {
 #[derive(Default)]
 struct Gathering {
     position: Position,
-    /// The members that have yet to send their last part.
-    owing: BTreeSet<MemberId>,
+    /// The ranks that have yet to send their last part.
+    owing: BTreeSet<RankId>,
     /// The size of each part that waits to be pulled.
-    offered: BTreeMap<MemberId, u64>,
+    offered: BTreeMap<RankId, u64>,
     /// And of each that is on its way.
-    pulled: BTreeMap<MemberId, u64>,
+    pulled: BTreeMap<RankId, u64>,
 }
 
 impl Fetching {
@@ -50,7 +50,7 @@ impl Fetching {
     }
 
     /// The offers that there is room for, which count as pulled from now on.
-    fn accept_offers(&mut self) -> Vec<(MemberId, Position)> {
+    fn accept_offers(&mut self) -> Vec<(RankId, Position)> {
         let Stage::Ordered(Gathering { position, offered, pulled, .. }) = &mut self.stage else {
             return Vec::new();
         };
@@ -59,16 +59,16 @@ impl Fetching {
         while let Some(offer) = offered.first_entry()
             && (held == 0 || held + offer.get() <= WINDOW_BYTES)
         {
-            let (member, bytes) = offer.remove_entry();
+            let (rank, bytes) = offer.remove_entry();
             held += bytes;
-            pulled.insert(member, bytes);
-            accepted.push((member, *position));
+            pulled.insert(rank, bytes);
+            accepted.push((rank, *position));
         }
         accepted
     }
 }
 
-impl Conductor {
+impl JobCoordinator {
     pub fn serve_fetch(&mut self, scene: &mut Scene) {
         let (job, Some(session)) = (scene.job, &mut self.driver) else { return };
         let Some(Fetching { fetch, stage, .. }) = &mut session.fetch else { return };
@@ -77,7 +77,8 @@ impl Conductor {
             Stage::Ordered(Gathering { owing, .. })
                 if owing.is_empty() && job.committed.statement >= fetch.after =>
             {
-                let last = ToDriver::Fetched(fetch.after, Vec::new(), true);
+                let last =
+                    ToDriver::Fetched { after: fetch.after, pieces: Vec::new(), is_last: true };
                 scene.out.tell_driver(session.conn, last);
                 session.fetch = None;
             }
@@ -90,13 +91,13 @@ impl Conductor {
     }
 
     pub fn pull_parts(&mut self, scene: &mut Scene) {
-        for (member, position) in self.fetching().map(Fetching::accept_offers).unwrap_or_default() {
-            self.tell_member(scene, member, ToWorker::Pull(scene.job.seat(member), position));
+        for (rank, position) in self.fetching().map(Fetching::accept_offers).unwrap_or_default() {
+            self.tell_rank(scene, rank, ToWorker::Pull(scene.job.assignment(rank), position));
         }
     }
 
     /// An earlier session may have had the same fetch ordered. Workers keep only the latest.
-    pub fn on_fetching(&mut self, fetch: &Fetch, position: Position, owing: BTreeSet<MemberId>) {
+    pub fn on_fetching(&mut self, fetch: &Fetch, position: Position, owing: BTreeSet<RankId>) {
         if let Some(fetching) = self.fetching()
             && fetching.fetch == *fetch
             && !matches!(fetching.stage, Stage::Wanted)
@@ -105,18 +106,18 @@ impl Conductor {
         }
     }
 
-    pub fn on_offer(&mut self, member: MemberId, position: Position, bytes: u64) {
+    pub fn on_offer(&mut self, rank: RankId, position: Position, bytes: u64) {
         if let Some(Fetching { stage: Stage::Ordered(gathering), .. }) = self.fetching()
             && gathering.position == position
         {
-            gathering.offered.insert(member, bytes);
+            gathering.offered.insert(rank, bytes);
         }
     }
 
     pub fn on_fetched(
         &mut self,
         scene: &mut Scene,
-        member: MemberId,
+        rank: RankId,
         position: Position,
         pieces: Pieces,
         last: bool,
@@ -127,13 +128,16 @@ impl Conductor {
             &mut session.fetch
             && gathering.position == position
         {
-            gathering.pulled.remove(&member);
+            gathering.pulled.remove(&rank);
             if last {
-                gathering.owing.remove(&member);
+                gathering.owing.remove(&rank);
             }
             if !pieces.is_empty() {
                 untaken.push_back(pieces.iter().map(|piece| piece.1.len() as u64).sum());
-                scene.out.tell_driver(session.conn, ToDriver::Fetched(fetch.after, pieces, false));
+                scene.out.tell_driver(
+                    session.conn,
+                    ToDriver::Fetched { after: fetch.after, pieces, is_last: false },
+                );
             }
         }
     }
@@ -143,15 +147,15 @@ impl Conductor {
         self.fetching().into_iter().for_each(|fetching| fetching.stage = Stage::Wanted);
     }
 
-    /// Orders the fetch again if this member's answer may have been lost with its session or seat.
-    pub fn refetch_from(&mut self, member: MemberId) {
+    /// Orders the fetch again if this rank's answer may have been lost with its session or assignment.
+    pub fn refetch_from(&mut self, rank: RankId) {
         let stage = self.fetching().map(|fetching| &fetching.stage);
-        if matches!(stage, Some(Stage::Ordered(gathering)) if gathering.owing.contains(&member)) {
+        if matches!(stage, Some(Stage::Ordered(gathering)) if gathering.owing.contains(&rank)) {
             self.refetch();
         }
     }
 
-    /// The position of a fetch that waits for members, and not for the driver.
+    /// The position of a fetch that waits for ranks, and not for the driver.
     pub fn awaited_fetch(&self) -> Option<Position> {
         let Fetching { stage, untaken, .. } = self.driver.as_ref()?.fetch.as_ref()?;
         let Stage::Ordered(Gathering { position, owing, .. }) = stage else { return None };

@@ -29,7 +29,7 @@ pub(super) struct Incident {
 
 /// What a rollback does about machines.
 #[derive(Default)]
-pub(super) struct Verdict {
+pub(super) struct MachineActions {
     /// Those to keep out, and why.
     pub unfit: BTreeMap<MachineName, String>,
     /// Which of those are kept out for their links, and where those links lead.
@@ -67,7 +67,7 @@ impl Health {
 
     /// The machines to keep out, counting this incident too, and why. At most `room` are kept out
     /// for flapping: if more fail than that, the machines are not the cause.
-    pub fn judge(&self, latest: &Incident, room: usize, state: &State) -> Verdict {
+    pub fn judge(&self, latest: &Incident, room: usize, state: &State) -> MachineActions {
         let recent = self
             .incidents
             .iter()
@@ -84,7 +84,7 @@ impl Health {
                 );
             }
         }
-        let mut verdict = Verdict { unfit, ..Verdict::default() };
+        let mut verdict = MachineActions { unfit, ..MachineActions::default() };
         let links = BrokenLinks::around_latest(recent.iter().map(|incident| &incident.links))
             .with_leaving(|machine| state.is_drained(machine));
         let cover = links.cover();
@@ -108,8 +108,8 @@ impl Health {
 impl Scene<'_> {
     /// Records an incident, and carries out the verdict. A machine that flapped starts afresh
     /// afterwards. Broken links are remembered, since they tell on the machines at both ends.
-    pub fn record(&mut self, incident: Incident, verdict: Verdict) {
-        let Verdict { unfit, mut cut_off, cleared } = verdict;
+    pub fn record(&mut self, incident: Incident, verdict: MachineActions) {
+        let MachineActions { unfit, mut cut_off, cleared } = verdict;
         // A drained machine stays drained, so no probation of it would ever end.
         cut_off.retain(|machine, _| !self.state.is_drained(machine));
         self.health.cut_off.extend(cut_off.keys().cloned());
@@ -140,9 +140,10 @@ impl Scene<'_> {
 
     /// No checkpoint can be saved while this machine has work, so that is moved off it, unless too
     /// few would be left.
-    pub fn leave_out_stranded(&mut self, machine: MachineName) {
+    pub fn leave_out_cut_off(&mut self, machine: MachineName) {
         let excluded = &self.state.excluded;
-        if !excluded.contains_key(&machine) && self.roster.node_conns().len() > excluded.len() + 3 {
+        if !excluded.contains_key(&machine) && self.registry.node_conns().len() > excluded.len() + 3
+        {
             let reason = "its checkpoints reach no other machine's store".into();
             let wall_ms = self.out.wall_ms + self.health.tolerances.quarantine_ms;
             let until = QuarantineEnd::Time { wall_ms };

@@ -9,7 +9,7 @@ use stencil_protocol::node::{DriverEnd, ToNode};
 use stencil_protocol::record::DIVERGED;
 use stencil_protocol::status::ScriptState;
 
-use super::{Conductor, Proposal, Scene};
+use super::{JobCoordinator, Proposal, Scene};
 use crate::state::{JobOp, Op};
 
 /// A driver that crashes this often without adding a statement will go on crashing. Kills from
@@ -49,7 +49,7 @@ fn script_end(end: DriverEnd) -> Option<ScriptState> {
     Some(ScriptState::Failed { reason })
 }
 
-impl Conductor {
+impl JobCoordinator {
     pub fn host_driver(&mut self, scene: &mut Scene) {
         let (job, now, hosting) = (scene.job, scene.now_ms, &mut self.hosting);
         let Some(submitted) = &job.submitted else { return };
@@ -59,9 +59,10 @@ impl Conductor {
         {
             return;
         }
-        let stays = |host: &&MachineName| !hosting.must_move && !scene.roster.is_silent(host, now);
+        let stays =
+            |host: &&MachineName| !hosting.must_move && !scene.registry.is_silent(host, now);
         let Some(host) = submitted.host.as_ref().filter(stays) else {
-            let connected = scene.roster.nodes.iter().filter(|(_, node)| node.conn.is_some());
+            let connected = scene.registry.nodes.iter().filter(|(_, node)| node.conn.is_some());
             let best = connected.min_by_key(|(name, node)| {
                 (
                     hosting.divergent.contains(*name),
@@ -82,13 +83,16 @@ impl Conductor {
         if hosting.displaced && self.driver.is_some() {
             return;
         }
-        if let Some(node) = scene.roster.nodes.get_mut(host)
+        if let Some(node) = scene.registry.nodes.get_mut(host)
             && let Some(conn) = node.conn
             && node.drivers.insert(job.id)
         {
             hosting.displaced = false;
-            let start =
-                ToNode::StartDriver(job.id, job.spec.name.clone(), submitted.driver.clone());
+            let start = ToNode::StartDriver {
+                job: job.id,
+                name: job.spec.name.clone(),
+                driver: submitted.driver.clone(),
+            };
             scene.out.tell_node(conn, start);
         }
     }
@@ -115,7 +119,7 @@ impl Conductor {
         }
         if matches!(&end, DriverEnd::Exited(_, output) if output.contains(DIVERGED)) {
             hosting.divergent.insert(machine.clone());
-            let mut others = scene.roster.nodes.iter().filter(|(_, node)| node.conn.is_some());
+            let mut others = scene.registry.nodes.iter().filter(|(_, node)| node.conn.is_some());
             if hosting.divergent.len() < DIVERGENT_HOSTS_MAX
                 && others.any(|(name, _)| !hosting.divergent.contains(name))
             {
@@ -146,7 +150,7 @@ impl Conductor {
         let job = scene.job;
         if job.outcome != Some(Outcome::Finished)
             && let Some(host) = job.submitted.as_ref().and_then(|submitted| submitted.host.as_ref())
-            && let Some(node) = scene.roster.nodes.get_mut(host)
+            && let Some(node) = scene.registry.nodes.get_mut(host)
             && let Some(conn) = node.conn
         {
             // Its end is not reported, and it must not count as running if the job is retried.

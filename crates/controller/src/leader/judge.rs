@@ -15,38 +15,42 @@ impl Leader {
         moves: Moves,
     ) -> Result<Ask, Refusal> {
         let job = state.live_job(name)?;
-        let Some(seats) = self.jobs.get(&job.id).filter(|_| job.run.placed).map(|j| &j.view.seats)
+        let Some(assignments) =
+            self.jobs.get(&job.id).filter(|_| job.run.placed).map(|j| &j.view.assignments)
         else {
             let why = format!(
                 "the job `{name}` has no partitions on workers yet; try again once it runs"
             );
             return Err(Refusal::Invalid(why));
         };
-        let held = |member| seats.state_bytes_of(member);
+        let held = |rank| assignments.state_bytes_of(rank);
         let planner = job.placement.planner(&job.run.structure, &held);
         let plan = match moves {
             Moves::Count(count) => planner.count(count),
             Moves::Named(partitions, None) => planner.named(&partitions, None),
             Moves::Named(partitions, Some(worker)) => {
-                let why = match job.crew.id_of(&worker).filter(|&id| job.placement.contains(id)) {
-                    None => Err("is not one of the job's workers; `stencil status` lists them"),
-                    Some(id) if seats.absent.contains_key(&id) => Err("is not alive; pick another"),
-                    Some(_) if state.excluded.contains_key(&worker.machine) => {
-                        Err("is on a machine that gets no work; pick another")
-                    }
-                    Some(id) => Ok(id),
-                };
+                let why =
+                    match job.allocation.id_of(&worker).filter(|&id| job.placement.contains(id)) {
+                        None => Err("is not one of the job's workers; `stencil status` lists them"),
+                        Some(id) if assignments.absent.contains_key(&id) => {
+                            Err("is not alive; pick another")
+                        }
+                        Some(_) if state.excluded.contains_key(&worker.machine) => {
+                            Err("is on a machine that gets no work; pick another")
+                        }
+                        Some(id) => Ok(id),
+                    };
                 let to = why.map_err(|why| Refusal::Invalid(format!("worker {worker} {why}")))?;
                 planner.named(&partitions, Some(to))
             }
         };
         let plan = plan.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let (base, reason) = (job.placement.epoch(), "a user asked for it".into());
-        Ok(Ask::Move(
-            job.id,
-            job.attempt,
-            PlannedPatch { base, plan, recruits: Vec::new(), reason },
-        ))
+        Ok(Ask::Move {
+            job: job.id,
+            attempt: job.attempt,
+            patch: PlannedPatch { base, plan, new_workers: Vec::new(), reason },
+        })
     }
 
     pub(super) fn judge_drain(
@@ -56,7 +60,7 @@ impl Leader {
         drained: bool,
     ) -> Result<Ask, Refusal> {
         let refuse = |why: String| Err(Refusal::Invalid(format!("cannot drain {machine}: {why}")));
-        if !self.roster.nodes.contains_key(&machine) && !state.excluded.contains_key(&machine) {
+        if !self.registry.nodes.contains_key(&machine) && !state.excluded.contains_key(&machine) {
             let why =
                 format!("there is no machine called `{machine}`; `stencil status` lists them");
             return Err(Refusal::Invalid(why));
@@ -66,24 +70,27 @@ impl Leader {
         }
         let stays = |name: &MachineName| *name != machine && !state.is_drained(name);
         let left =
-            self.roster.nodes.iter().filter(|(name, n)| n.conn.is_some() && stays(name)).count();
-        if self.roster.node_conn(&machine).is_some() && (left == 0 || left == 2) {
+            self.registry.nodes.iter().filter(|(name, n)| n.conn.is_some() && stays(name)).count();
+        if self.registry.node_conn(&machine).is_some() && (left == 0 || left == 2) {
             let need = if left == 0 { "jobs need one" } else { "checkpoints need three" };
             return refuse(format!(
                 "{left} machines would be left, and {need}; add a machine first"
             ));
         }
         for job in state.live.values().filter(|job| job.started) {
-            let leaving = job.crew.members_on(&machine).count();
-            let spares = job.crew.spares().filter_map(|name| self.roster.usable(name));
-            let others = spares.chain(self.roster.idle(state)).filter(|w| stays(&w.name.machine));
-            let kept =
-                job.crew.staying().map(|(_, worker)| worker).filter(|w| stays(&w.name.machine));
+            let leaving = job.allocation.ranks_on(&machine).count();
+            let spares = job.allocation.spares().filter_map(|name| self.registry.usable(name));
+            let others = spares.chain(self.registry.idle(state)).filter(|w| stays(&w.name.machine));
+            let kept = job
+                .allocation
+                .staying()
+                .map(|(_, worker)| worker)
+                .filter(|w| stays(&w.name.machine));
             let memory = kept
                 .chain(others.take(leaving))
                 .map(|w| w.memory_bytes)
                 .reduce(u64::saturating_add);
-            let needed = self.jobs.get(&job.id).map_or(0, |job| job.view.seats.state_bytes);
+            let needed = self.jobs.get(&job.id).map_or(0, |job| job.view.assignments.state_bytes);
             if leaving > 0 && memory < Some(needed) {
                 let name = &job.spec.name;
                 return refuse(format!(

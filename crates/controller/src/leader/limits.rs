@@ -11,13 +11,15 @@ const REASON_BYTES_MAX: usize = 64 << 10;
 pub(super) fn check(request: &Request) -> Result<(), Refusal> {
     use Request::*;
     let (first, second): (&str, &str) = match request {
-        Open(_, spec) | Submit(_, spec, _) => (&spec.name, ""),
-        Resume(_, spec, origin) => (&spec.name, &origin.folder),
-        Move(_, name, Moves::Named(_, Some(to))) => (name, &to.machine.0),
-        Export(_, name, folder, _) => (name, folder),
-        Drain(_, machine, _) => (&machine.0, ""),
-        Cancel(_, name) | Retry(_, name) | Move(_, name, _) => (name, ""),
-        Status | Events { .. } | Why(_) | Logs(..) | Survey(..) | Trace(..) => return Ok(()),
+        Open(_, spec) | Submit { spec, .. } => (&spec.name, ""),
+        Resume { spec, origin, .. } => (&spec.name, &origin.folder),
+        Move { name, moves: Moves::Named(_, Some(to)), .. } => (name, &to.machine.0),
+        Export { name, folder, .. } => (name, folder),
+        Drain { machine, .. } => (&machine.0, ""),
+        Cancel(_, name) | Retry(_, name) | Move { name, .. } => (name, ""),
+        Status | Events { .. } | Why(_) | Logs(..) | StatusSnapshot(..) | Trace { .. } => {
+            return Ok(());
+        }
         ReplaceController(..) | CannotReach { .. } => return Ok(()),
     };
     if first.len().max(second.len()) > NAME_BYTES_MAX {

@@ -83,8 +83,8 @@ impl<'a> BrokenLinks<'a> {
     /// to the other; or else the one that cannot be reached.
     fn worst(&self) -> Option<&'a MachineName> {
         let rank = |end: &End| {
-            let is_sole_trouble = end.others.iter().any(|other| self.ends[other].others.len() == 1);
-            (is_sole_trouble, end.others.len(), end.is_leaving, end.accusations)
+            let is_sole_fault = end.others.iter().any(|other| self.ends[other].others.len() == 1);
+            (is_sole_fault, end.others.len(), end.is_leaving, end.accusations)
         };
         let linked = self.ends.iter().filter(|(_, end)| !end.others.is_empty());
         linked.max_by_key(|(_, end)| rank(end)).map(|(&machine, _)| machine)

@@ -27,12 +27,16 @@ impl MemoryAdmission {
         let Some(declared) = job.unadmitted() else { return };
         self.next_look_ms = now_ms + scene.timeouts.heartbeat_ms();
         let is_fit = |worker: &&WorkerInfo| !scene.state.is_drained(&worker.name.machine);
-        let all: Vec<_> = scene.roster.all_usable().filter(is_fit).cloned().collect();
+        let all: Vec<_> = scene.registry.all_usable().filter(is_fit).cloned().collect();
         let spares = job.spec.spares as usize;
         let wanted = job.spec.workers.map_or(all.len().saturating_sub(spares), |n| n as usize);
         // A fault must not fail a job, so nothing is decided while workers are missing or arriving.
-        let is_settled = now_ms >= scene.roster.changed_ms + scene.timeouts.failure_ms();
-        if !is_settled || wanted == 0 || wanted + spares > all.len() || wanted < job.crew.strength {
+        let is_settled = now_ms >= scene.registry.changed_ms + scene.timeouts.failure_ms();
+        if !is_settled
+            || wanted == 0
+            || wanted + spares > all.len()
+            || wanted < job.allocation.strength
+        {
             return;
         }
         let best = roomiest(all, wanted);
@@ -45,7 +49,7 @@ impl MemoryAdmission {
                 format!("its workers cannot hold the {} that it declares", size(declared.bytes));
             JobOp::Suspend { reason }
         } else {
-            let held: Vec<_> = job.crew.staying().map(|(_, worker)| worker.clone()).collect();
+            let held: Vec<_> = job.allocation.staying().map(|(_, worker)| worker.clone()).collect();
             JobOp::Fail(refusal(declared, &held))
         };
         self.proposal = scene.out.propose_for_job(job, op);

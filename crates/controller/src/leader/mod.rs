@@ -3,16 +3,17 @@
 //! Most of it is level-triggered: it compares the state with what it has sent and heard, and
 //! proposes what is missing. So a proposal that turns out stale is simply made again.
 
-mod alarm;
+mod allocator;
 mod balance;
 mod cap;
 mod checkpoints;
 mod closing;
 mod commit;
-mod conductor;
+mod coordinator;
 mod driver;
 mod driver_absence;
 mod exports;
+mod fault_set;
 mod fetch;
 mod grants;
 mod health;
@@ -32,13 +33,12 @@ mod probation;
 mod quarantine;
 mod record;
 mod recovery;
+mod registry;
 mod requests;
-mod roster;
 mod slow_eviction;
-mod staffing;
 mod status;
+mod status_snapshot;
 mod stutter;
-mod survey;
 mod tolerances;
 mod traces;
 mod used_workers;
@@ -48,7 +48,7 @@ mod workers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use conductor::{Conductor, Scene};
+use coordinator::{JobCoordinator, Scene};
 use output::{Output, Proposal};
 pub(crate) use status::bare_status;
 use stencil_checkpoint::Inventory;
@@ -76,17 +76,17 @@ pub(crate) struct Leader {
     next_review_ms: u64,
     next_heartbeat_ms: u64,
     out: Output,
-    roster: roster::Roster,
+    registry: registry::Registry,
     inventory: Inventory,
     health: health::Health,
-    staffing: staffing::Staffing,
+    allocator: allocator::Allocator,
     requests: requests::Requests,
     exports: exports::Exports,
     traces: traces::Traces,
-    jobs: BTreeMap<JobId, Conductor>,
+    jobs: BTreeMap<JobId, JobCoordinator>,
     drivers: BTreeMap<ConnId, JobId>,
     /// The jobs that have had news since the last poll.
-    stirred: BTreeSet<JobId>,
+    dirty: BTreeSet<JobId>,
     /// Whether anything has happened since the last poll.
     unsettled: bool,
 }
@@ -102,22 +102,25 @@ impl Leader {
             next_review_ms: 0,
             next_heartbeat_ms: 0,
             out: Output::new(term, now.wall_ms),
-            roster: roster::Roster::new(timeouts),
+            registry: registry::Registry::new(timeouts),
             inventory: Inventory::new(0, timeouts),
             health: health::Health::new(tolerances::Tolerances::new(timeouts)),
-            staffing: Default::default(),
+            allocator: Default::default(),
             requests: Default::default(),
             exports: Default::default(),
             traces: Default::default(),
-            jobs: state.live.keys().map(|&id| (id, Conductor::inherited())).collect(),
+            jobs: state.live.keys().map(|&id| (id, JobCoordinator::inherited())).collect(),
             drivers: BTreeMap::new(),
-            stirred: BTreeSet::new(),
+            dirty: BTreeSet::new(),
             unsettled: true,
         };
         if !state.live.is_empty() {
             leader.out.propose(Op::Lead(term));
         }
-        state.live.keys().for_each(|&id| _ = leader.conduct(state, id, Conductor::follow_state));
+        state
+            .live
+            .keys()
+            .for_each(|&id| _ = leader.coordinate(state, id, JobCoordinator::follow_state));
         leader
     }
 
@@ -126,7 +129,7 @@ impl Leader {
     }
 
     pub fn served_nodes(&self) -> usize {
-        self.roster.node_conns().len()
+        self.registry.node_conns().len()
     }
 
     pub fn on_tick(&mut self, now: Now) {
@@ -139,29 +142,30 @@ impl Leader {
         self.out.count_applied();
         self.unsettled = true;
         if let Some(id) = applied.job {
-            self.conduct(state, id, Conductor::follow_state);
+            self.coordinate(state, id, JobCoordinator::follow_state);
         }
         for effect in applied.effects {
             match effect {
                 Effect::Settled(key) => self.on_settled(state, key),
-                Effect::Released { worker, seat, ran_native_code } => {
+                Effect::Released { worker, assignment, ran_native_code } => {
                     if ran_native_code {
-                        self.mark_used(state, &worker, seat.job);
+                        self.mark_used(state, &worker, assignment.job);
                     }
-                    self.staffing.hurry();
-                    self.jobs.entry(seat.job).and_modify(|job| job.unseat(seat));
-                    let conn = self.roster.session(&worker);
-                    conn.into_iter().for_each(|c| self.out.tell_worker(c, ToWorker::Leave(seat)));
+                    self.allocator.hurry();
+                    self.jobs.entry(assignment.job).and_modify(|job| job.unassign(assignment));
+                    let conn = self.registry.session(&worker);
+                    conn.into_iter()
+                        .for_each(|c| self.out.tell_worker(c, ToWorker::Leave(assignment)));
                 }
-                Effect::Strayed(id, key, refusal) => {
-                    self.conduct(state, id, |job, scene| {
+                Effect::Strayed { job: id, key, refusal } => {
+                    self.coordinate(state, id, |job, scene| {
                         if job.driver.as_ref().is_some_and(|session| session.key == key) {
                             job.dismiss_driver(scene, ToDriver::Refused(refusal));
                         }
                     });
                 }
-                Effect::Fetching(id, fetch, position, members) => {
-                    self.conduct(state, id, |job, _| job.on_fetching(&fetch, position, members));
+                Effect::Fetching { job: id, fetch, position, ranks } => {
+                    self.coordinate(state, id, |job, _| job.on_fetching(&fetch, position, ranks));
                 }
             }
         }
@@ -178,11 +182,11 @@ impl Leader {
     pub fn resign(mut self, state: &State, leader: Option<&str>) -> VecDeque<Action> {
         let leader = leader.map(str::to_owned);
         self.resign_requests(state, leader.clone());
-        for conn in self.roster.worker_conns() {
+        for conn in self.registry.worker_conns() {
             self.out.tell_worker(conn, ToWorker::NotLeader(leader.clone()));
             self.out.close(conn);
         }
-        for conn in self.roster.node_conns() {
+        for conn in self.registry.node_conns() {
             self.out.tell_node(conn, ToNode::NotLeader(leader.clone()));
             self.out.close(conn);
         }
@@ -199,22 +203,22 @@ impl Leader {
         let now = self.now_ms();
         if now >= self.next_heartbeat_ms {
             self.next_heartbeat_ms = now + self.timeouts.heartbeat_ms() - TICK_MS;
-            self.roster.node_conns().for_each(|conn| self.out.tell_node(conn, ToNode::Heartbeat));
-            self.tend_exports(state);
-            self.tend_stores(state);
+            self.registry.node_conns().for_each(|conn| self.out.tell_node(conn, ToNode::Heartbeat));
+            self.reconcile_exports(state);
+            self.reconcile_stores(state);
             self.jobs.retain(|&id, job| job.driver.is_some() || state.job(id).is_some());
         }
         if now >= self.next_review_ms {
             self.next_review_ms = now + TICK_MS / 2;
             self.review(state);
         }
-        self.staff(state);
-        let stirred = std::mem::take(&mut self.stirred);
-        for &id in &stirred {
-            self.conduct(state, id, Conductor::settle);
+        self.allocate(state);
+        let dirty = std::mem::take(&mut self.dirty);
+        for &id in &dirty {
+            self.coordinate(state, id, JobCoordinator::settle);
         }
-        self.stirred.clear();
-        self.feed_followers(state, &stirred);
+        self.dirty.clear();
+        self.feed_followers(state, &dirty);
     }
 
     /// Everything that depends on the passing of time.
@@ -223,24 +227,24 @@ impl Leader {
         self.restart_used_workers(state);
         self.review_quarantines(state);
         let ended = self.drivers.values().filter(|id| !state.live.contains_key(id));
-        self.stirred.extend(ended);
+        self.dirty.extend(ended);
         for &id in state.live.keys() {
-            self.conduct(state, id, Conductor::review);
+            self.coordinate(state, id, JobCoordinator::review);
         }
         self.answer_inquiries(state);
         self.review_traces();
         self.serve_deferred(state);
     }
 
-    /// Lets a job's conductor act, if the job is still remembered.
-    fn conduct<T>(
+    /// Lets a job's coordinator act, if the job is still remembered.
+    fn coordinate<T>(
         &mut self,
         state: &State,
         id: JobId,
-        act: impl FnOnce(&mut Conductor, &mut Scene) -> T,
+        act: impl FnOnce(&mut JobCoordinator, &mut Scene) -> T,
     ) -> Option<T> {
         let job = state.job(id)?;
-        self.stirred.insert(id);
+        self.dirty.insert(id);
         let mut scene = Scene {
             state,
             job,
@@ -248,10 +252,10 @@ impl Leader {
             now_ms: self.awake_us / 1000,
             timeouts: self.timeouts,
             out: &mut self.out,
-            roster: &mut self.roster,
+            registry: &mut self.registry,
             inventory: &mut self.inventory,
             health: &mut self.health,
-            staffing: &mut self.staffing,
+            allocator: &mut self.allocator,
         };
         Some(act(self.jobs.entry(id).or_default(), &mut scene))
     }

@@ -3,10 +3,10 @@
 use stencil_checkpoint::Owner;
 use stencil_protocol::client::Outcome;
 use stencil_protocol::node::{self, FromNode, ToNode, WorkerEnd};
-use stencil_protocol::{JobId, MachineName, RollCallId, WorkerName};
+use stencil_protocol::{ConfirmationId, JobId, MachineName, WorkerName};
 
-use super::roster::Node;
-use super::{Conductor, Leader};
+use super::registry::Node;
+use super::{JobCoordinator, Leader};
 use crate::state::{JobOp, Op};
 use crate::{ConnId, State};
 
@@ -16,17 +16,17 @@ impl Leader {
         if let FromNode::Hello(hello) = message {
             return self.greet_node(state, conn, *hello);
         }
-        let Some(machine) = self.roster.machine_on(conn).cloned() else {
+        let Some(machine) = self.registry.machine_on(conn).cloned() else {
             return self.out.close(conn);
         };
         let now = self.now_ms();
         self.inventory.on_message(&machine, &message, now);
         self.health.stutter.on_heard(&machine, now);
-        let Some(node) = self.roster.nodes.get_mut(&machine) else { return };
+        let Some(node) = self.registry.nodes.get_mut(&machine) else { return };
         node.heard_ms = now;
         match message {
             FromNode::Workers(workers) => {
-                (node.workers, self.roster.changed_ms) = (workers, now);
+                (node.workers, self.registry.changed_ms) = (workers, now);
                 self.drop_ended_workers(state, &machine);
             }
             FromNode::WorkerEnded(end) => {
@@ -35,25 +35,29 @@ impl Leader {
             }
             FromNode::NotStored(pack, why) => {
                 let reason = format!("{machine} could not store its copy: {why}");
-                self.conduct(state, pack.job, |job, scene| {
+                self.coordinate(state, pack.job, |job, scene| {
                     job.give_up_checkpoint(scene, pack.checkpoint, None, reason);
                 });
             }
             // A page has been stored or read, which its job acts on without waiting for a tick.
-            FromNode::ErrandDone(id, _) if id.folder.is_empty() => _ = self.stirred.insert(id.job),
-            FromNode::ErrandDone(id, outcome) => self.exports.on_done(&machine, &id, &outcome),
+            FromNode::StoreRequestDone(id, _) if id.folder.is_empty() => {
+                _ = self.dirty.insert(id.job)
+            }
+            FromNode::StoreRequestDone(id, outcome) => {
+                self.exports.on_done(&machine, &id, &outcome)
+            }
             FromNode::Page(pack, page) => {
-                self.conduct(state, pack.job, |job, scene| {
+                self.coordinate(state, pack.job, |job, scene| {
                     let session = job.driver.as_mut()?;
                     session.reading.take_if(|it| it.on_page(scene.job, scene.out, pack, &page))
                 });
             }
             FromNode::DriverEnded(id, end) => {
                 node.drivers.remove(&id);
-                self.conduct(state, id, |job, scene| job.on_driver_ended(scene, &machine, end));
+                self.coordinate(state, id, |job, scene| job.on_driver_ended(scene, &machine, end));
             }
             FromNode::Printed(by, text) => self.on_printed(state, machine, by, text),
-            FromNode::Present(call) => self.on_roll_call_answer(state, call),
+            FromNode::Present(call) => self.on_confirmation_answer(state, call),
             FromNode::Hello(_)
             | FromNode::Heartbeat
             | FromNode::Stored(..)
@@ -64,10 +68,10 @@ impl Leader {
 
     fn greet_node(&mut self, state: &State, conn: ConnId, mut hello: node::Hello) {
         let (machine, now) = (hello.machine.clone(), self.now_ms());
-        if self.roster.machine_on(conn).is_some() {
+        if self.registry.machine_on(conn).is_some() {
             return self.hang_up(state, conn);
         }
-        if let Some(other) = self.roster.nodes.get(&machine)
+        if let Some(other) = self.registry.nodes.get(&machine)
             && let Some(earlier) = other.conn
         {
             // A folder is locked by its node, so a successor in the same one is no impostor.
@@ -91,15 +95,15 @@ impl Leader {
         self.inventory.connect(&hello);
         self.inventory.set_drained(&machine, state.is_drained(&machine));
         self.health.stutter.on_connected(&machine, now);
-        self.roster.add_node(conn, hello, now);
+        self.registry.add_node(conn, hello, now);
         self.drop_ended_workers(state, &machine);
     }
 
     /// A job may be held back for its checkpoint, so the last answer does not wait for a tick.
-    fn on_roll_call_answer(&mut self, state: &State, call: RollCallId) {
-        let is_last = |job: &mut Conductor| job.checkpoints.count_answer(call);
+    fn on_confirmation_answer(&mut self, state: &State, call: ConfirmationId) {
+        let is_last = |job: &mut JobCoordinator| job.checkpoints.count_answer(call);
         if let Some(id) = self.jobs.iter_mut().find_map(|(&id, job)| is_last(job).then_some(id)) {
-            self.conduct(state, id, Conductor::review_checkpoints);
+            self.coordinate(state, id, JobCoordinator::review_checkpoints);
         }
     }
 
@@ -107,21 +111,21 @@ impl Leader {
     pub(super) fn drop_silent_machines(&mut self, state: &State) {
         let now = self.now_ms();
         let is_silent = |node: &Node| now - node.heard_ms >= self.timeouts.failure_ms();
-        let silent = self.roster.nodes.iter().filter(|(_, node)| is_silent(node));
+        let silent = self.registry.nodes.iter().filter(|(_, node)| is_silent(node));
         let conns =
-            silent.flat_map(|(name, n)| n.conn.into_iter().chain(self.roster.sessions_on(name)));
+            silent.flat_map(|(name, n)| n.conn.into_iter().chain(self.registry.sessions_on(name)));
         conns.collect::<Vec<_>>().into_iter().for_each(|conn| self.hang_up(state, conn));
     }
 
     /// Has packs rebuilt and deleted.
-    pub(super) fn tend_stores(&mut self, state: &State) {
+    pub(super) fn reconcile_stores(&mut self, state: &State) {
         let owner = |id| match state.manifest(id) {
             Some(manifest) => Owner::Live(manifest),
             None if id < state.next_job => Owner::Ended,
             None => Owner::Unknown,
         };
-        for (machine, message) in self.inventory.tend(self.now_ms(), owner) {
-            if let Some(conn) = self.roster.node_conn(&machine) {
+        for (machine, message) in self.inventory.reconcile(self.now_ms(), owner) {
+            if let Some(conn) = self.registry.node_conn(&machine) {
                 self.out.tell_node(conn, message);
             }
         }
@@ -132,13 +136,13 @@ impl Leader {
         }
     }
 
-    /// Ends the sessions of members that their node no longer lists.
+    /// Ends the sessions of ranks that their node no longer lists.
     fn drop_ended_workers(&mut self, state: &State, machine: &MachineName) {
-        self.staffing.stir();
-        let members = state.live.values().flat_map(|job| job.crew.members_on(machine));
-        for worker in members {
+        self.allocator.mark_dirty();
+        let ranks = state.live.values().flat_map(|job| job.allocation.ranks_on(machine));
+        for worker in ranks {
             if let Some(conn) =
-                self.roster.session(worker).filter(|_| self.roster.has_ended(worker))
+                self.registry.session(worker).filter(|_| self.registry.has_ended(worker))
             {
                 self.hang_up(state, conn);
             }
@@ -152,7 +156,7 @@ impl Leader {
         else {
             return;
         };
-        self.conduct(state, id, |job, scene| job.on_worker_ended(scene, name, end));
+        self.coordinate(state, id, |job, scene| job.on_worker_ended(scene, name, end));
     }
 }
 

@@ -40,7 +40,7 @@ impl Output {
             let whole = Bytes::from(postcard::to_stdvec(&op).expect("every op can be encoded"));
             for offset in (0..total).step_by(ENTRY_BYTES_MAX) {
                 let part = whole.slice(offset..total.min(offset + ENTRY_BYTES_MAX));
-                self.append(Op::Part(total, offset, part));
+                self.append(Op::Part { size: total, offset, bytes: part });
             }
         }
         Proposal(self.proposed)
@@ -51,7 +51,7 @@ impl Output {
     }
 
     pub fn propose_for_attempt(&mut self, job: &Job, op: AttemptOp) -> Proposal {
-        self.propose(Op::Attempt(job.id, job.attempt, op))
+        self.propose(Op::Attempt { job: job.id, attempt: job.attempt, op })
     }
 
     pub fn count_applied(&mut self) {

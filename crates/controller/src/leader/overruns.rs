@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use stencil_model::{Iteration, KernelId, Place};
-use stencil_protocol::worker::Pulse;
-use stencil_protocol::{MemberId, Tick};
+use stencil_protocol::worker::ProbeReply;
+use stencil_protocol::{RankId, Tick};
 
 use super::tolerances::Tolerances;
 
@@ -21,7 +21,7 @@ pub(super) struct Overruns {
     known_after: BTreeMap<KernelId, Iteration>,
     /// How often a task of a kernel has been restarted in an iteration.
     restarts: BTreeMap<(KernelId, Iteration), u32>,
-    running: BTreeMap<MemberId, Vec<Running>>,
+    running: BTreeMap<RankId, Vec<Running>>,
 }
 
 /// A task that one or more probes in a row have found running.
@@ -41,8 +41,8 @@ impl Overruns {
         self.running.clear();
     }
 
-    pub fn on_pulse(&mut self, rank: MemberId, pulse: &Pulse, now_ms: u64) {
-        for kernel in &pulse.kernels {
+    pub fn on_probe_reply(&mut self, rank: RankId, probe_reply: &ProbeReply, now_ms: u64) {
+        for kernel in &probe_reply.kernels {
             let longest_ms = self.longest_ms.entry(kernel.id).or_default();
             *longest_ms = kernel.longest_ms.max(*longest_ms);
             if let Some(iteration) = kernel.second_launch {
@@ -52,22 +52,23 @@ impl Overruns {
         }
         let before = self.running.remove(&rank).unwrap_or_default();
         // A task also waits for room on a slow link, and a restart would not help with that.
-        let tasks = pulse.running.iter().filter(|_| pulse.unsent_bytes == 0).map(|task| {
-            let same = before.iter().find(|it| it.place == task.place && it.tick == task.tick);
-            Running {
-                place: task.place.clone(),
-                kernel: task.kernel,
-                tick: task.tick,
-                first_seen_ms: same.map_or(now_ms, |same| same.first_seen_ms),
-                last_seen_ms: now_ms,
-                is_cold: !task.has_history,
-            }
-        });
+        let tasks =
+            probe_reply.running.iter().filter(|_| probe_reply.unsent_bytes == 0).map(|task| {
+                let same = before.iter().find(|it| it.place == task.place && it.tick == task.tick);
+                Running {
+                    place: task.place.clone(),
+                    kernel: task.kernel,
+                    tick: task.tick,
+                    first_seen_ms: same.map_or(now_ms, |same| same.first_seen_ms),
+                    last_seen_ms: now_ms,
+                    is_cold: !task.has_history,
+                }
+            });
         self.running.insert(rank, tasks.collect());
     }
 
     /// A reason to restart this rank's worker, if one of its tasks has passed its limit.
-    pub fn judge(&mut self, rank: MemberId, tolerances: Tolerances) -> Option<String> {
+    pub fn judge(&mut self, rank: RankId, tolerances: Tolerances) -> Option<String> {
         let is_overdue = |task: &&Running| {
             // Probes are answered after varying delays, which must not cost a whole round.
             let age_ms = task.age_ms() + tolerances.probe_every_ms / 2;
@@ -87,7 +88,7 @@ impl Overruns {
     /// `None` if the kernel has no history, or the task is too young for the limit to matter.
     fn limit_ms(
         &self,
-        rank: MemberId,
+        rank: RankId,
         task: &Running,
         age_ms: u64,
         tolerances: Tolerances,

@@ -92,7 +92,7 @@ impl Pacer {
         }
         let Some(block_us) = self.block_us() else { return before };
 
-        let workers = job.crew.iter().len() as u64;
+        let workers = job.allocation.iter().len() as u64;
         let by_count =
             (workers / WORKERS_PER_GRANT_BLOCK).clamp(GRANT_BLOCKS_MIN, GRANT_BLOCKS_MAX);
         let grant_us = GRANT_US_MAX

@@ -9,7 +9,7 @@ use stencil_protocol::node::Printer;
 use stencil_protocol::status::Printed;
 use stencil_protocol::{MachineName, WorkerName};
 
-use super::{Conductor, Leader, Scene};
+use super::{JobCoordinator, Leader, Scene};
 use crate::State;
 
 const KEPT_BYTES_MAX: usize = 1 << 20;
@@ -64,12 +64,12 @@ impl Leader {
             }
         };
         if let Some(id) = id {
-            self.conduct(state, id, |job, scene| job.on_printed(scene, source, text));
+            self.coordinate(state, id, |job, scene| job.on_printed(scene, source, text));
         }
     }
 }
 
-impl Conductor {
+impl JobCoordinator {
     fn on_printed(&mut self, scene: &mut Scene, worker: Option<WorkerName>, text: String) {
         let transcript = &mut self.transcript;
         // A submitted driver would only print it back.

@@ -19,7 +19,7 @@ impl Leader {
     pub(super) fn review_quarantines(&mut self, state: &State) {
         let (now, tolerances) = (self.now_ms(), Tolerances::new(self.timeouts));
         for machine in self.health.stutter.take_quiet(now) {
-            let worker = self.roster.usable_on(machine).and_then(|it| self.roster.session(it));
+            let worker = self.registry.usable_on(machine).and_then(|it| self.registry.session(it));
             worker.into_iter().for_each(|conn| self.out.tell_worker(conn, ToWorker::Ping));
         }
         if !self.out.is_applied(self.health.proposal) || now < self.health.next_review_ms {
@@ -37,7 +37,7 @@ impl Leader {
     /// A worker on `from` has reached the worker at `address`.
     pub(super) fn on_link_works(&mut self, from: MachineName, address: SocketAddr) {
         let now = self.now_ms();
-        if let Some(to) = self.roster.all_usable().find(|worker| worker.address == address) {
+        if let Some(to) = self.registry.all_usable().find(|worker| worker.address == address) {
             self.health.probations.on_link_works(from, to.name.machine.clone(), now);
         }
     }
@@ -46,15 +46,15 @@ impl Leader {
     /// partitions then move off it with no rollback.
     fn eviction(&mut self, state: &State, tolerances: Tolerances) -> Option<Op> {
         let now = self.now_ms();
-        let stuttering = self.health.stutter.stuttering(self.roster.worker_machines(), now);
+        let stuttering = self.health.stutter.stuttering(self.registry.worker_machines(), now);
         let (machine, lost) = stuttering.into_iter().find(|&(machine, lost)| {
             let hosted =
-                state.live.values().filter(|j| j.crew.members_on(machine).next().is_some());
+                state.live.values().filter(|j| j.allocation.ranks_on(machine).next().is_some());
             let cost = hosted.map(|job| self.cost_of_losing(state, job, machine)).reduce(f64::max);
             !state.excluded.contains_key(machine)
                 && cost.is_some_and(|cost| lost >= cost + tolerances.stutter_margin)
         })?;
-        if self.roster.quarantine_room(state) == 0 {
+        if self.registry.quarantine_room(state) == 0 {
             return None;
         }
         let reason = format!("it keeps stalling, for {:.0}% of the time", lost * 100.0);
@@ -69,14 +69,14 @@ impl Leader {
         let stays = |worker: &&WorkerInfo| {
             worker.name.machine != *machine && !state.excluded.contains_key(&worker.name.machine)
         };
-        let spares = job.crew.spares().filter_map(|name| self.roster.usable(name));
-        let replacements = spares.chain(self.roster.idle(state)).filter(stays);
-        let present = || job.crew.staying().map(|(_, worker)| worker);
+        let spares = job.allocation.spares().filter_map(|name| self.registry.usable(name));
+        let replacements = spares.chain(self.registry.idle(state)).filter(stays);
+        let present = || job.allocation.staying().map(|(_, worker)| worker);
         let after = present().filter(stays).chain(replacements).take(present().count());
         let (cores, memory) = after.fold((0.0, 0.0), |(cores, memory), worker| {
             (cores + f64::from(worker.cores), memory + worker.memory_bytes as f64)
         });
-        let needed = self.jobs.get(&job.id).map_or(0, |job| job.view.seats.state_bytes);
+        let needed = self.jobs.get(&job.id).map_or(0, |job| job.view.assignments.state_bytes);
         let cores_now: f64 = present().map(|worker| f64::from(worker.cores)).sum();
         if memory < needed as f64 { 1.0 } else { (1.0 - cores / cores_now).max(0.0) }
     }
@@ -89,11 +89,11 @@ impl Leader {
             return None;
         }
         let none_left =
-            self.roster.all_usable().all(|w| state.excluded.contains_key(&w.name.machine));
+            self.registry.all_usable().all(|w| state.excluded.contains_key(&w.name.machine));
         let is_needed = none_left || self.is_short_of_workers(state);
         // An end that is too far off was set by a clock that was ahead of this one.
         let to_come = self.out.wall_ms + 1..self.out.wall_ms + 2 * tolerances.quarantine_ms;
-        let unsteady = self.health.stutter.unsteady(self.roster.worker_machines(), now);
+        let unsteady = self.health.stutter.unsteady(self.registry.worker_machines(), now);
         let unsteady: Vec<_> = unsteady.into_iter().cloned().collect();
         for (machine, exclusion) in &state.excluded {
             let Exclusion::Quarantined(quarantine) = exclusion else { continue };
@@ -132,13 +132,13 @@ impl Leader {
     /// whether the machine is there, and the latest tests all got through.
     fn test_links(&mut self, state: &State, machine: &MachineName, peers: &[MachineName]) -> bool {
         let now = self.now_ms();
-        let Some(own) = self.roster.usable_on(machine) else { return false };
+        let Some(own) = self.registry.usable_on(machine) else { return false };
         let peers = peers.iter().filter(|peer| !state.excluded.contains_key(peer));
         let mut all_work = true;
-        for other in peers.filter_map(|peer| self.roster.usable_on(peer)).take(TESTED_PEERS_MAX) {
+        for other in peers.filter_map(|peer| self.registry.usable_on(peer)).take(TESTED_PEERS_MAX) {
             for (from, to) in [(own, other), (other, own)] {
                 let test = ToWorker::TestLink { address: to.address };
-                self.roster
+                self.registry
                     .session(from)
                     .into_iter()
                     .for_each(|c| self.out.tell_worker(c, test.clone()));

@@ -101,7 +101,7 @@ impl Reading {
 }
 
 fn tell(scene: &mut Scene, (machine, order): (MachineName, ToNode)) {
-    if let Some(conn) = scene.roster.node_conn(&machine) {
+    if let Some(conn) = scene.registry.node_conn(&machine) {
         scene.out.tell_node(conn, order);
     }
 }

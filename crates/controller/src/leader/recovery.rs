@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_protocol::worker::WorkerInfo;
-use stencil_protocol::{MachineName, MemberId};
+use stencil_protocol::{MachineName, RankId};
 
-use super::health::{Incident, Verdict};
+use super::health::{Incident, MachineActions};
 use super::notices::Topic;
 use super::tolerances::Tolerances;
-use super::{Conductor, Scene, list};
+use super::{JobCoordinator, Scene, list};
 use crate::state::{AttemptOp, Job, JobOp, Rollback};
 
 /// How long a node is given to replace a worker that ended. The new one has the data at hand.
@@ -16,24 +16,24 @@ const RESTART_MS: u64 = 700;
 /// How often a recovery that lacks machines or workers looks again.
 const RETRY_MS: u64 = 100;
 
-impl Conductor {
-    /// Nothing is decided until the rollback is proposed: a member that returns by then is kept.
+impl JobCoordinator {
+    /// Nothing is decided until the rollback is proposed: a rank that returns by then is kept.
     pub fn recover(&mut self, scene: &mut Scene) {
         let now = scene.now_ms;
-        if now < self.view.alarm.next_try_ms || !scene.out.is_applied(self.rearranging) {
+        if now < self.view.fault_set.next_try_ms || !scene.out.is_applied(self.rearranging) {
             return;
         }
-        let lost = self.lost_members(scene);
-        if lost.is_empty() && self.view.alarm.reason.is_none() {
-            self.view.alarm.since_ms = None;
+        let lost = self.lost_ranks(scene);
+        if lost.is_empty() && self.view.fault_set.reason.is_none() {
+            self.view.fault_set.since_ms = None;
             self.notices.set(Topic::Workers, None);
             return self.admit_held_back(scene);
         }
-        let waited = now - *self.view.alarm.since_ms.get_or_insert(now);
+        let waited = now - *self.view.fault_set.since_ms.get_or_insert(now);
         let gather =
             scene.timeouts.recovery_batch_ms() << self.futile_attempts.saturating_sub(2).min(5);
         // All the links of one fault are needed to tell which machine to do without.
-        let gather = match lost.is_empty() && !self.view.alarm.broken.is_empty() {
+        let gather = match lost.is_empty() && !self.view.fault_set.broken.is_empty() {
             true => gather.max(Tolerances::new(scene.timeouts).link_batch_ms),
             false => gather,
         };
@@ -44,7 +44,7 @@ impl Conductor {
             return;
         }
         if !(self.has_checkpoint(scene) && self.roll_back(scene, lost)) {
-            self.view.alarm.next_try_ms = now + RETRY_MS;
+            self.view.fault_set.next_try_ms = now + RETRY_MS;
         }
     }
 
@@ -63,21 +63,21 @@ impl Conductor {
     }
 
     /// With what became of each.
-    fn lost_members(&self, scene: &Scene) -> BTreeMap<MemberId, String> {
-        let (alarm, now) = (&self.view.alarm, scene.now_ms);
-        let verdicts = self.view.seats.absent.iter().filter_map(|(&id, absence)| {
-            let worker = &scene.job.crew.get(id)?.info;
+    fn lost_ranks(&self, scene: &Scene) -> BTreeMap<RankId, String> {
+        let (fault_set, now) = (&self.view.fault_set, scene.now_ms);
+        let verdicts = self.view.assignments.absent.iter().filter_map(|(&id, absence)| {
+            let worker = &scene.job.allocation.get(id)?.info;
             let name = &worker.name;
             let verdict = if let Some((how, _)) =
-                alarm.ends.get(name).filter(|_| scene.roster.has_ended(worker))
+                fault_set.ends.get(name).filter(|_| scene.registry.has_ended(worker))
             {
                 format!("worker {name} ended ({how})")
-            } else if scene.roster.has_ended(worker) {
+            } else if scene.registry.has_ended(worker) {
                 format!("worker {name} ended")
-            } else if scene.roster.is_silent(&name.machine, now) {
+            } else if scene.registry.is_silent(&name.machine, now) {
                 format!("machine {} fell silent", name.machine)
             } else if now - absence.since_ms >= scene.timeouts.failure_ms()
-                || (absence.hung_up && alarm.accused.contains(&id))
+                || (absence.hung_up && fault_set.accused.contains(&id))
             {
                 format!("worker {name} was cut off")
             } else {
@@ -89,19 +89,19 @@ impl Conductor {
     }
 
     /// Whether waiting a little may show more losses, or bring better replacements.
-    fn is_unfolding(&self, scene: &Scene, lost: &BTreeMap<MemberId, String>, waited: u64) -> bool {
-        let (roster, now) = (&*scene.roster, scene.now_ms);
-        let in_doubt = |(id, worker): (MemberId, &WorkerInfo)| {
-            let quiet = roster.quiet_ms(&worker.name.machine, now) >= scene.timeouts.overdue_ms();
+    fn is_unfolding(&self, scene: &Scene, lost: &BTreeMap<RankId, String>, waited: u64) -> bool {
+        let (registry, now) = (&*scene.registry, scene.now_ms);
+        let in_doubt = |(id, worker): (RankId, &WorkerInfo)| {
+            let quiet = registry.quiet_ms(&worker.name.machine, now) >= scene.timeouts.overdue_ms();
             if !lost.contains_key(&id) {
-                return quiet || self.view.seats.absent.contains_key(&id);
+                return quiet || self.view.assignments.absent.contains_key(&id);
             }
-            roster.node_conn(&worker.name.machine).is_some()
-                && roster.usable(&worker.name).is_none()
+            registry.node_conn(&worker.name.machine).is_some()
+                && registry.usable(&worker.name).is_none()
                 && waited < RESTART_MS
                 && !quiet
         };
-        scene.job.crew.staying().any(in_doubt)
+        scene.job.allocation.staying().any(in_doubt)
     }
 
     /// Whether every pack can be read. If not, says which machines the job waits for.
@@ -114,41 +114,45 @@ impl Conductor {
         let text = format!("the job waits for a copy of its checkpoint, from {}", list(&needed));
         self.notices.set(Topic::Machines, (!needed.is_empty()).then_some(&text));
         let is_known = readable || !needed.is_empty();
-        if is_known && needed != job.waiting && scene.out.is_applied(self.view.alarm.waiting) {
-            self.view.alarm.waiting = scene.out.propose_for_job(job, JobOp::Wait(needed));
+        if is_known && needed != job.waiting && scene.out.is_applied(self.view.fault_set.waiting) {
+            self.view.fault_set.waiting = scene.out.propose_for_job(job, JobOp::Wait(needed));
         }
         readable
     }
 
     fn admit_held_back(&mut self, scene: &mut Scene) {
-        if self.view.seats.held_back.is_empty() && scene.job.waiting.is_empty() {
+        if self.view.assignments.held_back.is_empty() && scene.job.waiting.is_empty() {
             return self.notices.set(Topic::Machines, None);
         }
-        self.view.alarm.next_try_ms = scene.now_ms + RETRY_MS;
+        self.view.fault_set.next_try_ms = scene.now_ms + RETRY_MS;
         if self.has_checkpoint(scene) {
-            let members = std::mem::take(&mut self.view.seats.held_back);
-            let unjoined = |id: &MemberId| {
-                self.view.seats.all.get(id).is_some_and(|s| s.conn.is_some() && s.granted.is_none())
+            let ranks = std::mem::take(&mut self.view.assignments.held_back);
+            let unjoined = |id: &RankId| {
+                self.view
+                    .assignments
+                    .all
+                    .get(id)
+                    .is_some_and(|s| s.conn.is_some() && s.granted.is_none())
             };
-            let members: Vec<_> = members.into_iter().filter(unjoined).collect();
-            members.into_iter().for_each(|member| self.catch_up(scene, member));
+            let ranks: Vec<_> = ranks.into_iter().filter(unjoined).collect();
+            ranks.into_iter().for_each(|rank| self.catch_up(scene, rank));
         }
     }
 
     /// Returns false if there are too few workers.
-    fn roll_back(&mut self, scene: &mut Scene, lost: BTreeMap<MemberId, String>) -> bool {
+    fn roll_back(&mut self, scene: &mut Scene, lost: BTreeMap<RankId, String>) -> bool {
         let incident = self.incident(scene, &lost);
-        let room = scene.roster.quarantine_room(scene.state);
+        let room = scene.registry.quarantine_room(scene.state);
         let mut verdict = scene.health.judge(&incident, room, scene.state);
         let mut rollback = self.plan_rollback(scene, &lost, &verdict.unfit);
         if rollback.is_none() && !verdict.unfit.is_empty() {
-            verdict = Verdict::default();
+            verdict = MachineActions::default();
             rollback = self.plan_rollback(scene, &lost, &verdict.unfit);
         }
         let Some(rollback) = rollback else {
             let unlike = &scene.job.unlike;
             if let Some(failure) = unlike.values().next()
-                && scene.roster.nodes.keys().all(|machine| unlike.contains_key(machine))
+                && scene.registry.nodes.keys().all(|machine| unlike.contains_key(machine))
                 && self.has_heard_all(scene)
             {
                 self.rearranging =
@@ -170,68 +174,77 @@ impl Conductor {
         true
     }
 
-    fn incident(&self, scene: &Scene, lost: &BTreeMap<MemberId, String>) -> Incident {
-        let alarm = &self.view.alarm;
-        let name = |id: &MemberId| scene.job.crew.get(*id).map(|member| &member.info.name);
-        let culprits = lost.keys().chain(&alarm.failed).filter_map(name);
-        let culprits = culprits.filter(|name| !alarm.ends.get(name).is_some_and(|end| end.1));
+    fn incident(&self, scene: &Scene, lost: &BTreeMap<RankId, String>) -> Incident {
+        let fault_set = &self.view.fault_set;
+        let name = |id: &RankId| scene.job.allocation.get(*id).map(|rank| &rank.info.name);
+        let culprits = lost.keys().chain(&fault_set.failed).filter_map(name);
+        let culprits = culprits.filter(|name| !fault_set.ends.get(name).is_some_and(|end| end.1));
         let live = |id| name(id).filter(|_| !lost.contains_key(id)).map(|w| w.machine.clone());
         Incident {
             at_ms: scene.now_ms,
             culprits: culprits.map(|name| name.machine.clone()).collect(),
-            unrestored: alarm.failed.iter().filter_map(name).map(|w| w.machine.clone()).collect(),
-            links: alarm.broken.iter().filter_map(|(a, b)| Some((live(a)?, live(b)?))).collect(),
+            unrestored: fault_set
+                .failed
+                .iter()
+                .filter_map(name)
+                .map(|w| w.machine.clone())
+                .collect(),
+            links: fault_set
+                .broken
+                .iter()
+                .filter_map(|(a, b)| Some((live(a)?, live(b)?)))
+                .collect(),
         }
     }
 
-    /// A lost member's place goes to its own machine's new worker, a spare, or an idle worker.
+    /// A lost rank's place goes to its own machine's new worker, a spare, or an idle worker.
     fn plan_rollback(
         &self,
         scene: &Scene,
-        lost: &BTreeMap<MemberId, String>,
+        lost: &BTreeMap<RankId, String>,
         unfit: &BTreeMap<MachineName, String>,
     ) -> Option<Rollback> {
-        let (job, roster) = (scene.job, &*scene.roster);
+        let (job, registry) = (scene.job, &*scene.registry);
         let is_fit = |worker: &&WorkerInfo| {
             let machine = &worker.name.machine;
             !unfit.contains_key(machine)
                 && !job.unlike.contains_key(machine)
                 && !scene.state.excluded.contains_key(machine)
         };
-        let spares = job.crew.spares().filter_map(|name| roster.usable(name));
+        let spares = job.allocation.spares().filter_map(|name| registry.usable(name));
         // Only a commit or this rollback frees those, so nothing else would offer them.
-        let leavers = job.crew.iter().filter(|(_, member)| member.left.is_some());
-        let leavers = leavers.filter_map(|(_, member)| roster.usable(&member.info.name));
-        let mut others = spares.chain(roster.idle(scene.state)).chain(leavers).filter(is_fit);
-        let (mut gone, mut recruits, mut memory) = (BTreeSet::new(), Vec::new(), 0_u64);
-        for (id, worker) in job.crew.staying() {
+        let leavers = job.allocation.iter().filter(|(_, rank)| rank.left.is_some());
+        let leavers = leavers.filter_map(|(_, rank)| registry.usable(&rank.info.name));
+        let mut others = spares.chain(registry.idle(scene.state)).chain(leavers).filter(is_fit);
+        let (mut gone, mut new_workers, mut memory) = (BTreeSet::new(), Vec::new(), 0_u64);
+        for (id, worker) in job.allocation.staying() {
             let is_kept = !lost.contains_key(&id)
                 && !job.unlike.contains_key(&worker.name.machine)
                 && !unfit.contains_key(&worker.name.machine)
                 && (is_fit(&worker) || scene.state.is_drained(&worker.name.machine));
             let successor = match is_kept {
                 true => Some(worker),
-                false => roster.usable(&worker.name).filter(is_fit).or_else(|| others.next()),
+                false => registry.usable(&worker.name).filter(is_fit).or_else(|| others.next()),
             };
             memory = memory.saturating_add(successor.map_or(0, |worker| worker.memory_bytes));
             if !is_kept {
                 gone.insert(id);
-                recruits.extend(successor.cloned());
+                new_workers.extend(successor.cloned());
             }
         }
-        let has_members = gone.len() < job.crew.staying().count() || !recruits.is_empty();
-        let shrinks = recruits.len() < gone.len();
-        if !has_members || (shrinks && memory < self.view.seats.state_bytes) {
+        let has_ranks = gone.len() < job.allocation.staying().count() || !new_workers.is_empty();
+        let shrinks = new_workers.len() < gone.len();
+        if !has_ranks || (shrinks && memory < self.view.assignments.state_bytes) {
             return None;
         }
         let verdicts: BTreeSet<_> = lost.values().collect();
-        let mut reason = match &self.view.alarm.reason {
+        let mut reason = match &self.view.fault_set.reason {
             Some(reason) if verdicts.is_empty() => reason.clone(),
             _ => list(verdicts),
         };
         for (machine, why) in unfit {
             reason += &format!("; {machine} is quarantined, since {why}");
         }
-        Some(Rollback { lost: gone, recruits, reason })
+        Some(Rollback { lost: gone, new_workers, reason })
     }
 }

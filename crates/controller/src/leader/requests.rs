@@ -71,11 +71,11 @@ impl Leader {
     pub(super) fn on_settled(&mut self, state: &State, key: RetryKey) {
         let waiting = self.requests.proposed.remove(&key).unwrap_or_default();
         // A review costs O(workers), and a move frees or claims none.
-        if !matches!(waiting.first(), Some((_, Request::Move(..)))) {
-            self.staffing.hurry();
+        if !matches!(waiting.first(), Some((_, Request::Move { .. }))) {
+            self.allocator.hurry();
         }
         for (conn, request) in waiting {
-            if let Request::Drain(_, machine, _) = &request {
+            if let Request::Drain { machine, .. } = &request {
                 self.inventory.set_drained(machine, state.is_drained(machine));
             }
             if self.requests.busy.contains(&conn) {
@@ -90,9 +90,9 @@ impl Leader {
         }
     }
 
-    pub(super) fn feed_followers(&mut self, state: &State, stirred: &BTreeSet<JobId>) {
+    pub(super) fn feed_followers(&mut self, state: &State, dirty: &BTreeSet<JobId>) {
         self.requests.followers.retain(|&conn, (id, next)| {
-            let Some(job) = state.job(*id).filter(|_| stirred.contains(id)) else { return true };
+            let Some(job) = state.job(*id).filter(|_| dirty.contains(id)) else { return true };
             if job.events.next() > *next {
                 let events = job.events.since(std::mem::replace(next, job.events.next()));
                 self.out.reply(conn, Reply::Events(job.id, events));
@@ -128,12 +128,12 @@ impl Leader {
                 Some(job) => self.inquire(state, conn, job),
                 None => self.answer(conn, unknown(name)),
             },
-            Request::Survey(name, known) => {
+            Request::StatusSnapshot(name, known) => {
                 let Some(job) = state.named(&name) else { return self.answer(conn, unknown(name)) };
-                let survey = self.survey(state, job, known);
-                self.answer(conn, Reply::Survey(Box::new(survey)));
+                let status_snapshot = self.status_snapshot(state, job, known);
+                self.answer(conn, Reply::StatusSnapshot(Box::new(status_snapshot)));
             }
-            Request::Trace(name, window, only) => match state.live_job(&name) {
+            Request::Trace { name, window, workers: only } => match state.live_job(&name) {
                 Ok(job) => self.trace(conn, job, window, &only),
                 Err(refusal) => self.answer(conn, Reply::Refused(refusal)),
             },
@@ -153,17 +153,17 @@ impl Leader {
                 if follow {
                     self.requests.busy.insert(conn);
                     self.requests.followers.insert(conn, (job.id, from.max(job.events.next())));
-                    self.stirred.insert(job.id);
+                    self.dirty.insert(job.id);
                 }
             }
             Request::Open(key, _)
-            | Request::Submit(key, ..)
+            | Request::Submit { key, .. }
             | Request::Cancel(key, _)
             | Request::Retry(key, _)
-            | Request::Move(key, ..)
-            | Request::Export(key, ..)
-            | Request::Resume(key, ..)
-            | Request::Drain(key, ..) => match state.answer(key) {
+            | Request::Move { key, .. }
+            | Request::Export { key, .. }
+            | Request::Resume { key, .. }
+            | Request::Drain { key, .. } => match state.answer(key) {
                 Some(answer) => self.repeat_answer(state, conn, key, request, answer),
                 None => self.propose_request(state, conn, key, request),
             },
@@ -184,7 +184,7 @@ impl Leader {
                 Some(job) if job.is_driven_by(key) => {
                     self.requests.busy.remove(&conn);
                     self.drivers.insert(conn, id);
-                    self.conduct(state, id, |job, scene| job.attach_driver(scene, conn, key));
+                    self.coordinate(state, id, |job, scene| job.attach_driver(scene, conn, key));
                     return;
                 }
                 Some(_) => Refusal::Replaced(spec.name),
@@ -202,18 +202,22 @@ impl Leader {
         if !self.requests.proposed.contains_key(&key) {
             let ask = match request.clone() {
                 Request::Open(_, spec) => Ok(Ask::Open(spec)),
-                Request::Submit(_, spec, driver) => Ok(Ask::Submit(spec, driver)),
+                Request::Submit { spec, driver, .. } => Ok(Ask::Submit(spec, driver)),
                 Request::Retry(_, name) => Ok(Ask::Retry(name)),
                 Request::Cancel(_, name) => Ok(Ask::Cancel(name)),
-                Request::Export(_, name, folder, when) => Ok(Ask::Export(name, folder, when)),
-                Request::Resume(_, spec, origin) => Ok(Ask::Resume(spec, origin)),
-                Request::Move(_, name, moves) => self.plan_move(state, &name, moves),
-                Request::Drain(_, machine, drained) => self.judge_drain(state, machine, drained),
+                Request::Export { name, folder, how: when, .. } => {
+                    Ok(Ask::Export { name, folder, how: when })
+                }
+                Request::Resume { spec, origin, .. } => Ok(Ask::Resume(spec, origin)),
+                Request::Move { name, moves, .. } => self.plan_move(state, &name, moves),
+                Request::Drain { machine, drained, .. } => {
+                    self.judge_drain(state, machine, drained)
+                }
                 Request::Status | Request::Events { .. } | Request::Why(_) => return,
                 Request::Logs(..)
                 | Request::ReplaceController(..)
                 | Request::CannotReach { .. } => return,
-                Request::Survey(..) | Request::Trace(..) => return,
+                Request::StatusSnapshot(..) | Request::Trace { .. } => return,
             };
             let hasty =
                 matches!(ask, Err(Refusal::Invalid(_))) || matches!(ask, Ok(Ask::Drain(_, true)));

@@ -10,7 +10,7 @@
 use stencil_model::Iteration;
 
 use super::Scene;
-use super::grants::Seats;
+use super::grants::Assignments;
 use super::tolerances::Tolerances;
 
 /// The rate at which a machine is expected to send its partitions.
@@ -32,12 +32,13 @@ struct Wait {
 
 impl SlowEviction {
     /// Returns a reason to roll back, once there is one.
-    pub fn review(&mut self, scene: &Scene, ranks: &Seats) -> Option<String> {
+    pub fn review(&mut self, scene: &Scene, ranks: &Assignments) -> Option<String> {
         let (job, now) = (scene.job, scene.now_ms);
         let quarantined = scene.state.excluded.keys().filter(|name| !scene.state.is_drained(name));
         let leaving = quarantined.filter(|machine| {
-            let ranks = job.crew.members_on(machine).filter_map(|worker| job.crew.member(worker));
-            ranks.filter_map(|rank| job.crew.get(rank)).any(|rank| rank.left.is_some())
+            let ranks =
+                job.allocation.ranks_on(machine).filter_map(|worker| job.allocation.rank(worker));
+            ranks.filter_map(|rank| job.allocation.get(rank)).any(|rank| rank.left.is_some())
         });
         let shares =
             leaving.map(|machine| (machine, scene.health.stutter.latest_share(machine, now)));
@@ -58,7 +59,8 @@ impl SlowEviction {
 
         let tolerances = Tolerances::new(scene.timeouts);
         let rollback_ms = wait.unsaved_ms + tolerances.rollback_overhead_ms;
-        let hosted = job.crew.members_on(machine).filter_map(|worker| job.crew.member(worker));
+        let hosted =
+            job.allocation.ranks_on(machine).filter_map(|worker| job.allocation.rank(worker));
         let bytes: f64 = hosted.map(|rank| ranks.state_bytes_of(rank) as f64).sum();
         let move_ms = bytes * 1000.0 / MOVE_BYTES_PER_SECOND;
         let is_too_slow = wait.lost_ms >= rollback_ms as f64

@@ -39,7 +39,7 @@ impl Leader {
         let mut status = bare_status(state, &self.process, Some(self.process.address.clone()));
         status.controller.leader = true;
         status.jobs.iter_mut().for_each(|job| self.complete(state, job));
-        for (machine, node) in self.roster.nodes.iter().filter(|(_, node)| node.conn.is_some()) {
+        for (machine, node) in self.registry.nodes.iter().filter(|(_, node)| node.conn.is_some()) {
             let process = Process {
                 role: Role::Node,
                 machine: machine.clone(),
@@ -55,7 +55,7 @@ impl Leader {
             status.processes.extend(node.workers.iter().filter_map(|listed| {
                 let name =
                     stencil_protocol::WorkerName { machine: machine.clone(), index: listed.index };
-                let worker = self.roster.usable(&name)?;
+                let worker = self.registry.usable(&name)?;
                 Some(Process {
                     role: Role::Worker,
                     pid: listed.pid,
@@ -71,23 +71,24 @@ impl Leader {
     }
 
     pub(super) fn complete(&self, state: &State, status: &mut JobStatus) {
-        let mut nodes = self.roster.nodes.values().filter(|node| node.conn.is_some());
+        let mut nodes = self.registry.nodes.values().filter(|node| node.conn.is_some());
         if status.script == Some(ScriptState::Running)
             && !nodes.any(|node| node.drivers.contains(&status.id))
         {
             status.script = Some(ScriptState::Missing);
         }
-        let (Some(job), Some(conductor)) = (state.job(status.id), self.jobs.get(&status.id)) else {
+        let (Some(job), Some(coordinator)) = (state.job(status.id), self.jobs.get(&status.id))
+        else {
             return;
         };
-        status.sizing_advice = sizing_advice(job, conductor.balancer.width());
-        status.traffic = conductor.traffic(job, &self.out);
+        status.sizing_advice = sizing_advice(job, coordinator.balancer.width());
+        status.traffic = coordinator.traffic(job, &self.out);
         if let Some(schedule) =
-            conductor.checkpoints.schedule.as_ref().filter(|_| job.not_saved.is_none())
+            coordinator.checkpoints.schedule.as_ref().filter(|_| job.not_saved.is_none())
         {
             status.checkpoint_policy = schedule.policy().reason;
         }
-        if let Some(hold) = conductor.why_held(job) {
+        if let Some(hold) = coordinator.why_held(job) {
             status.checkpoint_policy = hold;
         }
     }

@@ -23,10 +23,10 @@ impl Leader {
     /// Traces the workers in `only`, or else all.
     pub(super) fn trace(&mut self, conn: ConnId, job: &Job, window: Window, only: &[WorkerName]) {
         let name = &job.spec.name;
-        let workers = job.crew.staying().map(|(_, worker)| worker);
+        let workers = job.allocation.staying().map(|(_, worker)| worker);
         let workers = workers.filter(|worker| only.is_empty() || only.contains(&worker.name));
         let awaited: BTreeMap<_, _> =
-            workers.filter_map(|w| Some((self.roster.session(w)?, w.name.clone()))).collect();
+            workers.filter_map(|w| Some((self.registry.session(w)?, w.name.clone()))).collect();
         let why = if self.traces.values().any(|other| other.job == job.id) {
             format!("somebody is tracing the job `{name}` already; try again later")
         } else if awaited.is_empty() || (!only.is_empty() && awaited.len() < only.len()) {
@@ -35,7 +35,10 @@ impl Leader {
             let window = Window { duration_ms: window.duration_ms.min(TRACE_MS_MAX), ..window };
             let spans_max = (SPANS_MAX / awaited.len() as u32).max(1);
             for &worker in awaited.keys() {
-                self.out.tell_worker(worker, ToWorker::Trace(job.id, conn.0, window, spans_max));
+                self.out.tell_worker(
+                    worker,
+                    ToWorker::Trace { job: job.id, trace: conn.0, window, tasks_max: spans_max },
+                );
             }
             self.out.reply(conn, Reply::Tracing(awaited.values().cloned().collect()));
             self.traces.insert(conn, Tracing { job: job.id, awaited });
@@ -54,11 +57,16 @@ impl Leader {
     /// Ends the traces that no connected worker owes, and those whose clients have gone.
     pub(super) fn review_traces(&mut self) {
         self.traces.retain(|&conn, Tracing { job, awaited }| {
-            awaited.retain(|&worker, _| self.roster.has_worker_on(worker));
+            awaited.retain(|&worker, _| self.registry.has_worker_on(worker));
             if !awaited.is_empty() && self.requests.is_awaited(conn) {
                 return true;
             }
-            let stop = ToWorker::Trace(*job, conn.0, Window::default(), 0);
+            let stop = ToWorker::Trace {
+                job: *job,
+                trace: conn.0,
+                window: Window::default(),
+                tasks_max: 0,
+            };
             awaited.keys().for_each(|&worker| self.out.tell_worker(worker, stop.clone()));
             self.requests.forget(conn);
             self.out.close(conn);

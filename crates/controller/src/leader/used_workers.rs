@@ -49,38 +49,38 @@ impl Leader {
     /// Notes that `worker` has left a job with native code, unless a rollback has taken it back at
     /// once. A worker that is not connected says so itself, in its next hello.
     pub(super) fn mark_used(&mut self, state: &State, worker: &WorkerInfo, job: JobId) {
-        let is_member = state.live.get(&job).is_some_and(|job| job.crew.member(worker).is_some());
-        if !is_member && self.roster.session(worker).is_some() {
-            self.roster.used.add(worker, job, self.now_ms());
+        let is_rank = state.live.get(&job).is_some_and(|job| job.allocation.rank(worker).is_some());
+        if !is_rank && self.registry.session(worker).is_some() {
+            self.registry.used.add(worker, job, self.now_ms());
         }
     }
 
     pub(super) fn restart_used_workers(&mut self, state: &State) {
         let now = self.now_ms();
-        let mut all = std::mem::take(&mut self.roster.used);
+        let mut all = std::mem::take(&mut self.registry.used);
         all.0.retain(|(name, incarnation), used| {
-            let (job, current) = (state.live.get(&used.job), self.roster.usable(name));
+            let (job, current) = (state.live.get(&used.job), self.registry.usable(name));
             let Some(worker) = current else {
                 return now < used.since_ms + RETURN_MS
-                    || self.roster.has_session(name, *incarnation);
+                    || self.registry.has_session(name, *incarnation);
             };
             if worker.incarnation != *incarnation
-                || job.is_some_and(|j| j.crew.member(worker).is_some())
+                || job.is_some_and(|j| j.allocation.rank(worker).is_some())
             {
-                self.staffing.stir();
+                self.allocator.mark_dirty();
                 return false;
             }
             // A worker that a patch took out may still be writing its part of a checkpoint.
             if job.is_none_or(|job| job.run.pending.is_none())
                 && now >= used.since_ms + LINGER_MS
                 && used.ordered_ms.is_none_or(|then| now >= then + REPEAT_MS)
-                && let Some(conn) = self.roster.node_conn(&name.machine)
+                && let Some(conn) = self.registry.node_conn(&name.machine)
             {
                 used.ordered_ms = Some(now);
                 self.out.tell_node(conn, ToNode::RestartWorker(*incarnation));
             }
             true
         });
-        self.roster.used = all;
+        self.registry.used = all;
     }
 }

@@ -4,24 +4,24 @@ use std::collections::BTreeSet;
 
 use stencil_protocol::client::{Outcome, Reply};
 use stencil_protocol::worker::{Cause, ToWorker, Wait};
-use stencil_protocol::{JobId, MemberId, Seat};
+use stencil_protocol::{Assignment, JobId, RankId};
 
 use super::balance::sizing_advice;
 use super::notices::Topic;
-use super::{Conductor, Leader, Scene, list};
+use super::{JobCoordinator, Leader, Scene, list};
 use crate::state::Job;
 use crate::{ConnId, State};
 
 const ASKED_MAX: usize = 2048;
-const PATIENCE_MS: u64 = 1000;
+const TIMEOUT_MS: u64 = 1000;
 
-/// A question that has been put to the hindmost members.
+/// A question that has been put to the hindmost ranks.
 pub(super) struct Inquiry {
     job: JobId,
     until_ms: u64,
-    silent: BTreeSet<MemberId>,
+    silent: BTreeSet<RankId>,
     /// The wait that is nearest to the root of the delay.
-    best: Option<(MemberId, Wait)>,
+    best: Option<(RankId, Wait)>,
 }
 
 impl Inquiry {
@@ -31,8 +31,8 @@ impl Inquiry {
                 let names = list(self.silent.iter().map(|&id| name_of(job, id)));
                 format!("The job waits for {names}, which did not answer.")
             }
-            Some((member, wait)) => {
-                let (iteration, who) = (wait.iteration, describe(job, *member, wait));
+            Some((rank, wait)) => {
+                let (iteration, who) = (wait.iteration, describe(job, *rank, wait));
                 format!("Furthest behind, in iteration {iteration}, is {who}.")
             }
             None => "The job is not held up: its workers have just finished a grant.".into(),
@@ -42,14 +42,14 @@ impl Inquiry {
 
 impl Leader {
     pub(super) fn inquire(&mut self, state: &State, conn: ConnId, job: &Job) {
-        let asked = self.conduct(state, job.id, |job, scene| match job.own_reason(scene) {
+        let asked = self.coordinate(state, job.id, |job, scene| match job.own_reason(scene) {
             Some(reason) => Err(reason),
             None => Ok(job.ask_hindmost(scene)),
         });
         match asked.unwrap_or(Ok(BTreeSet::new())) {
             Err(reason) => self.answer(conn, Reply::Why(self.with_remarks(job, reason))),
             Ok(silent) => {
-                let until_ms = self.now_ms() + PATIENCE_MS;
+                let until_ms = self.now_ms() + TIMEOUT_MS;
                 self.requests
                     .inquiries
                     .insert(conn, Inquiry { job: job.id, until_ms, silent, best: None });
@@ -64,12 +64,14 @@ impl Leader {
         remarks.into_iter().flatten().fold(now, |text, remark| format!("{text} {remark}"))
     }
 
-    pub(super) fn on_waits(&mut self, seat: Seat, waits: Vec<Wait>) {
-        for inquiry in self.requests.inquiries.values_mut().filter(|each| each.job == seat.job) {
-            if inquiry.silent.remove(&seat.member) {
-                let waits = waits.iter().map(|wait| (seat.member, wait.clone()));
+    pub(super) fn on_waits(&mut self, assignment: Assignment, waits: Vec<Wait>) {
+        for inquiry in
+            self.requests.inquiries.values_mut().filter(|each| each.job == assignment.job)
+        {
+            if inquiry.silent.remove(&assignment.rank) {
+                let waits = waits.iter().map(|wait| (assignment.rank, wait.clone()));
                 inquiry.best =
-                    inquiry.best.take().into_iter().chain(waits).min_by_key(|w| rank(&w.1));
+                    inquiry.best.take().into_iter().chain(waits).min_by_key(|w| urgency(&w.1));
             }
         }
     }
@@ -86,10 +88,10 @@ impl Leader {
     }
 }
 
-impl Conductor {
+impl JobCoordinator {
     /// The reason, if no worker need be asked.
     fn own_reason(&self, scene: &Scene) -> Option<String> {
-        let (job, absent) = (scene.job, &self.view.seats.absent);
+        let (job, absent) = (scene.job, &self.view.assignments.absent);
         let notice = [Topic::Machines, Topic::Workers, Topic::Record]
             .into_iter()
             .find_map(|topic| self.notices.get(topic));
@@ -114,8 +116,8 @@ impl Conductor {
                 let names = list(absent.keys().map(|&id| name_of(job, id)));
                 format!("the job waits for {names} to reconnect, and otherwise will roll back")
             }
-            None if self.view.alarm.is_raised() => "the job is about to roll back".into(),
-            None if self.view.exposure.is_held => self.why_held(job)?,
+            None if self.view.fault_set.is_raised() => "the job is about to roll back".into(),
+            None if self.view.unsaved_work.is_held => self.why_held(job)?,
             None if !job.run.batches.is_empty() => return None,
             None if self.driver.is_some() => {
                 format!("the job waits for its driver, in iteration {}", job.committed.iteration)
@@ -126,18 +128,19 @@ impl Conductor {
         Some(sentence(&clause))
     }
 
-    fn ask_hindmost(&mut self, scene: &mut Scene) -> BTreeSet<MemberId> {
-        let (job, seats) = (scene.job, &self.view.seats.all);
+    fn ask_hindmost(&mut self, scene: &mut Scene) -> BTreeSet<RankId> {
+        let (job, assignments) = (scene.job, &self.view.assignments.all);
         let lowest = self.view.watermark.lowest();
         let Some(batch) = lowest.and_then(|from| job.run.batches_after(from).next()) else {
             return BTreeSet::new();
         };
-        let owes = |id| seats.get(&id).is_some_and(|seat| seat.done < batch.until);
+        let owes =
+            |id| assignments.get(&id).is_some_and(|assignment| assignment.done < batch.until);
         let hindmost =
-            job.crew.iter().filter(|(id, member)| batch.concerns(*id, member) && owes(*id));
+            job.allocation.iter().filter(|(id, rank)| batch.concerns(*id, rank) && owes(*id));
         let hindmost: BTreeSet<_> = hindmost.map(|(id, _)| id).take(ASKED_MAX).collect();
-        for &member in &hindmost {
-            self.tell_member(scene, member, ToWorker::Explain(job.seat(member)));
+        for &rank in &hindmost {
+            self.tell_rank(scene, rank, ToWorker::Explain(job.assignment(rank)));
         }
         hindmost
     }
@@ -150,7 +153,7 @@ fn sentence(clause: &str) -> String {
 
 /// The lowest is nearest to the root of a delay. At one tick, what is running or queued holds up
 /// what waits for it.
-pub(super) fn rank(wait: &Wait) -> impl Ord + use<> {
+pub(super) fn urgency(wait: &Wait) -> impl Ord + use<> {
     let cause = match wait.cause {
         Cause::Running | Cause::Restore => 0,
         Cause::Core | Cause::Move(_) => 1,
@@ -159,21 +162,21 @@ pub(super) fn rank(wait: &Wait) -> impl Ord + use<> {
     (wait.cause == Cause::Grant, wait.tick, cause)
 }
 
-pub(super) fn name_of(job: &Job, member: MemberId) -> String {
-    job.crew.get(member).map_or("a former worker".into(), |member| member.info.name.to_string())
+pub(super) fn name_of(job: &Job, rank: RankId) -> String {
+    job.allocation.get(rank).map_or("a former worker".into(), |rank| rank.info.name.to_string())
 }
 
-pub(super) fn describe(job: &Job, member: MemberId, wait: &Wait) -> String {
-    let name = |member: &MemberId| name_of(job, *member);
+pub(super) fn describe(job: &Job, rank: RankId, wait: &Wait) -> String {
+    let name = |rank: &RankId| name_of(job, *rank);
     let who = match wait.partition {
-        Some(partition) => format!("partition {partition} on worker {}", name(&member)),
-        None => format!("worker {}", name(&member)),
+        Some(partition) => format!("partition {partition} on worker {}", name(&rank)),
+        None => format!("worker {}", name(&rank)),
     };
     let kernel = wait.kernel.as_ref().map_or("a kernel".into(), |kernel| format!("`{kernel}`"));
     let what = match &wait.cause {
         Cause::Running => format!("is running {kernel}"),
         Cause::Core => format!("waits for a core to run {kernel}"),
-        Cause::Halo(field, from, on) => {
+        Cause::Halo { field, partition: from, rank: on } => {
             format!("waits for a halo of `{field}` from partition {from} on worker {}", name(on))
         }
         Cause::Value => format!("waits for a reduced value to run {kernel}"),

@@ -1,4 +1,4 @@
-//! Workers' sessions: greets them, and hands what they say to their job's conductor.
+//! Workers' sessions: greets them, and hands what they say to their job's coordinator.
 
 use stencil_protocol::worker::{self, FromWorker, ToWorker};
 
@@ -14,12 +14,12 @@ impl Leader {
         if let FromWorker::Hello(hello) = &message {
             return self.greet_worker(state, conn, hello);
         }
-        let (Some(worker), now) = (self.roster.worker_on(conn), self.now_ms()) else {
+        let (Some(worker), now) = (self.registry.worker_on(conn), self.now_ms()) else {
             return self.out.close(conn);
         };
         let machine = &worker.name.machine;
         self.health.stutter.on_heard(machine, now);
-        let seat = match &mut message {
+        let assignment = match &mut message {
             FromWorker::Hello(_) | FromWorker::Pong => return,
             FromWorker::Paused { ms } => return self.health.stutter.on_paused(machine, *ms, now),
             FromWorker::LinkWorks { address } => {
@@ -28,41 +28,43 @@ impl Leader {
             FromWorker::Traced(number, trace) => {
                 return self.on_traced(conn, *number, std::mem::take(trace));
             }
-            FromWorker::Report(report) => report.seat,
-            FromWorker::Fetched(seat, ..)
-            | FromWorker::Offer(seat, ..)
-            | FromWorker::Pulse(seat, _)
-            | FromWorker::Trouble(seat, _)
-            | FromWorker::Loads(seat, _)
-            | FromWorker::Waits(seat, _) => *seat,
+            FromWorker::Report(report) => report.assignment,
+            FromWorker::Fetched { assignment, .. }
+            | FromWorker::Offer { assignment, .. }
+            | FromWorker::ProbeReply(assignment, _)
+            | FromWorker::WorkerFault(assignment, _)
+            | FromWorker::Loads(assignment, _)
+            | FromWorker::Waits(assignment, _) => *assignment,
         };
-        if !self.jobs.get(&seat.job).is_some_and(|job| job.is_seated(seat, conn)) {
+        if !self.jobs.get(&assignment.job).is_some_and(|job| job.is_assigned(assignment, conn)) {
             return;
         }
         if let FromWorker::Waits(_, waits) = message {
-            return self.on_waits(seat, waits);
+            return self.on_waits(assignment, waits);
         }
-        self.conduct(state, seat.job, |job, scene| {
+        self.coordinate(state, assignment.job, |job, scene| {
             job.count(&message);
             match message {
                 FromWorker::Report(report) => {
                     let state_bytes = report.state_bytes.min(MEASURE_MAX);
                     job.on_report(scene, worker::Report { state_bytes, ..report });
                 }
-                FromWorker::Fetched(_, position, pieces, last) => {
-                    job.on_fetched(scene, seat.member, position, pieces, last);
+                FromWorker::Fetched { position, pieces, is_last: last, .. } => {
+                    job.on_fetched(scene, assignment.rank, position, pieces, last);
                 }
-                FromWorker::Offer(_, position, bytes) => {
-                    job.on_offer(seat.member, position, bytes.min(MEASURE_MAX));
+                FromWorker::Offer { position, bytes, .. } => {
+                    job.on_offer(assignment.rank, position, bytes.min(MEASURE_MAX));
                 }
-                FromWorker::Pulse(_, pulse) => job.on_pulse(scene, seat.member, *pulse),
-                FromWorker::Trouble(_, trouble) => job.on_trouble(scene, seat.member, trouble),
+                FromWorker::ProbeReply(_, probe_reply) => {
+                    job.on_probe_reply(scene, assignment.rank, *probe_reply)
+                }
+                FromWorker::WorkerFault(_, fault) => job.on_fault(scene, assignment.rank, fault),
                 FromWorker::Loads(_, mut loads) => {
-                    job.gauge.on_loads(seat.member, &loads, scene.now_ms);
+                    job.load_cache.on_loads(assignment.rank, &loads, scene.now_ms);
                     for load in &mut loads.partitions {
                         load.state_bytes = load.state_bytes.min(MEASURE_MAX);
                     }
-                    job.balancer.on_loads(seat.member, loads);
+                    job.balancer.on_loads(assignment.rank, loads);
                 }
                 FromWorker::Hello(_)
                 | FromWorker::Pong
@@ -78,31 +80,31 @@ impl Leader {
         let (worker, now) = (&hello.worker, self.now_ms());
         let machine = &worker.name.machine;
         let abandoned =
-            self.roster.nodes.contains_key(machine) && self.roster.is_silent(machine, now);
-        if abandoned || worker.cores == 0 || self.roster.has_worker_on(conn) {
+            self.registry.nodes.contains_key(machine) && self.registry.is_silent(machine, now);
+        if abandoned || worker.cores == 0 || self.registry.has_worker_on(conn) {
             return self.hang_up(state, conn);
         }
-        if let Some(earlier) = self.roster.session(worker) {
+        if let Some(earlier) = self.registry.session(worker) {
             self.hang_up(state, earlier);
         }
-        self.roster.add_worker(conn, hello, now);
-        self.roster.builtins = Some(hello.builtins.clone());
-        self.staffing.stir();
+        self.registry.add_worker(conn, hello, now);
+        self.registry.builtins = Some(hello.builtins.clone());
+        self.allocator.mark_dirty();
         self.out.tell_worker(conn, ToWorker::Welcome(self.out.term));
 
         let holder = state.holder(&worker.name);
-        let seat = holder.and_then(|job| Some(job.seat(job.crew.member(worker)?)));
+        let assignment = holder.and_then(|job| Some(job.assignment(job.allocation.rank(worker)?)));
         if let Some(job) = hello.dedicated_to {
             self.mark_used(state, worker, job);
         }
-        let (kept, stale) = match hello.seated {
-            Some((held, granted)) if Some(held) == seat => (Some(granted), None),
-            seated => (None, seated),
+        let (kept, stale) = match hello.assigned {
+            Some((held, granted)) if Some(held) == assignment => (Some(granted), None),
+            assigned => (None, assigned),
         };
         stale.into_iter().for_each(|(held, _)| self.out.tell_worker(conn, ToWorker::Leave(held)));
-        if let Some(seat) = seat {
-            self.conduct(state, seat.job, |job, scene| {
-                job.on_present(scene, seat.member, conn, kept)
+        if let Some(assignment) = assignment {
+            self.coordinate(state, assignment.job, |job, scene| {
+                job.on_present(scene, assignment.rank, conn, kept)
             });
         }
     }

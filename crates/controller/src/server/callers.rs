@@ -7,7 +7,7 @@ use stencil_protocol::Timeouts;
 use crate::ConnId;
 
 /// A node that has no leader greets each follower again and again, and a client says so outright.
-pub(super) struct StrandedCallers {
+pub(super) struct CutOffCallers {
     timeouts: Timeouts,
     /// The leader that callers are being sent to.
     leader: Option<String>,
@@ -21,7 +21,7 @@ struct Greetings {
     last_ms: u64,
 }
 
-impl StrandedCallers {
+impl CutOffCallers {
     pub fn new(timeouts: Timeouts) -> Self {
         Self { timeouts, leader: None, greetings: BTreeMap::new(), client_complained_ms: None }
     }
@@ -45,7 +45,7 @@ impl StrandedCallers {
         }
     }
 
-    /// How many nodes are stranded, and whether a client is.
+    /// How many nodes are cut_off, and whether a client is.
     pub fn count(&mut self, now_ms: u64) -> (usize, bool) {
         let memory_ms = 2 * self.timeouts.election_ms();
         self.greetings.retain(|_, node| now_ms < node.last_ms + memory_ms);

@@ -128,13 +128,15 @@ async fn read(
                 let bytes = frame.len().min(UNTAKEN_BYTES_MAX) as u32;
                 let Ok(held) = room.clone().acquire_many_owned(bytes).await else { return Ok(()) };
                 match modes.borrow().is_driver {
-                    true => Input::Driver(conn, Frame::decode(&frame)?, held),
+                    true => Input::Driver { conn, message: Frame::decode(&frame)?, permit: held },
                     false => match Frame::decode(&frame)? {
                         Request::ReplaceController(old, new) if role == Role::Cluster => {
-                            Input::Replace(conn, old, new)
+                            Input::Replace { conn, old, new }
                         }
                         Request::CannotReach { leader } => Input::CannotReach { leader },
-                        request => Input::Request(conn, Box::new(request), held),
+                        request => {
+                            Input::Request { conn, request: Box::new(request), permit: held }
+                        }
                     },
                 }
             }

@@ -11,7 +11,7 @@ mod turn;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use callers::StrandedCallers;
+use callers::CutOffCallers;
 use connections::Connections;
 use stencil_consensus::{Log, Update};
 use stencil_net::{Access, Connection, Listener, Service};
@@ -81,10 +81,10 @@ pub async fn serve(config: Config) -> Result<(), ServeError> {
 
 /// Marks the stopped controller in `dir` as the one from whose log the cluster is founded anew,
 /// and returns its address.
-pub async fn refound(dir: &Path, access: &Access) -> Result<String, ServeError> {
-    let command = Command { time_ms: now(Instant::now()).wall_ms, op: Op::Refounded };
+pub async fn recover(dir: &Path, access: &Access) -> Result<String, ServeError> {
+    let command = Command { time_ms: now(Instant::now()).wall_ms, op: Op::Recovered };
     let (log, command) = (dir.join(LOG_FOLDER), postcard::to_stdvec(&command)?);
-    Ok(stencil_consensus::refound(&log, access.cluster_id(), &command).await?)
+    Ok(stencil_consensus::recover(&log, access.cluster_id(), &command).await?)
 }
 
 pub(crate) async fn serve_on(mut listener: Listener, config: Config) -> Result<(), ServeError> {
@@ -113,8 +113,8 @@ pub(crate) async fn serve_on(mut listener: Listener, config: Config) -> Result<(
             log.trust_disk();
         }
         let controller = Controller::new(process.clone()).with_timeouts(timeouts);
-        let stranded = StrandedCallers::new(timeouts);
-        match run(controller, stranded, &mut listener, &log, updates).await {
+        let cut_off = CutOffCallers::new(timeouts);
+        match run(controller, cut_off, &mut listener, &log, updates).await {
             // The log's file may have been damaged while in use, which opening it finds and fixes.
             Err(ServeError::Log(_)) if reopened.is_none_or(|at| at.elapsed() > REOPEN_GAP) => {
                 log.shutdown().await;
@@ -127,7 +127,7 @@ pub(crate) async fn serve_on(mut listener: Listener, config: Config) -> Result<(
 
 async fn run(
     mut controller: Controller,
-    mut stranded: StrandedCallers,
+    mut cut_off: CutOffCallers,
     listener: &mut Listener,
     log: &Log,
     mut updates: mpsc::Receiver<Update>,
@@ -162,21 +162,21 @@ async fn run(
 
         let (log_handle, now) = (log.clone(), now(started));
         let turn = tokio::task::spawn_blocking(move || {
-            let tasks = turn::take(&mut controller, &mut stranded, now, batch, &log_handle);
-            tasks.map(|tasks| (controller, stranded, tasks))
+            let tasks = turn::take(&mut controller, &mut cut_off, now, batch, &log_handle);
+            tasks.map(|tasks| (controller, cut_off, tasks))
         });
         let tasks;
-        (controller, stranded, tasks) = turn.await??;
+        (controller, cut_off, tasks) = turn.await??;
         for task in tasks {
             match task {
                 Chore::Confirm(term, ticket) => {
                     let (log, sender) = (log.clone(), sender.clone());
                     tokio::spawn(async move {
                         let held = log.confirm(term.0).await;
-                        sender.send(Input::Confirmed(term, ticket, held)).await.ok();
+                        sender.send(Input::Confirmed { term, ticket, held }).await.ok();
                     });
                 }
-                Chore::Replace(conn, old, new) => {
+                Chore::Replace { conn, old, new } => {
                     let (log, sender) = (log.clone(), sender.clone());
                     tokio::spawn(async move {
                         let answer = replace::replace(&log, &old, &new).await;

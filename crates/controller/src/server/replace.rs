@@ -1,4 +1,4 @@
-//! Giving one controller's seat to another. It concerns the log alone, so the state never hears of it.
+//! Giving one controller's voting slot to another. It concerns the log alone, so the state never hears of it.
 
 use stencil_consensus::{Log, ReplaceError};
 use stencil_net::Frame;
@@ -6,7 +6,7 @@ use stencil_protocol::client::{Refusal, Reply};
 
 use super::connections::Instruction;
 
-/// The answer to the operator. If the seat may have moved, that is a hang-up: an unknown outcome.
+/// The answer to the operator. If the voting slot may have moved, that is a hang-up: an unknown outcome.
 pub(super) async fn replace(log: &Log, old: &str, new: &str) -> Instruction {
     let reply = match log.replace(old, new).await {
         Ok(()) => Reply::Accepted,

@@ -9,23 +9,39 @@ use stencil_protocol::{MachineName, Term};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::ServeError;
-use super::callers::StrandedCallers;
+use super::callers::CutOffCallers;
 use super::connections::Instruction;
 use crate::{Action, ConnId, Controller, Now, Outgoing, Ticket};
 
 pub(super) enum Input {
     Log(Update),
-    Confirmed(Term, Ticket, bool),
+    Confirmed {
+        term: Term,
+        ticket: Ticket,
+        held: bool,
+    },
     /// With the room that it takes up.
-    Request(ConnId, Box<Request>, OwnedSemaphorePermit),
-    Driver(ConnId, FromDriver, OwnedSemaphorePermit),
+    Request {
+        conn: ConnId,
+        request: Box<Request>,
+        permit: OwnedSemaphorePermit,
+    },
+    Driver {
+        conn: ConnId,
+        message: FromDriver,
+        permit: OwnedSemaphorePermit,
+    },
     Worker(ConnId, FromWorker),
     Node(ConnId, FromNode),
     Closed(ConnId),
     CannotReach {
         leader: String,
     },
-    Replace(ConnId, String, String),
+    Replace {
+        conn: ConnId,
+        old: String,
+        new: String,
+    },
     Replaced(ConnId, Instruction),
 }
 
@@ -33,12 +49,12 @@ pub(super) enum Input {
 pub(super) enum Chore {
     Confirm(Term, Ticket),
     Connection(ConnId, Instruction),
-    Replace(ConnId, String, String),
+    Replace { conn: ConnId, old: String, new: String },
 }
 
 pub(super) fn take(
     controller: &mut Controller,
-    stranded: &mut StrandedCallers,
+    cut_off: &mut CutOffCallers,
     now: Now,
     inputs: Vec<Input>,
     log: &Log,
@@ -48,27 +64,29 @@ pub(super) fn take(
     let now_ms = now.monotonic_us / 1000;
     for input in inputs {
         match &input {
-            Input::Log(Update::Leading { .. }) => stranded.on_following(None),
-            Input::Log(Update::Following { leader }) => stranded.on_following(leader.clone()),
-            Input::Node(conn, FromNode::Hello(_)) => stranded.on_node_greeting(*conn, now_ms),
+            Input::Log(Update::Leading { .. }) => cut_off.on_following(None),
+            Input::Log(Update::Following { leader }) => cut_off.on_following(leader.clone()),
+            Input::Node(conn, FromNode::Hello(_)) => cut_off.on_node_greeting(*conn, now_ms),
             _ => {}
         }
         match input {
             Input::Log(update) => apply(controller, update)?,
-            Input::Confirmed(term, ticket, held) => controller.on_confirmed(term, ticket, held),
-            Input::Request(conn, request, _room) => controller.on_request(conn, *request),
-            Input::Driver(conn, message, _room) => controller.on_driver(conn, message),
+            Input::Confirmed { term, ticket, held } => controller.on_confirmed(term, ticket, held),
+            Input::Request { conn, request, permit: _room } => {
+                controller.on_request(conn, *request)
+            }
+            Input::Driver { conn, message, permit: _room } => controller.on_driver(conn, message),
             Input::Worker(conn, message) => controller.on_worker(conn, message),
             Input::Node(conn, message) => controller.on_node(conn, message),
             Input::Closed(conn) => controller.on_closed(conn),
-            Input::CannotReach { leader } => stranded.on_client_complaint(&leader, now_ms),
-            Input::Replace(conn, old, new) => chores.push(Chore::Replace(conn, old, new)),
+            Input::CannotReach { leader } => cut_off.on_client_complaint(&leader, now_ms),
+            Input::Replace { conn, old, new } => chores.push(Chore::Replace { conn, old, new }),
             Input::Replaced(conn, answer) => chores.push(Chore::Connection(conn, answer)),
         }
     }
-    let (stranded_nodes, has_stranded_client) = stranded.count(now_ms);
+    let (cut_off_nodes, has_cut_off_client) = cut_off.count(now_ms);
     let served_nodes = controller.served_nodes();
-    log.set_callers(Callers { served_nodes, stranded_nodes, has_stranded_client });
+    log.set_callers(Callers { served_nodes, cut_off_nodes, has_cut_off_client });
     while let Some(action) = controller.poll() {
         match action {
             Action::Propose(term, command) => {

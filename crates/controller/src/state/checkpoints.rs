@@ -15,7 +15,7 @@ use super::{Acknowledgement, Advance, Applying, Job};
 
 /// Where a checkpoint lies in the job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Cut {
+pub(crate) struct CheckpointPosition {
     pub id: CheckpointId,
     pub mark: Mark,
     /// The end of its order.
@@ -47,24 +47,31 @@ impl Job {
             self.manifest.mark_all_written();
         }
         let (needs_history_until, overwritten) = self.omit_dead_fields();
-        let shards = self.crew.staying().map(|(id, worker)| {
+        let shards = self.allocation.staying().map(|(id, worker)| {
             (&worker.name.machine, self.placement.partitions(id).iter().copied())
         });
         let (id, writes) = self.manifest.begin(copysets, shards, deadline_ms);
-        let orders =
-            self.crew.staying().zip(writes).filter_map(|((member, _), write)| {
-                Some((member, Order::Checkpoint(Box::new(write?))))
-            });
+        let orders = self
+            .allocation
+            .staying()
+            .zip(writes)
+            .filter_map(|((rank, _), write)| Some((rank, Order::Checkpoint(Box::new(write?)))));
         let mut batch = self.open_batch();
         batch.push_private(self.placement.epoch(), orders);
         let (mark, until) = (self.run.sequenced, batch.until);
-        self.run.pending =
-            Some(Cut { id, mark, until, began_ms: cx.time_ms, needs_history_until, overwritten });
+        self.run.pending = Some(CheckpointPosition {
+            id,
+            mark,
+            until,
+            began_ms: cx.time_ms,
+            needs_history_until,
+            overwritten,
+        });
         self.close_batch(batch);
     }
 
     /// Whether `cut` relies on statements that are not committed, and so cannot be acknowledged yet.
-    pub fn awaits_history(&self, cut: &Cut) -> bool {
+    pub fn awaits_history(&self, cut: &CheckpointPosition) -> bool {
         cut.needs_history_until > Some(self.committed.statement)
     }
 

@@ -31,7 +31,7 @@ pub enum Op {
     /// Another leader has taken over.
     Lead(Term),
     /// The cluster was founded anew from one log, which may lack the last commits.
-    Refounded,
+    Recovered,
     /// A client's request, applied once for each key.
     Ask(RetryKey, Box<Ask>),
     /// Keep work off a machine.
@@ -46,7 +46,14 @@ pub enum Op {
     /// A change to a live job.
     Job(JobId, JobOp),
     /// A change to a live job that is still in this attempt.
-    Attempt(JobId, Attempt, AttemptOp),
+    Attempt {
+        /// The job.
+        job: JobId,
+        /// The attempt that the change is for.
+        attempt: Attempt,
+        /// The change.
+        op: AttemptOp,
+    },
     /// A submitted driver has exited after issuing its job's last statement.
     ScriptEnded {
         /// The job, which may have ended.
@@ -55,7 +62,14 @@ pub enum Op {
         end: status::ScriptState,
     },
     /// Of an encoded op of this size, too large for one entry: the bytes from this offset.
-    Part(usize, usize, Bytes),
+    Part {
+        /// The size of the whole.
+        size: usize,
+        /// Where these bytes belong.
+        offset: usize,
+        /// The bytes.
+        bytes: Bytes,
+    },
 }
 
 /// Why a machine gets no work, and until when. It also ends if a job cannot do without the machine.
@@ -94,11 +108,25 @@ pub enum Ask {
     /// End the named job.
     Cancel(String),
     /// Move partitions, as the leader planned.
-    Move(JobId, Attempt, PlannedPatch),
+    Move {
+        /// The job.
+        job: JobId,
+        /// The attempt that the plan is for.
+        attempt: Attempt,
+        /// The plan.
+        patch: PlannedPatch,
+    },
     /// Drain a machine, or let it back.
     Drain(MachineName, bool),
     /// Export the named job to this folder.
-    Export(String, String, Exporting),
+    Export {
+        /// The job's name.
+        name: String,
+        /// Where to write.
+        folder: String,
+        /// When to export, and what follows.
+        how: Exporting,
+    },
     /// Make a job from this export.
     Resume(JobSpec, Box<Origin>),
     /// Take up the named job again from its checkpoint, after it has failed.
@@ -111,7 +139,14 @@ pub enum Ask {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum JobOp {
     /// Statements from this id on, from the driver with this key.
-    Issue(RetryKey, StatementId, Vec<Statement>),
+    Issue {
+        /// The driver's key.
+        key: RetryKey,
+        /// The first statement's id.
+        first: StatementId,
+        /// The statements.
+        statements: Vec<Statement>,
+    },
     /// Leave the queue, with these workers and these spares.
     Start(Vec<WorkerInfo>, Vec<WorkerInfo>),
     /// Hold these spares in place of the others.
@@ -155,8 +190,15 @@ pub enum JobOp {
 /// A change to one attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AttemptOp {
-    /// Every member has finished the orders before this position, which made these values.
-    Commit(Position, Vec<(ValueId, Scalar)>, Horizon),
+    /// Every rank has finished the orders before this position, which made these values.
+    Commit {
+        /// The first order that some rank has not finished.
+        position: Position,
+        /// The values that those before it made.
+        values: Vec<(ValueId, Scalar)>,
+        /// How far blocks may now be sequenced.
+        horizon: Horizon,
+    },
     /// Order a fetch for the driver with this key.
     Fetch(RetryKey, Fetch),
     /// Order a patch.
@@ -197,15 +239,15 @@ pub struct Fetch {
     pub partitions: Option<Vec<PartitionId>>,
 }
 
-/// A change of placement, as it is logged. Applying it gives each member its own patch.
+/// A change of placement, as it is logged. Applying it gives each rank its own patch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PlannedPatch {
     /// The epoch that it was planned in.
     pub base: Epoch,
     /// What moves, who joins and who leaves.
     pub plan: Rearrangement,
-    /// The workers that join, in the order of their new member ids.
-    pub recruits: Vec<WorkerInfo>,
+    /// The workers that join, in the order of their new rank ids.
+    pub new_workers: Vec<WorkerInfo>,
     /// Why.
     pub reason: String,
 }
@@ -237,10 +279,10 @@ pub struct Advance {
 /// Who runs the next attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rollback {
-    /// The members that do not.
-    pub lost: BTreeSet<MemberId>,
+    /// The ranks that do not.
+    pub lost: BTreeSet<RankId>,
     /// Their replacements, in the same order.
-    pub recruits: Vec<WorkerInfo>,
+    pub new_workers: Vec<WorkerInfo>,
     /// Why.
     pub reason: String,
 }
@@ -250,12 +292,12 @@ pub struct Rollback {
 pub(crate) enum Effect {
     /// The request with this key is settled. Without an answer its plan was stale: make another.
     Settled(RetryKey),
-    /// This worker no longer has this seat.
-    Released { worker: WorkerInfo, seat: Seat, ran_native_code: bool },
+    /// This worker no longer has this assignment.
+    Released { worker: WorkerInfo, assignment: Assignment, ran_native_code: bool },
     /// The driver with this key may not go on.
-    Strayed(JobId, RetryKey, Refusal),
-    /// This fetch has this position, and these members will answer.
-    Fetching(JobId, Fetch, Position, BTreeSet<MemberId>),
+    Strayed { job: JobId, key: RetryKey, refusal: Refusal },
+    /// This fetch has this position, and these ranks will answer.
+    Fetching { job: JobId, fetch: Fetch, position: Position, ranks: BTreeSet<RankId> },
 }
 
 /// The command being applied.

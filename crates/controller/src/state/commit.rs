@@ -1,4 +1,4 @@
-//! Commits what every member has finished.
+//! Commits what every rank has finished.
 
 use std::collections::BTreeMap;
 
@@ -40,9 +40,10 @@ impl Job {
         let committed = self.run.committed;
         while let Some(batch) = self.run.batches.pop_front_if(|batch| batch.until <= committed) {
             self.run.committed_mark = batch.mark;
-            for &member in &batch.leavers {
-                let seat = self.seat(member);
-                cx.effects.extend(self.crew.remove(member).map(|w| self.release(w, seat)));
+            for &rank in &batch.leavers {
+                let assignment = self.assignment(rank);
+                cx.effects
+                    .extend(self.allocation.remove(rank).map(|w| self.release(w, assignment)));
             }
         }
         let mark = self.run.committed_mark;

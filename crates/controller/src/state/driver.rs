@@ -111,6 +111,6 @@ impl Job {
     }
 
     fn turn_away(&self, key: RetryKey, why: String, cx: &mut Applying) {
-        cx.effects.push(Effect::Strayed(self.id, key, Refusal::Invalid(why)));
+        cx.effects.push(Effect::Strayed { job: self.id, key, refusal: Refusal::Invalid(why) });
     }
 }

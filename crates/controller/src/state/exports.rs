@@ -13,14 +13,14 @@ use stencil_protocol::export::*;
 use stencil_protocol::record::{decode_scalars, encode_scalars};
 use stencil_protocol::status::EventKind;
 
-use super::checkpoints::Cut;
+use super::checkpoints::CheckpointPosition;
 use super::history::History;
 use super::orders::Run;
 use super::record::Record;
 use super::{Applying, Job, State};
 
 /// How long an export waits for the driver's next restart point, if none is logged ahead.
-const POINT_PATIENCE_MS: u64 = 30_000;
+const POINT_TIMEOUT_MS: u64 = 30_000;
 
 /// A job's dealings with shared storage.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -143,7 +143,7 @@ impl Job {
         let Some(from) = from.filter(|_| !self.is_suspended) else {
             return false;
         };
-        self.saved.as_ref().is_none_or(|Cut { mark, .. }| {
+        self.saved.as_ref().is_none_or(|CheckpointPosition { mark, .. }| {
             mark.statement < from
                 || self.is_saved_with_history()
                 || (!self.history.is_at_point(*mark) && self.history.has_point_after(*mark))
@@ -153,7 +153,7 @@ impl Job {
     /// Whether an export should still wait for the driver to make its next restart point.
     pub fn export_awaits_point(&self, wall_ms: u64) -> bool {
         let request = self.exports.request.as_ref().filter(|request| request.from.is_some());
-        request.is_some_and(|request| wall_ms < request.made_ms + POINT_PATIENCE_MS)
+        request.is_some_and(|request| wall_ms < request.made_ms + POINT_TIMEOUT_MS)
             && !self.is_suspended
             && self.history.has_recurring_points()
             && (self.export_needs_checkpoint() || !self.history.is_at_point(self.history.base))

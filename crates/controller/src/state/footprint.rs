@@ -61,7 +61,7 @@ impl Job {
     /// Returns whether the job's workers have room for all that it has declared.
     pub(super) fn admit_declarations(&mut self) -> bool {
         let Some(declared) = self.unadmitted() else { return true };
-        let memories = self.crew.staying().map(|(_, worker)| worker.memory_bytes);
+        let memories = self.allocation.staying().map(|(_, worker)| worker.memory_bytes);
         let fits = declared.bytes <= self.admitted.bytes || declared.fits(memories);
         if fits {
             self.admitted = declared;

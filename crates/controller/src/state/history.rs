@@ -115,7 +115,7 @@ impl History {
         (self.first_point, self.saved_point) = (Some(first), Some((Arc::new(newest), None)));
     }
 
-    /// Makes literals of the values that are logged, since a new member never saw them.
+    /// Makes literals of the values that are logged, since a new rank never saw them.
     pub fn fill_in(&self, args: &mut [Arg]) {
         for arg in args {
             if let Arg::Value(value) = *arg

@@ -12,9 +12,9 @@ use stencil_protocol::status::{EventKind, JobState, JobStatus, ScriptState, Traf
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
 
+use super::allocation::Allocation;
 use super::blame::Blame;
-use super::checkpoints::Cut;
-use super::crew::Crew;
+use super::checkpoints::CheckpointPosition;
 use super::driver::DriverRecord;
 use super::events::Events;
 use super::exports::Exports;
@@ -42,13 +42,13 @@ pub(crate) struct Job {
     pub is_suspended: bool,
     /// What it had declared when its workers were last found to have room.
     pub(super) admitted: Footprint,
-    pub crew: Crew,
+    pub allocation: Allocation,
     pub placement: Placement,
     pub attempt: Attempt,
     pub run: Run,
     pub manifest: Manifest,
     /// The newest saved checkpoint.
-    pub saved: Option<Cut>,
+    pub saved: Option<CheckpointPosition>,
     /// Why the last checkpoint failed, or none can begin, if none was saved since.
     pub not_saved: Option<String>,
     /// When the next checkpoint is due and why, as of the last one saved.
@@ -94,7 +94,7 @@ impl Job {
             started_ms: time_ms,
             is_suspended: false,
             admitted: Footprint::default(),
-            crew: Crew::default(),
+            allocation: Allocation::default(),
             placement: Placement::default(),
             attempt: Attempt::default(),
             run: Run::default(),
@@ -114,8 +114,8 @@ impl Job {
         }
     }
 
-    pub fn seat(&self, member: MemberId) -> Seat {
-        Seat { job: self.id, attempt: self.attempt, member }
+    pub fn assignment(&self, rank: RankId) -> Assignment {
+        Assignment { job: self.id, attempt: self.attempt, rank }
     }
 
     pub fn is_running(&self) -> bool {
@@ -145,8 +145,12 @@ impl Job {
             iteration: self.committed.iteration,
             iterations: self.spec.iterations,
             partitions: self.history.head_structure.partitions().len() as u64,
-            workers: self.crew.iter().map(|(id, m)| (m.info.name.clone(), held(id))).collect(),
-            spares: self.crew.spares().len() as u32,
+            workers: self
+                .allocation
+                .iter()
+                .map(|(id, m)| (m.info.name.clone(), held(id)))
+                .collect(),
+            spares: self.allocation.spares().len() as u32,
             attempt: self.attempt,
             epoch: self.placement.epoch(),
             checkpoint: self.saved.as_ref().map(|cut| cut.mark.iteration),
@@ -160,9 +164,9 @@ impl Job {
 
     pub(super) fn apply(&mut self, op: JobOp, cx: &mut Applying) {
         match op {
-            JobOp::Issue(key, first, statements) => self.issue(key, first, statements, cx),
+            JobOp::Issue { key, first, statements } => self.issue(key, first, statements, cx),
             JobOp::Start(workers, spares) => self.start(workers, spares, cx),
-            JobOp::Reserve(spares) => self.crew.reserve(spares),
+            JobOp::Reserve(spares) => self.allocation.reserve(spares),
             JobOp::Suspend { reason } => self.suspend(reason, cx),
             JobOp::Wake => self.is_suspended = false,
             JobOp::Fail(failure) => self.fail(failure, cx),
@@ -192,7 +196,9 @@ impl Job {
 
     pub(super) fn apply_to_attempt(&mut self, op: AttemptOp, cx: &mut Applying) {
         match op {
-            AttemptOp::Commit(until, values, horizon) => self.commit(until, &values, horizon, cx),
+            AttemptOp::Commit { position: until, values, horizon } => {
+                self.commit(until, &values, horizon, cx)
+            }
             AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),
             AttemptOp::Patch(patch) => drop(self.apply_patch(*patch, cx)),
             AttemptOp::Checkpoint(copysets, deadline_ms, is_whole) => {
@@ -228,14 +234,15 @@ impl Job {
     }
 
     /// Says that `worker` has left the job.
-    pub(super) fn release(&self, worker: WorkerInfo, seat: Seat) -> Effect {
+    pub(super) fn release(&self, worker: WorkerInfo, assignment: Assignment) -> Effect {
         let ran_native_code = self.history.head_structure.schema().has_native_kernels();
-        Effect::Released { worker, seat, ran_native_code }
+        Effect::Released { worker, assignment, ran_native_code }
     }
 
     /// Releases the workers of an ended job, and drops all that nobody will ask for.
     pub(super) fn retire(self, cx: &mut Applying) -> Self {
-        let released = self.crew.iter().map(|(id, m)| self.release(m.info.clone(), self.seat(id)));
+        let released =
+            self.allocation.iter().map(|(id, m)| self.release(m.info.clone(), self.assignment(id)));
         cx.effects.extend(released);
         let host = self.submitted.as_ref().map(|submitted| Submitted {
             driver: Driver { files: Vec::new(), command: Vec::new() },
@@ -251,7 +258,7 @@ impl Job {
             manifest: self.manifest.retire(),
             committed: self.committed,
             events: self.events,
-            crew: self.crew.retire(),
+            allocation: self.allocation.retire(),
             not_saved: self.not_saved,
             traffic: self.traffic,
             outcome: self.outcome,

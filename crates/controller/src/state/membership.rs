@@ -1,14 +1,14 @@
-//! Who runs a job: its first members, and those of each attempt after a rollback.
+//! Who runs a job: its first ranks, and those of each attempt after a rollback.
 
 use std::collections::BTreeSet;
 
 use stencil_model::Failure;
-use stencil_placement::Members;
-use stencil_protocol::MemberId;
+use stencil_placement::Ranks;
+use stencil_protocol::RankId;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::WorkerInfo;
 
-use super::crew::capacity;
+use super::allocation::capacity;
 use super::orders::{Joining, Run};
 use super::{Applying, Batch, Job, Rollback};
 
@@ -22,20 +22,21 @@ impl Job {
         if self.started || self.is_suspended || workers.is_empty() {
             return;
         }
-        (self.started, self.started_ms, self.crew.strength) = (true, cx.time_ms, workers.len());
+        (self.started, self.started_ms, self.allocation.strength) =
+            (true, cx.time_ms, workers.len());
         self.note(EventKind::Started { workers: workers.len() as u32 }, cx);
-        workers.into_iter().for_each(|worker| self.crew.add(worker, self.run.next));
-        self.crew.reserve(spares);
+        workers.into_iter().for_each(|worker| self.allocation.add(worker, self.run.next));
+        self.allocation.reserve(spares);
         if self.saved.is_some() {
             self.place(cx);
         }
     }
 
-    /// Gives every member its whole share, as the attempt's first order.
+    /// Gives every rank its whole share, as the attempt's first order.
     pub(super) fn place(&mut self, cx: &Applying) {
-        let lost = self.placement.members().filter(|&id| self.crew.get(id).is_none()).collect();
-        let fresh = self.crew.staying().filter(|(id, _)| !self.placement.contains(*id));
-        let fresh: Members = fresh.map(|(id, worker)| (id, capacity(worker))).collect();
+        let lost = self.placement.ranks().filter(|&id| self.allocation.get(id).is_none()).collect();
+        let fresh = self.allocation.staying().filter(|(id, _)| !self.placement.contains(*id));
+        let fresh: Ranks = fresh.map(|(id, worker)| (id, capacity(worker))).collect();
         let patches = match self.placement.restart(&self.run.structure, &lost, &fresh) {
             Ok(patches) => patches,
             Err(error) => return self.fail(Failure::Unrecoverable(error.to_string()), cx),
@@ -48,10 +49,10 @@ impl Job {
     }
 
     pub(super) fn roll_back(&mut self, rollback: Rollback, cx: &mut Applying) {
-        let Rollback { lost, recruits, reason } = rollback;
-        let gone = self.crew.iter().filter(|(id, m)| m.left.is_some() || lost.contains(id));
+        let Rollback { lost, new_workers, reason } = rollback;
+        let gone = self.allocation.iter().filter(|(id, m)| m.left.is_some() || lost.contains(id));
         let gone: Vec<_> = gone.map(|(id, _)| id).collect();
-        if gone.len() == self.crew.iter().len() && recruits.is_empty() {
+        if gone.len() == self.allocation.iter().len() && new_workers.is_empty() {
             return;
         }
         let base = self.history.base;
@@ -62,14 +63,14 @@ impl Job {
             );
             return self.fail(Failure::Unrecoverable(why), cx);
         }
-        for member in gone {
-            let seat = self.seat(member);
-            cx.effects.extend(self.crew.remove(member).map(|w| self.release(w, seat)));
+        for rank in gone {
+            let assignment = self.assignment(rank);
+            cx.effects.extend(self.allocation.remove(rank).map(|w| self.release(w, assignment)));
         }
         self.attempt = self.attempt.next();
         self.run = Run::starting_at(base, self.history.base_structure.clone());
-        self.crew.rejoin();
-        recruits.into_iter().for_each(|worker| self.crew.add(worker, self.run.next));
+        self.allocation.rejoin();
+        new_workers.into_iter().for_each(|worker| self.allocation.add(worker, self.run.next));
         self.manifest.roll_back();
         self.waiting.clear();
         let resumed = EventKind::Resumed { attempt: self.attempt, reason };
@@ -79,14 +80,9 @@ impl Job {
         }
     }
 
-    pub(super) fn welcome(
-        &mut self,
-        members: BTreeSet<MemberId>,
-        restores: bool,
-        batch: &mut Batch,
-    ) {
+    pub(super) fn welcome(&mut self, ranks: BTreeSet<RankId>, restores: bool, batch: &mut Batch) {
         let (schema, templates) = (self.run.structure.schema().clone(), self.run.cache.templates());
-        batch.joining = Some(Joining { members, schema, templates, restores });
+        batch.joining = Some(Joining { ranks, schema, templates, restores });
         self.run.values_unseen = self.run.sequenced.value;
     }
 }

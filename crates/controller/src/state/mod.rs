@@ -1,10 +1,11 @@
 //! The replicated state: a function of the log alone, and so the same on every controller.
 
+mod allocation;
 mod blame;
 mod checkpoints;
+mod cluster_recovery;
 mod command;
 mod commit;
-mod crew;
 mod dead_fields;
 mod driver;
 mod events;
@@ -17,7 +18,6 @@ mod membership;
 mod orders;
 mod patches;
 mod record;
-mod refounding;
 mod requests;
 mod retry;
 mod rope;
@@ -29,7 +29,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub(crate) use checkpoints::Cut;
+pub(crate) use checkpoints::CheckpointPosition;
 pub use command::{
     Acknowledgement, Advance, Ask, AttemptOp, Command, Fetch, Horizon, JobOp, Op, PlannedPatch,
     Quarantine, QuarantineEnd, Rollback,
@@ -77,7 +77,7 @@ impl State {
             Op::Lead(term) => {
                 self.live.values_mut().for_each(|j| j.note(EventKind::LeaderChanged { term }, cx));
             }
-            Op::Refounded => self.refound(cx),
+            Op::Recovered => self.recover(cx),
             Op::Ask(key, ask) => self.ask(key, *ask, cx),
             Op::Quarantine(machine, quarantine) => {
                 self.excluded.entry(machine).or_insert(Exclusion::Quarantined(quarantine));
@@ -87,7 +87,7 @@ impl State {
             }
             Op::ScriptEnded { job, end } => self.end_script(job, end),
             Op::Readmit { .. } => {}
-            Op::Part(total, offset, bytes) => {
+            Op::Part { size: total, offset, bytes } => {
                 if let Some(op) = self.assemble(total, offset, bytes) {
                     return self.apply(Command { time_ms, op });
                 }
@@ -102,10 +102,10 @@ impl State {
                 }
                 self.change_job(id, cx, |job, cx| job.apply(op, cx));
             }
-            Op::Attempt(id, attempt, op) => {
+            Op::Attempt { job: id, attempt, op } => {
                 let possible = match &op {
-                    AttemptOp::Patch(patch) => self.are_free(id, &patch.recruits),
-                    AttemptOp::Rollback(rollback) => self.are_free(id, &rollback.recruits),
+                    AttemptOp::Patch(patch) => self.are_free(id, &patch.new_workers),
+                    AttemptOp::Rollback(rollback) => self.are_free(id, &rollback.new_workers),
                     _ => true,
                 };
                 self.change_job(id, cx, |job, cx| {
@@ -133,9 +133,9 @@ impl State {
         self.live.values().chain(self.ended.iter().rev().map(|job| &**job))
     }
 
-    /// The job that holds this worker, as a member or as a spare.
+    /// The job that holds this worker, as a rank or as a spare.
     pub(crate) fn holder(&self, worker: &WorkerName) -> Option<&Job> {
-        self.live.values().find(|job| job.crew.holds(worker))
+        self.live.values().find(|job| job.allocation.holds(worker))
     }
 
     pub(crate) fn is_drained(&self, machine: &MachineName) -> bool {

@@ -6,18 +6,18 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stencil_model::{Schema, Structure, ValueId};
 use stencil_protocol::worker::{Entry, Grant, Order};
-use stencil_protocol::{Epoch, MemberId, Position, Seat};
+use stencil_protocol::{Assignment, Epoch, Position, RankId};
 use stencil_template::{Cache, CurrentHalos, Template};
 
-use super::checkpoints::Cut;
-use super::crew::Member;
+use super::allocation::Rank;
+use super::checkpoints::CheckpointPosition;
 use super::history::Mark;
 use super::{Fetch, Horizon};
 
 /// The state of one attempt. A rollback replaces all of it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Run {
-    /// Whether the members have their shares. Until then, changes of structure make no orders.
+    /// Whether the ranks have their shares. Until then, changes of structure make no orders.
     pub placed: bool,
     /// How far the history is sequenced, and the structure there.
     pub sequenced: Mark,
@@ -32,7 +32,7 @@ pub(crate) struct Run {
     /// The end of the latest patch.
     pub patched: Position,
     /// The checkpoint that is being written.
-    pub pending: Option<Cut>,
+    pub pending: Option<CheckpointPosition>,
     /// How many of the next checkpoints must not rely on later statements.
     pub self_contained_checkpoints: u32,
     /// As last logged.
@@ -41,7 +41,7 @@ pub(crate) struct Run {
     pub(super) fetch: Option<Fetch>,
     /// How many batches have had blocks. The first are small, since nobody knows their cost yet.
     pub(super) block_batches: u32,
-    /// The latest member to join never saw the values below this.
+    /// The latest rank to join never saw the values below this.
     pub(super) values_unseen: ValueId,
     pub(super) cache: Cache,
     pub(super) halos: CurrentHalos,
@@ -72,18 +72,18 @@ pub(crate) struct Batch {
     pub until: Position,
     /// How far the history was sequenced when it ended.
     pub mark: Mark,
-    /// The orders for every member.
+    /// The orders for every rank.
     pub common: Vec<Entry>,
-    pub private: BTreeMap<MemberId, Vec<Entry>>,
+    pub private: BTreeMap<RankId, Vec<Entry>>,
     pub joining: Option<Joining>,
-    pub(super) leavers: Vec<MemberId>,
+    pub(super) leavers: Vec<RankId>,
     pub(super) values_logged: ValueId,
 }
 
-/// The members whose first batch this is, and what they have missed.
+/// The ranks whose first batch this is, and what they have missed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Joining {
-    pub members: BTreeSet<MemberId>,
+    pub ranks: BTreeSet<RankId>,
     pub schema: Schema,
     pub templates: Vec<Arc<Template>>,
     /// Whether their partitions come from the saved checkpoint.
@@ -91,20 +91,20 @@ pub(crate) struct Joining {
 }
 
 impl Batch {
-    /// Whether this member has anything to do in it.
-    pub fn concerns(&self, id: MemberId, member: &Member) -> bool {
-        let seated = member.joined <= self.from && member.left.is_none_or(|end| self.from < end);
-        (seated && !self.common.is_empty()) || self.private.contains_key(&id)
+    /// Whether this rank has anything to do in it.
+    pub fn concerns(&self, id: RankId, rank: &Rank) -> bool {
+        let assigned = rank.joined <= self.from && rank.left.is_none_or(|end| self.from < end);
+        (assigned && !self.common.is_empty()) || self.private.contains_key(&id)
     }
 
-    /// One member's view of it, for a member whose grants so far end at `from`.
-    pub fn grant(&self, seat: Seat, from: Position) -> Grant {
+    /// One rank's view of it, for a rank whose grants so far end at `from`.
+    pub fn grant(&self, assignment: Assignment, from: Position) -> Grant {
         let mut entries = self.common.clone();
-        if let Some(private) = self.private.get(&seat.member) {
+        if let Some(private) = self.private.get(&assignment.rank) {
             entries.extend_from_slice(private);
             entries.sort_by_key(|entry| entry.position);
         }
-        Grant { seat, from, until: self.until, values_logged: self.values_logged, entries }
+        Grant { assignment, from, until: self.until, values_logged: self.values_logged, entries }
     }
 
     pub(super) fn push_common(&mut self, epoch: Epoch, order: Order) {
@@ -116,11 +116,11 @@ impl Batch {
     pub(super) fn push_private(
         &mut self,
         epoch: Epoch,
-        orders: impl IntoIterator<Item = (MemberId, Order)>,
+        orders: impl IntoIterator<Item = (RankId, Order)>,
     ) {
         let position = self.until;
-        for (member, order) in orders {
-            self.private.entry(member).or_default().push(Entry { position, epoch, order });
+        for (rank, order) in orders {
+            self.private.entry(rank).or_default().push(Entry { position, epoch, order });
             self.until = position.next();
         }
     }

@@ -1,4 +1,4 @@
-//! Applies a logged change of placement, and orders each member that it touches to make its part.
+//! Applies a logged change of placement, and orders each rank that it touches to make its part.
 
 use stencil_model::Channel;
 use stencil_placement::Patches;
@@ -10,15 +10,15 @@ use super::{Applying, Batch, Job, PlannedPatch};
 impl Job {
     /// Returns false, having changed nothing, if the plan is stale.
     pub(super) fn apply_patch(&mut self, patch: PlannedPatch, cx: &Applying) -> bool {
-        let PlannedPatch { base, mut plan, recruits, reason } = patch;
+        let PlannedPatch { base, mut plan, new_workers, reason } = patch;
         if plan.measured {
             // A driver may edit its graph more often than a plan can reach the log.
             plan.moves.retain(|step| self.placement.owner(step.partition).is_some());
         }
         let current = self.run.placed
             && (plan.measured || base == self.placement.epoch())
-            && plan.join == self.crew.capacities(&recruits)
-            && recruits.iter().all(|worker| self.crew.id_of(&worker.name).is_none());
+            && plan.join == self.allocation.capacities(&new_workers)
+            && new_workers.iter().all(|worker| self.allocation.id_of(&worker.name).is_none());
         if !current {
             return false;
         }
@@ -29,13 +29,13 @@ impl Job {
             return true;
         }
         let mut batch = self.open_batch();
-        if !recruits.is_empty() {
-            recruits.into_iter().for_each(|worker| self.crew.add(worker, batch.from));
+        if !new_workers.is_empty() {
+            new_workers.into_iter().for_each(|worker| self.allocation.add(worker, batch.from));
             self.welcome(plan.join.keys().copied().collect(), false, &mut batch);
         }
         self.order_patches(patches, Vec::new(), &mut batch);
         batch.leavers = plan.leave.into_iter().collect();
-        batch.leavers.iter().for_each(|&member| self.crew.dismiss(member, batch.until));
+        batch.leavers.iter().for_each(|&rank| self.allocation.dismiss(rank, batch.until));
         self.close_batch(batch);
         self.note_patch(plan.moves.len(), reason, cx);
         true
@@ -50,10 +50,10 @@ impl Job {
         if patches.is_empty() {
             return;
         }
-        let address = |id| Some((id, self.crew.get(id)?.info.address));
-        let orders = patches.into_iter().map(|(member, share)| {
-            let addresses = share.members().into_iter().filter_map(address).collect();
-            (member, Order::Patch(Box::new(Patch { share, addresses, refresh: refresh.clone() })))
+        let address = |id| Some((id, self.allocation.get(id)?.info.address));
+        let orders = patches.into_iter().map(|(rank, share)| {
+            let addresses = share.ranks().into_iter().filter_map(address).collect();
+            (rank, Order::Patch(Box::new(Patch { share, addresses, refresh: refresh.clone() })))
         });
         batch.push_private(self.placement.epoch(), orders);
         self.run.patched = batch.until;

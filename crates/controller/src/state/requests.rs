@@ -76,7 +76,7 @@ impl State {
                 Err(refusal) => drop(self.unshelve(&name).ok_or(refusal)?),
             },
             Ask::Retry(name) => self.retry(name, cx)?,
-            Ask::Move(id, attempt, patch) => {
+            Ask::Move { job: id, attempt, patch } => {
                 let mut moved = false;
                 self.change_job(id, cx, |job, cx| {
                     moved = job.attempt == attempt && job.apply_patch(patch, cx);
@@ -85,7 +85,7 @@ impl State {
             }
             Ask::Drain(machine, true) => drop(self.excluded.insert(machine, Exclusion::Drained)),
             Ask::Drain(machine, false) => drop(self.excluded.remove(&machine)),
-            Ask::Export(name, folder, when) => {
+            Ask::Export { name, folder, how: when } => {
                 let (id, mut outcome) = (self.live_job(&name)?.id, Ok(()));
                 self.change_job(id, cx, |job, cx| outcome = job.want_export(folder, when, cx));
                 outcome?;

@@ -64,7 +64,7 @@ impl State {
 }
 
 impl Job {
-    /// What was not committed is dropped, so a mended driver may differ from there on. So are the
+    /// What was not committed is dropped, so a fixed driver may differ from there on. So are the
     /// events, since the last of them tells clients that the job is over.
     fn for_retry(&self) -> Self {
         let mut job = Self::new(self.id, self.spec.clone(), self.started_ms);
@@ -72,7 +72,7 @@ impl Job {
         job.history.truncate(self.committed);
         job.run = Run::starting_at(job.history.base, job.history.base_structure.clone());
         (job.committed, job.sequenced_max) = (self.committed, self.committed);
-        (job.attempt, job.crew.next) = (self.attempt.next(), self.crew.next);
+        (job.attempt, job.allocation.next) = (self.attempt.next(), self.allocation.next);
         (job.placement, job.submitted) = (self.placement.clone(), self.submitted.clone());
         (job.manifest, job.saved) = (self.manifest.clone(), self.saved.clone());
         job.manifest.roll_back();

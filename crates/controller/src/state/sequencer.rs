@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stencil_model::{Arg, Block, Change, FieldId, PartitionId, Pieces, Statement, ValueId};
-use stencil_protocol::MemberId;
+use stencil_protocol::RankId;
 use stencil_protocol::worker::{Instance, Order, Plan};
 use stencil_template::{Lookup, Template};
 
@@ -108,7 +108,7 @@ impl Job {
         true
     }
 
-    /// Whether the block names a value that neither the log nor the newest member has.
+    /// Whether the block names a value that neither the log nor the newest rank has.
     fn lacks_value(&self, block: &Block) -> bool {
         let missing = self.history.values_logged()..self.run.values_unseen;
         let is_missing = |id: &ValueId| missing.contains(id) || id.0 < self.history.values.first();
@@ -149,7 +149,7 @@ impl Job {
         self.run.halos.spoil(field);
         self.manifest.mark_written(field);
         let shares = self.by_owner(pieces, |piece| piece.0).into_iter();
-        let orders = shares.map(|(member, pieces)| (member, Order::Upload(field, pieces)));
+        let orders = shares.map(|(rank, pieces)| (rank, Order::Upload(field, pieces)));
         batch.push_private(self.placement.epoch(), orders);
     }
 
@@ -182,13 +182,13 @@ impl Job {
             Some(partitions) => {
                 self.by_owner(partitions, |&p| p).into_iter().map(|(m, p)| (m, Some(p))).collect()
             }
-            None => self.placement.members().map(|member| (member, None)).collect(),
+            None => self.placement.ranks().map(|rank| (rank, None)).collect(),
         };
-        let members: BTreeSet<_> = shares.iter().map(|share| share.0).collect();
+        let ranks: BTreeSet<_> = shares.iter().map(|share| share.0).collect();
         let mut batch = self.open_batch();
         let orders = shares.into_iter().map(|(m, share)| (m, Order::Fetch(fetch.field, share)));
         batch.push_private(self.placement.epoch(), orders);
-        cx.effects.push(Effect::Fetching(self.id, fetch, batch.from, members));
+        cx.effects.push(Effect::Fetching { job: self.id, fetch, position: batch.from, ranks });
         self.close_batch(batch);
     }
 
@@ -196,7 +196,7 @@ impl Job {
         &self,
         items: Vec<T>,
         partition: impl Fn(&T) -> PartitionId,
-    ) -> BTreeMap<MemberId, Vec<T>> {
+    ) -> BTreeMap<RankId, Vec<T>> {
         let mut shares = BTreeMap::<_, Vec<_>>::new();
         for item in items {
             if let Some(owner) = self.placement.owner(partition(&item)) {

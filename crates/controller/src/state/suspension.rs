@@ -24,12 +24,13 @@ impl Job {
         if !std::mem::take(&mut self.started) {
             return;
         }
-        for rank in self.crew.iter().map(|(id, _)| id).collect::<Vec<_>>() {
-            let assignment = self.seat(rank);
-            cx.effects
-                .extend(self.crew.remove(rank).map(|worker| self.release(worker, assignment)));
+        for rank in self.allocation.iter().map(|(id, _)| id).collect::<Vec<_>>() {
+            let assignment = self.assignment(rank);
+            cx.effects.extend(
+                self.allocation.remove(rank).map(|worker| self.release(worker, assignment)),
+            );
         }
-        self.crew.reserve(Vec::new());
+        self.allocation.reserve(Vec::new());
         self.attempt = self.attempt.next();
         self.run = Run::starting_at(self.history.base, self.history.base_structure.clone());
         self.manifest.roll_back();

@@ -131,7 +131,7 @@ impl Driver {
                     }
                     self.progress = progress;
                 }
-                ToDriver::Fetched(_, pieces, last) => {
+                ToDriver::Fetched { pieces, is_last: last, .. } => {
                     self.fetched.extend(pieces.iter().map(|piece| piece.0));
                     self.fetches_done += u32::from(last);
                 }

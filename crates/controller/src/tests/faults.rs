@@ -3,8 +3,8 @@
 use stencil_model::{Failure, Iteration, PartitionId, Place};
 use stencil_protocol::client::{Outcome, Reply, Request};
 use stencil_protocol::status::{EventKind, JobState};
-use stencil_protocol::worker::{FromWorker, ToWorker, Trouble};
-use stencil_protocol::{JobId, MemberId};
+use stencil_protocol::worker::{FromWorker, ToWorker, WorkerFault};
+use stencil_protocol::{JobId, RankId};
 
 use super::*;
 
@@ -197,8 +197,11 @@ fn a_flapping_machine_is_quarantined_for_a_while_unless_it_is_the_last() {
 fn of_machines_whose_links_break_the_worst_is_left_out_at_the_first_rollback() {
     let (mut world, mut driver) = running(4, |_| ());
     for (from, to) in [(1, 0), (1, 2), (3, 1)] {
-        let seat = world.machines[from].worker.logic.seat.unwrap();
-        world.worker_says(from, FromWorker::Trouble(seat, Trouble::LinkBroken(MemberId(to))));
+        let assignment = world.machines[from].worker.logic.assignment.unwrap();
+        world.worker_says(
+            from,
+            FromWorker::WorkerFault(assignment, WorkerFault::LinkBroken(RankId(to))),
+        );
         driver.run(&mut world, 500);
     }
     driver.run(&mut world, 1000);
@@ -210,11 +213,13 @@ fn of_machines_whose_links_break_the_worst_is_left_out_at_the_first_rollback() {
 #[test]
 fn what_a_worker_says_of_an_old_attempt_is_ignored() {
     let (mut world, mut driver) = running(3, |_| ());
-    let old = world.machines[0].worker.logic.seat.unwrap();
+    let old = world.machines[0].worker.logic.assignment.unwrap();
     world.kill_worker(1, Vec::new());
     driver.run(&mut world, 500);
-    world
-        .worker_says(0, FromWorker::Trouble(old, Trouble::Failed(Failure::Driver("stale".into()))));
+    world.worker_says(
+        0,
+        FromWorker::WorkerFault(old, WorkerFault::Failed(Failure::Driver("stale".into()))),
+    );
     driver.finish(&mut world);
     assert_eq!(world.rollbacks("job").len(), 1);
 }

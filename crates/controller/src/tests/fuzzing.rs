@@ -56,7 +56,7 @@ fn take(step: Step, world: &mut World, driver: &mut Driver) {
                 contents: *contents,
             });
             let key = RetryKey(world.fresh().into());
-            world.send(Request::Resume(key, spec("resumed"), origin));
+            world.send(Request::Resume { key, spec: spec("resumed"), origin });
             world.import_everything();
             *driver = Driver::start(world, spec("resumed"), 2, true);
         }
@@ -112,17 +112,30 @@ mod seeded {
         let name = || "job".to_owned();
         let driver = stencil_protocol::node::Driver { files: Vec::new(), command: vec![name()] };
         vec![
-            Request::Move(RetryKey(101), name(), Moves::Count(2)),
-            Request::Move(RetryKey(102), name(), Moves::Named(vec![PartitionId(1)], None)),
-            Request::Drain(RetryKey(103), fixtures::machine_name(1), true),
-            Request::Export(RetryKey(104), name(), "/export".into(), Exporting::Every(50)),
-            Request::Submit(RetryKey(105), spec("other"), driver),
+            Request::Move { key: RetryKey(101), name: name(), moves: Moves::Count(2) },
+            Request::Move {
+                key: RetryKey(102),
+                name: name(),
+                moves: Moves::Named(vec![PartitionId(1)], None),
+            },
+            Request::Drain {
+                key: RetryKey(103),
+                machine: fixtures::machine_name(1),
+                drained: true,
+            },
+            Request::Export {
+                key: RetryKey(104),
+                name: name(),
+                folder: "/export".into(),
+                how: Exporting::Every(50),
+            },
+            Request::Submit { key: RetryKey(105), spec: spec("other"), driver },
             Request::Open(RetryKey(106), hasty()),
             Request::Cancel(RetryKey(107), name()),
             Request::Retry(RetryKey(108), name()),
             Request::Events { name: name(), from: 1, follow: true },
-            Request::Survey(name(), None),
-            Request::Trace(name(), Window::default(), Vec::new()),
+            Request::StatusSnapshot(name(), None),
+            Request::Trace { name: name(), window: Window::default(), workers: Vec::new() },
             Request::Why(name()),
             Request::Logs(name(), 0),
         ]
@@ -157,7 +170,11 @@ mod seeded {
     #[test]
     fn no_client_can_cause_a_panic() {
         let others = [
-            Step::Say(FromDriver::Fetch(StatementId(9), FieldId(0), Some(vec![PartitionId(1)]))),
+            Step::Say(FromDriver::Fetch {
+                after: StatementId(9),
+                field: FieldId(0),
+                partitions: Some(vec![PartitionId(1)]),
+            }),
             Step::Say(FromDriver::Watch(ValueId(1))),
             Step::Say(FromDriver::Fail("why".into())),
         ];
@@ -188,7 +205,11 @@ mod seeded {
 
     #[test]
     fn a_damaged_log_causes_no_panic() {
-        let op = crate::state::JobOp::Issue(RetryKey(1), StatementId(0), statements().concat());
+        let op = crate::state::JobOp::Issue {
+            key: RetryKey(1),
+            first: StatementId(0),
+            statements: statements().concat(),
+        };
         let command = Command { time_ms: 1, op: crate::state::Op::Job(<_>::default(), op) };
         let seeds = [postcard::to_stdvec(&saved_state()), postcard::to_stdvec(&command)];
         stencil_mangle::check("log", log, &seeds.map(Result::unwrap), 3000);

@@ -6,8 +6,8 @@ use serde::de::DeserializeOwned;
 use stencil_model::{Change, Edit, FieldId, PartitionId, Statement, ValueId};
 use stencil_protocol::client::{FromDriver, Moves, Request, RetryKey};
 use stencil_protocol::node::FromNode;
-use stencil_protocol::worker::{FromWorker, Loads, PartitionLoad, Report, Trouble};
-use stencil_protocol::{JobId, MemberId, Position};
+use stencil_protocol::worker::{FromWorker, Loads, PartitionLoad, Report, WorkerFault};
+use stencil_protocol::{JobId, Position, RankId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
@@ -31,12 +31,16 @@ fn pick<T>(mut options: Vec<T>, dice: u64) -> T {
 
 fn meddle(world: &mut World, driver: &mut Driver, dice: u64) {
     let key = RetryKey(world.fresh().into());
-    match (dice % 5, world.machines[0].worker.logic.seat) {
+    match (dice % 5, world.machines[0].worker.logic.assignment) {
         (0, _) => {
             let requests = vec![
-                Request::Move(key, "job".into(), Moves::Count(2)),
-                Request::Move(key, "job".into(), Moves::Named(vec![PartitionId(1)], None)),
-                Request::Drain(key, fixtures::machine_name(1), true),
+                Request::Move { key, name: "job".into(), moves: Moves::Count(2) },
+                Request::Move {
+                    key,
+                    name: "job".into(),
+                    moves: Moves::Named(vec![PartitionId(1)], None),
+                },
+                Request::Drain { key, machine: fixtures::machine_name(1), drained: true },
                 Request::Events { name: "job".into(), from: 1, follow: true },
             ];
             world.send(mangle(&pick(requests, dice), dice));
@@ -57,25 +61,34 @@ fn meddle(world: &mut World, driver: &mut Driver, dice: u64) {
             driver.issue(world, vec![mangle(&pick(statements, dice), dice)]);
         }
         (2, _) => {
-            let fetch = FromDriver::Fetch(driver.next(), FieldId(0), Some(vec![PartitionId(1)]));
+            let fetch = FromDriver::Fetch {
+                after: driver.next(),
+                field: FieldId(0),
+                partitions: Some(vec![PartitionId(1)]),
+            };
             let messages = vec![fetch, FromDriver::Issue(driver.next(), Vec::new())];
             world.controller.on_driver(driver.conn, mangle(&pick(messages, dice), dice));
         }
-        (3, Some(seat)) => {
+        (3, Some(assignment)) => {
             let (done, values) = (Position(3), vec![(ValueId(1), 1_u64.into())]);
             let load = PartitionLoad { partition: PartitionId(1), iteration_ns: 1, state_bytes: 1 };
             let messages = vec![
                 FromWorker::Report(Report {
-                    seat,
+                    assignment,
                     done,
                     values,
                     busy_us: 1,
                     ungranted_us: 1,
                     state_bytes: 1,
                 }),
-                FromWorker::Trouble(seat, Trouble::LinkBroken(MemberId(1))),
-                FromWorker::Loads(seat, Loads { partitions: vec![load], ..Loads::default() }),
-                FromWorker::Fetched(seat, done, Vec::new(), true),
+                FromWorker::WorkerFault(assignment, WorkerFault::LinkBroken(RankId(1))),
+                FromWorker::Loads(assignment, Loads { partitions: vec![load], ..Loads::default() }),
+                FromWorker::Fetched {
+                    assignment,
+                    position: done,
+                    pieces: Vec::new(),
+                    is_last: true,
+                },
             ];
             world.worker_says(0, mangle(&pick(messages, dice), dice));
         }
@@ -113,7 +126,11 @@ fn huge_texts_are_not_remembered() {
     let (mut world, mut driver) = running(3, |_| {});
     let huge = "é".repeat(1 << 20);
     assert!(world.order(|key| Request::Cancel(key, huge.clone())).is_err());
-    assert!(world.order(|key| Request::Move(key, huge.clone(), Moves::Count(1))).is_err());
+    assert!(
+        world
+            .order(|key| Request::Move { key, name: huge.clone(), moves: Moves::Count(1) })
+            .is_err()
+    );
     driver.say(&mut world, FromDriver::Fail(huge));
     assert!(postcard::to_stdvec(&world.controller.snapshot()).unwrap().len() < 1 << 20);
 }

@@ -63,7 +63,7 @@ fn a_repeated_key_gets_the_first_answer() {
 fn a_submitted_driver_runs_again_until_it_exits_by_itself() {
     let mut world = World::new(3);
     let program = node::Driver { files: Vec::new(), command: vec!["driver".into()] };
-    world.order(|key| Request::Submit(key, spec("job"), program)).unwrap();
+    world.order(|key| Request::Submit { key, spec: spec("job"), driver: program }).unwrap();
     let hosts = |world: &mut World| {
         world.run(4000);
         (0..3).filter(|&m| !world.machines[m].drivers.is_empty()).collect::<Vec<_>>()
@@ -92,7 +92,7 @@ fn a_submitted_driver_runs_again_until_it_exits_by_itself() {
 fn a_submitted_driver_that_keeps_crashing_fails_its_job() {
     let mut world = World::new(1);
     let program = node::Driver { files: Vec::new(), command: vec!["driver".into()] };
-    world.order(|key| Request::Submit(key, spec("job"), program)).unwrap();
+    world.order(|key| Request::Submit { key, spec: spec("job"), driver: program }).unwrap();
     for _ in 0..10 {
         world.run(4000);
         assert_eq!(std::mem::take(&mut world.machines[0].drivers).len(), 1);
@@ -128,7 +128,7 @@ fn a_follower_hears_each_event_once() {
 }
 
 #[test]
-fn a_failed_job_can_be_retried_from_its_checkpoint_with_a_mended_driver() {
+fn a_failed_job_can_be_retried_from_its_checkpoint_with_a_fixed_driver() {
     let (mut world, mut driver) = running(3, |_| ());
     let saved = world.job("job").checkpoint.unwrap().0;
     world.stall_worker(1);
@@ -140,9 +140,9 @@ fn a_failed_job_can_be_retried_from_its_checkpoint_with_a_mended_driver() {
     world.run(60_000);
 
     world.order(|key| Request::Retry(key, "job".into())).unwrap();
-    let mut mended = Driver::open(&mut world, spec("job"), 6);
-    mended.iterate(&mut world, 100);
-    mended.finish(&mut world);
+    let mut fixed = Driver::open(&mut world, spec("job"), 6);
+    fixed.iterate(&mut world, 100);
+    fixed.finish(&mut world);
     assert_eq!(world.rollbacks("job"), [(saved, "it was retried".into())]);
     assert!(world.order(|key| Request::Retry(key, "job".into())).is_err());
 }
@@ -153,19 +153,24 @@ fn a_job_that_is_retried_is_still_exported_from_time_to_time() {
     let exports_while = |driver: &mut Driver, world: &mut World| {
         for _ in 0..20 {
             driver.run(world, 300);
-            world.run_errands();
+            world.run_store_requests();
         }
         let is_periodic = |kind| matches!(kind, EventKind::Exported { requested: false, .. });
         world.events("job").into_iter().any(|event| is_periodic(event.kind))
     };
-    world.send(Request::Export(RetryKey(9001), "job".into(), "/x".into(), Exporting::Every(0)));
+    world.send(Request::Export {
+        key: RetryKey(9001),
+        name: "job".into(),
+        folder: "/x".into(),
+        how: Exporting::Every(0),
+    });
     assert!(exports_while(&mut driver, &mut world));
     driver.say(&mut world, FromDriver::Fail("a mistake".into()));
 
     world.order(|key| Request::Retry(key, "job".into())).unwrap();
-    let mut mended = Driver::open(&mut world, spec("job"), 6);
-    mended.iterate(&mut world, 7500 / crate::TICK_MS);
-    assert!(exports_while(&mut mended, &mut world), "the exports stopped");
+    let mut fixed = Driver::open(&mut world, spec("job"), 6);
+    fixed.iterate(&mut world, 7500 / crate::TICK_MS);
+    assert!(exports_while(&mut fixed, &mut world), "the exports stopped");
 }
 
 #[test]
@@ -173,7 +178,7 @@ fn a_submitted_job_that_is_retried_gets_its_driver_again() {
     let mut world = World::new(3);
     let program = node::Driver { files: Vec::new(), command: vec!["driver".into()] };
     let spec = JobSpec { checkpoint_every_ms: Some(1000), ..spec("job") };
-    world.order(|key| Request::Submit(key, spec.clone(), program)).unwrap();
+    world.order(|key| Request::Submit { key, spec: spec.clone(), driver: program }).unwrap();
     let drivers = |world: &mut World| {
         world.run(4000);
         world.machines.iter().map(|machine| machine.drivers.len()).sum::<usize>()

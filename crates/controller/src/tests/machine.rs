@@ -3,9 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use stencil_model::Place;
-use stencil_protocol::node::{ErrandId, ErrandTarget, FromNode, ToNode, WorkerEnd};
+use stencil_protocol::node::{FromNode, StoreRequestId, StoreRequestTarget, ToNode, WorkerEnd};
 use stencil_protocol::worker::ToWorker;
-use stencil_protocol::{JobId, PackId, RollCallId};
+use stencil_protocol::{ConfirmationId, JobId, PackId};
 
 use super::world::World;
 use crate::ConnId;
@@ -23,9 +23,9 @@ pub struct Machine {
     pub packs: BTreeSet<PackId>,
     pub drivers: BTreeSet<JobId>,
     /// They wait here until a test has them done.
-    errands: Vec<ErrandId>,
-    /// The roll call that waits in its connection.
-    pub roll_call: Option<(ConnId, RollCallId)>,
+    store_requests: Vec<StoreRequestId>,
+    /// The replica confirmation that waits in its connection.
+    pub confirmation: Option<(ConnId, ConfirmationId)>,
 }
 
 pub struct Worker {
@@ -48,7 +48,7 @@ impl Worker {
 
 impl Machine {
     pub fn new(worker: Worker) -> Self {
-        let (conn, unsynced, packs, drivers, errands, roll_call) = Default::default();
+        let (conn, unsynced, packs, drivers, store_requests, confirmation) = Default::default();
         Self {
             is_up: true,
             is_full: false,
@@ -57,17 +57,17 @@ impl Machine {
             worker,
             packs,
             drivers,
-            errands,
-            roll_call,
+            store_requests,
+            confirmation,
         }
     }
 
     pub fn obey(&mut self, message: ToNode) {
         match message {
             ToNode::Delete(packs) => self.packs.retain(|pack| !packs.contains(pack)),
-            ToNode::StartDriver(job, ..) => _ = self.drivers.insert(job),
+            ToNode::StartDriver { job, .. } => _ = self.drivers.insert(job),
             ToNode::StopDriver(job) => _ = self.drivers.remove(&job),
-            ToNode::Errand(id, _) => self.errands.push(id),
+            ToNode::StoreRequest(id, _) => self.store_requests.push(id),
             _ => {}
         }
     }
@@ -99,12 +99,12 @@ impl World {
             self.deliver(index, message);
         }
         self.node_says(index, FromNode::Heartbeat);
-        self.answer_roll_call(index);
+        self.answer_confirmation(index);
     }
 
-    pub fn answer_roll_call(&mut self, index: usize) {
+    pub fn answer_confirmation(&mut self, index: usize) {
         let machine = &mut self.machines[index];
-        if let Some((conn, id)) = machine.roll_call.take_if(|_| machine.is_up)
+        if let Some((conn, id)) = machine.confirmation.take_if(|_| machine.is_up)
             && machine.conn == Some(conn)
         {
             self.node_says(index, FromNode::Present(id));
@@ -123,14 +123,14 @@ impl World {
         }
     }
 
-    /// Has every errand so far succeed.
-    pub fn run_errands(&mut self) {
+    /// Has every store request so far succeed.
+    pub fn run_store_requests(&mut self) {
         for index in 0..self.machines.len() {
-            for id in std::mem::take(&mut self.machines[index].errands) {
-                if let (ErrandTarget::Pack(page), "") = (id.target, &*id.folder) {
+            for id in std::mem::take(&mut self.machines[index].store_requests) {
+                if let (StoreRequestTarget::Pack(page), "") = (id.target, &*id.folder) {
                     self.store_pack(index, page);
                 }
-                self.node_says(index, FromNode::ErrandDone(id, Ok(())));
+                self.node_says(index, FromNode::StoreRequestDone(id, Ok(())));
             }
         }
     }
@@ -171,7 +171,7 @@ impl World {
     }
 
     pub fn shares(&self) -> Vec<usize> {
-        let share = |w: &InstantWorker| w.seat.map_or(0, |_| w.partitions.len());
+        let share = |w: &InstantWorker| w.assignment.map_or(0, |_| w.partitions.len());
         self.machines.iter().map(|machine| share(&machine.worker.logic)).collect()
     }
 }

@@ -2,6 +2,7 @@
 
 mod cap;
 mod commits;
+mod confirmation;
 mod dead_fields;
 mod driver;
 mod faults;
@@ -11,7 +12,6 @@ mod jobs;
 mod machine;
 mod new_leader;
 mod patches;
-mod roll_call;
 mod stalls;
 mod statements;
 mod world;

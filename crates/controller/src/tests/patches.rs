@@ -25,7 +25,7 @@ fn a_move_is_sent_only_to_those_that_it_concerns() {
     let mut driver = Driver::open(&mut world, spec("job"), 40);
     driver.iterate(&mut world, 5);
     world.sent.clear();
-    world.order(|key| Request::Move(key, "job".into(), to(20, 0))).unwrap();
+    world.order(|key| Request::Move { key, name: "job".into(), moves: to(20, 0) }).unwrap();
     assert!((2..=6).contains(&world.sent.len()), "{} grants", world.sent.len());
     assert!(world.machines[20].worker.logic.partitions.contains(&PartitionId(0)));
     driver.finish(&mut world);
@@ -35,7 +35,8 @@ fn a_move_is_sent_only_to_those_that_it_concerns() {
 #[test]
 fn a_move_is_applied_once_however_often_it_is_sent() {
     let (mut world, mut driver) = running(3, |_| ());
-    let request = |key| Request::Move(RetryKey(key), "job".into(), Moves::Count(2));
+    let request =
+        |key| Request::Move { key: RetryKey(key), name: "job".into(), moves: Moves::Count(2) };
     world.log_stalled = true;
     // The third is planned in the same epoch as the first, and must be planned again.
     let conns = [request(9001), request(9001), request(9002)].map(|request| world.send(request));
@@ -52,11 +53,14 @@ fn a_move_is_applied_once_however_often_it_is_sent() {
 fn impossible_moves_and_drains_are_refused_and_change_nothing() {
     let (mut world, _) = running(3, |_| ());
     let mut refusal =
-        |moves| world.order(|key| Request::Move(key, "job".into(), moves)).unwrap_err();
+        |moves| world.order(|key| Request::Move { key, name: "job".into(), moves }).unwrap_err();
     assert!(refusal(to(1, 999)).contains("no partition 999"));
     assert!(refusal(to(7, 0)).contains("m7/0 is not one of the job's workers"));
-    let mut refusal =
-        |m| world.order(|key| Request::Drain(key, fixtures::machine_name(m), true)).unwrap_err();
+    let mut refusal = |m| {
+        world
+            .order(|key| Request::Drain { key, machine: fixtures::machine_name(m), drained: true })
+            .unwrap_err()
+    };
     assert!(refusal(7).contains("no machine called `m7`"));
     assert!(refusal(1).contains("checkpoints need three"));
     assert_eq!((patches(&mut world), world.shares()), (0, vec![8; 3]));
@@ -67,7 +71,9 @@ fn a_drained_worker_leaves_only_once_its_patch_is_committed() {
     let (mut world, mut driver) = running(4, |_| ());
     world.stall_worker(0);
     driver.iterate(&mut world, 1);
-    world.order(|key| Request::Drain(key, fixtures::machine_name(3), true)).unwrap();
+    world
+        .order(|key| Request::Drain { key, machine: fixtures::machine_name(3), drained: true })
+        .unwrap();
     world.run(500);
     assert_eq!(patches(&mut world), 1);
     world.fail_over();
@@ -75,9 +81,14 @@ fn a_drained_worker_leaves_only_once_its_patch_is_committed() {
     assert!(!world.sent.iter().any(|(_, message)| matches!(message, ToWorker::Leave(_))));
     world.machines[0].worker.is_instant = true;
     driver.run(&mut world, 500);
-    assert_eq!((world.shares(), world.machines[3].worker.logic.seat), (vec![8, 8, 8, 0], None));
+    assert_eq!(
+        (world.shares(), world.machines[3].worker.logic.assignment),
+        (vec![8, 8, 8, 0], None)
+    );
 
-    world.order(|key| Request::Drain(key, fixtures::machine_name(3), false)).unwrap();
+    world
+        .order(|key| Request::Drain { key, machine: fixtures::machine_name(3), drained: false })
+        .unwrap();
     driver.run(&mut world, 500);
     assert_eq!(world.shares(), [6; 4]);
     driver.finish(&mut world);

@@ -36,13 +36,18 @@ fn kill_again(world: &mut World) {
 }
 
 /// Asks for an export, and says whether the saved checkpoint is exported while this goes on.
-fn is_exported_during(world: &mut World, mut trouble: impl FnMut(&mut World)) -> bool {
+fn is_exported_during(world: &mut World, mut fault: impl FnMut(&mut World)) -> bool {
     let job = world.job("job");
     assert!(job.checkpoint.unwrap() < job.iteration, "no fresh checkpoint is needed");
-    world.send(Request::Export(RetryKey(9001), "job".into(), "/x".into(), Exporting::Once));
+    world.send(Request::Export {
+        key: RetryKey(9001),
+        name: "job".into(),
+        folder: "/x".into(),
+        how: Exporting::Once,
+    });
     for _ in 0..12 {
-        trouble(world);
-        world.run_errands();
+        fault(world);
+        world.run_store_requests();
     }
     let mut events = world.events("job").into_iter();
     let exported = events.find(|event| matches!(event.kind, EventKind::Exported { .. }));

@@ -52,7 +52,7 @@ fn nothing_is_granted_or_announced_before_it_is_logged() {
 }
 
 #[test]
-fn the_slowest_member_holds_back_the_commit_and_the_grants() {
+fn the_slowest_rank_holds_back_the_commit_and_the_grants() {
     let (mut world, mut driver) = running(3, |_| ());
     let (committed, sent) = (driver.progress.iterations, world.sent.len());
     world.stall_worker(2);
@@ -113,7 +113,10 @@ fn an_upload_too_large_for_one_entry_reaches_its_owner_alone() {
 fn a_fetch_is_ordered_again_after_a_rollback() {
     let (mut world, mut driver) = running(3, |_| ());
     world.stall_worker(1);
-    driver.say(&mut world, FromDriver::Fetch(driver.next(), FieldId(0), None));
+    driver.say(
+        &mut world,
+        FromDriver::Fetch { after: driver.next(), field: FieldId(0), partitions: None },
+    );
     assert_eq!((driver.fetched.len(), driver.fetches_done), (16, 0));
     world.kill_worker(1, Vec::new());
     world.run(1000);
@@ -163,7 +166,7 @@ fn the_replicated_state_does_not_grow_with_the_iterations() {
         for _ in 0..iterations / 2000 {
             driver.iterate(&mut world, 2000);
             world.run(1500);
-            world.run_errands();
+            world.run_store_requests();
             driver.listen(&mut world);
         }
         let state = world.controller.snapshot();

@@ -183,7 +183,7 @@ impl World {
         if let ToWorker::Grant(grant) = &message {
             for entry in &grant.entries {
                 if let Order::Checkpoint(write) = &entry.order {
-                    self.store(grant.seat.job, write);
+                    self.store(grant.assignment.job, write);
                 }
             }
         }
@@ -232,11 +232,11 @@ impl World {
                     false => machine.worker.unread.push_back(message),
                 }
             }
-            Action::Send(conn, Outgoing::Node(ToNode::RollCall(id))) => {
+            Action::Send(conn, Outgoing::Node(ToNode::ReplicaConfirmation(id))) => {
                 let found = self.machines.iter().position(|m| m.conn == Some(conn));
                 let Some(index) = found else { return };
-                self.machines[index].roll_call = Some((conn, id));
-                self.answer_roll_call(index);
+                self.machines[index].confirmation = Some((conn, id));
+                self.answer_confirmation(index);
             }
             Action::Send(conn, Outgoing::Node(message)) => {
                 let found = self.machines.iter().position(|m| m.conn == Some(conn) && m.is_up);

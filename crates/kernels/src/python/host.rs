@@ -124,7 +124,7 @@ fn died_in_task(status: Option<ExitStatus>, memory_ran_out: bool, role: Role) ->
         _ => (signal_name(signal), false),
     };
     if role == Role::Worker && !FAULTS.contains(&signal) {
-        // Its fields are half written, which only a rollback mends, so the worker ends too.
+        // Its fields are half written, which only a rollback fixes, so the worker ends too.
         eprintln!("a kernel's Python process was {how}");
         if !is_to_blame {
             tripwire::send_anyway(libc::SIGKILL);

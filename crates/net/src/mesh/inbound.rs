@@ -76,12 +76,12 @@ impl Streams {
         }
     }
 
-    /// Notes that a connection is gone, and forgets the streams that have had none for `patience`.
-    pub fn release(&mut self, cursor: &Cursor, patience: Duration) {
+    /// Notes that a connection is gone, and forgets the streams that have had none for `timeout`.
+    pub fn release(&mut self, cursor: &Cursor, timeout: Duration) {
         let Some(stream) = cursor.stream.and_then(|key| self.0.get_mut(&key)) else { return };
         let now = Instant::now();
         (stream.connections, stream.released) = (stream.connections - 1, now);
-        self.0.retain(|_, stream| stream.connections > 0 || now - stream.released < patience);
+        self.0.retain(|_, stream| stream.connections > 0 || now - stream.released < timeout);
     }
 
     fn read_preamble(&mut self, peer: MeshId, cursor: &mut Cursor, input: &mut &[u8]) {

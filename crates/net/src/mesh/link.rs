@@ -9,9 +9,9 @@ use mio::Token;
 use parking_lot::Mutex;
 
 use super::MESH_FRAME_LIMIT;
+use super::mesh_state::{MeshState, Notice};
 use super::outbound::Outbound;
 use super::queue::Queue;
-use super::switchboard::{Notice, Switchboard};
 use super::wire::Wire;
 use crate::Error;
 use crate::frame::{self, HEADER_BYTES, SPARE_BYTES_MAX};
@@ -28,7 +28,7 @@ const BACKLOG_BYTES_MAX: usize = 4 * MESH_FRAME_LIMIT;
 pub struct Link {
     pub(super) token: Token,
     addr: SocketAddr,
-    board: Arc<Switchboard>,
+    board: Arc<MeshState>,
     queue: Mutex<Queue>,
     backlog: AtomicUsize,
     /// Calls of `drive` not yet served. The thread that raises this from zero serves them all.
@@ -42,7 +42,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub(super) fn new(addr: SocketAddr, board: Arc<Switchboard>) -> Self {
+    pub(super) fn new(addr: SocketAddr, board: Arc<MeshState>) -> Self {
         Self {
             token: board.new_token(),
             addr,

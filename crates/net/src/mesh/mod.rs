@@ -2,20 +2,20 @@
 //!
 //! A [`Link`] carries frames one way, and starts on a connection that it dials. When two meshes
 //! have links to each other, one of them moves to the other's connection, so that TCP's
-//! acknowledgements ride on frames (`circuits.rs`). Any thread sends; only the polling one receives.
+//! acknowledgements ride on frames (`connections.rs`). Any thread sends; only the polling one receives.
 
 mod allowance;
 mod buffer;
-mod circuit;
-mod circuits;
+mod connection;
+mod connections;
 mod inbound;
 mod link;
+mod mesh_state;
 mod opening;
 mod outbound;
 mod poller;
 mod queue;
 mod session;
-mod switchboard;
 mod wire;
 
 use std::net::SocketAddr;
@@ -25,8 +25,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 pub use self::link::Link;
+use self::mesh_state::MeshState;
 use self::poller::Poller;
-use self::switchboard::Switchboard;
 use crate::{Access, Error, Role, socket};
 
 /// The longest frame that a [`Link`] carries.
@@ -81,7 +81,7 @@ pub enum Event<'a> {
 /// ```
 pub struct Mesh {
     local_addr: SocketAddr,
-    board: Arc<Switchboard>,
+    board: Arc<MeshState>,
     poller: Mutex<Poller>,
 }
 
@@ -95,7 +95,7 @@ impl Mesh {
             socket::listen(addr).map_err(|cause| Error::Bind { addr: addr.to_string(), cause })?;
         let local_addr = listener.local_addr()?;
         let poll = mio::Poll::new()?;
-        let board = Arc::new(Switchboard::new(poll.registry(), access.clone())?);
+        let board = Arc::new(MeshState::new(poll.registry(), access.clone())?);
         let poller = Mutex::new(Poller::new(poll, listener, board.clone())?);
         Ok(Self { local_addr, board, poller })
     }
@@ -105,12 +105,12 @@ impl Mesh {
     /// Linux puts a thread to sleep if it reads a socket that another is writing. Where many threads
     /// send all the time, that costs far more than acknowledgements which never leave the host.
     pub fn keep_loopback_apart(&mut self) {
-        self.poller.get_mut().circuits().keeps_loopback_apart = true;
+        self.poller.get_mut().connections().keeps_loopback_apart = true;
     }
 
     /// Replaces the default timeouts.
     pub fn set_timeouts(&mut self, timeouts: LinkTimeouts) {
-        self.poller.get_mut().circuits().timeouts = timeouts;
+        self.poller.get_mut().connections().timeouts = timeouts;
     }
 
     /// The address listened on, with the port that the system chose if it was 0.
@@ -156,7 +156,7 @@ impl Mesh {
         loop {
             self.wake();
             if let Some(mut poller) = self.poller.try_lock_for(Duration::from_millis(1)) {
-                return poller.circuits().sever_all();
+                return poller.connections().sever_all();
             }
         }
     }

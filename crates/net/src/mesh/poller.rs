@@ -9,8 +9,8 @@ use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 
 use super::Event;
-use super::circuits::Circuits;
-use super::switchboard::{LISTENER, Notice, Switchboard, WAKER};
+use super::connections::MeshConnections;
+use super::mesh_state::{LISTENER, MeshState, Notice, WAKER};
 
 /// The most sockets served, and the most accepted, in one poll.
 const BATCH_MAX: usize = 64;
@@ -27,11 +27,11 @@ pub(super) struct Poller {
 }
 
 struct Sockets {
-    board: Arc<Switchboard>,
+    board: Arc<MeshState>,
     listener: TcpListener,
     /// When to accept again, if dialers may be waiting that no event will announce.
     accept_at: Option<Instant>,
-    circuits: Circuits,
+    connections: MeshConnections,
     /// When each recent connection, in or out, must be established, or have been left.
     /// Earliest first.
     deadlines: VecDeque<(Instant, Token)>,
@@ -41,17 +41,17 @@ impl Poller {
     pub fn new(
         poll: Poll,
         listener: std::net::TcpListener,
-        board: Arc<Switchboard>,
+        board: Arc<MeshState>,
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        let (circuits, deadlines) = (Circuits::new(board.clone()), VecDeque::new());
-        let sockets = Sockets { board, listener, accept_at: None, circuits, deadlines };
+        let (connections, deadlines) = (MeshConnections::new(board.clone()), VecDeque::new());
+        let sockets = Sockets { board, listener, accept_at: None, connections, deadlines };
         Ok(Self { poll, events: Events::with_capacity(BATCH_MAX), sockets })
     }
 
-    pub fn circuits(&mut self) -> &mut Circuits {
-        &mut self.sockets.circuits
+    pub fn connections(&mut self) -> &mut MeshConnections {
+        &mut self.sockets.connections
     }
 
     pub fn poll(&mut self, timeout: Option<Duration>, on_event: &mut impl FnMut(Event<'_>)) {
@@ -80,7 +80,7 @@ impl Poller {
 impl Sockets {
     fn serve(&mut self, token: Token, hangup: bool, on_event: &mut impl FnMut(Event<'_>)) {
         let mut deliver = |frame: &[u8]| on_event(Event::Frame(frame));
-        if let Some(left) = self.circuits.serve(token, hangup, &mut deliver) {
+        if let Some(left) = self.connections.serve(token, hangup, &mut deliver) {
             self.start_deadline(left);
         }
     }
@@ -89,7 +89,7 @@ impl Sockets {
         for notice in self.board.take_notices() {
             match notice {
                 Notice::Made(token) => self.dial(token),
-                Notice::Ended(token) => self.circuits.on_link_ended(token),
+                Notice::Ended(token) => self.connections.on_link_ended(token),
                 Notice::Failed(token) => {
                     if let Some(link) = self.board.forget(token) {
                         on_event(Event::Broken(link.addr()));
@@ -100,7 +100,10 @@ impl Sockets {
     }
 
     fn dial(&mut self, link: Token) {
-        self.circuits.dial(link).into_iter().for_each(|circuit| self.start_deadline(circuit));
+        self.connections
+            .dial(link)
+            .into_iter()
+            .for_each(|connection| self.start_deadline(connection));
     }
 
     fn accept(&mut self, on_event: &mut impl FnMut(Event<'_>)) {
@@ -112,7 +115,7 @@ impl Sockets {
                         self.expire_oldest(true, on_event);
                     }
                     let token = self.board.new_token();
-                    self.circuits.accept(token, socket, peer);
+                    self.connections.accept(token, socket, peer);
                     self.start_deadline(token);
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
@@ -129,12 +132,12 @@ impl Sockets {
     }
 
     fn start_deadline(&mut self, token: Token) {
-        self.deadlines.push_back((Instant::now() + self.circuits.timeouts.silence, token));
+        self.deadlines.push_back((Instant::now() + self.connections.timeouts.silence, token));
     }
 
     fn next_timer(&self) -> Option<Instant> {
         let deadline = self.deadlines.front().map(|&(at, _)| at);
-        [deadline, self.accept_at, self.circuits.next_dial()].into_iter().flatten().min()
+        [deadline, self.accept_at, self.connections.next_dial()].into_iter().flatten().min()
     }
 
     fn run_timers(&mut self, on_event: &mut impl FnMut(Event<'_>)) {
@@ -142,7 +145,7 @@ impl Sockets {
         while self.deadlines.front().is_some_and(|&(at, _)| at <= now) {
             self.expire_oldest(false, on_event);
         }
-        while let Some(link) = self.circuits.take_due_link(now) {
+        while let Some(link) = self.connections.take_due_link(now) {
             self.dial(link);
         }
         if self.accept_at.is_some_and(|at| at <= now) {
@@ -152,7 +155,7 @@ impl Sockets {
 
     fn expire_oldest(&mut self, is_crowded: bool, on_event: &mut impl FnMut(Event<'_>)) {
         let Some((_, token)) = self.deadlines.pop_front() else { return };
-        if self.circuits.expire(token, is_crowded, &mut |frame| on_event(Event::Frame(frame))) {
+        if self.connections.expire(token, is_crowded, &mut |frame| on_event(Event::Frame(frame))) {
             self.start_deadline(token);
         }
     }

@@ -8,7 +8,7 @@ use rustls::client::ResolvesClientCert;
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, ClientConnection, ServerConnection, SignatureScheme, StreamOwned};
 
-use super::{PATIENCE, Polled, Seen, any_port, cluster, pattern};
+use super::{Polled, Seen, TIMEOUT, any_port, cluster, pattern};
 use crate::greeting::{self, Greeting};
 use crate::{Access, Error, Listener, Mesh, PROTOCOL_VERSION, Role, Service, connect, tls};
 
@@ -45,7 +45,7 @@ fn dial(
 
 fn patient_socket(addr: SocketAddr) -> TcpStream {
     let socket = TcpStream::connect(addr).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     socket
 }
 

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use crate::{Access, Event, Mesh};
 
 /// Only a test that has hung waits this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn any_port() -> SocketAddr {
     ([127, 0, 0, 1], 0).into()
@@ -43,7 +43,7 @@ fn pattern(len: usize) -> Vec<u8> {
 fn wait_until(mut condition: impl FnMut() -> bool) {
     let start = Instant::now();
     while !condition() {
-        assert!(start.elapsed() < PATIENCE, "the condition never held");
+        assert!(start.elapsed() < TIMEOUT, "the condition never held");
         std::thread::sleep(Duration::from_millis(1));
     }
 }
@@ -98,7 +98,7 @@ impl Polled {
     }
 
     fn next(&self) -> Seen {
-        self.seen.recv_timeout(PATIENCE).expect("no event came")
+        self.seen.recv_timeout(TIMEOUT).expect("no event came")
     }
 
     #[track_caller]

@@ -12,7 +12,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use stencil_model::{Place, id_type};
 use stencil_protocol::node::{
-    Driver, DriverEnd, Errand, ErrandId, FromNode, Hello, Printer, ToNode, WorkerEnd, WorkerProcess,
+    Driver, DriverEnd, FromNode, Hello, Printer, StoreRequest, StoreRequestId, ToNode, WorkerEnd,
+    WorkerProcess,
 };
 use stencil_protocol::{CheckpointId, Incarnation, JobId, MachineName, PackId, Timeouts};
 
@@ -101,9 +102,16 @@ pub enum Action {
     /// Have the store delete packs.
     Delete(Vec<PackId>),
     /// Have the store write or read part of an export.
-    Errand(ErrandId, Errand),
+    StoreRequest(StoreRequestId, StoreRequest),
     /// Run the driver of the job with this id and name, and call [`Node::on_driver_ended`] in the end.
-    StartDriver(JobId, String, Driver),
+    StartDriver {
+        /// The job.
+        job: JobId,
+        /// The job's name.
+        name: String,
+        /// What to run.
+        driver: Driver,
+    },
     /// Kill this job's driver, and do not report its end.
     StopDriver(JobId),
 }
@@ -208,16 +216,20 @@ impl Node {
             ToNode::KillWorker { incarnation, reason } => {
                 self.kill_worker(|worker| worker.incarnation == incarnation, reason);
             }
-            ToNode::RollCall(id) => actions.push_back(Action::Send(call, FromNode::Present(id))),
+            ToNode::ReplicaConfirmation(id) => {
+                actions.push_back(Action::Send(call, FromNode::Present(id)))
+            }
             ToNode::Copy(pack, sources) => actions.push_back(Action::Copy(pack, sources)),
-            ToNode::Errand(id, errand) => actions.push_back(Action::Errand(id, errand)),
+            ToNode::StoreRequest(id, store_request) => {
+                actions.push_back(Action::StoreRequest(id, store_request))
+            }
             ToNode::Verify { checkpoint, packs } => {
                 actions.push_back(Action::Verify(checkpoint, packs))
             }
             ToNode::Delete(packs) => actions.push_back(Action::Delete(packs)),
-            ToNode::StartDriver(job, name, driver) => {
+            ToNode::StartDriver { job, name, driver } => {
                 if self.drivers.start(job) {
-                    actions.push_back(Action::StartDriver(job, name, driver));
+                    actions.push_back(Action::StartDriver { job, name, driver });
                 }
             }
             ToNode::RestartWorker(incarnation) => {

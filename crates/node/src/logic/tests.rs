@@ -213,8 +213,11 @@ fn a_crash_with_no_leader_is_reported_to_the_next() {
 
 #[test]
 fn a_driver_that_lost_the_cluster_is_run_again() {
-    let start =
-        || ToNode::StartDriver(JobId(1), "j".into(), Driver { files: vec![], command: vec![] });
+    let start = || ToNode::StartDriver {
+        job: JobId(1),
+        name: "j".into(),
+        driver: Driver { files: vec![], command: vec![] },
+    };
     let refused = DriverEnd::Exited(3, String::new());
     let report = |end| [Action::Send(CallId(0), FromNode::DriverEnded(JobId(1), end))];
     let mut rig = Rig::led();
@@ -243,7 +246,7 @@ fn a_node_that_is_turned_away_asks_only_once_a_second() {
 fn a_new_leader_hears_of_a_driver_that_ended_since_its_hello() {
     let driver = Driver { files: vec![], command: vec![] };
     let mut rig = Rig::led();
-    rig.hear(0, ToNode::StartDriver(JobId(1), "j".into(), driver));
+    rig.hear(0, ToNode::StartDriver { job: JobId(1), name: "j".into(), driver });
     assert!(rig.pass(1100).contains(&Action::Greet(CallId(1))));
     rig.node.on_driver_ended(JobId(1), DriverEnd::Killed);
     let report = FromNode::DriverEnded(JobId(1), DriverEnd::Killed);

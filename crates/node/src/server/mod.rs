@@ -202,8 +202,10 @@ impl Server {
             Action::Copy(pack, sources) => self.store.copy(pack, sources),
             Action::Verify(checkpoint, packs) => self.store.verify(checkpoint, packs),
             Action::Delete(packs) => self.store.delete(packs),
-            Action::Errand(id, errand) => self.store.run_errand(id, errand),
-            Action::StartDriver(job, name, driver) => {
+            Action::StoreRequest(id, store_request) => {
+                self.store.run_store_request(id, store_request)
+            }
+            Action::StartDriver { job, name, driver } => {
                 self.drivers.insert(job, Task::spawn(driver::run(shared(), job, name, driver)));
             }
             Action::StopDriver(job) => drop(self.drivers.remove(&job)),

@@ -10,7 +10,7 @@ use crate::graph::Graph;
 
 const SMOOTHING_PASSES_MAX: usize = 4;
 /// How many moves a pass makes beyond its best, in search of a better cut.
-const PATIENCE: usize = 32;
+const TIMEOUT: usize = 32;
 
 /// Divides `graph` into runs that have few links between them.
 pub(super) fn divide(graph: &Graph, demand: &Demand) -> Division {
@@ -111,7 +111,7 @@ impl Part {
         }
         let (mut locked, mut moved) = (vec![false; self.len()], Vec::new());
         let (mut total, mut best, mut kept) = (0, 0, 0);
-        while moved.len() < kept + PATIENCE.min(self.len() / 4 + 2)
+        while moved.len() < kept + TIMEOUT.min(self.len() / 4 + 2)
             && let Some((gain, Reverse(vertex))) = heaps[usize::from(surplus < 0)].pop()
         {
             if locked[vertex] || gain != gains[vertex] {

@@ -39,10 +39,10 @@ impl Tiles {
         Self { extents, points }
     }
 
-    /// Cross-sections for [`Self::strips`] that make each of `members` runs nearly a cube. A zero
+    /// Cross-sections for [`Self::strips`] that make each of `ranks` runs nearly a cube. A zero
     /// marks the axis that the strips run along.
-    pub fn strip_widths(&self, members: usize) -> impl Iterator<Item = Point> {
-        let share = (self.points.len() / members).max(1) as u64;
+    pub fn strip_widths(&self, ranks: usize) -> impl Iterator<Item = Point> {
+        let share = (self.points.len() / ranks).max(1) as u64;
         let long_axes = self.extents.iter().filter(|&&extent| extent > 1).count().max(1) as u32;
         let side = (1..).take_while(|side: &u64| side.pow(long_axes) <= share).count() as u32;
         let along = (0..self.extents.len()).filter(|&axis| self.extents[axis] > 1);
@@ -67,7 +67,7 @@ impl Tiles {
         })
     }
 
-    /// Halves the members again and again, cutting their tiles across the longest axis.
+    /// Halves the ranks again and again, cutting their tiles across the longest axis.
     pub fn bisection(&self, demand: &Demand) -> Division {
         demand.bisect(|part, goal| {
             let spread = |&axis: &usize| {

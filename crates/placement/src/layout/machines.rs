@@ -1,4 +1,4 @@
-//! Deals the runs to members so that each machine's runs lie together, since a halo that stays on
+//! Deals the runs to ranks so that each machine's runs lie together, since a halo that stays on
 //! its machine costs a fraction of one that leaves it.
 
 use std::collections::BTreeMap;
@@ -7,21 +7,21 @@ use super::best_division;
 use super::curves::Tiles;
 use super::division::Demand;
 use crate::graph::Graph;
-use crate::{MemberId, Placement};
+use crate::{Placement, RankId};
 
-/// The members, with those of one machine together, and the number on each machine.
-pub(super) fn group(placement: &Placement) -> (Vec<MemberId>, Vec<u64>) {
+/// The ranks, with those of one machine together, and the number on each machine.
+pub(super) fn group(placement: &Placement) -> (Vec<RankId>, Vec<u64>) {
     let (mut numbers, mut groups) = (BTreeMap::new(), Vec::<Vec<_>>::new());
-    for member in placement.members() {
-        let number = *numbers.entry(placement.capacity(member).machine).or_insert(groups.len());
+    for rank in placement.ranks() {
+        let number = *numbers.entry(placement.capacity(rank).machine).or_insert(groups.len());
         groups.resize(groups.len().max(number + 1), Vec::new());
-        groups[number].push(member);
+        groups[number].push(rank);
     }
     (groups.concat(), groups.iter().map(|group| group.len() as u64).collect())
 }
 
 /// Puts interchangeable `runs` in an order that can be cut into machines of these `sizes`. It is the
-/// problem of first placement again, with runs for vertices and machines for members.
+/// problem of first placement again, with runs for vertices and machines for ranks.
 pub(super) fn arrange(
     graph: &Graph,
     tiles: Option<&Tiles>,

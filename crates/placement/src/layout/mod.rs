@@ -18,7 +18,7 @@ use crate::{Move, Placement, Rearrangement};
 /// component, in proportion to its cores. The plan is `measured` if partitions differ in weight.
 pub(crate) fn first(structure: &Structure, placement: &Placement) -> Rearrangement {
     let mut plan = Rearrangement::default();
-    for component in estimates::components(structure, placement.members().len()) {
+    for component in estimates::components(structure, placement.ranks().len()) {
         place(structure, component, placement, &mut plan);
     }
     plan
@@ -32,8 +32,8 @@ fn place(
 ) {
     let graph = Graph::new(structure, partitions);
     let tiles = tiles(structure, &graph);
-    let (members, machines) = machines::group(placement);
-    let shares: Vec<_> = members.iter().map(|&id| placement.capacity(id).weight()).collect();
+    let (ranks, machines) = machines::group(placement);
+    let shares: Vec<_> = ranks.iter().map(|&id| placement.capacity(id).weight()).collect();
     let weights = estimates::weights(structure, &graph);
     plan.measured |= weights.is_some();
     let weights = weights.unwrap_or_else(|| vec![1; graph.len()]);
@@ -41,11 +41,11 @@ fn place(
     let division = best_division(&graph, tiles.as_ref(), has_graph(structure), &demand);
     let mut runs: Vec<_> = division.runs().collect();
     let are_alike = shares.iter().all(|&share| share == shares[0]);
-    if are_alike && (2..members.len()).contains(&machines.len()) {
+    if are_alike && (2..ranks.len()).contains(&machines.len()) {
         let dealt = machines::arrange(&graph, tiles.as_ref(), &runs, &machines);
         runs = dealt.into_iter().map(|run| runs[run]).collect();
     }
-    for (to, run) in members.into_iter().zip(runs) {
+    for (to, run) in ranks.into_iter().zip(runs) {
         plan.moves.extend(run.iter().map(|&v| Move { partition: graph.partitions[v], to }));
     }
 }
@@ -103,7 +103,7 @@ fn best_division(graph: &Graph, tiles: Option<&Tiles>, bisect: bool, demand: &De
     best.expect("the order of ids is always tried")
 }
 
-/// Cut links, plus pairs of members that exchange anything: each costs CPU at every stage.
+/// Cut links, plus pairs of ranks that exchange anything: each costs CPU at every stage.
 fn traffic(graph: &Graph, division: &Division) -> usize {
     let runs = || division.runs().enumerate();
     let mut owners = vec![0; graph.len()];

@@ -7,23 +7,23 @@ use stencil_model::PartitionId;
 
 use super::Draft;
 use crate::graph::neighbours;
-use crate::{MemberId, Move, PlacementError};
+use crate::{Move, PlacementError, RankId};
 
-/// Claims by members on the partitions next to theirs: the most links first, then the oldest, so
+/// Claims by ranks on the partitions next to theirs: the most links first, then the oldest, so
 /// that a share grows as a blob.
 #[derive(Default)]
 pub(super) struct Frontier {
-    links: BTreeMap<(PartitionId, MemberId), u32>,
-    claims: BinaryHeap<(u32, Reverse<u64>, PartitionId, MemberId)>,
+    links: BTreeMap<(PartitionId, RankId), u32>,
+    claims: BinaryHeap<(u32, Reverse<u64>, PartitionId, RankId)>,
     count: u64,
 }
 
 impl Frontier {
-    /// Notes one more link from `partition` to `member`.
-    pub fn link(&mut self, partition: PartitionId, member: MemberId) {
-        let links = self.links.entry((partition, member)).or_default();
+    /// Notes one more link from `partition` to `rank`.
+    pub fn link(&mut self, partition: PartitionId, rank: RankId) {
+        let links = self.links.entry((partition, rank)).or_default();
         (*links, self.count) = (*links + 1, self.count + 1);
-        self.claims.push((*links, Reverse(self.count), partition, member));
+        self.claims.push((*links, Reverse(self.count), partition, rank));
     }
 
     /// The strongest claim that is `valid`. Stronger ones are dropped.
@@ -67,15 +67,15 @@ impl Draft<'_> {
         Ok(Move { partition, to: to.ok_or(PlacementError::NoRoom(partition))? })
     }
 
-    /// The level that `count` more partitions reach if each goes to the lightest member, and how
+    /// The level that `count` more partitions reach if each goes to the lightest rank, and how
     /// many of them reach it.
     fn water_level(&self, count: usize) -> (u64, usize) {
         let (mut trial, mut level, mut places) = (self.clone(), 0, 0);
         for _ in 0..count {
-            let Some(member) = trial.lightest(|_, _| true) else { break };
-            let next = trial.tally(member).next_level();
+            let Some(rank) = trial.lightest(|_, _| true) else { break };
+            let next = trial.tally(rank).next_level();
             (level, places) = (next, if next == level { places + 1 } else { 1 });
-            trial.update(member, |tally| tally.fill += 1);
+            trial.update(rank, |tally| tally.fill += 1);
         }
         (level, places)
     }

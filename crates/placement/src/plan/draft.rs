@@ -5,23 +5,23 @@ use std::iter::Peekable;
 
 use stencil_model::PartitionId;
 
-use crate::{Capacity, MemberId, Move, PlacementError, Planner, Rearrangement};
+use crate::{Capacity, Move, PlacementError, Planner, RankId, Rearrangement};
 
 /// A plan in the making.
 #[derive(Clone)]
 pub(crate) struct Draft<'a> {
     pub(super) planner: Planner<'a>,
     plan: Rearrangement,
-    owners: BTreeMap<PartitionId, MemberId>,
-    /// The members that have been looked at. These tallies override the placement's.
-    tallies: BTreeMap<MemberId, Tally>,
+    owners: BTreeMap<PartitionId, RankId>,
+    /// The ranks that have been looked at. These tallies override the placement's.
+    tallies: BTreeMap<RankId, Tally>,
     /// Those of them that stay, by [`Tally::next_level`].
-    by_level: BTreeSet<(u64, MemberId)>,
+    by_level: BTreeSet<(u64, RankId)>,
     /// The placement's own index, less a prefix that has been looked at.
-    unseen: Peekable<btree_set::Iter<'a, (u64, MemberId)>>,
+    unseen: Peekable<btree_set::Iter<'a, (u64, RankId)>>,
 }
 
-/// What a member would hold.
+/// What a rank would hold.
 #[derive(Clone, Copy)]
 pub(super) struct Tally {
     pub capacity: Capacity,
@@ -54,7 +54,7 @@ impl<'a> Draft<'a> {
         Rearrangement { moves: moves.collect(), ..self.plan }
     }
 
-    pub(super) fn owner(&self, partition: PartitionId) -> Option<MemberId> {
+    pub(super) fn owner(&self, partition: PartitionId) -> Option<RankId> {
         self.owners.get(&partition).copied().or_else(|| self.planner.placement.owner(partition))
     }
 
@@ -66,14 +66,14 @@ impl<'a> Draft<'a> {
         self.owners.len()
     }
 
-    pub(super) fn is_leaving(&self, member: MemberId) -> bool {
-        self.plan.leave.contains(&member)
+    pub(super) fn is_leaving(&self, rank: RankId) -> bool {
+        self.plan.leave.contains(&rank)
     }
 
-    pub(super) fn tally(&self, id: MemberId) -> Tally {
+    pub(super) fn tally(&self, id: RankId) -> Tally {
         self.tallies.get(&id).copied().unwrap_or_else(|| {
-            let member = &self.planner.placement.members[&id];
-            Tally { capacity: member.capacity, fill: member.fill, bytes: (self.planner.held)(id) }
+            let rank = &self.planner.placement.ranks[&id];
+            Tally { capacity: rank.capacity, fill: rank.fill, bytes: (self.planner.held)(id) }
         })
     }
 
@@ -82,18 +82,18 @@ impl<'a> Draft<'a> {
         tally.capacity.holds(tally.bytes + self.planner.bytes(partition))
     }
 
-    pub(super) fn join(&mut self, member: MemberId, capacity: Capacity) {
-        self.plan.join.insert(member, capacity);
-        self.tallies.insert(member, Tally { capacity, fill: 0, bytes: 0 });
-        self.update(member, |_| ());
+    pub(super) fn join(&mut self, rank: RankId, capacity: Capacity) {
+        self.plan.join.insert(rank, capacity);
+        self.tallies.insert(rank, Tally { capacity, fill: 0, bytes: 0 });
+        self.update(rank, |_| ());
     }
 
-    pub(super) fn leave(&mut self, member: MemberId) {
-        self.plan.leave.insert(member);
-        self.update(member, |_| ());
+    pub(super) fn leave(&mut self, rank: RankId) {
+        self.plan.leave.insert(rank);
+        self.update(rank, |_| ());
     }
 
-    pub(super) fn assign(&mut self, partition: PartitionId, to: MemberId) {
+    pub(super) fn assign(&mut self, partition: PartitionId, to: RankId) {
         let bytes = self.planner.bytes(partition);
         if let Some(from) = self.owner(partition) {
             self.update(from, |tally| {
@@ -105,37 +105,34 @@ impl<'a> Draft<'a> {
         self.owners.insert(partition, to);
     }
 
-    pub(super) fn update(&mut self, member: MemberId, change: impl FnOnce(&mut Tally)) {
-        let mut tally = self.tally(member);
-        self.by_level.remove(&(tally.next_level(), member));
+    pub(super) fn update(&mut self, rank: RankId, change: impl FnOnce(&mut Tally)) {
+        let mut tally = self.tally(rank);
+        self.by_level.remove(&(tally.next_level(), rank));
         change(&mut tally);
-        self.tallies.insert(member, tally);
-        if !self.is_leaving(member) {
-            self.by_level.insert((tally.next_level(), member));
+        self.tallies.insert(rank, tally);
+        if !self.is_leaving(rank) {
+            self.by_level.insert((tally.next_level(), rank));
         }
     }
 
-    /// The least loaded member that stays and is `suitable`.
-    pub(super) fn lightest(
-        &mut self,
-        suitable: impl Fn(&Self, MemberId) -> bool,
-    ) -> Option<MemberId> {
-        let mut best = self.by_level.iter().copied().find(|&(_, member)| suitable(self, member));
+    /// The least loaded rank that stays and is `suitable`.
+    pub(super) fn lightest(&mut self, suitable: impl Fn(&Self, RankId) -> bool) -> Option<RankId> {
+        let mut best = self.by_level.iter().copied().find(|&(_, rank)| suitable(self, rank));
         while let Some(&entry) = self.unseen.next_if(|&&entry| best.is_none_or(|b| entry < b)) {
             if !self.tallies.contains_key(&entry.1) {
                 self.update(entry.1, |_| ());
                 best = Some(entry).filter(|_| suitable(self, entry.1)).or(best);
             }
         }
-        best.map(|(_, member)| member)
+        best.map(|(_, rank)| rank)
     }
 
-    /// Checks that no member has grown beyond its memory.
+    /// Checks that no rank has grown beyond its memory.
     pub(super) fn check_memory(&self) -> Result<(), PlacementError> {
-        for (&member, &Tally { capacity, bytes, .. }) in &self.tallies {
-            if !capacity.holds(bytes) && bytes > (self.planner.held)(member) {
+        for (&rank, &Tally { capacity, bytes, .. }) in &self.tallies {
+            if !capacity.holds(bytes) && bytes > (self.planner.held)(rank) {
                 let limit = capacity.memory_bytes;
-                return Err(PlacementError::OutOfMemory { member, needed: bytes, limit });
+                return Err(PlacementError::OutOfMemory { rank, needed: bytes, limit });
             }
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! Gives new members a fair share.
+//! Gives new ranks a fair share.
 
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -7,42 +7,42 @@ use stencil_model::PartitionId;
 use super::adopt::Frontier;
 use super::{Draft, Planned};
 use crate::graph::neighbours;
-use crate::{MemberId, Members, Move, Planner};
+use crate::{Move, Planner, RankId, Ranks};
 
 /// Who gives up partitions.
 struct Levy {
-    /// What members must give for the fullest to end as low as it can.
-    dues: BTreeMap<MemberId, u64>,
+    /// What ranks must give for the fullest to end as low as it can.
+    dues: BTreeMap<RankId, u64>,
     /// How many more may come from anyone, which lets a share be compact.
     free: u64,
 }
 
 impl Planner<'_> {
     /// Lets `joining` in, and gives each a share in proportion to its cores, in few pieces.
-    pub fn grow(self, joining: &Members) -> Planned {
-        self.placement.check_members(&Default::default(), joining)?;
+    pub fn grow(self, joining: &Ranks) -> Planned {
+        self.placement.check_ranks(&Default::default(), joining)?;
         let cores = joining.values().map(|capacity| capacity.weight()).sum();
         let (mut shares, mut cores_before) = (Vec::new(), 0);
-        for (&member, capacity) in joining {
+        for (&rank, capacity) in joining {
             let before = self.placement.fair_share(cores_before, cores);
             cores_before += capacity.weight();
-            shares.push((member, self.placement.fair_share(cores_before, cores) - before));
+            shares.push((rank, self.placement.fair_share(cores_before, cores) - before));
         }
         let mut levy = self.levy(shares.iter().map(|&(_, share)| share).sum());
         let mut draft = Draft::new(self);
-        for (member, share) in shares {
-            draft.join(member, joining[&member]);
-            draft.gather(member, share, &mut levy, cores);
+        for (rank, share) in shares {
+            draft.join(rank, joining[&rank]);
+            draft.gather(rank, share, &mut levy, cores);
         }
         Ok(draft.finish())
     }
 
     /// Takes `count` partitions, one at a time, from whoever is fullest.
     fn levy(self, count: u64) -> Levy {
-        let entry = |id: MemberId, taken: u64| {
-            let member = &self.placement.members[&id];
-            let level = member.capacity.level(member.fill.saturating_sub(taken));
-            (taken < member.partitions.len() as u64).then_some((level, id, taken))
+        let entry = |id: RankId, taken: u64| {
+            let rank = &self.placement.ranks[&id];
+            let level = rank.capacity.level(rank.fill.saturating_sub(taken));
+            (taken < rank.partitions.len() as u64).then_some((level, id, taken))
         };
         let fullest = self.placement.by_level.iter().rev().take(count as usize + 1);
         let mut heap: BinaryHeap<_> = fullest.filter_map(|&(_, id)| entry(id, 0)).collect();
@@ -65,11 +65,11 @@ impl Planner<'_> {
 
 impl Draft<'_> {
     /// Grows a share of `count` partitions for `to`, one of `joining` new cores.
-    fn gather(&mut self, to: MemberId, count: u64, levy: &mut Levy, joining: u64) {
+    fn gather(&mut self, to: RankId, count: u64, levy: &mut Levy, joining: u64) {
         let Planner { placement, structure, .. } = self.planner;
         let mut frontier = Frontier::default();
         for _ in 0..count {
-            let can_spare = |from: MemberId| {
+            let can_spare = |from: RankId| {
                 let tally = self.tally(from);
                 let fair = placement.fair_share(tally.capacity.weight(), joining);
                 levy.free > 0 && tally.fill > fair - fair / 4
@@ -79,7 +79,7 @@ impl Draft<'_> {
                 !self.is_moved(partition) && placement.owner(partition).is_some_and(can_give)
             });
             let partition = claim.map(|claim| claim.partition).or_else(|| {
-                let fullest = placement.by_level.iter().rev().map(|&(_, member)| member);
+                let fullest = placement.by_level.iter().rev().map(|&(_, rank)| rank);
                 let mut givers = levy.dues.keys().copied().chain(fullest.filter(|&m| can_spare(m)));
                 givers.find_map(|from| self.loosest(from))
             });
@@ -98,12 +98,12 @@ impl Draft<'_> {
         }
     }
 
-    /// A partition of `member` that has few links to its others, from among its first few.
-    fn loosest(&self, member: MemberId) -> Option<PartitionId> {
-        let staying = self.planner.placement.partitions(member).iter().copied();
+    /// A partition of `rank` that has few links to its others, from among its first few.
+    fn loosest(&self, rank: RankId) -> Option<PartitionId> {
+        let staying = self.planner.placement.partitions(rank).iter().copied();
         let ties = |&partition: &PartitionId| {
             let ties = self.ties(partition);
-            (ties.get(&member).copied(), std::cmp::Reverse(ties.len()))
+            (ties.get(&rank).copied(), std::cmp::Reverse(ties.len()))
         };
         staying.filter(|&partition| !self.is_moved(partition)).take(32).min_by_key(ties)
     }

@@ -11,37 +11,37 @@ pub(crate) use draft::Draft;
 use stencil_model::{PartitionId, Structure};
 
 use crate::graph::neighbours;
-use crate::{MemberId, Members, Move, Placement, PlacementError, Rearrangement};
+use crate::{Move, Placement, PlacementError, RankId, Ranks, Rearrangement};
 
 type Planned = Result<Rearrangement, PlacementError>;
 
 /// Turns a request into a [`Rearrangement`] that is sound and fits in memory. It looks only at the
-/// shares of the members involved, so its cost does not grow with the job.
+/// shares of the ranks involved, so its cost does not grow with the job.
 #[derive(Clone, Copy)]
 pub struct Planner<'a> {
     placement: &'a Placement,
     structure: &'a Structure,
-    held: &'a dyn Fn(MemberId) -> u64,
+    held: &'a dyn Fn(RankId) -> u64,
 }
 
 impl Placement {
-    /// A planner. `held` gives the bytes that a member holds, or zero if that is not known; each
+    /// A planner. `held` gives the bytes that a rank holds, or zero if that is not known; each
     /// of its partitions is taken to be an equal part of that.
     pub fn planner<'a>(
         &'a self,
         structure: &'a Structure,
-        held: &'a dyn Fn(MemberId) -> u64,
+        held: &'a dyn Fn(RankId) -> u64,
     ) -> Planner<'a> {
         Planner { placement: self, structure, held }
     }
 }
 
 impl Planner<'_> {
-    /// Moves `partitions` to `to`; or else each to a lightly loaded member, next to it if possible.
-    pub fn named(self, partitions: &[PartitionId], to: Option<MemberId>) -> Planned {
+    /// Moves `partitions` to `to`; or else each to a lightly loaded rank, next to it if possible.
+    pub fn named(self, partitions: &[PartitionId], to: Option<RankId>) -> Planned {
         let mut draft = Draft::new(self);
         if let Some(to) = to.filter(|&to| !self.placement.contains(to)) {
-            return Err(PlacementError::UnknownMember(to));
+            return Err(PlacementError::UnknownRank(to));
         }
         for &partition in partitions {
             let from = self.placement.owner(partition);
@@ -56,18 +56,20 @@ impl Planner<'_> {
         Ok(draft.finish())
     }
 
-    /// Empties the `leaving` members and lets them go. Each of the `replacements` takes over one's
+    /// Empties the `leaving` ranks and lets them go. Each of the `replacements` takes over one's
     /// partitions whole, if they fit; the rest are spread evenly.
-    pub fn drain(self, leaving: &BTreeSet<MemberId>, replacements: &Members) -> Planned {
-        self.placement.check_members(leaving, replacements)?;
+    pub fn drain(self, leaving: &BTreeSet<RankId>, replacements: &Ranks) -> Planned {
+        self.placement.check_ranks(leaving, replacements)?;
         let mut draft = Draft::new(self);
-        leaving.iter().for_each(|&member| draft.leave(member));
-        replacements.iter().for_each(|(&member, &capacity)| draft.join(member, capacity));
-        let (mut heirs, mut orphans) = (replacements.iter(), BTreeSet::new());
-        for &member in leaving {
-            let partitions = self.placement.partitions(member);
-            match heirs.next().filter(|(_, capacity)| capacity.holds((self.held)(member))) {
-                Some((&heir, _)) => partitions.iter().for_each(|&p| draft.assign(p, heir)),
+        leaving.iter().for_each(|&rank| draft.leave(rank));
+        replacements.iter().for_each(|(&rank, &capacity)| draft.join(rank, capacity));
+        let (mut unused, mut orphans) = (replacements.iter(), BTreeSet::new());
+        for &rank in leaving {
+            let partitions = self.placement.partitions(rank);
+            match unused.next().filter(|(_, capacity)| capacity.holds((self.held)(rank))) {
+                Some((&replacement, _)) => {
+                    partitions.iter().for_each(|&p| draft.assign(p, replacement))
+                }
                 None => orphans.extend(partitions),
             }
         }
@@ -83,8 +85,8 @@ impl Planner<'_> {
 }
 
 impl Draft<'_> {
-    /// How many links lead from `partition` to each member.
-    fn ties(&self, partition: PartitionId) -> BTreeMap<MemberId, i64> {
+    /// How many links lead from `partition` to each rank.
+    fn ties(&self, partition: PartitionId) -> BTreeMap<RankId, i64> {
         let mut ties = BTreeMap::new();
         for owner in neighbours(self.planner.structure, partition).filter_map(|p| self.owner(p)) {
             *ties.entry(owner).or_default() += 1;
@@ -96,10 +98,10 @@ impl Draft<'_> {
     fn elsewhere(
         &mut self,
         partition: PartitionId,
-        from: MemberId,
-    ) -> Result<MemberId, PlacementError> {
-        if self.planner.placement.members.len() == 1 {
-            return Err(PlacementError::NoMembers);
+        from: RankId,
+    ) -> Result<RankId, PlacementError> {
+        if self.planner.placement.ranks.len() == 1 {
+            return Err(PlacementError::NoRanks);
         }
         let ties = self.ties(partition);
         let lightest = self.lightest(|draft, to| to != from && draft.fits(Move { partition, to }));

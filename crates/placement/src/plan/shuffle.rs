@@ -6,28 +6,28 @@ use stencil_model::PartitionId;
 
 use super::{Draft, Planned};
 use crate::graph::visit_nearby;
-use crate::{MemberId, Move, PlacementError, Planner};
+use crate::{Move, PlacementError, Planner, RankId};
 
-/// A partition that a member could give up, and the neighbour that has most links to it.
+/// A partition that a rank could give up, and the neighbour that has most links to it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Offer {
     links_healed: i64,
     partition: PartitionId,
-    to: Option<MemberId>,
+    to: Option<RankId>,
 }
 
 impl Planner<'_> {
-    /// Moves `count` partitions, as swaps across borders. Each member offers its loosest partition
-    /// first, so later calls tend to heal the borders that earlier ones frayed. Members take turns
+    /// Moves `count` partitions, as swaps across borders. Each rank offers its loosest partition
+    /// first, so later calls tend to heal the borders that earlier ones frayed. Ranks take turns
     /// outward from one, so that few of those who only watch need a patch.
     pub fn count(self, count: u32) -> Planned {
         let placement = self.placement;
-        let (partitions, members) = (placement.owners.len(), placement.members.len());
+        let (partitions, ranks) = (placement.owners.len(), placement.ranks.len());
         if count as usize > partitions {
             return Err(PlacementError::TooMany { asked: count, partitions });
         }
-        if members < 2 {
-            return Err(PlacementError::NoMembers);
+        if ranks < 2 {
+            return Err(PlacementError::NoRanks);
         }
         let mut shuffle = Shuffle {
             draft: Draft::new(self),
@@ -35,19 +35,19 @@ impl Planner<'_> {
             met: BTreeSet::new(),
             turns: VecDeque::new(),
         };
-        let last = placement.members.last_key_value().map_or(0, |(member, _)| member.0);
+        let last = placement.ranks.last_key_value().map_or(0, |(rank, _)| rank.0);
         let scattered = placement.epoch.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
-        let start = MemberId((scattered % (u64::from(last) + 1)) as u32);
-        let lap = || placement.members.range(start..).chain(placement.members.range(..start));
-        let mut in_order = lap().map(|(&member, _)| member).cycle();
+        let start = RankId((scattered % (u64::from(last) + 1)) as u32);
+        let lap = || placement.ranks.range(start..).chain(placement.ranks.range(..start));
+        let mut in_order = lap().map(|(&rank, _)| rank).cycle();
         let mut idle_turns = 0;
         while let left @ 1.. = count as usize - shuffle.draft.moved()
             && let Some(giver) = shuffle.turns.pop_front().or_else(|| in_order.next())
         {
-            let later = placement.members.range(giver..).skip(1).chain(&placement.members);
-            let next = later.map(|(&member, _)| member).next().unwrap_or(giver);
+            let later = placement.ranks.range(giver..).skip(1).chain(&placement.ranks);
+            let next = later.map(|(&rank, _)| rank).next().unwrap_or(giver);
             idle_turns = if shuffle.trade(giver, next, left > 1) { 0 } else { idle_turns + 1 };
-            if idle_turns == 2 * members {
+            if idle_turns == 2 * ranks {
                 let mut staying =
                     placement.owners.partitions().filter(|&p| !shuffle.draft.is_moved(p));
                 return Err(PlacementError::NoRoom(staying.next().unwrap_or_default()));
@@ -60,16 +60,16 @@ impl Planner<'_> {
 
 struct Shuffle<'a> {
     draft: Draft<'a>,
-    /// What each member has yet to give, the best last.
-    offers: BTreeMap<MemberId, Vec<Offer>>,
+    /// What each rank has yet to give, the best last.
+    offers: BTreeMap<RankId, Vec<Offer>>,
     /// The neighbours of those who have traded, and which of them have not had a turn.
-    met: BTreeSet<MemberId>,
-    turns: VecDeque<MemberId>,
+    met: BTreeSet<RankId>,
+    turns: VecDeque<RankId>,
 }
 
 impl Shuffle<'_> {
     /// Moves one partition of `giver` to a neighbour, or else to `next`, and one back if `swap`.
-    fn trade(&mut self, giver: MemberId, next: MemberId, swap: bool) -> bool {
+    fn trade(&mut self, giver: RankId, next: RankId, swap: bool) -> bool {
         let Some(&Offer { partition, to, .. }) = self.offers(giver).last() else { return false };
         let to = to.unwrap_or(next);
         let answers = self.offers(to);
@@ -86,11 +86,11 @@ impl Shuffle<'_> {
         true
     }
 
-    fn offers(&mut self, member: MemberId) -> &mut Vec<Offer> {
-        self.offers.entry(member).or_insert_with(|| {
-            let offers = self.draft.planner.offers(member);
+    fn offers(&mut self, rank: RankId) -> &mut Vec<Offer> {
+        self.offers.entry(rank).or_insert_with(|| {
+            let offers = self.draft.planner.offers(rank);
             let neighbours = offers.iter().filter_map(|offer| offer.to);
-            self.met.insert(member);
+            self.met.insert(rank);
             self.turns.extend(neighbours.filter(|&neighbour| self.met.insert(neighbour)));
             offers
         })
@@ -98,9 +98,9 @@ impl Shuffle<'_> {
 }
 
 impl Planner<'_> {
-    /// What `member` could give, the best last.
-    fn offers(self, member: MemberId) -> Vec<Offer> {
-        let share: Vec<_> = self.placement.partitions(member).iter().copied().collect();
+    /// What `rank` could give, the best last.
+    fn offers(self, rank: RankId) -> Vec<Offer> {
+        let share: Vec<_> = self.placement.partitions(rank).iter().copied().collect();
         let mut owners = Vec::new();
         let offer = |&partition: &PartitionId| {
             let mut own = 0;
@@ -111,7 +111,7 @@ impl Planner<'_> {
             });
             owners.sort_unstable();
             let most =
-                owners.chunk_by(MemberId::eq).max_by_key(|links| links.len()).unwrap_or_default();
+                owners.chunk_by(RankId::eq).max_by_key(|links| links.len()).unwrap_or_default();
             Offer { links_healed: most.len() as i64 - own, partition, to: most.first().copied() }
         };
         let mut offers: Vec<_> = share.iter().map(offer).collect();

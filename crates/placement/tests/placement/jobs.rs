@@ -11,17 +11,15 @@ pub struct Job {
     pub placement: Placement,
 }
 
-pub fn members(ids: Range<u32>) -> Members {
-    ids.map(|id| {
-        (MemberId(id), Capacity { cores: 8, memory_bytes: 1000 << 23, machine: id.into() })
-    })
-    .collect()
+pub fn ranks(ids: Range<u32>) -> Ranks {
+    ids.map(|id| (RankId(id), Capacity { cores: 8, memory_bytes: 1000 << 23, machine: id.into() }))
+        .collect()
 }
 
 impl Job {
-    pub fn new(members: &Members, topology: Option<Topology>, edit: Edit) -> Self {
+    pub fn new(ranks: &Ranks, topology: Option<Topology>, edit: Edit) -> Self {
         let (mut structure, mut placement) = (Structure::default(), Placement::default());
-        placement.restart(&structure, &BTreeSet::new(), members).unwrap();
+        placement.restart(&structure, &BTreeSet::new(), ranks).unwrap();
         let declare = topology.map(|topology| Change::Declare(Declaration::Topology(topology)));
         for change in declare.into_iter().chain([Change::Edit(edit)]) {
             placement.follow(&mut structure, &change);
@@ -36,7 +34,7 @@ impl Job {
     pub fn sea(tiles: &[u32], workers: u32, wet: impl Fn(&PartitionId) -> bool) -> Self {
         let grid = Grid::new(tiles);
         let add = (0..grid.count() as u32).map(PartitionId).filter(wet).collect();
-        Self::new(&members(0..workers), Some(Topology::Grid(grid)), Edit { add, ..Edit::default() })
+        Self::new(&ranks(0..workers), Some(Topology::Grid(grid)), Edit { add, ..Edit::default() })
     }
 
     pub fn planner(&self) -> Planner<'_> {
@@ -47,21 +45,21 @@ impl Job {
         self.placement.rearrange(&self.structure, plan).unwrap()
     }
 
-    /// The fewest and the most partitions that a member holds.
+    /// The fewest and the most partitions that a rank holds.
     pub fn counts(&self) -> (usize, usize) {
-        let counts = || self.placement.members().map(|m| self.placement.partitions(m).len());
+        let counts = || self.placement.ranks().map(|m| self.placement.partitions(m).len());
         (counts().min().unwrap(), counts().max().unwrap())
     }
 
-    /// How many links lead from `member` to others.
-    pub fn border(&self, member: MemberId) -> usize {
-        let partitions = self.placement.partitions(member).iter();
+    /// How many links lead from `rank` to others.
+    pub fn border(&self, rank: RankId) -> usize {
+        let partitions = self.placement.partitions(rank).iter();
         let links = partitions.flat_map(|&p| self.structure.links(p, TopologyId(0)));
-        links.filter(|link| self.placement.owner(link.neighbour) != Some(member)).count()
+        links.filter(|link| self.placement.owner(link.neighbour) != Some(rank)).count()
     }
 
-    /// How many pairs of neighbours are on different members.
+    /// How many pairs of neighbours are on different ranks.
     pub fn cut(&self) -> usize {
-        self.placement.members().map(|member| self.border(member)).sum::<usize>() / 2
+        self.placement.ranks().map(|rank| self.border(rank)).sum::<usize>() / 2
     }
 }

@@ -3,7 +3,7 @@
 use stencil_model::*;
 use stencil_placement::*;
 
-use crate::jobs::{Job, members};
+use crate::jobs::{Job, ranks};
 
 #[test]
 fn a_grid_that_divides_is_tiled() {
@@ -33,24 +33,24 @@ fn a_mesh_with_scrambled_ids_is_cut_nearly_as_well_as_a_grid() {
         edit.add_edges.extend((row > 0).then(|| edge(id(row - 1, column))));
         edit.add_edges.extend((column > 0).then(|| edge(id(row, column - 1))));
     }
-    let job = Job::new(&members(0..80), Some(Topology::Graph), edit);
+    let job = Job::new(&ranks(0..80), Some(Topology::Graph), edit);
     assert_eq!(job.counts(), (20, 20));
     assert!(job.cut() * 10 < Job::grid(&[40, 40], 80).cut() * 13, "{}", job.cut());
 }
 
 #[test]
 fn without_a_topology_ids_are_dealt_in_runs_by_cores() {
-    let mut workers = members(0..2);
-    workers.insert(MemberId(0), Capacity { cores: 2, memory_bytes: 0, machine: 0 });
+    let mut workers = ranks(0..2);
+    workers.insert(RankId(0), Capacity { cores: 2, memory_bytes: 0, machine: 0 });
     let edit = Edit { add: (0..10).map(PartitionId).collect(), ..Edit::default() };
     let job = Job::new(&workers, None, edit);
-    assert_eq!(job.placement.partitions(MemberId(0)), &[PartitionId(0), PartitionId(1)].into());
+    assert_eq!(job.placement.partitions(RankId(0)), &[PartitionId(0), PartitionId(1)].into());
 }
 
 /// The most pairs of neighbouring workers that any one machine has with others, on a full grid.
 fn worst_machine(tiles: &[u32], machines: u32, each: u32) -> usize {
-    let mut workers = members(0..machines * each);
-    // Members join in no useful order.
+    let mut workers = ranks(0..machines * each);
+    // Ranks join in no useful order.
     workers.iter_mut().for_each(|(id, worker)| worker.machine = (id.0 % machines).into());
     let grid = Grid { periodic: vec![true; tiles.len()], ..Grid::new(tiles) };
     let edit = Edit { add: (0..grid.count() as u32).map(PartitionId).collect(), ..Edit::default() };
@@ -79,7 +79,7 @@ fn a_machine_of_many_workers_gets_a_compact_block() {
 fn started(workers: u32, changes: impl IntoIterator<Item = Change>) -> Job {
     let (mut structure, mut placement) = (Structure::default(), Placement::default());
     changes.into_iter().for_each(|change| structure.apply(&change));
-    placement.restart(&structure, &Default::default(), &members(0..workers)).unwrap();
+    placement.restart(&structure, &Default::default(), &ranks(0..workers)).unwrap();
     Job { structure, placement }
 }
 
@@ -98,7 +98,7 @@ fn declared(
 /// The highest total `cost` of a worker, over the mean.
 fn peak(job: &Job, cost: impl Fn(u32) -> f64) -> f64 {
     let total = |rank| job.placement.partitions(rank).iter().map(|p| cost(p.0)).sum::<f64>();
-    let totals: Vec<_> = job.placement.members().map(total).collect();
+    let totals: Vec<_> = job.placement.ranks().map(total).collect();
     totals.iter().copied().fold(0.0, f64::max) * totals.len() as f64 / totals.iter().sum::<f64>()
 }
 

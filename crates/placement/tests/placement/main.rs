@@ -1,4 +1,4 @@
-//! Placement, seen from outside: what members are told, and what that costs.
+//! Placement, seen from outside: what ranks are told, and what that costs.
 
 mod jobs;
 mod layout;

@@ -6,10 +6,10 @@ use stencil_model::*;
 use stencil_placement::PlacementError::*;
 use stencil_placement::*;
 
-use crate::jobs::{Job, members};
+use crate::jobs::{Job, ranks};
 
-fn ids<const N: usize>(ids: [u32; N]) -> BTreeSet<MemberId> {
-    ids.map(MemberId).into()
+fn ids<const N: usize>(ids: [u32; N]) -> BTreeSet<RankId> {
+    ids.map(RankId).into()
 }
 
 #[test]
@@ -17,18 +17,18 @@ fn an_unsound_plan_is_refused_and_changes_nothing() {
     let mut job = Job::grid(&[2, 2], 2);
     let before = job.placement.clone();
     let mut refusal = |moves: &[(u32, u32)], join, leave| {
-        let to_move = |&(p, to): &_| Move { partition: PartitionId(p), to: MemberId(to) };
+        let to_move = |&(p, to): &_| Move { partition: PartitionId(p), to: RankId(to) };
         let moves = moves.iter().map(to_move).collect();
-        let plan = Rearrangement { moves, join: members(join), leave, measured: false };
+        let plan = Rearrangement { moves, join: ranks(join), leave, measured: false };
         job.placement.rearrange(&job.structure, &plan).unwrap_err()
     };
     assert_eq!(refusal(&[(0, 1), (9, 1)], 5..6, ids([])), UnknownPartition(PartitionId(9)));
-    assert_eq!(refusal(&[(0, 7)], 0..0, ids([])), UnknownMember(MemberId(7)));
-    assert_eq!(refusal(&[(0, 1)], 0..0, ids([1])), UnknownMember(MemberId(1)));
+    assert_eq!(refusal(&[(0, 7)], 0..0, ids([])), UnknownRank(RankId(7)));
+    assert_eq!(refusal(&[(0, 1)], 0..0, ids([1])), UnknownRank(RankId(1)));
     assert_eq!(refusal(&[(0, 1), (0, 0)], 0..0, ids([])), MovedTwice(PartitionId(0)));
-    assert_eq!(refusal(&[(0, 1)], 0..0, ids([0])), NotEmpty(MemberId(0), PartitionId(1)));
-    assert_eq!(refusal(&[], 1..2, ids([])), AlreadyMember(MemberId(1)));
-    assert_eq!(refusal(&[], 0..0, ids([0, 1])), NoMembers);
+    assert_eq!(refusal(&[(0, 1)], 0..0, ids([0])), NotEmpty(RankId(0), PartitionId(1)));
+    assert_eq!(refusal(&[], 1..2, ids([])), AlreadyRank(RankId(1)));
+    assert_eq!(refusal(&[], 0..0, ids([0, 1])), NoRanks);
     assert_eq!(job.placement, before);
     assert_eq!(job.planner().count(5), Err(TooMany { asked: 5, partitions: 4 }));
 }
@@ -37,14 +37,14 @@ fn an_unsound_plan_is_refused_and_changes_nothing() {
 fn plans_respect_memory() {
     let job = Job::grid(&[3, 4], 3);
     let planner =
-        job.placement.planner(&job.structure, &|member| [400, 950, 400][member.index()] << 23);
-    let first = *job.placement.partitions(MemberId(0)).first().unwrap();
-    let refusal = OutOfMemory { member: MemberId(1), needed: 1050 << 23, limit: 1000 << 23 };
-    assert_eq!(planner.named(&[first], Some(MemberId(1))), Err(refusal));
-    assert_eq!(planner.named(&[first], None).unwrap().moves[0].to, MemberId(2));
-    let drain = planner.drain(&ids([0]), &members(0..0)).unwrap();
-    assert!(drain.moves.iter().all(|m| m.to == MemberId(2)));
-    assert!(matches!(planner.drain(&ids([0, 2]), &members(0..0)), Err(NoRoom(_))));
+        job.placement.planner(&job.structure, &|rank| [400, 950, 400][rank.index()] << 23);
+    let first = *job.placement.partitions(RankId(0)).first().unwrap();
+    let refusal = OutOfMemory { rank: RankId(1), needed: 1050 << 23, limit: 1000 << 23 };
+    assert_eq!(planner.named(&[first], Some(RankId(1))), Err(refusal));
+    assert_eq!(planner.named(&[first], None).unwrap().moves[0].to, RankId(2));
+    let drain = planner.drain(&ids([0]), &ranks(0..0)).unwrap();
+    assert!(drain.moves.iter().all(|m| m.to == RankId(2)));
+    assert!(matches!(planner.drain(&ids([0, 2]), &ranks(0..0)), Err(NoRoom(_))));
 }
 
 #[test]
@@ -62,32 +62,32 @@ fn a_thousand_shuffles_keep_the_balance_and_the_borders() {
 #[test]
 fn a_drained_share_is_spread_evenly_or_inherited_whole() {
     let mut job = Job::grid(&[20, 16], 16);
-    let share = job.placement.partitions(MemberId(5)).clone();
-    job.apply(&job.planner().drain(&ids([5]), &members(20..21)).unwrap());
-    assert_eq!(job.placement.partitions(MemberId(20)), &share);
-    job.apply(&job.planner().drain(&ids([20]), &members(0..0)).unwrap());
+    let share = job.placement.partitions(RankId(5)).clone();
+    job.apply(&job.planner().drain(&ids([5]), &ranks(20..21)).unwrap());
+    assert_eq!(job.placement.partitions(RankId(20)), &share);
+    job.apply(&job.planner().drain(&ids([20]), &ranks(0..0)).unwrap());
     assert_eq!(job.counts(), (21, 22));
 }
 
 #[test]
 fn newcomers_relieve_the_fullest_and_get_compact_shares() {
     let mut job = Job::grid(&[20, 16], 8);
-    job.apply(&job.planner().grow(&members(8..16)).unwrap());
+    job.apply(&job.planner().grow(&ranks(8..16)).unwrap());
     assert_eq!(job.counts(), (20, 20));
     let mut job = Job::grid(&[60, 60], 180);
-    job.apply(&job.planner().grow(&members(180..181)).unwrap());
-    assert_eq!(job.placement.partitions(MemberId(180)).len(), 19);
-    assert!(job.border(MemberId(180)) <= 36, "{}", job.border(MemberId(180)));
+    job.apply(&job.planner().grow(&ranks(180..181)).unwrap());
+    assert_eq!(job.placement.partitions(RankId(180)).len(), 19);
+    assert!(job.border(RankId(180)) <= 36, "{}", job.border(RankId(180)));
 }
 
 #[test]
 fn a_restart_moves_only_what_was_lost() {
     let mut job = Job::grid(&[20, 16], 16);
     let before = job.placement.clone();
-    job.placement.restart(&job.structure, &ids([3, 9]), &members(16..17)).unwrap();
-    for member in job.placement.members() {
-        let heir_of = if member == MemberId(16) { MemberId(3) } else { member };
-        assert!(job.placement.partitions(member).is_superset(before.partitions(heir_of)));
+    job.placement.restart(&job.structure, &ids([3, 9]), &ranks(16..17)).unwrap();
+    for rank in job.placement.ranks() {
+        let replacement_of = if rank == RankId(16) { RankId(3) } else { rank };
+        assert!(job.placement.partitions(rank).is_superset(before.partitions(replacement_of)));
     }
     assert_eq!(job.counts(), (21, 22));
 }
@@ -114,8 +114,8 @@ fn patches_do_not_grow_with_the_job() {
             let planner = job.placement.planner(&job.structure, &held);
             let plan = match request {
                 0 => planner.count(60),
-                1 => planner.drain(&ids([0, 40]), &members(0..0)),
-                _ => planner.grow(&members(9000..9001)),
+                1 => planner.drain(&ids([0, 40]), &ranks(0..0)),
+                _ => planner.grow(&ranks(9000..9001)),
             };
             let patches = job.apply(&plan.unwrap());
             let bytes = postcard::to_stdvec(&patches).unwrap().len();

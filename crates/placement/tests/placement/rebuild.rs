@@ -1,4 +1,4 @@
-//! Any sequence of patches leaves the members with the shares that a rebuild would give them.
+//! Any sequence of patches leaves the ranks with the shares that a rebuild would give them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,9 +9,9 @@ use stencil_placement::*;
 
 const IDS: u32 = 48;
 
-/// What each member knows, from its patches alone.
+/// What each rank knows, from its patches alone.
 #[derive(Debug, Default, PartialEq)]
-struct Shares(BTreeMap<MemberId, (BTreeMap<PartitionId, Routes>, Branch)>);
+struct Shares(BTreeMap<RankId, (BTreeMap<PartitionId, Routes>, Branch)>);
 
 impl Shares {
     fn of(patches: Patches) -> Self {
@@ -22,11 +22,11 @@ impl Shares {
 
     fn apply(&mut self, patches: Patches) {
         let (mut sent, mut received) = (BTreeSet::new(), BTreeSet::new());
-        for (member, patch) in patches {
-            let (share, branch) = self.0.entry(member).or_default();
+        for (rank, patch) in patches {
+            let (share, branch) = self.0.entry(rank).or_default();
             for (partition, to) in patch.departures {
                 assert!(share.remove(&partition).is_some());
-                sent.extend(to.map(|to| (partition, member, to)));
+                sent.extend(to.map(|to| (partition, rank, to)));
             }
             for Reroute { partition, neighbour, owner } in patch.reroutes {
                 let Routes { links, owners, .. } = share.get_mut(&partition).unwrap();
@@ -38,7 +38,7 @@ impl Shares {
             }
             for Arrival { partition, from, routes } in patch.arrivals {
                 assert!(share.insert(partition, routes).is_none());
-                received.extend(from.map(|from| (partition, from, member)));
+                received.extend(from.map(|from| (partition, from, rank)));
             }
             *branch = patch.branch.unwrap_or(branch.clone());
         }
@@ -46,11 +46,11 @@ impl Shares {
         self.0.retain(|_, (share, branch)| !share.is_empty() || *branch != Branch::Outside);
     }
 
-    /// Everyone at or below `member` in the tree.
-    fn subtree(&self, member: MemberId, above: Option<MemberId>) -> usize {
-        let Branch::Inside { parent, children } = &self.0[&member].1 else { panic!("outside") };
+    /// Everyone at or below `rank` in the tree.
+    fn subtree(&self, rank: RankId, above: Option<RankId>) -> usize {
+        let Branch::Inside { parent, children } = &self.0[&rank].1 else { panic!("outside") };
         assert_eq!(*parent, above);
-        1 + children.iter().map(|&child| self.subtree(child, Some(member))).sum::<usize>()
+        1 + children.iter().map(|&child| self.subtree(child, Some(rank))).sum::<usize>()
     }
 }
 
@@ -64,15 +64,15 @@ struct World {
 }
 
 impl World {
-    fn fresh(&mut self, count: u32) -> Members {
+    fn fresh(&mut self, count: u32) -> Ranks {
         self.joined += count;
-        let member = |id| {
+        let rank = |id| {
             (
-                MemberId(id),
+                RankId(id),
                 Capacity { cores: 1 + id % 3, memory_bytes: 0, machine: u64::from(id % 2) },
             )
         };
-        (self.joined - count..self.joined).map(member).collect()
+        (self.joined - count..self.joined).map(rank).collect()
     }
 
     fn follow(&mut self, change: Change) {
@@ -98,9 +98,9 @@ impl World {
     }
 
     fn step(&mut self, kind: u8, dice: &[u32]) {
-        let members: Vec<_> = self.placement.members().collect();
-        let member = |&die: &u32| members[die as usize % members.len()];
-        let some_members: BTreeSet<_> = dice.iter().take(3).map(member).collect();
+        let ranks: Vec<_> = self.placement.ranks().collect();
+        let rank = |&die: &u32| ranks[die as usize % ranks.len()];
+        let some_ranks: BTreeSet<_> = dice.iter().take(3).map(rank).collect();
         let ids: BTreeSet<_> = dice.iter().map(|die| PartitionId(die % IDS)).collect();
         let live: Vec<_> = (self.structure.partitions() & &ids).into_iter().collect();
         let fresh = self.fresh(dice[0] % 5);
@@ -110,23 +110,23 @@ impl World {
             3 => return self.follow(Change::Set(ids)),
             4 => return self.follow(Change::Declare(Declaration::Topology(topology(dice[0])))),
             5 => return self.checkpoint = self.structure.clone(),
-            6 => return self.roll_back(&some_members, &fresh),
+            6 => return self.roll_back(&some_ranks, &fresh),
             7 => planner.count(dice[0] % (self.structure.partitions().len() as u32 + 1)),
             8 => planner.named(&live, None),
-            9 => planner.named(&live, Some(member(&dice[0]))),
-            10 => planner.drain(&some_members, &fresh),
+            9 => planner.named(&live, Some(rank(&dice[0]))),
+            10 => planner.drain(&some_ranks, &fresh),
             _ => planner.grow(&fresh),
         };
-        if plan != Err(PlacementError::NoMembers) {
+        if plan != Err(PlacementError::NoRanks) {
             let plan = Rearrangement { measured: dice[0].is_multiple_of(3), ..plan.unwrap() };
             self.shares.apply(self.placement.rearrange(&self.structure, &plan).unwrap());
         }
     }
 
-    fn roll_back(&mut self, lost: &BTreeSet<MemberId>, fresh: &Members) {
+    fn roll_back(&mut self, lost: &BTreeSet<RankId>, fresh: &Ranks) {
         match self.placement.restart(&self.checkpoint, lost, fresh) {
             Ok(all) => (self.structure, self.shares) = (self.checkpoint.clone(), Shares::of(all)),
-            Err(error) => assert_eq!(error, PlacementError::NoMembers),
+            Err(error) => assert_eq!(error, PlacementError::NoRanks),
         }
     }
 }

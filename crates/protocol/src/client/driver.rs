@@ -92,7 +92,14 @@ pub enum FromDriver {
     /// Read a field, in these partitions (ascending) or else in all, as it is after this many
     /// statements. The driver issues nothing more until it has the answer, and then issues
     /// [`Statement::Fetched`] before anything else but `Finish`.
-    Fetch(StatementId, FieldId, Option<Vec<PartitionId>>),
+    Fetch {
+        /// How many statements come before it.
+        after: StatementId,
+        /// The field.
+        field: FieldId,
+        /// Ascending, or `None` for all.
+        partitions: Option<Vec<PartitionId>>,
+    },
     /// Fail the job, since its driver has.
     Fail(String),
     /// Answer with [`ToDriver::Traffic`].
@@ -117,7 +124,14 @@ pub enum ToDriver {
     Progress(Progress),
     /// Part of the answer to the fetch after this many statements, and whether it is the last part.
     /// Parts come in any order, and after a rollback a partition may come twice.
-    Fetched(StatementId, Pieces, bool),
+    Fetched {
+        /// How many statements came before the fetch.
+        after: StatementId,
+        /// The data.
+        pieces: Pieces,
+        /// Whether this completes the answer.
+        is_last: bool,
+    },
     /// Something that the user should hear, such as that no checkpoint can be saved.
     Notice(String),
     /// This leader's traffic with the job's workers.

@@ -11,7 +11,7 @@ use stencil_model::PartitionId;
 
 use crate::node::Driver;
 use crate::status::{ClusterStatus, Event, Printed};
-use crate::survey::{Known, Survey};
+use crate::status_snapshot::{Known, StatusSnapshot};
 use crate::trace::{Trace, Window};
 use crate::*;
 
@@ -46,20 +46,57 @@ pub enum Request {
     /// driver's identity: repeating it reconnects, and another key takes the job over.
     Open(RetryKey, JobSpec),
     /// Start a job whose driver the cluster runs. Answered by `Accepted`.
-    Submit(RetryKey, JobSpec, Driver),
+    Submit {
+        /// Makes the request safe to repeat.
+        key: RetryKey,
+        /// The job.
+        spec: JobSpec,
+        /// What to run.
+        driver: Driver,
+    },
     /// End the named job, or free its checkpoint if it has failed. Answered by `Accepted`.
     Cancel(RetryKey, String),
     /// Take up the named job again from its last checkpoint, after it has failed. It then waits for
     /// a driver, which is held to what was committed. Answered by `Accepted`.
     Retry(RetryKey, String),
     /// Move partitions of the named job. Answered by `Accepted` once the patch is logged.
-    Move(RetryKey, String, Moves),
+    Move {
+        /// Makes the request safe to repeat.
+        key: RetryKey,
+        /// The job's name.
+        name: String,
+        /// What to move.
+        moves: Moves,
+    },
     /// Take all work off a machine and keep it off (`true`), or let it back. Answered by `Accepted`.
-    Drain(RetryKey, MachineName, bool),
+    Drain {
+        /// Makes the request safe to repeat.
+        key: RetryKey,
+        /// The machine.
+        machine: MachineName,
+        /// Whether to keep work off it, or to let it back.
+        drained: bool,
+    },
     /// Export the named job to this folder. Answered by `Accepted`; an event says how it went.
-    Export(RetryKey, String, String, Exporting),
+    Export {
+        /// Makes the request safe to repeat.
+        key: RetryKey,
+        /// The job's name.
+        name: String,
+        /// Where to write.
+        folder: String,
+        /// When to export, and what follows.
+        how: Exporting,
+    },
     /// Make a job from this export. Answered by `Accepted`. The job then waits for a driver.
-    Resume(RetryKey, JobSpec, Box<Origin>),
+    Resume {
+        /// Makes the request safe to repeat.
+        key: RetryKey,
+        /// The new job.
+        spec: JobSpec,
+        /// The export that it continues.
+        origin: Box<Origin>,
+    },
     /// Answered by `Status`, from any controller; only the leader's lists nodes and workers.
     Status,
     /// The named job's events from this index. Answered by `Events`; with `follow`, again and again
@@ -76,7 +113,7 @@ pub enum Request {
     Why(String),
     /// What the named job has printed lately, from this [`Printed::index`] on. Answered by `Logs`.
     Logs(String, u64),
-    /// Give the seat of the controller at the first address to the one at the second. It needs the
+    /// Give the voting slot of the controller at the first address to the one at the second. It needs the
     /// cluster's own credentials. Answered by `Accepted`.
     ReplaceController(String, String),
     /// To a follower, and not answered: the client keeps failing to connect to this leader.
@@ -84,11 +121,18 @@ pub enum Request {
         /// The address that the follower named.
         leader: String,
     },
-    /// The named job in detail, less what is known. Answered by `Survey`.
-    Survey(String, Option<Known>),
+    /// The named job in detail, less what is known. Answered by `StatusSnapshot`.
+    StatusSnapshot(String, Option<Known>),
     /// Record the named job's tasks, on these workers or else on all. Answered by `Tracing`, and
     /// then by a `Traced` for each worker that lives to the window's end.
-    Trace(String, Window, Vec<WorkerName>),
+    Trace {
+        /// The job's name.
+        name: String,
+        /// Which tasks to record.
+        window: Window,
+        /// Where to record them, or empty for everywhere.
+        workers: Vec<WorkerName>,
+    },
 }
 
 /// When to export a job.
@@ -129,7 +173,7 @@ pub enum Reply {
     /// A job's output, in order.
     Logs(Vec<Printed>),
     /// A job in detail.
-    Survey(Box<Survey>),
+    StatusSnapshot(Box<StatusSnapshot>),
     /// These workers have been told to record their tasks.
     Tracing(Vec<WorkerName>),
     /// What one of them recorded.

@@ -9,6 +9,6 @@ pub use orders::{
     Entry, Grant, Instance, Join, Order, PackRead, Patch, Plan, ShardWrite, ToWorker,
 };
 pub use reports::{
-    Cause, FromWorker, Hello, KernelHistory, Loads, PartitionLoad, Pulse, Report, RunningTask,
-    Stage, StageLoads, Trouble, Wait, WorkerInfo,
+    Cause, FromWorker, Hello, KernelHistory, Loads, PartitionLoad, ProbeReply, Report, RunningTask,
+    Stage, StageLoads, Wait, WorkerFault, WorkerInfo,
 };

@@ -13,29 +13,38 @@ use stencil_template::{Fixup, Template, TemplateId};
 use crate::trace::Window;
 use crate::*;
 
-/// From the leader. Seats and grants follow from committed entries, so any leader would give the same.
+/// From the leader. Assignments and grants follow from committed entries, so any leader would give the same.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToWorker {
     /// Try this address, or else another controller.
     NotLeader(Option<String>),
     /// The first message of a session. A worker hangs up on a term below one that it has seen.
     Welcome(Term),
-    /// Take this seat, dropping any other.
+    /// Take this assignment, dropping any other.
     Join(Box<Join>),
     /// Run these orders.
     Grant(Grant),
-    /// Drop this seat.
-    Leave(Seat),
+    /// Drop this assignment.
+    Leave(Assignment),
     /// Answer with [`super::FromWorker::Loads`], for at most this many of the costliest partitions.
-    Measure(Seat, u32),
+    Measure(Assignment, u32),
     /// Answer with [`super::FromWorker::Waits`].
-    Explain(Seat),
+    Explain(Assignment),
     /// Record this job's tasks, under this number, and at most this many; 0 stops the recording.
-    Trace(JobId, u64, Window, u32),
+    Trace {
+        /// The job.
+        job: JobId,
+        /// Tells this recording from others.
+        trace: u64,
+        /// Which tasks to record.
+        window: Window,
+        /// How many to record at most.
+        tasks_max: u32,
+    },
     /// Send the part that was offered of the fetch at this position.
-    Pull(Seat, Position),
-    /// Answer with [`super::FromWorker::Pulse`], even without this seat.
-    Probe(Seat),
+    Pull(Assignment, Position),
+    /// Answer with [`super::FromWorker::ProbeReply`], even without this assignment.
+    Probe(Assignment),
     /// Answer with [`super::FromWorker::Pong`].
     Ping,
     /// Connect to another worker, and answer with [`super::FromWorker::LinkWorks`] if that succeeds.
@@ -48,8 +57,8 @@ pub enum ToWorker {
 /// What a worker needs before its first grant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Join {
-    /// The seat.
-    pub seat: Seat,
+    /// The assignment.
+    pub assignment: Assignment,
     /// Where its first grant begins.
     pub position: Position,
     /// What was declared before that.
@@ -76,7 +85,7 @@ pub struct PackRead {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     /// Whose it is.
-    pub seat: Seat,
+    pub assignment: Assignment,
     /// The first position that it covers.
     pub from: Position,
     /// The first that it does not.
@@ -153,8 +162,8 @@ pub enum Plan {
 pub struct Patch {
     /// What changes.
     pub share: SharePatch,
-    /// Where each member that `share` names can be reached.
-    pub addresses: Vec<(MemberId, SocketAddr)>,
+    /// Where each rank that `share` names can be reached.
+    pub addresses: Vec<(RankId, SocketAddr)>,
     /// After a change of structure, the halos that are current: they are sent over the new links
     /// alone, and so stay current. Empty for a move, since partitions take their halos along.
     pub refresh: Vec<Channel>,

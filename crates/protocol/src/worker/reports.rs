@@ -19,19 +19,35 @@ pub enum FromWorker {
     Report(Report),
     /// Part of the answer to the fetch at this position, and whether it is the last part. Sent
     /// once: if it is lost, fetch again. Only an empty part is sent without being pulled.
-    Fetched(Seat, Position, Pieces, bool),
-    /// Something is wrong. Sent again in each new session, while the seat lasts.
-    Trouble(Seat, Trouble),
+    Fetched {
+        /// The sender's part in the job.
+        assignment: Assignment,
+        /// The fetch's place among the orders.
+        position: Position,
+        /// The data.
+        pieces: Pieces,
+        /// Whether this completes the answer.
+        is_last: bool,
+    },
+    /// Something is wrong. Sent again in each new session, while the assignment lasts.
+    WorkerFault(Assignment, WorkerFault),
     /// What its partitions have cost lately.
-    Loads(Seat, Loads),
+    Loads(Assignment, Loads),
     /// What its hindmost partitions wait for.
-    Waits(Seat, Vec<Wait>),
+    Waits(Assignment, Vec<Wait>),
     /// The trace with this number.
     Traced(u64, Box<Trace>),
     /// The next part of the fetch at this position has this many bytes, and waits to be pulled.
-    Offer(Seat, Position, u64),
+    Offer {
+        /// The sender's part in the job.
+        assignment: Assignment,
+        /// The fetch's place among the orders.
+        position: Position,
+        /// The size of the next part.
+        bytes: u64,
+    },
     /// Whether it is getting anywhere.
-    Pulse(Seat, Box<Pulse>),
+    ProbeReply(Assignment, Box<ProbeReply>),
     /// It was pinged.
     Pong,
     /// Its process has just been unable to run, and not for lack of a CPU.
@@ -46,16 +62,16 @@ pub enum FromWorker {
     },
 }
 
-/// A worker that is not busy, and whose pulse stays the same, has done nothing in between.
+/// A worker that is not busy, and whose probe reply stays the same, has done nothing in between.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct ProbeReply {
     /// Whether a task is running or ready, or a checkpoint is being read.
     pub is_busy: bool,
     /// How many tasks it has finished and frames it has been sent.
     pub deeds: u64,
     /// What its links have yet to send.
     pub unsent_bytes: u64,
-    /// What it waits for, furthest back. `None` if it lacks the seat.
+    /// What it waits for, furthest back. `None` if it lacks the assignment.
     pub wait: Option<Wait>,
     /// The job's tasks that its cores are in, from earlier attempts too.
     pub running: Vec<RunningTask>,
@@ -96,9 +112,9 @@ pub struct Hello {
     pub builtins: Vec<String>,
     /// The job whose C or Fortran code it may have loaded. It must never run another job.
     pub dedicated_to: Option<JobId>,
-    /// Its seat, and the end of its grants. After `Welcome` it sends a report that repeats every
+    /// Its assignment, and the end of its grants. After `Welcome` it sends a report that repeats every
     /// value that it has not seen logged.
-    pub seated: Option<(Seat, Position)>,
+    pub assigned: Option<(Assignment, Position)>,
     /// The shortest round trip on this connection so far, as the operating system has timed it.
     pub round_trip_us: u32,
 }
@@ -122,7 +138,7 @@ pub struct WorkerInfo {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// Whose it is.
-    pub seat: Seat,
+    pub assignment: Assignment,
     /// It has finished every order before this. Always the end of a grant, or where it joined.
     pub done: Position,
     /// From the root of the reduction tree: the values of the blocks finished since its last report.
@@ -138,13 +154,13 @@ pub struct Report {
     pub state_bytes: u64,
 }
 
-/// What a worker cannot mend by itself.
+/// What a worker cannot fix by itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Trouble {
+pub enum WorkerFault {
     /// The job cannot go on. After [`Failure::UnlikeMachines`] it can, without this machine.
     Failed(Failure),
-    /// Messages to this member may have been lost. Only a rollback mends that.
-    LinkBroken(MemberId),
+    /// Messages to this rank may have been lost. Only a rollback fixes that.
+    LinkBroken(RankId),
     /// No holder gave a sound copy of this pack.
     Unreadable(PackId),
     /// A holder did not take this checkpoint, and why. The job goes on.
@@ -219,14 +235,21 @@ pub enum Cause {
     Running,
     /// Its task is ready, and waits for a core.
     Core,
-    /// A halo of the named field, from this partition on this member.
-    Halo(String, PartitionId, MemberId),
+    /// A halo of the named field, from this partition on this rank.
+    Halo {
+        /// The field's name.
+        field: String,
+        /// The partition that sends it.
+        partition: PartitionId,
+        /// The rank that holds that partition.
+        rank: RankId,
+    },
     /// A reduced value.
     Value,
-    /// This member's part of a reduction, or its result.
-    Reduction(MemberId),
-    /// Its own data, from this member.
-    Move(MemberId),
+    /// This rank's part of a reduction, or its result.
+    Reduction(RankId),
+    /// Its own data, from this rank.
+    Move(RankId),
     /// Data from a checkpoint.
     Restore,
     /// The next grant.

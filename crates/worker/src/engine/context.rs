@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
 use stencil_model::{CodeHash, Declaration, Kernel, KernelError, KernelId, KernelLoader, Schema};
-use stencil_protocol::{MemberId, Position, Seat};
+use stencil_protocol::{Assignment, Position, RankId};
 
 type Loaded = OnceLock<Result<Arc<dyn Kernel>, KernelError>>;
 
@@ -13,11 +13,11 @@ type Loaded = OnceLock<Result<Arc<dyn Kernel>, KernelError>>;
 /// A change makes a copy if a core has it.
 #[derive(Clone)]
 pub struct Context {
-    pub seat: Seat,
+    pub assignment: Assignment,
     /// Tells this run from the worker's others.
     pub serial: u64,
     pub schema: Arc<Schema>,
-    pub addresses: BTreeMap<MemberId, SocketAddr>,
+    pub addresses: BTreeMap<RankId, SocketAddr>,
     kernels: Vec<Arc<Loaded>>,
     /// Code to drop once every order up to this position is done.
     discarded: BTreeMap<CodeHash, Position>,
@@ -25,10 +25,15 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(seat: Seat, serial: u64, schema: Schema, loader: Arc<dyn KernelLoader>) -> Self {
+    pub fn new(
+        assignment: Assignment,
+        serial: u64,
+        schema: Schema,
+        loader: Arc<dyn KernelLoader>,
+    ) -> Self {
         let kernels = schema.kernels.iter().map(|_| Arc::default()).collect();
         Self {
-            seat,
+            assignment,
             serial,
             schema: Arc::new(schema),
             addresses: BTreeMap::new(),
@@ -69,8 +74,8 @@ impl Context {
         self.kernels[id.index()].get_or_init(load).as_deref().map_err(Clone::clone)
     }
 
-    /// The seat of another member of this attempt.
-    pub fn seat_of(&self, member: MemberId) -> Seat {
-        Seat { member, ..self.seat }
+    /// The assignment of another rank of this attempt.
+    pub fn assignment_of(&self, rank: RankId) -> Assignment {
+        Assignment { rank, ..self.assignment }
     }
 }

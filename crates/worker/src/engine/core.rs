@@ -10,16 +10,16 @@ use stencil_model::{
     Schema, Task, depends_on_tiles, halo, messages,
 };
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::worker::Trouble;
-use stencil_protocol::{MemberId, Seat, Tick};
+use stencil_protocol::worker::WorkerFault;
+use stencil_protocol::{Assignment, RankId, Tick};
 
 use super::context::Context;
-use super::grain::Portion;
-use super::grain::edges::{self, HaloHash};
 use super::load::TIGHT_SLACK;
 use super::partition::Partition;
+use super::splitting::TaskKind;
+use super::splitting::edges::{self, HaloHash};
 use super::tape::{Exchange, Stamp};
-use super::{frame, handover};
+use super::{frame, partition_transfer};
 
 /// A halo travels in one frame of the mesh, which holds 1 GiB with its header.
 const HALO_BYTES_MAX: usize = 1000 << 20;
@@ -28,7 +28,7 @@ const HALO_BYTES_MAX: usize = 1000 << 20;
 ///
 /// A task is a launch in one partition together with the sends that follow it; or sends alone; or
 /// a partition's departure. The core owns the partition meanwhile. On automatic tiles a task may
-/// also compute only the [edges](Portion::Edges) of a launch.
+/// also compute only the [edges](Task kind::Edges) of a launch.
 #[derive(Default)]
 pub struct Core {
     pub(super) context: Option<Arc<Context>>,
@@ -40,9 +40,9 @@ pub struct Core {
     pub(super) launch: Option<Arc<Launch>>,
     pub(super) params: Vec<Scalar>,
     pub(super) sends: Vec<(Exchange, Stamp)>,
-    pub(super) departs_to: Option<MemberId>,
+    pub(super) departs_to: Option<RankId>,
     pub(super) slack: f32,
-    pub(super) portion: Portion,
+    pub(super) task_kind: TaskKind,
     /// The last send that the edges of this launch have made already, and the hash of their halos.
     pub(super) sent_early: Option<(Tick, HaloHash)>,
     /// How long the core was idle before the task.
@@ -50,7 +50,7 @@ pub struct Core {
     /// One for each link of each send, and perhaps spare ones after those.
     pub(super) outgoing: Vec<Halo>,
     pub(super) reductions: Vec<Accumulator>,
-    pub(super) trouble: Option<Trouble>,
+    pub(super) fault: Option<WorkerFault>,
     reads: Vec<Arc<Buffer>>,
     writes: Vec<Buffer>,
     halos: Vec<Vec<Halo>>,
@@ -59,9 +59,9 @@ pub struct Core {
 }
 
 impl Core {
-    /// The seat whose task this is.
-    pub fn seat(&self) -> Option<Seat> {
-        self.context.as_ref().map(|context| context.seat)
+    /// The assignment whose task this is.
+    pub fn assignment(&self) -> Option<Assignment> {
+        self.context.as_ref().map(|context| context.assignment)
     }
 
     /// Changes whenever the links that earlier tasks used may have been closed.
@@ -76,8 +76,8 @@ impl Core {
     }
 
     /// What the task does of its launch.
-    pub fn portion(&self) -> Portion {
-        self.portion
+    pub fn task_kind(&self) -> TaskKind {
+        self.task_kind
     }
 
     /// Notes how long the core was idle before the task that it has been given.
@@ -106,9 +106,9 @@ impl Core {
     pub(crate) fn forecast(&self) -> Option<Duration> {
         let Some(launch) = &self.launch else { return Some(Duration::ZERO) };
         let partition = self.partition.as_ref()?;
-        match self.portion {
-            Portion::Whole => partition.luggage.load.latest(launch.kernel),
-            Portion::Edges => partition.grain.edges_time(launch.kernel),
+        match self.task_kind {
+            TaskKind::Whole => partition.carried_state.load.latest(launch.kernel),
+            TaskKind::Edges => partition.splitting.edges_time(launch.kernel),
         }
     }
 
@@ -116,10 +116,10 @@ impl Core {
     pub(crate) fn slack(&self, elapsed: Duration) -> Duration {
         let scaled =
             |time: Duration, by| Duration::from_nanos((time.as_nanos() as f32 * by) as u64);
-        match (self.portion, &self.launch, &self.partition) {
+        match (self.task_kind, &self.launch, &self.partition) {
             // Halos from edges also have the whole task's time to travel in.
-            (Portion::Edges, Some(launch), Some(partition)) => {
-                let whole = partition.luggage.load.latest(launch.kernel).unwrap_or(elapsed);
+            (TaskKind::Edges, Some(launch), Some(partition)) => {
+                let whole = partition.carried_state.load.latest(launch.kernel).unwrap_or(elapsed);
                 scaled(whole, self.slack + 1.0)
             }
             _ => scaled(elapsed, self.slack),
@@ -139,23 +139,28 @@ impl Core {
             panic!("a core was told to execute without a task");
         };
         let mut header = take(&mut self.header);
-        let mut post = |to: MemberId, Stamp { epoch, tick, .. }, content, payload: &[u8]| {
-            frame::encode(&Header { to: context.seat_of(to), tick, epoch, content }, &mut header);
+        let mut post = |to: RankId, Stamp { epoch, tick, .. }, content, payload: &[u8]| {
+            frame::encode(
+                &Header { to: context.assignment_of(to), tick, epoch, content },
+                &mut header,
+            );
             send(context.addresses[&to], &header, payload);
         };
         if let Some(to) = self.departs_to {
-            handover::send(*partition, |content, payload| post(to, self.stamp, content, payload));
+            partition_transfer::send(*partition, |content, payload| {
+                post(to, self.stamp, content, payload)
+            });
         } else {
             let count =
                 self.sends.iter().map(|&(exchange, _)| partition.links(exchange).0.len()).sum();
             self.outgoing.resize_with(self.outgoing.len().max(count), Halo::default);
             if let Some(launch) = self.launch.take() {
-                self.trouble = self.run_launch(&context, &launch, &mut partition).err();
+                self.fault = self.run_launch(&context, &launch, &mut partition).err();
                 self.launch = Some(launch);
             }
-            if self.trouble.is_none() {
+            if self.fault.is_none() {
                 self.cut_halos(&context, &mut partition);
-                self.trouble = self.post_halos(&context, &mut partition, post).err();
+                self.fault = self.post_halos(&context, &mut partition, post).err();
             }
             self.partition = Some(partition);
         }
@@ -167,15 +172,16 @@ impl Core {
         context: &Context,
         launch: &Launch,
         partition: &mut Partition,
-    ) -> Result<(), Trouble> {
+    ) -> Result<(), WorkerFault> {
         let (schema, id, iteration) = (&*context.schema, self.id, self.iteration);
         let place = || place(schema, launch, id, iteration);
         let failed = |error| kernel_failure(place(), error);
         let kernel = context.kernel(launch.kernel).map_err(failed)?;
         self.gather(context, launch, partition).ok_or_else(|| {
-            Trouble::Inconsistent(format!("{} was about to read stale halos", place()))
+            WorkerFault::Inconsistent(format!("{} was about to read stale halos", place()))
         })?;
-        let (mut checks, mut grain) = (take(&mut partition.checks), take(&mut partition.grain));
+        let (mut checks, mut splitting) =
+            (take(&mut partition.checks), take(&mut partition.splitting));
         let mut task = Task {
             partition: id,
             part: None,
@@ -190,26 +196,26 @@ impl Core {
             schema,
         };
         let mut outcome = Ok(());
-        match self.portion {
-            Portion::Whole => outcome = checks.run(&mut task, kernel),
-            Portion::Edges => {
+        match self.task_kind {
+            TaskKind::Whole => outcome = checks.run(&mut task, kernel),
+            TaskKind::Edges => {
                 let (_, owners) = partition.links(self.sends[0].0);
-                let is_remote = |link: usize| owners[link] != context.seat.member;
-                let (part, outgoing) = (&mut grain.part, &mut self.outgoing);
+                let is_remote = |link: usize| owners[link] != context.assignment.rank;
+                let (part, outgoing) = (&mut splitting.part, &mut self.outgoing);
                 if edges::compute((&task, kernel), part, &self.sends, is_remote, outgoing).is_err()
                 {
-                    grain.abandon();
+                    splitting.abandon();
                     self.sends.clear();
                 }
             }
         }
-        (partition.checks, partition.grain) = (checks, grain);
+        (partition.checks, partition.splitting) = (checks, splitting);
         self.reads.clear();
         for (&field, buffer) in launch.writes.iter().zip(self.writes.drain(..)) {
             *partition.field_mut(field, schema) = buffer;
         }
         for (&index, halos) in self.held.iter().zip(self.halos.drain(..)) {
-            partition.luggage.held[index].halos = halos;
+            partition.carried_state.held[index].halos = halos;
         }
         outcome.map_err(failed)
     }
@@ -224,12 +230,12 @@ impl Core {
         let schema = &*context.schema;
         self.held.clear();
         for &channel in &launch.halos {
-            let index = partition.current_halos(channel, context.seat.attempt)?;
+            let index = partition.current_halos(channel, context.assignment.attempt)?;
             let is_tiled = schema.tile(channel.field, self.id).is_some();
             if is_tiled {
                 partition.fill_margins(index, schema);
             }
-            let mut halos = take(&mut partition.luggage.held[index].halos);
+            let mut halos = take(&mut partition.carried_state.held[index].halos);
             if !is_tiled && launch.receives.contains(&channel.field) {
                 let mailbox = Arc::make_mut(partition.field(channel.field, schema));
                 messages::deliver(mailbox, channel.topology, &mut halos);
@@ -250,7 +256,7 @@ impl Core {
 
     /// Fills `outgoing` from the partition's fields, unless the task's edges have filled it.
     fn cut_halos(&mut self, context: &Context, partition: &mut Partition) {
-        if self.portion == Portion::Edges {
+        if self.task_kind == TaskKind::Edges {
             return;
         }
         let mut unused = &mut self.outgoing[..];
@@ -268,8 +274,8 @@ impl Core {
         &self,
         context: &Context,
         partition: &mut Partition,
-        mut post: impl FnMut(MemberId, Stamp, Content, &[u8]),
-    ) -> Result<(), Trouble> {
+        mut post: impl FnMut(RankId, Stamp, Content, &[u8]),
+    ) -> Result<(), WorkerFault> {
         let (mut outgoing, mut early) = (self.outgoing.iter(), HaloHash::default());
         for &(exchange, stamp) in &self.sends {
             let was_sent = self.was_sent_early(&context.schema, exchange, stamp.tick);
@@ -279,10 +285,10 @@ impl Core {
                 if halo.data.len() > HALO_BYTES_MAX {
                     return Err(too_large(context, exchange, halo));
                 }
-                if owner == context.seat.member {
+                if owner == context.assignment.rank {
                     continue;
                 }
-                if was_sent || self.portion == Portion::Edges {
+                if was_sent || self.task_kind == TaskKind::Edges {
                     early.add(halo);
                 }
                 if !was_sent {
@@ -292,8 +298,8 @@ impl Core {
                 }
             }
         }
-        if let (Portion::Edges, Some((_, last))) = (self.portion, self.sends.last()) {
-            partition.grain.on_edges_sent(last.tick, early);
+        if let (TaskKind::Edges, Some((_, last))) = (self.task_kind, self.sends.last()) {
+            partition.splitting.on_edges_sent(last.tick, early);
         } else if let (Some((_, sent)), Some(launch)) = (self.sent_early, &self.launch)
             && sent != early
         {
@@ -317,14 +323,14 @@ fn place(schema: &Schema, launch: &Launch, partition: PartitionId, iteration: It
     Place { kernel, partition: Some(partition), iteration }
 }
 
-fn kernel_failure(place: Place, error: KernelError) -> Trouble {
-    Trouble::Failed(error.at(place))
+fn kernel_failure(place: Place, error: KernelError) -> WorkerFault {
+    WorkerFault::Failed(error.at(place))
 }
 
 #[cold]
-fn too_large(context: &Context, exchange: Exchange, halo: &Halo) -> Trouble {
+fn too_large(context: &Context, exchange: Exchange, halo: &Halo) -> WorkerFault {
     let (name, bytes) = (&context.schema.field(exchange.channel.field).name, halo.data.len());
-    Trouble::Failed(Failure::Invalid(format!(
+    WorkerFault::Failed(Failure::Invalid(format!(
         "a halo of `{name}` from partition {} takes {bytes} bytes, and at most {HALO_BYTES_MAX} \
          can be sent; use more partitions, or put only what neighbours need in that field",
         halo.from

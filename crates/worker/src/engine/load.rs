@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stencil_model::{Iteration, KernelId};
 use stencil_protocol::worker::PartitionLoad;
 
-/// A partition with less [slack](Burden::slack) than this is *tight*: it sets the worker's pace.
+/// A partition with less [slack](WorkerLoad::slack) than this is *tight*: it sets the worker's pace.
 pub const TIGHT_SLACK: f32 = 0.6;
 
 /// One partition's measured task times.
@@ -54,13 +54,13 @@ impl Load {
 }
 
 /// The sum of the loads of a worker's partitions.
-pub struct Burden {
+pub struct WorkerLoad {
     cores: u32,
     iteration_ns: u64,
     pub state_bytes: u64,
 }
 
-impl Burden {
+impl WorkerLoad {
     pub fn new(cores: u32) -> Self {
         Self { cores, iteration_ns: 0, state_bytes: 0 }
     }

@@ -1,16 +1,16 @@
-//! A worker's logic: its seat, its session with the leader, and the run in that seat.
+//! A worker's logic: its assignment, its session with the leader, and the run in that assignment.
 
 mod context;
 mod core;
 mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
-mod grain;
-mod handover;
 mod inbox;
 mod load;
 mod partition;
+mod partition_transfer;
 mod run;
+mod splitting;
 mod stages;
 mod tape;
 mod task_times;
@@ -24,14 +24,14 @@ use std::time::Duration;
 
 use stencil_model::{Buffer, FieldId, KernelLoader, PartitionId};
 use stencil_protocol::worker::{
-    FromWorker, Hello, Join, PackRead, Pulse, ShardWrite, ToWorker, Trouble, WorkerInfo,
+    FromWorker, Hello, Join, PackRead, ProbeReply, ShardWrite, ToWorker, WorkerFault, WorkerInfo,
 };
-use stencil_protocol::{CheckpointId, JobId, PackId, Seat, Term};
+use stencil_protocol::{Assignment, CheckpointId, JobId, PackId, Term};
 
 pub use self::core::Core;
-pub use self::grain::Portion;
 pub(crate) use self::run::Affinity;
 use self::run::Run;
+pub use self::splitting::TaskKind;
 use self::task_times::Abandoned;
 use self::waiting_room::WaitingRoom;
 
@@ -50,10 +50,17 @@ pub enum Action {
     /// Close the link to this address, if there is one. The next frame opens another.
     Redial(SocketAddr),
     /// Write a shard, and call [`Engine::on_not_saved`] if that fails.
-    Save(Seat, ShardWrite, ShardData),
+    Save {
+        /// Whose shard it is.
+        assignment: Assignment,
+        /// Where to write it.
+        write: ShardWrite,
+        /// Its contents.
+        data: ShardData,
+    },
     /// Read these packs, then call [`Engine::on_restored`].
-    Restore(Seat, Vec<PackRead>),
-    /// The seat is gone: close every link, and stop restoring.
+    Restore(Assignment, Vec<PackRead>),
+    /// The assignment is gone: close every link, and stop restoring.
     Vacate {
         /// Whether the job may still want the shards being written. If not, stop that too.
         keep_saving: bool,
@@ -87,7 +94,7 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// A worker with no seat.
+    /// A worker with no assignment.
     pub fn new(info: WorkerInfo, loader: Arc<dyn KernelLoader>) -> Self {
         Self {
             info,
@@ -113,7 +120,7 @@ impl Engine {
             worker: self.info.clone(),
             builtins: self.loader.builtins(),
             dedicated_to: self.dedicated_to,
-            seated: self.run.as_ref().map(|run| (run.seat(), run.granted())),
+            assigned: self.run.as_ref().map(|run| (run.assignment(), run.granted())),
             round_trip_us: 0,
         }))
     }
@@ -130,22 +137,24 @@ impl Engine {
             ToWorker::Join(join) => self.on_join(*join),
             ToWorker::Grant(grant) => {
                 if grant.entries.iter().any(|entry| entry.order.declares_native_kernel()) {
-                    self.dedicated_to = Some(grant.seat.job);
+                    self.dedicated_to = Some(grant.assignment.job);
                 }
-                self.in_seat(grant.seat, |run| run.on_grant(grant));
+                self.in_assignment(grant.assignment, |run| run.on_grant(grant));
             }
-            ToWorker::Leave(seat) if self.seat() == Some(seat) => {
+            ToWorker::Leave(assignment) if self.assignment() == Some(assignment) => {
                 self.vacate();
                 self.job_loader.take().inspect(|(_, loader)| loader.close());
             }
-            ToWorker::Leave(_) | ToWorker::Trace(..) | ToWorker::TestLink { .. } => {}
-            ToWorker::Measure(seat, most) => {
-                self.in_seat(seat, |run| run.tell_loads(most as usize))
+            ToWorker::Leave(_) | ToWorker::Trace { .. } | ToWorker::TestLink { .. } => {}
+            ToWorker::Measure(assignment, most) => {
+                self.in_assignment(assignment, |run| run.tell_loads(most as usize))
             }
-            ToWorker::Explain(seat) => self.in_seat(seat, Run::tell_waits),
-            ToWorker::Pull(seat, position) => self.in_seat(seat, |run| run.on_pull(position)),
+            ToWorker::Explain(assignment) => self.in_assignment(assignment, Run::tell_waits),
+            ToWorker::Pull(assignment, position) => {
+                self.in_assignment(assignment, |run| run.on_pull(position))
+            }
             ToWorker::Ping => self.actions.push_back(Action::Tell(FromWorker::Pong)),
-            ToWorker::Probe(seat) => self.tell_pulse(seat),
+            ToWorker::Probe(assignment) => self.tell_probe_reply(assignment),
         }
     }
 
@@ -155,7 +164,7 @@ impl Engine {
         let Some((header, payload)) = frame::decode(frame) else {
             return tracing::warn!("dropped a frame from a peer that could not be decoded");
         };
-        match self.find_run(|run| run.seat() == header.to) {
+        match self.find_run(|run| run.assignment() == header.to) {
             Some(run) => run.on_peer(header, payload),
             None => self.waiting_room.keep(header.to, frame),
         }
@@ -171,16 +180,16 @@ impl Engine {
     /// Takes the outcome of an [`Action::Restore`].
     pub fn on_restored(
         &mut self,
-        seat: Seat,
+        assignment: Assignment,
         read: Result<Vec<(PartitionId, FieldId, Buffer)>, PackId>,
     ) {
-        self.in_seat(seat, |run| run.on_restored(read));
+        self.in_assignment(assignment, |run| run.on_restored(read));
     }
 
     /// Learns that an [`Action::Save`] failed.
-    pub fn on_not_saved(&mut self, seat: Seat, checkpoint: CheckpointId, why: String) {
-        let trouble = Trouble::NotSaved(checkpoint, why);
-        self.actions.push_back(Action::Tell(FromWorker::Trouble(seat, trouble)));
+    pub fn on_not_saved(&mut self, assignment: Assignment, checkpoint: CheckpointId, why: String) {
+        let fault = WorkerFault::NotSaved(checkpoint, why);
+        self.actions.push_back(Action::Tell(FromWorker::WorkerFault(assignment, fault)));
     }
 
     /// Gives the most urgent ready task to an idle core, if there is one.
@@ -220,33 +229,34 @@ impl Engine {
         self.run.as_ref().map_or(0, |run| run.ready())
     }
 
-    /// The seat, if the worker has one.
-    pub fn seat(&self) -> Option<Seat> {
-        self.run.as_ref().map(|run| run.seat())
+    /// The assignment, if the worker has one.
+    pub fn assignment(&self) -> Option<Assignment> {
+        self.run.as_ref().map(|run| run.assignment())
     }
 
     fn find_run(&mut self, is_it: impl Fn(&Run) -> bool) -> Option<&mut Run> {
         self.run.as_deref_mut().filter(|run| is_it(run))
     }
 
-    fn in_seat(&mut self, seat: Seat, act: impl FnOnce(&mut Run)) {
-        match self.find_run(|run| run.seat() == seat) {
+    fn in_assignment(&mut self, assignment: Assignment, act: impl FnOnce(&mut Run)) {
+        match self.find_run(|run| run.assignment() == assignment) {
             Some(run) => act(run),
-            None => tracing::debug!(?seat, "ignored a message for another seat"),
+            None => tracing::debug!(?assignment, "ignored a message for another assignment"),
         }
     }
 
-    fn tell_pulse(&mut self, seat: Seat) {
+    fn tell_probe_reply(&mut self, assignment: Assignment) {
         let is_busy = self.run.as_deref().is_some_and(Run::is_busy);
-        let own = self.run.as_deref().filter(|run| run.seat() == seat);
+        let own = self.run.as_deref().filter(|run| run.assignment() == assignment);
         let waits = own.map(Run::waits).unwrap_or_default();
         let mut tasks =
             own.map(|run| (run.running_tasks(), run.kernel_history())).unwrap_or_default();
-        tasks.extend(self.abandoned.of_job(seat));
+        tasks.extend(self.abandoned.of_job(assignment));
         let (running, kernels) = tasks;
         let (deeds, wait) = (self.deeds, waits.into_iter().next());
-        let pulse = Box::new(Pulse { is_busy, deeds, unsent_bytes: 0, wait, running, kernels });
-        self.actions.push_back(Action::Tell(FromWorker::Pulse(seat, pulse)));
+        let probe_reply =
+            Box::new(ProbeReply { is_busy, deeds, unsent_bytes: 0, wait, running, kernels });
+        self.actions.push_back(Action::Tell(FromWorker::ProbeReply(assignment, probe_reply)));
     }
 
     fn on_welcome(&mut self, term: Term) {
@@ -257,20 +267,23 @@ impl Engine {
     }
 
     fn on_join(&mut self, join: Join) {
-        let seat = join.seat;
-        if self.seat().is_some_and(|held| held.job == seat.job && held >= seat) {
+        let assignment = join.assignment;
+        if self.assignment().is_some_and(|held| held.job == assignment.job && held >= assignment) {
             return;
         }
         self.vacate();
         if join.schema.has_native_kernels() {
-            self.dedicated_to = Some(seat.job);
+            self.dedicated_to = Some(assignment.job);
         }
         self.wiring += 1;
-        self.job_loader.take_if(|(job, _)| *job != seat.job).inspect(|(_, loader)| loader.close());
-        let fresh = || (seat.job, self.loader.for_job().unwrap_or_else(|| self.loader.clone()));
+        self.job_loader
+            .take_if(|(job, _)| *job != assignment.job)
+            .inspect(|(_, loader)| loader.close());
+        let fresh =
+            || (assignment.job, self.loader.for_job().unwrap_or_else(|| self.loader.clone()));
         let loader = self.job_loader.get_or_insert_with(fresh).1.clone();
         let mut run = Box::new(Run::new(join, self.wiring, self.info.cores, loader));
-        for frame in self.waiting_room.admit(seat) {
+        for frame in self.waiting_room.admit(assignment) {
             if let Some((header, payload)) = frame::decode(&frame) {
                 run.on_peer(header, payload);
             }
@@ -280,7 +293,7 @@ impl Engine {
 
     fn vacate(&mut self) {
         let Some(mut run) = self.run.take() else { return };
-        self.abandoned.add(run.seat(), run.running_tasks(), &run.kernel_history());
+        self.abandoned.add(run.assignment(), run.running_tasks(), &run.kernel_history());
         self.actions.extend(std::iter::from_fn(|| run.poll()));
         self.actions.push_back(Action::Vacate { keep_saving: run.has_left() });
     }

@@ -9,11 +9,11 @@ use stencil_model::{
 };
 use stencil_placement::{Reroute, Routes};
 use stencil_protocol::worker::PartitionLoad;
-use stencil_protocol::{Attempt, MemberId, Tick};
+use stencil_protocol::{Attempt, RankId, Tick};
 
-use super::grain::Grain;
 use super::inbox::Pool;
 use super::load::Load;
+use super::splitting::TaskSplit;
 use super::stages::StageCosts;
 use super::tape::{Cursor, Exchange, Stamp};
 
@@ -29,21 +29,21 @@ pub struct Partition {
     pub fields: Vec<Option<Arc<Buffer>>>,
     /// By [`FieldId`], the buffer that was last lent to a checkpoint or a fetch.
     lent: Vec<Option<Arc<Buffer>>>,
-    pub luggage: Luggage,
-    pub grain: Grain,
+    pub carried_state: CarriedState,
+    pub splitting: TaskSplit,
     /// The core that ran its last kernel, and may still have its fields in cache.
     pub last_core: Option<usize>,
     pub checks: RectangleChecks,
     routes: Routes,
     /// The part of `routes` that the latest patch added.
     new_routes: Routes,
-    /// The other members that hold its neighbours, in ascending order.
-    peers: Vec<MemberId>,
+    /// The other ranks that hold its neighbours, in ascending order.
+    peers: Vec<RankId>,
 }
 
 /// What a partition takes along when it moves, besides its fields.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Luggage {
+pub struct CarriedState {
     pub held: Vec<Held>,
     /// The last step that could have written each field, here or in any other partition.
     written: Vec<Option<Tick>>,
@@ -100,19 +100,22 @@ impl Partition {
         self.forget_margins(field);
     }
 
-    /// Copies the halos at `index` in `luggage.held` into their tiled field's margins, unless an
+    /// Copies the halos at `index` in `carried_state.held` into their tiled field's margins, unless an
     /// earlier task did. Only a write can change margins, and after one the halos are stale.
     pub fn fill_margins(&mut self, index: usize, schema: &Schema) {
-        let Held { channel, are_in_margins: false, .. } = self.luggage.held[index] else { return };
-        let (id, halos) = (self.id, std::mem::take(&mut self.luggage.held[index].halos));
+        let Held { channel, are_in_margins: false, .. } = self.carried_state.held[index] else {
+            return;
+        };
+        let (id, halos) = (self.id, std::mem::take(&mut self.carried_state.held[index].halos));
         halo::fill_margins(schema, channel, id, self.field_mut(channel.field, schema), &halos);
         self.forget_margins(channel.field);
-        let held = &mut self.luggage.held[index];
+        let held = &mut self.carried_state.held[index];
         (held.halos, held.are_in_margins) = (halos, true);
     }
 
     fn forget_margins(&mut self, field: FieldId) {
-        let of_field = self.luggage.held.iter_mut().filter(|held| held.channel.field == field);
+        let of_field =
+            self.carried_state.held.iter_mut().filter(|held| held.channel.field == field);
         of_field.for_each(|held| held.are_in_margins = false);
     }
 
@@ -121,7 +124,7 @@ impl Partition {
     }
 
     pub fn load(&self) -> PartitionLoad {
-        let iteration_ns = self.luggage.load.iteration_ns();
+        let iteration_ns = self.carried_state.load.iteration_ns();
         PartitionLoad { partition: self.id, iteration_ns, state_bytes: self.bytes() }
     }
 
@@ -129,7 +132,7 @@ impl Partition {
         launch.over.is_none_or(|set| self.routes.sets.binary_search(&set).is_ok())
     }
 
-    pub fn peers(&self) -> &[MemberId] {
+    pub fn peers(&self) -> &[RankId] {
         &self.peers
     }
 
@@ -138,7 +141,7 @@ impl Partition {
     }
 
     /// The links that take part in `exchange`, and the owners at their far ends.
-    pub fn links(&self, exchange: Exchange) -> (&[Link], &[MemberId]) {
+    pub fn links(&self, exchange: Exchange) -> (&[Link], &[RankId]) {
         in_topology(
             if exchange.new_links_only { &self.new_routes } else { &self.routes },
             exchange.channel.topology,
@@ -146,7 +149,7 @@ impl Partition {
     }
 
     /// Sets the routes of a partition that brought the halos of all of them.
-    pub fn route(&mut self, routes: Routes, here: MemberId) {
+    pub fn route(&mut self, routes: Routes, here: RankId) {
         let peers = routes.owners.iter().flatten().copied().filter(|&owner| owner != here);
         self.peers.clear();
         self.peers.extend(peers);
@@ -156,7 +159,7 @@ impl Partition {
     }
 
     /// Sets the routes after a change of graph, noting which links are new.
-    pub fn relink(&mut self, routes: Routes, here: MemberId) {
+    pub fn relink(&mut self, routes: Routes, here: RankId) {
         let mut new = Routes::default();
         for (topology, (links, owners)) in routes.links.iter().zip(&routes.owners).enumerate() {
             let (old, _) = in_topology(&self.routes, TopologyId(topology as u32));
@@ -188,14 +191,14 @@ impl Partition {
             messages::keep(
                 Arc::make_mut(mailbox),
                 channel.topology,
-                &self.luggage.held[index].halos,
+                &self.carried_state.held[index].halos,
             );
         }
         Some(())
     }
 
     /// Points links at neighbours' new owners. `reroutes` are in ascending order.
-    pub fn reroute(&mut self, reroutes: &[Reroute], here: MemberId) {
+    pub fn reroute(&mut self, reroutes: &[Reroute], here: RankId) {
         let mut routes = std::mem::take(&mut self.routes);
         for (link, owner) in routes.links.iter().flatten().zip(routes.owners.iter_mut().flatten()) {
             if let Ok(index) = reroutes.binary_search_by_key(&link.neighbour, |r| r.neighbour) {
@@ -211,7 +214,7 @@ impl Partition {
 
     /// Notes that halos of `field` cut before `tick` are stale.
     pub fn spoil(&mut self, field: FieldId, tick: Tick) {
-        *grown(&mut self.luggage.written, field) = Some(tick);
+        *grown(&mut self.carried_state.written, field) = Some(tick);
     }
 
     /// Keeps the halos of `exchange`. Returns false unless there is exactly one for each link.
@@ -231,8 +234,9 @@ impl Partition {
         halos.extract_if(.., |_| receives.next() == Some(false)).for_each(|h| pool.recycle(h.data));
 
         let channel = exchange.channel;
-        let Some(held) = self.luggage.held.iter_mut().find(|held| held.channel == channel) else {
-            self.luggage.held.push(Held { channel, stamp, halos, are_in_margins: false });
+        let Some(held) = self.carried_state.held.iter_mut().find(|held| held.channel == channel)
+        else {
+            self.carried_state.held.push(Held { channel, stamp, halos, are_in_margins: false });
             return true;
         };
         held.are_in_margins = false;
@@ -250,12 +254,15 @@ impl Partition {
         true
     }
 
-    /// Where in `luggage.held` the channel's halos are, if they are of this attempt and were cut
+    /// Where in `carried_state.held` the channel's halos are, if they are of this attempt and were cut
     /// after the field's last write.
     pub fn current_halos(&self, channel: Channel, attempt: Attempt) -> Option<usize> {
-        let written = self.luggage.written.get(channel.field.index()).copied().flatten();
+        let written = self.carried_state.written.get(channel.field.index()).copied().flatten();
         let is_current = |stamp: Stamp| stamp.attempt == attempt && Some(stamp.tick) > written;
-        self.luggage.held.iter().position(|held| held.channel == channel && is_current(held.stamp))
+        self.carried_state
+            .held
+            .iter()
+            .position(|held| held.channel == channel && is_current(held.stamp))
     }
 }
 
@@ -266,7 +273,7 @@ fn grown<T>(list: &mut Vec<Option<T>>, field: FieldId) -> &mut Option<T> {
     &mut list[field.index()]
 }
 
-fn in_topology(routes: &Routes, topology: TopologyId) -> (&[Link], &[MemberId]) {
+fn in_topology(routes: &Routes, topology: TopologyId) -> (&[Link], &[RankId]) {
     match (routes.links.get(topology.index()), routes.owners.get(topology.index())) {
         (Some(links), Some(owners)) => (links, owners),
         _ => (&[], &[]),

@@ -14,7 +14,7 @@ use stencil_model::{
 };
 use stencil_placement::{Reroute, Routes};
 use stencil_protocol::worker::ShardWrite;
-use stencil_protocol::{Attempt, Epoch, MemberId, Position, Tick};
+use stencil_protocol::{Attempt, Epoch, Position, RankId, Tick};
 
 use super::ShardData;
 use super::values::Cell;
@@ -92,7 +92,7 @@ pub struct Fetch {
 
 /// What a patch does to a partition that is here when it comes.
 pub enum Amendment {
-    Move(MemberId),
+    Move(RankId),
     Remove,
     Reroute(Vec<Reroute>),
     Relink(Routes),

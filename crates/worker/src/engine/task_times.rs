@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stencil_model::{Iteration, KernelId};
 use stencil_protocol::worker::{KernelHistory, RunningTask};
-use stencil_protocol::{Seat, Tick};
+use stencil_protocol::{Assignment, Tick};
 
 use super::Core;
 
@@ -54,24 +54,32 @@ impl TaskTimes {
 /// Tasks that were running at a rollback, and still are. One that is stuck keeps its core from the
 /// next attempt, so the leader must go on hearing of it.
 #[derive(Default)]
-pub struct Abandoned(Vec<(Seat, RunningTask, KernelHistory)>);
+pub struct Abandoned(Vec<(Assignment, RunningTask, KernelHistory)>);
 
 impl Abandoned {
-    pub fn add(&mut self, seat: Seat, tasks: Vec<RunningTask>, kernels: &[KernelHistory]) {
+    pub fn add(
+        &mut self,
+        assignment: Assignment,
+        tasks: Vec<RunningTask>,
+        kernels: &[KernelHistory],
+    ) {
         self.0.extend(tasks.into_iter().filter_map(|task| {
             let history = kernels.iter().find(|kernel| kernel.id == task.kernel)?;
-            Some((seat, task, history.clone()))
+            Some((assignment, task, history.clone()))
         }));
     }
 
     pub fn on_ended(&mut self, core: &Core) {
-        let ended = (core.seat(), Some(core.id));
-        self.0.retain(|(seat, task, _)| (Some(*seat), task.place.partition) != ended);
+        let ended = (core.assignment(), Some(core.id));
+        self.0.retain(|(assignment, task, _)| (Some(*assignment), task.place.partition) != ended);
     }
 
-    /// Those of the job that `seat` is in, each with its kernel's history.
-    pub fn of_job(&self, seat: Seat) -> impl Iterator<Item = (RunningTask, KernelHistory)> {
-        let same_job = self.0.iter().filter(move |(earlier, ..)| earlier.job == seat.job);
+    /// Those of the job that `assignment` is in, each with its kernel's history.
+    pub fn of_job(
+        &self,
+        assignment: Assignment,
+    ) -> impl Iterator<Item = (RunningTask, KernelHistory)> {
+        let same_job = self.0.iter().filter(move |(earlier, ..)| earlier.job == assignment.job);
         same_job.map(|(_, task, history)| (task.clone(), history.clone()))
     }
 }

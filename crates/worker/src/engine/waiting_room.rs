@@ -1,51 +1,51 @@
-//! Frames for a seat that this worker has not been given yet: a peer may hear from the leader first.
+//! Frames for an assignment that this worker has not been given yet: a peer may hear from the leader first.
 
 use std::collections::VecDeque;
 
-use stencil_protocol::Seat;
+use stencil_protocol::Assignment;
 
-/// Only one seat can be on its way at a time, so more than this are leftovers. A seat's frames are
+/// Only one assignment can be on its way at a time, so more than this are leftovers. An assignment's frames are
 /// few, since its senders soon wait for an answer.
-const SEATS_MAX: usize = 8;
+const ASSIGNMENTS_MAX: usize = 8;
 const RETIRED_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct WaitingRoom {
-    frames: VecDeque<(Seat, Vec<Vec<u8>>)>,
-    /// The latest seats given up. Within one job, later seats compare greater.
-    retired: VecDeque<Seat>,
+    frames: VecDeque<(Assignment, Vec<Vec<u8>>)>,
+    /// The latest assignments given up. Within one job, later assignments compare greater.
+    retired: VecDeque<Assignment>,
 }
 
 impl WaitingRoom {
-    /// Keeps `frame`, unless its seat is in the past.
-    pub fn keep(&mut self, seat: Seat, frame: &[u8]) {
-        if self.retired.iter().any(|&retired| is_at_most(seat, retired)) {
+    /// Keeps `frame`, unless its assignment is in the past.
+    pub fn keep(&mut self, assignment: Assignment, frame: &[u8]) {
+        if self.retired.iter().any(|&retired| is_at_most(assignment, retired)) {
             return;
         }
-        if let Some((_, frames)) = self.frames.iter_mut().find(|(kept, _)| *kept == seat) {
+        if let Some((_, frames)) = self.frames.iter_mut().find(|(kept, _)| *kept == assignment) {
             return frames.push(frame.to_vec());
         }
-        self.frames.truncate(SEATS_MAX - 1);
-        self.frames.push_front((seat, vec![frame.to_vec()]));
+        self.frames.truncate(ASSIGNMENTS_MAX - 1);
+        self.frames.push_front((assignment, vec![frame.to_vec()]));
     }
 
-    /// Hands over the frames for `seat`, and turns away those for its job's earlier seats.
-    pub fn admit(&mut self, seat: Seat) -> Vec<Vec<u8>> {
-        let kept = self.frames.iter_mut().find(|(kept, _)| *kept == seat);
+    /// Hands over the frames for `assignment`, and turns away those for its job's earlier assignments.
+    pub fn admit(&mut self, assignment: Assignment) -> Vec<Vec<u8>> {
+        let kept = self.frames.iter_mut().find(|(kept, _)| *kept == assignment);
         let frames = kept.map(|(_, frames)| std::mem::take(frames)).unwrap_or_default();
-        self.retire(seat);
+        self.retire(assignment);
         frames
     }
 
-    /// Stops keeping frames for `seat` and its job's earlier seats.
-    fn retire(&mut self, seat: Seat) {
-        self.frames.retain(|&(kept, _)| !is_at_most(kept, seat));
-        self.retired.retain(|&retired| !is_at_most(retired, seat));
+    /// Stops keeping frames for `assignment` and its job's earlier assignments.
+    fn retire(&mut self, assignment: Assignment) {
+        self.frames.retain(|&(kept, _)| !is_at_most(kept, assignment));
+        self.retired.retain(|&retired| !is_at_most(retired, assignment));
         self.retired.truncate(RETIRED_MAX - 1);
-        self.retired.push_front(seat);
+        self.retired.push_front(assignment);
     }
 }
 
-fn is_at_most(seat: Seat, other: Seat) -> bool {
-    seat.job == other.job && seat <= other
+fn is_at_most(assignment: Assignment, other: Assignment) -> bool {
+    assignment.job == other.job && assignment <= other
 }

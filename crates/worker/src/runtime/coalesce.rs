@@ -11,9 +11,9 @@ use stencil_protocol::Tick;
 
 /// Between short tasks a system call costs more than a wait, so on one core halos may always wait
 /// this long. On many, the call holds up just one of them and the wait all, so they share it.
-const PATIENCE_MIN: Duration = Duration::from_micros(50);
+const TIMEOUT_MIN: Duration = Duration::from_micros(50);
 /// However long tasks are, waiting beyond this saves nothing worth having.
-const PATIENCE_MAX: Duration = Duration::from_millis(2);
+const TIMEOUT_MAX: Duration = Duration::from_millis(2);
 /// A lone core holds halos for this host behind tasks up to this long (`journal/small-tasks.md`).
 const BATCHED_TASK_MAX: Duration = Duration::from_millis(4);
 /// After a task this brief, one of many cores sends its halos at once. It then holds no other task
@@ -28,7 +28,7 @@ pub fn sends_at_once(cores: usize, task: Duration) -> bool {
 }
 
 /// How long halos may wait, out of their partition's slack. The rest is for the network.
-pub fn patience(slack: Duration, is_tight: bool) -> Duration {
+pub fn timeout(slack: Duration, is_tight: bool) -> Duration {
     if is_tight { slack / 3 } else { slack * 2 / 3 }
 }
 
@@ -97,20 +97,20 @@ impl Coalescer {
         task.to.extend(to);
     }
 
-    /// A core's task has ended, having pushed frames for `to` that may wait for `patience`.
+    /// A core's task has ended, having pushed frames for `to` that may wait for `timeout`.
     pub fn on_ended(
         &mut self,
         core: usize,
         now: Instant,
-        patience: Duration,
+        timeout: Duration,
         to: impl Iterator<Item = SocketAddr>,
     ) {
         // Testing first keeps the line in every core's cache.
         if !self.running[core].to.is_empty() {
             self.running[core].to.clear();
         }
-        let least = PATIENCE_MIN / self.running.len() as u32;
-        let due = now + (least + patience).min(PATIENCE_MAX);
+        let least = TIMEOUT_MIN / self.running.len() as u32;
+        let due = now + (least + timeout).min(TIMEOUT_MAX);
         for address in to {
             match self.held.iter_mut().find(|held| held.address == address) {
                 Some(held) => held.due = due.min(held.due),

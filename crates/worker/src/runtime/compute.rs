@@ -13,7 +13,7 @@ use super::coalesce;
 use super::links::Unflushed;
 use super::mail::Mail;
 use super::shared::{Shared, State};
-use super::vigil::Vigil;
+use super::spin_policy::SpinPolicy;
 use crate::Core;
 use crate::engine::Affinity;
 
@@ -32,7 +32,7 @@ struct Thread<'a> {
     index: usize,
     observer: &'a dyn TaskObserver,
     core: Core,
-    /// The links that this thread has used under `wiring`; `None` if the seat was gone by then.
+    /// The links that this thread has used under `wiring`; `None` if the assignment was gone by then.
     links: FxHashMap<SocketAddr, Option<Arc<Link>>>,
     wiring: u64,
     /// The workers that the current task has sent to.
@@ -41,7 +41,7 @@ struct Thread<'a> {
     polled: Instant,
     /// When its last task ended.
     idle_since: Instant,
-    vigil: Vigil,
+    spin_policy: SpinPolicy,
 }
 
 pub fn run(
@@ -62,7 +62,7 @@ pub fn run(
         unflushed: Unflushed::default(),
         polled: Instant::now(),
         idle_since: Instant::now(),
-        vigil: Vigil::new(),
+        spin_policy: SpinPolicy::new(),
     };
     let mut state = shared.lock();
     loop {
@@ -73,10 +73,10 @@ pub fn run(
         }
         let slack = thread.core.slack(elapsed);
         state = shared.lock_with(thread.look_for_mail(ended));
-        let patience = coalesce::patience(slack, thread.core.is_tight());
-        state.coalescer.on_ended(index, ended, patience, thread.fed.drain(..));
+        let timeout = coalesce::timeout(slack, thread.core.is_tight());
+        state.coalescer.on_ended(index, ended, timeout, thread.fed.drain(..));
         if owns_cpu {
-            thread.vigil.on_task_ended(slack);
+            thread.spin_policy.on_task_ended(slack);
             if thread.core.is_tight() {
                 state.tight_task_ended = Some(ended);
             }
@@ -109,7 +109,7 @@ impl<'a> Thread<'a> {
             if is_awake || has_left_task || !self.unflushed.is_empty() {
                 state.spinning += 1;
                 state.is_spinning[self.index] = true;
-                self.vigil.begin(now, state.tight_task_ended);
+                self.spin_policy.begin(now, state.tight_task_ended);
                 drop(state);
                 let mail;
                 if has_left_task {
@@ -150,7 +150,7 @@ impl<'a> Thread<'a> {
     fn spin(&mut self, mut now: Instant) -> (bool, Option<MutexGuard<'a, Mail>>) {
         self.unflushed.flush();
         while !self.shared.claim_task() {
-            if !self.vigil.goes_on(now) {
+            if !self.spin_policy.goes_on(now) {
                 return (false, None);
             }
             if let Some(mail) = self.shared.collect(false) {
@@ -172,18 +172,20 @@ impl<'a> Thread<'a> {
 
     /// Runs the task and queues its halos. Returns when it ended, and how long it took.
     fn execute(&mut self) -> (Instant, Duration) {
-        let seat = self.core.seat();
+        let assignment = self.core.assignment();
         if self.wiring != self.core.wiring() {
             self.wiring = self.core.wiring();
             self.links.clear();
         }
-        if let (Some(seat), Some((kernel, partition, iteration))) = (seat, self.core.place()) {
-            self.observer.begin(self.index, seat.job, kernel, partition, iteration);
+        if let (Some(assignment), Some((kernel, partition, iteration))) =
+            (assignment, self.core.place())
+        {
+            self.observer.begin(self.index, assignment.job, kernel, partition, iteration);
         }
         let began = Instant::now();
         self.core.execute(|address, header, payload| {
             if let Some(link) =
-                self.links.entry(address).or_insert_with(|| self.shared.link(seat, address))
+                self.links.entry(address).or_insert_with(|| self.shared.link(assignment, address))
             {
                 wait_for_room(self.shared, link);
                 link.push(&[header, payload]);
@@ -201,7 +203,7 @@ impl<'a> Thread<'a> {
 
 fn wait_for_room(shared: &Arc<Shared>, link: &Link) {
     while link.backlog() > BACKLOG_BYTES_MAX {
-        shared.tend_network();
+        shared.poll_network();
         std::thread::sleep(Duration::from_micros(200));
     }
 }

@@ -1,4 +1,4 @@
-//! The links that one seat sends on.
+//! The links that one assignment sends on.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use stencil_net::{Link, Mesh};
 
-/// A broken link stays broken until the seat is given up, since frames on it may have been lost.
-/// The next seat dials afresh, so it inherits no link that is about to time out.
+/// A broken link stays broken until the assignment is given up, since frames on it may have been lost.
+/// The next assignment dials afresh, so it inherits no link that is about to time out.
 #[derive(Default)]
 pub struct Links(BTreeMap<SocketAddr, Arc<Link>>);
 
@@ -16,7 +16,7 @@ impl Links {
         self.0.entry(address).or_insert_with(|| mesh.link(address))
     }
 
-    /// The link to `address`, if this seat has used it.
+    /// The link to `address`, if this assignment has used it.
     pub fn existing(&self, address: SocketAddr) -> Option<&Arc<Link>> {
         self.0.get(&address)
     }

@@ -5,7 +5,7 @@
 
 mod coalesce;
 mod compute;
-mod hunger;
+mod grant_wait;
 mod links;
 mod mail;
 mod overstay;
@@ -14,10 +14,10 @@ mod pin;
 mod report_pace;
 mod session;
 mod shared;
+mod spin_policy;
 mod stolen;
 mod tracer;
 mod transfers;
-mod vigil;
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -33,7 +33,7 @@ use self::shared::Shared;
 use self::transfers::Transfers;
 use crate::Engine;
 
-/// How often the network is tended while every core is inside a long kernel.
+/// How often the network is reconciled while every core is inside a long kernel.
 const BACKSTOP_INTERVAL: Duration = Duration::from_millis(25);
 /// This many cores get in each other's way on a socket that carries halos in both directions
 /// (`journal/small-tasks.md`).
@@ -121,7 +121,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
     let pins = pin::Pins::new();
     if !config.cpus.is_empty() {
         let (pins, shared) = (pins.clone(), shared.clone());
-        spawn("pins".to_owned(), move || pins.watch(|| shared.is_seated()))?;
+        spawn("pins".to_owned(), move || pins.watch(|| shared.is_assigned()))?;
     }
     for index in 0..cores as usize {
         let (shared, observer, pins) = (shared.clone(), tracer.clone(), pins.clone());
@@ -132,7 +132,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
             compute::run(&shared, index, cores, cpu.is_some(), &*observer)
         })?;
     }
-    let tended = shared.clone();
+    let reconciled = shared.clone();
     // Shorter pauses make a machine slow rather than absent, which is for the balancer.
     let pause_min_ms = config.timeouts.heartbeat_ms();
     spawn("backstop".to_owned(), move || {
@@ -141,11 +141,11 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         loop {
             let ms = meter.sleep(BACKSTOP_INTERVAL).as_millis() as u64;
             if ms >= pause_min_ms {
-                tended.tell_leader(FromWorker::Paused { ms });
+                reconciled.tell_leader(FromWorker::Paused { ms });
             }
-            tended.tend_network();
-            let seated = tended.lock().engine.seat().map(|seat| seat.job);
-            overstaying = observer.evict(seated, overstaying);
+            reconciled.poll_network();
+            let assigned = reconciled.lock().engine.assignment().map(|assignment| assignment.job);
+            overstaying = observer.evict(assigned, overstaying);
         }
     })?;
     session::follow_leader(&shared, &tracer, &access, config.leader).await;

@@ -30,11 +30,11 @@ impl Cores {
         Self { running: (0..cores).map(|_| Running(IDLE.into())).collect(), grace, next }
     }
 
-    /// Ends the process if a core has been working for another job than `seated` since too long
+    /// Ends the process if a core has been working for another job than `assigned` since too long
     /// ago. Returns when that began, to be passed in next time.
-    pub fn evict(&self, seated: Option<JobId>, since: Option<Instant>) -> Option<Instant> {
+    pub fn evict(&self, assigned: Option<JobId>, since: Option<Instant>) -> Option<Instant> {
         let mut jobs = self.running.iter().map(|running| running.0.load(Relaxed));
-        let job = jobs.find(|&job| job != IDLE && Some(JobId(job)) != seated)?;
+        let job = jobs.find(|&job| job != IDLE && Some(JobId(job)) != assigned)?;
         let since = since.unwrap_or_else(Instant::now);
         if since.elapsed() > self.grace {
             tracing::warn!(job, "a kernel of a job that this worker has left is still running");

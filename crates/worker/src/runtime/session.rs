@@ -8,7 +8,7 @@ use stencil_net::{Access, Error, Frame, Receiver, Sender, Service};
 use stencil_protocol::worker::{FromWorker, ToWorker};
 use tokio::sync::{mpsc, watch};
 
-use super::hunger::Hunger;
+use super::grant_wait::GrantWait;
 use super::report_pace::ReportPace;
 use super::shared::Shared;
 use super::tracer::Tracer;
@@ -65,10 +65,10 @@ async fn session(
         drop(to_leader.send(message));
         state.to_leader = Some(to_leader);
     });
-    let (hunger, pace) = Default::default();
+    let (grant_wait, pace) = Default::default();
     tokio::select! {
-        ended = write(sender, outgoing, shared, &hunger, &pace) => ended,
-        ended = read(receiver, shared, tracer, access, &hunger, &pace) => ended,
+        ended = write(sender, outgoing, shared, &grant_wait, &pace) => ended,
+        ended = read(receiver, shared, tracer, access, &grant_wait, &pace) => ended,
         () = tracer.deliver(shared) => Ok(()),
     }
 }
@@ -77,7 +77,7 @@ async fn write(
     mut sender: Sender,
     mut outgoing: mpsc::UnboundedReceiver<FromWorker>,
     shared: &Shared,
-    hunger: &Mutex<Hunger>,
+    grant_wait: &Mutex<GrantWait>,
     pace: &Mutex<ReportPace>,
 ) -> Result<(), Error> {
     const BATCH_MAX: usize = 1024;
@@ -89,7 +89,7 @@ async fn write(
             _ => None,
         };
         for mut message in batch.drain(..) {
-            complete(&mut message, shared, hunger);
+            complete(&mut message, shared, grant_wait);
             sender.queue(Frame::encode(&message)?)?;
         }
         sender.flush().await?;
@@ -102,15 +102,15 @@ async fn write(
 }
 
 /// Fills in what the engine cannot know, since it has neither clocks nor sockets.
-fn complete(message: &mut FromWorker, shared: &Shared, hunger: &Mutex<Hunger>) {
+fn complete(message: &mut FromWorker, shared: &Shared, grant_wait: &Mutex<GrantWait>) {
     match message {
         FromWorker::Report(report) => {
-            report.ungranted_us = hunger.lock().on_report(report.done).as_micros() as u64;
+            report.ungranted_us = grant_wait.lock().on_report(report.done).as_micros() as u64;
             shared.stolen.lock().on_report(Duration::from_micros(report.busy_us));
         }
         FromWorker::Loads(_, loads) => loads.stolen_per_mille = shared.stolen.lock().per_mille(),
         // One large frame on a slow link is progress too.
-        FromWorker::Pulse(_, pulse) => pulse.unsent_bytes = shared.unsent_bytes(),
+        FromWorker::ProbeReply(_, probe_reply) => probe_reply.unsent_bytes = shared.unsent_bytes(),
         _ => {}
     }
 }
@@ -131,14 +131,14 @@ async fn read(
     shared: &Arc<Shared>,
     tracer: &Tracer,
     access: &Access,
-    hunger: &Mutex<Hunger>,
+    grant_wait: &Mutex<GrantWait>,
     pace: &Mutex<ReportPace>,
 ) -> Result<(), Error> {
     loop {
         let message = receiver.recv().await?;
-        hunger.lock().on_received(&message);
+        grant_wait.lock().on_received(&message);
         pace.lock().on_received(&message);
-        if let ToWorker::Trace(job, number, window, spans_max) = message {
+        if let ToWorker::Trace { job, trace: number, window, tasks_max: spans_max } = message {
             tracer.start(job, number, window, spans_max);
         }
         if let ToWorker::TestLink { address } = message {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use crossbeam_utils::CachePadded;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use stencil_net::{Link, Mesh};
-use stencil_protocol::Seat;
+use stencil_protocol::Assignment;
 use stencil_protocol::worker::FromWorker;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -28,8 +28,8 @@ pub struct Shared {
     idle: Condvar,
     /// A copy of [`Engine::ready`], for idle cores to watch without the lock.
     ready: CachePadded<AtomicUsize>,
-    /// Whether [`Engine::seat`] is one. Only the leader's messages change that.
-    is_seated: CachePadded<AtomicBool>,
+    /// Whether [`Engine::assignment`] is one. Only the leader's messages change that.
+    is_assigned: CachePadded<AtomicBool>,
     mail: CachePadded<Mutex<Mail>>,
     mesh: Mesh,
     pub stolen: Mutex<Stolen>,
@@ -80,7 +80,7 @@ impl Shared {
             state: Mutex::new(state),
             idle: Condvar::new(),
             ready: CachePadded::default(),
-            is_seated: CachePadded::default(),
+            is_assigned: CachePadded::default(),
             mail: CachePadded::default(),
             mesh,
             stolen: Mutex::default(),
@@ -101,7 +101,7 @@ impl Shared {
     pub fn with<T>(self: &Arc<Self>, event: impl FnOnce(&mut State) -> T) -> T {
         let (mut state, mut unflushed) = (self.lock(), Unflushed::default());
         let result = event(&mut state);
-        self.is_seated.store(state.engine.seat().is_some(), Ordering::Relaxed);
+        self.is_assigned.store(state.engine.assignment().is_some(), Ordering::Relaxed);
         self.dispatch(&mut state, &mut unflushed);
         self.unlock_and_wake(state);
         unflushed.flush();
@@ -118,8 +118,12 @@ impl Shared {
                     unflushed.push(state.links.get(&self.mesh, address), &[&frame])
                 }
                 Action::Redial(address) => state.links.close(&self.mesh, address),
-                Action::Save(seat, write, data) => state.transfers.save(self, seat, write, data),
-                Action::Restore(seat, reads) => state.transfers.restore(self, seat, reads),
+                Action::Save { assignment, write, data } => {
+                    state.transfers.save(self, assignment, write, data)
+                }
+                Action::Restore(assignment, reads) => {
+                    state.transfers.restore(self, assignment, reads)
+                }
                 Action::Vacate { keep_saving } => {
                     state.links.close_all(&self.mesh);
                     state.transfers.cancel(keep_saving);
@@ -153,10 +157,11 @@ impl Shared {
         self.ready.fetch_update(Ordering::Relaxed, Ordering::Relaxed, one_fewer).is_ok()
     }
 
-    /// The link to `address`, unless `seat` has been given up.
-    pub fn link(&self, seat: Option<Seat>, address: SocketAddr) -> Option<Arc<Link>> {
+    /// The link to `address`, unless `assignment` has been given up.
+    pub fn link(&self, assignment: Option<Assignment>, address: SocketAddr) -> Option<Arc<Link>> {
         let mut state = self.lock();
-        (state.engine.seat() == seat).then(|| state.links.get(&self.mesh, address).clone())
+        (state.engine.assignment() == assignment)
+            .then(|| state.links.get(&self.mesh, address).clone())
     }
 
     /// Sends a message that the engine has no part in, if there is a session.
@@ -164,14 +169,14 @@ impl Shared {
         self.lock().to_leader.as_ref().map(|session| session.send(message));
     }
 
-    /// How much the seat's links have yet to send.
+    /// How much the assignment's links have yet to send.
     pub fn unsent_bytes(&self) -> u64 {
         self.lock().links.backlogged().iter().map(|link| link.backlog() as u64).sum()
     }
 
     /// Whether the worker has a job. It takes no lock, which a starved core may hold.
-    pub fn is_seated(&self) -> bool {
-        self.is_seated.load(Ordering::Relaxed)
+    pub fn is_assigned(&self) -> bool {
+        self.is_assigned.load(Ordering::Relaxed)
     }
 
     /// Reads what the network has brought, unless another thread is doing that. The mail must be
@@ -192,7 +197,7 @@ impl Shared {
     }
 
     /// Does what the cores do between tasks, in case they are all inside long ones.
-    pub fn tend_network(self: &Arc<Self>) {
+    pub fn poll_network(self: &Arc<Self>) {
         drop(self.lock_with(self.collect(false)));
         self.with(|state| state.links.backlogged()).iter().for_each(|link| link.flush());
     }

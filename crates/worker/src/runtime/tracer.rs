@@ -69,8 +69,8 @@ impl Tracer {
             self.started.notified().await;
             while self.is_on.load(Relaxed) {
                 tokio::time::sleep(LOOK_EVERY).await;
-                let seated = shared.lock().engine.seat().map(|seat| seat.job);
-                let is_over = self.recording.lock().as_ref().is_some_and(|r| r.is_over(seated));
+                let assigned = shared.lock().engine.assignment().map(|assignment| assignment.job);
+                let is_over = self.recording.lock().as_ref().is_some_and(|r| r.is_over(assigned));
                 if is_over && let Some((number, trace)) = self.stop() {
                     let to_leader = shared.lock().to_leader.clone();
                     to_leader.map(|to| to.send(FromWorker::Traced(number, Box::new(trace))));
@@ -81,9 +81,9 @@ impl Tracer {
 }
 
 impl Recording {
-    fn is_over(&self, seated: Option<JobId>) -> bool {
+    fn is_over(&self, assigned: Option<JobId>) -> bool {
         let duration = Duration::from_millis(self.window.duration_ms.into());
-        seated != Some(self.job)
+        assigned != Some(self.job)
             || self.trace.is_cut_short
             || self.opened.is_some_and(|opened| opened.elapsed() >= duration)
     }

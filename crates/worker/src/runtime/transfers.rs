@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stencil_net::Access;
 use stencil_protocol::worker::{PackRead, ShardWrite};
-use stencil_protocol::{Seat, Timeouts};
+use stencil_protocol::{Assignment, Timeouts};
 use tokio::runtime::{Builder, Handle};
 use tokio::task::AbortHandle;
 
@@ -41,27 +41,34 @@ impl Transfers {
         Ok(Self { access, timeouts, saving, restoring, save: None, restore: None })
     }
 
-    pub fn save(&mut self, shared: &Arc<Shared>, seat: Seat, write: ShardWrite, data: ShardData) {
+    pub fn save(
+        &mut self,
+        shared: &Arc<Shared>,
+        assignment: Assignment,
+        write: ShardWrite,
+        data: ShardData,
+    ) {
         let (shared, access, timeouts) = (shared.clone(), self.access.clone(), self.timeouts);
         // The controller orders a checkpoint only when the one before is saved or given up.
         self.cancel(false);
         let save = self.saving.spawn(async move {
             if let Err(error) =
-                stencil_checkpoint::write_shard(&access, timeouts, seat.job, &write, data).await
+                stencil_checkpoint::write_shard(&access, timeouts, assignment.job, &write, data)
+                    .await
             {
                 shared.with(|state| {
-                    state.engine.on_not_saved(seat, write.checkpoint, error.to_string())
+                    state.engine.on_not_saved(assignment, write.checkpoint, error.to_string())
                 });
             }
         });
         self.save = Some(save.abort_handle());
     }
 
-    pub fn restore(&mut self, shared: &Arc<Shared>, seat: Seat, reads: Vec<PackRead>) {
+    pub fn restore(&mut self, shared: &Arc<Shared>, assignment: Assignment, reads: Vec<PackRead>) {
         let (shared, access, timeouts) = (shared.clone(), self.access.clone(), self.timeouts);
         let restore = self.restoring.spawn(async move {
             let read = stencil_checkpoint::read_packs(&access, timeouts, &reads).await;
-            shared.with(|state| state.engine.on_restored(seat, read));
+            shared.with(|state| state.engine.on_restored(assignment, read));
         });
         self.restore = Some(restore.abort_handle());
     }

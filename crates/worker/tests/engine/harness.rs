@@ -10,12 +10,12 @@ use stencil_placement::{Capacity, Placement};
 use stencil_protocol::worker::*;
 use stencil_protocol::*;
 use stencil_template::{Template, TemplateId};
-use stencil_worker::{Action, Core, Engine, Portion};
+use stencil_worker::{Action, Core, Engine, TaskKind};
 
 pub const FIELD: FieldId = FieldId(0);
 
 /// A job whose one kernel adds the halos of `FIELD`, and one, to `FIELD`.
-pub struct Crew {
+pub struct Harness {
     structure: Structure,
     pub workers: Vec<Worker>,
     attempt: Attempt,
@@ -31,8 +31,8 @@ pub struct Worker {
     pub sent: Vec<(usize, Vec<u8>)>,
 }
 
-fn address(member: MemberId) -> SocketAddr {
-    ([127, 0, 0, 1], member.0 as u16).into()
+fn address(rank: RankId) -> SocketAddr {
+    ([127, 0, 0, 1], rank.0 as u16).into()
 }
 
 fn add_halos(task: &mut Task<'_>) -> Result<(), KernelError> {
@@ -41,7 +41,7 @@ fn add_halos(task: &mut Task<'_>) -> Result<(), KernelError> {
     Ok(())
 }
 
-impl Crew {
+impl Harness {
     pub fn new(workers: u32, topology: Topology, edit: Edit) -> Self {
         let layout = match &topology {
             Topology::Grid(grid) if grid.auto => {
@@ -60,43 +60,44 @@ impl Crew {
         structure.apply(&Change::Declare(Declaration::Kernel(kernel)));
         structure.apply(&Change::Edit(edit));
         let workers = (0..workers).map(Worker::new).collect();
-        let mut crew =
+        let mut harness =
             Self { structure, workers, attempt: Attempt(0), granted: Position(0), epoch: Epoch(1) };
-        crew.begin_attempt();
-        crew
+        harness.begin_attempt();
+        harness
     }
 
-    /// Seats every worker afresh, with fields as declared.
+    /// Assigns every worker afresh, with fields as declared.
     pub fn begin_attempt(&mut self) {
         (self.attempt, self.granted) = (self.attempt.next(), Position(1));
-        let members = || (0..self.workers.len() as u32).map(MemberId);
-        let addresses: Vec<_> = members().map(|member| (member, address(member))).collect();
-        let fresh = members()
+        let ranks = || (0..self.workers.len() as u32).map(RankId);
+        let addresses: Vec<_> = ranks().map(|rank| (rank, address(rank))).collect();
+        let fresh = ranks()
             .map(|m| (m, Capacity { cores: 1, memory_bytes: u64::MAX, machine: 0 }))
             .collect();
         let halos = vec![Channel { field: FIELD, topology: TopologyId(0) }];
         let launch = Launch { writes: vec![FIELD], halos, ..Launch::default() };
         let template =
             Arc::new(Template::compile(&Body { ops: vec![Op::Launch(launch)], registers: 0 }));
-        for (member, share) in
+        for (rank, share) in
             Placement::default().restart(&self.structure, &BTreeSet::new(), &fresh).unwrap()
         {
-            let (seat, schema) = (self.seat(member.index()), self.structure.schema().clone());
+            let (assignment, schema) =
+                (self.assignment(rank.index()), self.structure.schema().clone());
             let join = Join {
-                seat,
+                assignment,
                 position: Position(0),
                 schema,
                 templates: vec![template.clone()],
                 restore: Vec::new(),
             };
-            self.workers[member.index()].engine.on_leader(ToWorker::Join(Box::new(join)));
+            self.workers[rank.index()].engine.on_leader(ToWorker::Join(Box::new(join)));
             let patch = Patch { share, addresses: addresses.clone(), refresh: Vec::new() };
-            self.grant_to(member.index(), Position(0), vec![Order::Patch(Box::new(patch))]);
+            self.grant_to(rank.index(), Position(0), vec![Order::Patch(Box::new(patch))]);
         }
     }
 
-    pub fn seat(&self, worker: usize) -> Seat {
-        Seat { job: JobId(1), attempt: self.attempt, member: MemberId(worker as u32) }
+    pub fn assignment(&self, worker: usize) -> Assignment {
+        Assignment { job: JobId(1), attempt: self.attempt, rank: RankId(worker as u32) }
     }
 
     pub fn iterations(count: u64) -> Vec<Order> {
@@ -117,10 +118,10 @@ impl Crew {
     }
 
     pub fn grant_to(&mut self, worker: usize, from: Position, orders: Vec<Order>) {
-        let (seat, until) = (self.seat(worker), Position(from.0 + orders.len() as u64));
+        let (assignment, until) = (self.assignment(worker), Position(from.0 + orders.len() as u64));
         let entry = |(at, order)| Entry { position: Position(at), epoch: self.epoch, order };
         let entries = (from.0..).zip(orders).map(entry).collect();
-        let grant = Grant { seat, from, until, values_logged: ValueId(0), entries };
+        let grant = Grant { assignment, from, until, values_logged: ValueId(0), entries };
         self.workers[worker].engine.on_leader(ToWorker::Grant(grant));
     }
 
@@ -144,9 +145,9 @@ impl Crew {
         for worker in &mut self.workers {
             while let Some(message) = worker.told.pop() {
                 match message {
-                    FromWorker::Fetched(_, _, part, _) => pieces.extend(part),
-                    FromWorker::Offer(seat, position, _) => {
-                        worker.engine.on_leader(ToWorker::Pull(seat, position));
+                    FromWorker::Fetched { pieces: part, .. } => pieces.extend(part),
+                    FromWorker::Offer { assignment, position, .. } => {
+                        worker.engine.on_leader(ToWorker::Pull(assignment, position));
                         worker.work();
                     }
                     _ => {}
@@ -161,7 +162,7 @@ impl Crew {
 impl Worker {
     fn new(index: u32) -> Self {
         let name = WorkerName { machine: MachineName("m".into()), index };
-        let address = address(MemberId(index));
+        let address = address(RankId(index));
         let info =
             WorkerInfo { name, incarnation: Incarnation(0), address, cores: 1, memory_bytes: 0 };
         let mut kernels = Registry::default();
@@ -180,7 +181,7 @@ impl Worker {
             self.core.execute(|to, header, payload| {
                 self.sent.push((to.port().into(), [header, payload].concat()))
             });
-            let is_edges = self.core.portion() == Portion::Edges;
+            let is_edges = self.core.task_kind() == TaskKind::Edges;
             self.core.set_waited(Duration::from_micros(1));
             self.engine
                 .finish(&mut self.core, Duration::from_nanos(if is_edges { 10 } else { 1000 }));

@@ -10,112 +10,121 @@ use stencil_protocol::*;
 use stencil_template::{Fixup, Template};
 use stencil_worker::Core;
 
-use crate::harness::Crew;
+use crate::harness::Harness;
 
 /// Partition 1 reads from partition 0, which reads from nobody. Each has a worker to itself.
-fn source_and_reader() -> (Crew, usize, usize) {
+fn source_and_reader() -> (Harness, usize, usize) {
     let [from, to] = [0, 1].map(PartitionId);
     let add_edges = vec![Edge { topology: TopologyId(0), from, to }];
-    let mut crew =
-        Crew::new(2, Topology::Graph, Edit { add: vec![from, to], add_edges, ..Edit::default() });
-    let seat = crew.seat(0);
-    crew.workers[0].engine.on_leader(ToWorker::Measure(seat, 1));
-    crew.workers[0].work();
-    let Some(FromWorker::Loads(_, loads)) = crew.workers[0].told.pop() else { panic!("no loads") };
+    let mut harness = Harness::new(
+        2,
+        Topology::Graph,
+        Edit { add: vec![from, to], add_edges, ..Edit::default() },
+    );
+    let assignment = harness.assignment(0);
+    harness.workers[0].engine.on_leader(ToWorker::Measure(assignment, 1));
+    harness.workers[0].work();
+    let Some(FromWorker::Loads(_, loads)) = harness.workers[0].told.pop() else {
+        panic!("no loads")
+    };
     let source = loads.partitions[0].partition.index();
-    (crew, source, 1 - source)
+    (harness, source, 1 - source)
 }
 
-fn ring(partitions: u32, workers: u32) -> Crew {
+fn ring(partitions: u32, workers: u32) -> Harness {
     let grid = Grid { periodic: vec![true], ..Grid::new(&[partitions]) };
     let add = (0..partitions).map(PartitionId).collect();
-    Crew::new(workers, Topology::Grid(grid), Edit { add, ..Edit::default() })
+    Harness::new(workers, Topology::Grid(grid), Edit { add, ..Edit::default() })
 }
 
 /// An order to run `body`, which is not installed.
 fn once(body: &Body) -> Instance {
-    let Some(Order::Instantiate(instance)) = Crew::iterations(1).pop() else { unreachable!() };
+    let Some(Order::Instantiate(instance)) = Harness::iterations(1).pop() else { unreachable!() };
     Instance { plan: Plan::Once(Template::compile(body).into()), ..instance }
 }
 
 /// Lets a worker work, and returns why it fails the job.
-fn failure(crew: &mut Crew, worker: usize) -> String {
-    crew.workers[worker].work();
-    match crew.workers[worker].told.pop() {
-        Some(FromWorker::Trouble(_, Trouble::Failed(failure))) => failure.to_string(),
+fn failure(harness: &mut Harness, worker: usize) -> String {
+    harness.workers[worker].work();
+    match harness.workers[worker].told.pop() {
+        Some(FromWorker::WorkerFault(_, WorkerFault::Failed(failure))) => failure.to_string(),
         _ => panic!("the job did not fail"),
     }
 }
 
 #[test]
 fn a_sender_with_no_inputs_cannot_run_away() {
-    let (mut crew, source, _) = source_and_reader();
-    crew.grant(Crew::iterations(40));
-    crew.workers[source].work();
-    assert_eq!(crew.workers[source].sent.len(), 1);
-    assert_eq!(crew.fetch(), [40, (1..=40).sum()]);
+    let (mut harness, source, _) = source_and_reader();
+    harness.grant(Harness::iterations(40));
+    harness.workers[source].work();
+    assert_eq!(harness.workers[source].sent.len(), 1);
+    assert_eq!(harness.fetch(), [40, (1..=40).sum()]);
 }
 
 #[test]
 fn stages_need_no_barrier() {
-    let mut crew = ring(40, 2);
-    crew.grant(Crew::iterations(100));
+    let mut harness = ring(40, 2);
+    harness.grant(Harness::iterations(100));
     // With no halo from the other worker, the partition `d` from its nearer end gets `d` steps ahead.
-    assert_eq!(crew.workers[0].work(), 2 * (0..10).sum::<usize>());
+    assert_eq!(harness.workers[0].work(), 2 * (0..10).sum::<usize>());
 }
 
 #[test]
 fn halos_and_kernels_from_before_a_rollback_change_nothing() {
-    let mut crew = ring(2, 2);
-    crew.grant(Crew::iterations(2));
-    crew.settle();
-    crew.grant(Crew::iterations(1));
-    crew.workers[0].work();
-    let stale = std::mem::take(&mut crew.workers[0].sent);
+    let mut harness = ring(2, 2);
+    harness.grant(Harness::iterations(2));
+    harness.settle();
+    harness.grant(Harness::iterations(1));
+    harness.workers[0].work();
+    let stale = std::mem::take(&mut harness.workers[0].sent);
     let mut sleeper = Core::default();
-    assert!(crew.workers[1].engine.start(&mut sleeper));
+    assert!(harness.workers[1].engine.start(&mut sleeper));
 
     // The new attempt reaches the stale frames' position with other data.
-    crew.begin_attempt();
+    harness.begin_attempt();
     let sevens = (0..2).map(|id| (PartitionId(id), 7u64.to_le_bytes().to_vec().into())).collect();
     let mut orders = vec![Order::Upload(harness::FIELD, sevens)];
-    orders.extend(Crew::iterations(2));
-    crew.grant(orders);
-    stale.iter().for_each(|(to, frame)| crew.workers[*to].engine.on_peer(frame));
-    sleeper
-        .execute(|_, header, payload| crew.workers[0].engine.on_peer(&[header, payload].concat()));
-    crew.workers[1].engine.finish(&mut sleeper, Duration::ZERO);
-    assert_eq!(crew.fetch(), [67, 67]);
+    orders.extend(Harness::iterations(2));
+    harness.grant(orders);
+    stale.iter().for_each(|(to, frame)| harness.workers[*to].engine.on_peer(frame));
+    sleeper.execute(|_, header, payload| {
+        harness.workers[0].engine.on_peer(&[header, payload].concat())
+    });
+    harness.workers[1].engine.finish(&mut sleeper, Duration::ZERO);
+    assert_eq!(harness.fetch(), [67, 67]);
 }
 
 #[test]
 fn a_halo_from_another_epoch_stops_the_worker() {
-    let (mut crew, source, reader) = source_and_reader();
-    crew.grant_to(source, Position(1), Crew::iterations(1));
-    crew.epoch = crew.epoch.next();
-    crew.grant_to(reader, Position(1), Crew::iterations(1));
-    crew.settle();
-    let told = crew.workers[reader].told.last();
-    assert!(matches!(told, Some(FromWorker::Trouble(_, Trouble::Inconsistent(_)))), "{told:?}");
+    let (mut harness, source, reader) = source_and_reader();
+    harness.grant_to(source, Position(1), Harness::iterations(1));
+    harness.epoch = harness.epoch.next();
+    harness.grant_to(reader, Position(1), Harness::iterations(1));
+    harness.settle();
+    let told = harness.workers[reader].told.last();
+    assert!(
+        matches!(told, Some(FromWorker::WorkerFault(_, WorkerFault::Inconsistent(_)))),
+        "{told:?}"
+    );
 }
 
 #[test]
 fn a_deposed_leader_is_not_obeyed() {
-    let mut crew = ring(2, 1);
-    let seat = crew.seat(0);
-    let engine = &mut crew.workers[0].engine;
+    let mut harness = ring(2, 1);
+    let assignment = harness.assignment(0);
+    let engine = &mut harness.workers[0].engine;
     engine.hello();
     engine.on_leader(ToWorker::Welcome(Term(1)));
-    engine.on_leader(ToWorker::Leave(seat));
-    assert_eq!(engine.seat(), Some(seat));
+    engine.on_leader(ToWorker::Leave(assignment));
+    assert_eq!(engine.assignment(), Some(assignment));
 }
 
 #[test]
 fn replay_allocates_nothing_for_a_task() {
-    let mut crew = ring(500, 1);
+    let mut harness = ring(500, 1);
     let mut allocations = |iterations| {
-        crew.grant(Crew::iterations(iterations));
-        let worker = &mut crew.workers[0];
+        harness.grant(Harness::iterations(iterations));
+        let worker = &mut harness.workers[0];
         allocation_counter::measure(|| assert_eq!(worker.work() as u64, 500 * iterations))
             .count_total
     };
@@ -127,17 +136,17 @@ fn replay_allocates_nothing_for_a_task() {
 fn computing_edges_first_allocates_nothing() {
     let grid = Grid { auto: true, corners: true, periodic: vec![true; 2], ..Grid::new(&[2, 1]) };
     let edit = Edit { add: vec![PartitionId(0), PartitionId(1)], ..Edit::default() };
-    let mut crew = Crew::new(2, Topology::Grid(grid), edit);
+    let mut harness = Harness::new(2, Topology::Grid(grid), edit);
     // No task is checked in parts between a kernel's 257th and its 1,024th.
-    crew.grant(Crew::iterations(300));
-    crew.settle();
-    crew.grant(Crew::iterations(200));
+    harness.grant(Harness::iterations(300));
+    harness.settle();
+    harness.grant(Harness::iterations(200));
     let (mut kernels, mut allocations, mut frames) = (0, 0, 0);
     for turn in (0..2).cycle().take(500) {
-        let worker = &mut crew.workers[turn];
+        let worker = &mut harness.workers[turn];
         allocations += allocation_counter::measure(|| kernels += worker.work()).count_total;
         for (to, frame) in worker.sent.drain(..).collect::<Vec<_>>() {
-            crew.workers[to].engine.on_peer(&frame);
+            harness.workers[to].engine.on_peer(&frame);
             frames += 1;
         }
     }
@@ -148,39 +157,39 @@ fn computing_edges_first_allocates_nothing() {
 
 #[test]
 fn a_piece_that_no_frame_can_carry_fails_the_job() {
-    let mut crew = ring(1, 1);
+    let mut harness = ring(1, 1);
     let layout =
         Layout::Array { dtype: Dtype::U8, shape: vec![client::PIECE_BYTES_MAX as u64 + 1] };
     let field = Declaration::Field(Field::new("vast", layout));
-    crew.grant(vec![Order::Declare(field), Order::Fetch(FieldId(1), None)]);
-    crew.settle();
-    let seat = crew.seat(0);
-    crew.workers[0].engine.on_leader(ToWorker::Pull(seat, Position(2)));
-    let failure = failure(&mut crew, 0);
+    harness.grant(vec![Order::Declare(field), Order::Fetch(FieldId(1), None)]);
+    harness.settle();
+    let assignment = harness.assignment(0);
+    harness.workers[0].engine.on_leader(ToWorker::Pull(assignment, Position(2)));
+    let failure = failure(&mut harness, 0);
     assert!(failure.contains("`vast` in partition 0"), "{failure}");
 }
 
 #[test]
 fn a_halo_that_no_frame_can_carry_fails_the_job() {
-    let (mut crew, source, _) = source_and_reader();
+    let (mut harness, source, _) = source_and_reader();
     let layout = Layout::Array { dtype: Dtype::U8, shape: vec![1 << 30] };
     let field = Declaration::Field(Field::new("vast", layout));
     let halos = vec![Channel { field: FieldId(1), topology: TopologyId(0) }];
     let body = Body { ops: vec![Op::Launch(Launch { halos, ..Launch::default() })], registers: 0 };
     let instance = Instance { fixups: vec![Fixup(0)], ..once(&body) };
-    crew.grant(vec![Order::Declare(field), Order::Instantiate(instance)]);
-    let failure = failure(&mut crew, source);
-    assert!(crew.workers[source].sent.is_empty(), "it was sent");
+    harness.grant(vec![Order::Declare(field), Order::Instantiate(instance)]);
+    let failure = failure(&mut harness, source);
+    assert!(harness.workers[source].sent.is_empty(), "it was sent");
     assert!(failure.contains("`vast` from partition 0"), "{failure}");
 }
 
 #[test]
 fn a_loop_that_launches_nothing_cannot_hold_the_engine_for_ever() {
-    let mut crew = ring(1, 1);
+    let mut harness = ring(1, 1);
     let until = Until { done: Operand::Arg(0), rounds_max: 2_000_000 };
     let body = Body { ops: vec![Op::Repeat, Op::Until(until)], registers: 0 };
     let instance = Instance { args: vec![Arg::Literal(0.0.into())], ..once(&body) };
-    crew.grant(vec![Order::Instantiate(instance)]);
-    let failure = failure(&mut crew, 0);
+    harness.grant(vec![Order::Instantiate(instance)]);
+    let failure = failure(&mut harness, 0);
     assert!(failure.contains("without launching"), "{failure}");
 }

@@ -2,7 +2,7 @@
 //!
 //! That is the latest before it, with one exception. A worker can stall before its first task, be
 //! replaced, and run that task after some later recovery. Such a *straggler* answers to the recovery
-//! that replaced it. It is one only if the leader's lists show that no later seat explains the task.
+//! that replaced it. It is one only if the leader's lists show that no later assignment explains the task.
 
 use std::collections::BTreeSet;
 
@@ -72,7 +72,7 @@ impl<'a> Recoveries<'a> {
             rest.iter().take(seen + 1).map(|list| list.1.contains(worker)).collect();
         let stayed_out = seen > 0 && !listed[0];
         let returns = listed.windows(2).filter(|pair| *pair == [false, true]).count();
-        // If it ran a task in the seat that it lost, it did not stall before its first.
+        // If it ran a task in the assignment that it lost, it did not stall before its first.
         let has_spoken = own_us.clone().any(|other| other < at_us && count_at(other) + 1 >= lost);
         // It owes another first task for each return.
         let later = own_us.filter(|&other| other > at_us && count_at(other) == now).count();

@@ -64,8 +64,8 @@ pub fn check(folders: &[PathBuf], Clocks { skew_us, wrong_days }: Clocks) -> Res
         history.facts.pop();
         let (machines, faults) = (&machines, &faults);
         let evidence = Evidence { machines, faults, connected: Vec::new(), skew_us, trusted: 0 };
-        let testimony = testimony(&history, evidence, calendar, &mut report);
-        history.facts.extend(testimony.into_iter().map(|fact| (u64::MAX, fact)));
+        let disk_facts = disk_facts(&history, evidence, calendar, &mut report);
+        history.facts.extend(disk_facts.into_iter().map(|fact| (u64::MAX, fact)));
         report.count_all(&history);
         history.facts.extend(faults.facts());
         let long_job = history.facts.iter().find_map(|(_, fact)| match fact {
@@ -101,7 +101,7 @@ fn machines_history(machines: &Machines, faults: &Faults, skew_us: u64) -> Histo
 }
 
 /// What the machines saw of this history's jobs.
-fn testimony<'a>(
+fn disk_facts<'a>(
     history: &'a History,
     mut evidence: Evidence<'a>,
     calendar: Calendar,

@@ -81,7 +81,7 @@ impl Lab {
         let mut command =
             stencil(program, &self.folder, &format!("{role} --machine {machine} --data"));
         let log = File::options().create(true).append(true).open(self.console(host)).unwrap();
-        command.arg(self.data(host)).env(stencil_programs::WITNESS, "1");
+        command.arg(self.data(host)).env(stencil_programs::INPUT_MONITOR, "1");
         let child = command.stdout(Stdio::null()).stderr(log).spawn().unwrap();
         assert!(self.running.lock().insert(host.to_owned(), child).is_none(), "{host} was up");
     }

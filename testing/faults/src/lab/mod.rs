@@ -22,11 +22,11 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 use stencil_client::{Cluster, Status};
 
-pub use self::network::{CLIENTS, Cut, Loss, on_host};
+pub use self::network::{CLIENTS, Loss, NetworkPartition, on_host};
 use self::network::{CONTROLLER_PORT, Network};
 pub use self::sandbox::{Sandbox, is_inside};
 pub use self::waits::eventually;
-use self::waits::{PATIENCE, is_over};
+use self::waits::{TIMEOUT, is_over};
 use crate::log::now_us;
 
 /// The size of a lab.
@@ -101,7 +101,7 @@ impl Lab {
             init.arg(format!("--failure-timeout={failure}ms"));
         }
         assert!(init.output().unwrap().status.success());
-        let cluster = Cluster::connect(folder.join("cluster")).unwrap().with_patience(PATIENCE);
+        let cluster = Cluster::connect(folder.join("cluster")).unwrap().with_timeout(TIMEOUT);
         let lab = Self {
             cluster,
             controllers,
@@ -171,7 +171,7 @@ fn stencil(mut command: Command, folder: &Path, words: &str) -> Command {
 impl Drop for Lab {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            let cluster = self.cluster.clone().with_patience(Duration::from_secs(2));
+            let cluster = self.cluster.clone().with_timeout(Duration::from_secs(2));
             let Status { leader, jobs, excluded, silent, waiting, .. } =
                 cluster.status().unwrap_or_default();
             eprintln!("leader {leader:?}, excluded {excluded:?}, silent {silent:?}, {waiting:?}");

@@ -42,7 +42,7 @@ pub enum Loss {
 
 /// A cut in the network.
 #[must_use]
-pub struct Cut(String);
+pub struct NetworkPartition(String);
 
 impl Lab {
     /// Whether each host has a network of its own.
@@ -51,8 +51,8 @@ impl Lab {
     }
 
     /// Cuts the network between two sides.
-    pub fn cut(&self, first: &[&str], second: &[&str], loss: Loss) -> Cut {
-        let cut = Cut(self.network.cut(first, second, loss));
+    pub fn cut(&self, first: &[&str], second: &[&str], loss: Loss) -> NetworkPartition {
+        let cut = NetworkPartition(self.network.cut(first, second, loss));
         self.note(&format!("cut {first:?} from {second:?}: {loss:?}"));
         cut
     }
@@ -64,7 +64,7 @@ impl Lab {
     }
 
     /// Ends a cut.
-    pub fn heal(&self, cut: Cut) {
+    pub fn heal(&self, cut: NetworkPartition) {
         self.note("heal a cut");
         shell(&cut.0);
     }

@@ -8,7 +8,7 @@ use stencil_client::protocol::status::{JobState, JobStatus, Role};
 use super::Lab;
 
 /// Only a hang takes this long, however loaded the host.
-pub(super) const PATIENCE: Duration = Duration::from_secs(180);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(180);
 
 /// Waits until `find` finds something.
 #[track_caller]
@@ -18,7 +18,7 @@ pub fn eventually<T>(what: &str, mut find: impl FnMut() -> Option<T>) -> T {
         if let Some(found) = find() {
             return found;
         }
-        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        assert!(start.elapsed() < TIMEOUT, "gave up waiting until {what}");
         std::thread::sleep((start.elapsed() / 10).min(Duration::from_millis(100)));
     }
 }

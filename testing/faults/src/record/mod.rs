@@ -63,7 +63,7 @@ pub struct Load {
     pub checkpoint_every_ms: u64,
     /// How long jobs and requests have to end, once no more work is made
     #[arg(long, value_name = "SECONDS", default_value_t = 180)]
-    pub patience: u64,
+    pub timeout: u64,
 }
 
 /// Clients at work.
@@ -75,7 +75,7 @@ pub struct Recording {
 
 /// What the clients share.
 struct Recorder {
-    /// Waits for a leader until the recording's patience has run out.
+    /// Waits for a leader until the recording's timeout has run out.
     cluster: Cluster,
     load: Load,
     log: Log,
@@ -94,7 +94,7 @@ impl Recording {
         let cluster = Cluster::connect(folder)?;
         let processes = cluster.status()?.processes;
         let all = processes.iter().filter(|process| process.role == Role::Worker).count() as u32;
-        let cluster = cluster.with_patience(Duration::MAX);
+        let cluster = cluster.with_timeout(Duration::MAX);
         let cluster = cluster.with_interrupt(Arc::new(move || has_passed(&limit)));
         let log = Log::append_to(&out.join(format!("history-{}.jsonl", load.seed)))?;
         let long = load.long_workers.unwrap_or((all / 2).max(1));
@@ -169,8 +169,8 @@ impl Recording {
 
     /// Makes no more work, and waits for what there is to end.
     pub fn finish(self) {
-        let patience = Duration::from_secs(self.recorder.load.patience);
-        self.recorder.deadline.get_or_init(|| Instant::now() + patience);
+        let timeout = Duration::from_secs(self.recorder.load.timeout);
+        self.recorder.deadline.get_or_init(|| Instant::now() + timeout);
         self.threads.into_iter().for_each(|thread| thread.join().expect("a client panicked"));
         self.recorder.note(Fact::Fault(END.into()));
     }
@@ -211,7 +211,7 @@ impl Recorder {
     /// The cluster, for one question that is worth asking even when time has run out.
     fn briefly(&self) -> Cluster {
         let cluster = self.cluster.clone().with_interrupt(Arc::new(|| false));
-        cluster.with_patience(Duration::from_secs(2))
+        cluster.with_timeout(Duration::from_secs(2))
     }
 }
 

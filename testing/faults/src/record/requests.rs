@@ -1,4 +1,4 @@
-//! Keyed requests, sent with little patience and often twice, and what came of each.
+//! Keyed requests, sent with a short timeout and often twice, and what came of each.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;
@@ -14,7 +14,7 @@ use super::Recorder;
 use super::observer::Observer;
 
 /// Shorter than an election, so that refusals and unknown outcomes are common.
-const PATIENCE: Duration = Duration::from_millis(250);
+const TIMEOUT: Duration = Duration::from_millis(250);
 const REST: Duration = Duration::from_millis(200);
 
 /// One request to move partitions.
@@ -167,7 +167,7 @@ impl<'a, F: Fn(&Cluster, Key) -> Result<()>> Request<'a, F> {
         let key = if self.sendings == 0 { Key::First(self.key) } else { Key::Again(self.key) };
         self.sendings += 1;
         recorder.note(Fact::Sent(label.clone()));
-        let answer = match (self.send)(&recorder.cluster.clone().with_patience(PATIENCE), key) {
+        let answer = match (self.send)(&recorder.cluster.clone().with_timeout(TIMEOUT), key) {
             Ok(()) => Answer::Accepted,
             Err(Error::Refused(_) | Error::Unreachable(_)) if !self.was_accepted => Answer::Refused,
             Err(Error::Unknown { .. } | Error::Interrupted) => Answer::Unknown,

@@ -90,7 +90,7 @@ impl Audit {
     }
 
     /// One of the long job's workers that holds partitions.
-    pub fn member(&self, which: usize) -> WorkerName {
+    pub fn rank(&self, which: usize) -> WorkerName {
         let job = self.await_long("is placed", |job| job.workers.iter().any(|w| w.1 > 0));
         job.workers.iter().filter(|worker| worker.1 > 0).cycle().nth(which).unwrap().0.clone()
     }
@@ -128,8 +128,8 @@ impl Audit {
 
     /// Kills a worker of the long job, and waits for the rollback.
     #[track_caller]
-    pub fn lose_member(&self, which: usize) {
-        self.roll_back(|| self.signal_worker(&self.member(which), Signal::KILL));
+    pub fn lose_rank(&self, which: usize) {
+        self.roll_back(|| self.signal_worker(&self.rank(which), Signal::KILL));
     }
 
     /// Kills them all, and waits for the rollback.

@@ -36,7 +36,7 @@ pub fn leaders_are_killed_and_paused() {
 pub fn leaders_are_killed_as_they_acknowledge() {
     let audit = Audit::usual();
     for (round, is_after) in [false, true, false, true].into_iter().enumerate() {
-        let (leader, job, member) = (audit.leader(), audit.long().id.0, audit.member(round));
+        let (leader, job, rank) = (audit.leader(), audit.long().id.0, audit.rank(round));
         let pids = audit.pids(&leader);
         let saved = audit.await_acknowledgement();
         if !is_after {
@@ -47,7 +47,7 @@ pub fn leaders_are_killed_as_they_acknowledge() {
         }
         audit.signal(&leader, &pids, Signal::STOP);
         audit.kill(&[&leader]);
-        audit.signal_worker(&member, Signal::KILL);
+        audit.signal_worker(&rank, Signal::KILL);
         audit.await_checkpoint();
         audit.restart(&leader);
         audit.await_whole();
@@ -96,7 +96,7 @@ pub fn disks_come_back_empty_or_old() {
         let leader = audit.leader();
         let other = if leader == victim { audit.followers_of(&leader)[0] } else { &leader };
         audit.kill(&[other]);
-        audit.lose_member(0);
+        audit.lose_rank(0);
         audit.await_checkpoint();
         audit.restart(other);
         audit.await_whole();
@@ -104,7 +104,7 @@ pub fn disks_come_back_empty_or_old() {
     audit.conclude();
 }
 
-/// Uploads swell the log until it is compacted, so members must start from snapshots.
+/// Uploads swell the log until it is compacted, so controllers must start from snapshots.
 pub fn disks_are_wiped_after_the_log_was_compacted() {
     let audit = Audit::saved(Shape::new(5, 2), "--long-workers 4 --ocean-workers 0");
     let spec = JobSpec { workers: Some(2), checkpoint_every_ms: Some(300), ..job_spec(BULKY) };
@@ -218,7 +218,7 @@ pub fn the_cluster_is_recovered_from_one_log() {
     await_commits(&audit);
     audit.await_whole();
     audit.kill(&[&leader]);
-    audit.lose_member(0);
+    audit.lose_rank(0);
     audit.await_checkpoint();
     audit.conclude();
 }

@@ -14,7 +14,7 @@ use crate::audit::{Audit, LONG_JOB_ONLY, load};
 pub fn a_machine_is_cut_off_both_ways_and_each_way() {
     let audit = Audit::usual();
     for (round, loss) in [Loss::All, Loss::OneWay, Loss::OneWay].into_iter().enumerate() {
-        let machine = audit.member(2 * round).machine.0;
+        let machine = audit.rank(2 * round).machine.0;
         let mut sides = [vec![machine.as_str()], audit.others(&[&machine])];
         sides.rotate_left(round % 2);
         let cut = audit.roll_back(|| audit.cut(&sides[0], &sides[1], loss));
@@ -29,12 +29,12 @@ pub fn a_machine_is_cut_off_both_ways_and_each_way() {
 pub fn workers_cannot_reach_each_other() {
     let audit = Audit::saved(Shape::new(6, 1), &format!("{LONG_JOB_ONLY} --long-workers 4"));
     for loss in [Loss::WorkersOneWay, Loss::Workers] {
-        let machine = audit.member(1).machine.0;
+        let machine = audit.rank(1).machine.0;
         let cut = audit.roll_back(|| audit.cut(&[&machine], &audit.others(&[&machine]), loss));
         audit.await_checkpoint();
         audit.heal(cut);
     }
-    let [a, b] = [0, 1].map(|which| audit.member(which).machine.0);
+    let [a, b] = [0, 1].map(|which| audit.rank(which).machine.0);
     let cut = audit.cut(&[&a], &[&b], Loss::All);
     audit.await_checkpoint();
     audit.await_checkpoint();
@@ -45,7 +45,7 @@ pub fn workers_cannot_reach_each_other() {
 /// A machine is on their side too. That client has a history of its own, in which nobody leads.
 pub fn the_leader_is_isolated_with_its_client() {
     let audit = Audit::saved(Shape::new(6, 2), "--long-workers 4 --ocean-workers 0");
-    let (leader, machine) = (audit.leader(), audit.member(0).machine.0);
+    let (leader, machine) = (audit.leader(), audit.rank(0).machine.0);
     let options = load("--seed 2 --long-workers 3 --spares 0 --ocean-workers 0 --short-workers 0");
     let start = || Recording::start(&audit.cluster_folder(), &audit.audit_folder(), options);
     let isolated = on_host(&leader, start).unwrap();
@@ -90,8 +90,8 @@ pub fn every_holder_is_cut_off_while_an_older_checkpoint_is_not() {
     audit.recording.hold(false);
     audit.await_checkpoint();
     let newest = *audit.hold_still().last().unwrap();
-    let (holders, members) = (audit.holders(newest), audit.long().workers);
-    let is_idle = |m: &&String| members.iter().all(|member| member.0.machine.0 != **m);
+    let (holders, ranks) = (audit.holders(newest), audit.long().workers);
+    let is_idle = |m: &&String| ranks.iter().all(|rank| rank.0.machine.0 != **m);
     let mut idle = audit.machines.iter().filter(is_idle);
     let keeper = idle.find(|machine| !holders.contains(&machine.as_str())).unwrap();
     audit.kill(&[keeper]);
@@ -180,14 +180,14 @@ pub fn two_copies_are_not_acknowledged_while_the_third_store_is_out_of_reach() {
 /// Its workers reach everything else, so only their restores fail. The job must go on without them.
 pub fn a_worker_cannot_reach_the_stores_that_it_must_restore_from() {
     let audit = Audit::saved(Shape::new(6, 1), &format!("{LONG_JOB_ONLY} --long-workers 5"));
-    let (members, lost) = (audit.long().workers, audit.member(0).machine.0);
-    let is_idle = |m: &&String| members.iter().all(|member| member.0.machine.0 != **m);
-    let heir = audit.machines.iter().find(is_idle).unwrap();
-    let cut = audit.cut(&[heir], &audit.others(&[heir]), Loss::Stores);
+    let (ranks, lost) = (audit.long().workers, audit.rank(0).machine.0);
+    let is_idle = |m: &&String| ranks.iter().all(|rank| rank.0.machine.0 != **m);
+    let replacement = audit.machines.iter().find(is_idle).unwrap();
+    let cut = audit.cut(&[replacement], &audit.others(&[replacement]), Loss::Stores);
     audit.roll_back(|| {
-        audit.kill(&[heir, &lost]);
-        audit.wipe(heir);
-        audit.restart(heir);
+        audit.kill(&[replacement, &lost]);
+        audit.wipe(replacement);
+        audit.restart(replacement);
     });
     audit.await_checkpoint();
     audit.heal(cut);

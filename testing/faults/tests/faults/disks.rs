@@ -28,7 +28,7 @@ fn await_rebuilt(audit: &Audit, packs: &[Pack]) {
 
 pub fn nodes_come_back_empty_or_old() {
     let audit = Audit::usual();
-    let machine = audit.member(0).machine.0;
+    let machine = audit.rank(0).machine.0;
     audit.roll_back(|| {
         audit.kill(&[&machine]);
         audit.back_up(&machine);
@@ -40,7 +40,7 @@ pub fn nodes_come_back_empty_or_old() {
     audit.kill(&[&machine]);
     audit.restore(&machine);
     audit.restart(&machine);
-    audit.lose_member(2);
+    audit.lose_rank(2);
     audit.await_checkpoint();
     audit.conclude();
 }
@@ -55,7 +55,7 @@ pub fn corrupt_and_deleted_copies_are_rebuilt() {
     audit.kill(&["m4"]);
     await_rebuilt(&audit, &packs);
     audit.recording.hold(false);
-    audit.lose_member(0);
+    audit.lose_rank(0);
     audit.await_checkpoint();
     audit.conclude();
 }
@@ -67,7 +67,7 @@ pub fn corrupt_copies_are_never_loaded() {
     for (round, place) in [8, 0].into_iter().enumerate() {
         let packs = audit.hold_still();
         await_rebuilt(&audit, &packs);
-        let worker = audit.member(round);
+        let worker = audit.rank(round);
         let holders: Vec<_> = packs.iter().map(|&pack| (pack, audit.holders(pack))).collect();
         audit.roll_back(|| {
             for machine in &audit.machines {
@@ -93,7 +93,7 @@ pub fn two_holders_are_destroyed_at_the_acknowledgement() {
     });
     audit.kill(&holders[..2]);
     holders[..2].iter().for_each(|machine| audit.wipe(machine));
-    audit.lose_member(0);
+    audit.lose_rank(0);
     audit.await_checkpoint();
     holders[..2].iter().for_each(|machine| audit.restart(machine));
     audit.conclude();
@@ -110,7 +110,7 @@ pub fn a_full_disk_fails_the_checkpoint_and_keeps_the_one_before() {
             // Its node has to start it again with no room for anything.
             audit.roll_back(|| {
                 audit.signal("the workers of m1", &audit.pids_with("m1", "worker"), Signal::KILL);
-                audit.signal_worker(&audit.member(0), Signal::KILL);
+                audit.signal_worker(&audit.rank(0), Signal::KILL);
             });
             audit.await_progress();
             audit.await_whole();

@@ -9,7 +9,7 @@ use crate::audit::{Audit, LONG_JOB_ONLY};
 
 pub fn workers_are_killed() {
     let audit = Audit::usual();
-    audit.lose_member(0);
+    audit.lose_rank(0);
     audit.await_checkpoint();
     audit.lose_every_worker();
     audit.await_checkpoint();
@@ -18,13 +18,13 @@ pub fn workers_are_killed() {
 
 pub fn nodes_and_machines_are_killed() {
     let audit = Audit::usual();
-    let machine = audit.member(0).machine.0;
+    let machine = audit.rank(0).machine.0;
     audit.roll_back(|| {
         audit.kill_node(&machine);
         audit.restart(&machine);
     });
     audit.await_checkpoint();
-    let machine = audit.member(3).machine.0;
+    let machine = audit.rank(3).machine.0;
     audit.roll_back(|| audit.kill(&[&machine]));
     audit.await_checkpoint();
     audit.restart(&machine);
@@ -37,7 +37,7 @@ pub fn nodes_and_machines_are_killed() {
 pub fn paused_processes_wake_after_recovery() {
     let audit = Audit::usual();
     for (which, what) in ["machine", "worker", "node"].into_iter().enumerate() {
-        let worker = audit.member(2 * which);
+        let worker = audit.rank(2 * which);
         let host = &worker.machine.0;
         let pids = match what {
             "machine" => audit.pids(host),
@@ -73,11 +73,11 @@ pub fn everything_is_killed_at_once() {
 pub fn faults_strike_during_recovery() {
     let audit = Audit::usual();
     // A paused survivor keeps each recovery from ending before the next fault.
-    let slow = audit.member(4);
+    let slow = audit.rank(4);
     audit.signal_worker(&slow, Signal::STOP);
-    audit.lose_member(0);
-    audit.lose_member(2);
-    let (leader, machine) = (audit.leader(), audit.member(1).machine.0);
+    audit.lose_rank(0);
+    audit.lose_rank(2);
+    let (leader, machine) = (audit.leader(), audit.rank(1).machine.0);
     audit.kill(&[&leader, &machine]);
     audit.signal_worker(&slow, Signal::CONT);
     audit.await_checkpoint();
@@ -86,17 +86,17 @@ pub fn faults_strike_during_recovery() {
     audit.await_whole();
 
     let leader = audit.leader();
-    audit.signal_worker(&audit.member(0), Signal::KILL);
+    audit.signal_worker(&audit.rank(0), Signal::KILL);
     audit.kill(&[&leader]);
     audit.await_checkpoint();
     audit.conclude();
 }
 
-/// Pausing a member keeps the patches that are logged meanwhile from being carried out.
+/// Pausing a rank keeps the patches that are logged meanwhile from being carried out.
 pub fn faults_strike_during_patches() {
     let audit = Audit::saved(Shape::new(6, 1), &format!("{LONG_JOB_ONLY} --long-workers 4"));
     for victim in ["source", "destination", "leader"] {
-        let (before, source, bystander) = (audit.long(), audit.member(0), audit.member(1));
+        let (before, source, bystander) = (audit.long(), audit.rank(0), audit.rank(1));
         audit.signal_worker(&bystander, Signal::STOP);
         audit.note(&format!("drain {}", source.machine));
         audit.cluster.drain(source.machine.clone(), true, Key::Fresh).unwrap();
@@ -121,7 +121,7 @@ pub fn faults_strike_during_patches() {
 
 pub fn a_flapping_machine_is_quarantined() {
     let audit = Audit::saved(Shape::new(6, 1), &format!("{LONG_JOB_ONLY} --long-workers 6"));
-    let worker = audit.member(0);
+    let worker = audit.rank(0);
     let is_quarantined = || {
         let excluded = audit.await_status("a leader answers", |status| Some(status.excluded));
         excluded.iter().any(|(machine, why)| *machine == worker.machine && why.contains("quarant"))
@@ -133,7 +133,7 @@ pub fn a_flapping_machine_is_quarantined() {
         audit.await_progress();
     }
     assert!(is_quarantined());
-    assert!(audit.long().workers.iter().all(|member| member.0 != worker));
+    assert!(audit.long().workers.iter().all(|rank| rank.0 != worker));
     audit.await_checkpoint();
     audit.conclude();
 }
@@ -141,7 +141,7 @@ pub fn a_flapping_machine_is_quarantined() {
 pub fn two_machines_save_nothing_and_still_recover() {
     let audit = Audit::start(Shape::new(2, 3), "--long-workers 3 --spares 0 --ocean-workers 0");
     audit.await_progress();
-    audit.lose_member(0);
+    audit.lose_rank(0);
     audit.await_progress();
     let says_why = |event: &EventKind| matches!(event, EventKind::CheckpointFailed { reason } if reason.contains("fewer than three"));
     assert!(audit.events().iter().any(says_why));

@@ -174,12 +174,12 @@ pub fn workers_die_all_the_time() {
     audit.await_whole();
     audit.await_checkpoint();
     eprintln!("seed {seed}");
-    // The random faults may never strike where a witness sees the replay: ocean jobs have none.
+    // The random faults may never strike where an input monitor sees the replay: ocean jobs have none.
     audit.recording.end_moves();
     for which in 0..DIRECTED {
         audit.await_checkpoint();
         let before = audit.long().attempt;
-        audit.lose_member(which);
+        audit.lose_rank(which);
         audit.await_whole();
         audit.await_checkpoint();
         assert_eq!(audit.long().attempt, before.next(), "{:?}", audit.events());

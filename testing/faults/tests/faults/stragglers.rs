@@ -15,7 +15,7 @@ use crate::audit::{Audit, LONG_JOB_ONLY};
 /// Five machines, which all have work.
 fn start() -> (Audit, String) {
     let audit = Audit::saved(Shape::new(5, 1), &format!("{LONG_JOB_ONLY} --long-workers 5"));
-    let machine = audit.member(1).machine.0;
+    let machine = audit.rank(1).machine.0;
     (audit, machine)
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use stencil_checkpoint::binding_cap_ms;
 use stencil_model::Iteration;
 use stencil_protocol::status::{Event, EventKind};
-use stencil_protocol::{Attempt, JobId, Seat};
+use stencil_protocol::{Assignment, Attempt, JobId};
 
 use crate::{MS, Micros, World};
 
@@ -32,8 +32,14 @@ impl Work {
         self.attempt
     }
 
-    pub fn note_task(&mut self, seat: Seat, iteration: Iteration, began: Micros, now: Micros) {
-        if seat.attempt == self.attempt {
+    pub fn note_task(
+        &mut self,
+        assignment: Assignment,
+        iteration: Iteration,
+        began: Micros,
+        now: Micros,
+    ) {
+        if assignment.attempt == self.attempt {
             self.busy += now - began.max(self.until);
             self.until = now;
             self.iterations.entry(iteration).or_insert((self.busy, 0)).1 = self.busy;

@@ -3,8 +3,8 @@
 mod cap;
 mod disks;
 mod effort;
+mod input_monitor;
 mod liveness;
-mod witness;
 
 use std::collections::BTreeMap;
 
@@ -14,14 +14,14 @@ use stencil_controller::{Action, Command, ConnId, Controller, Outgoing};
 use stencil_model::Iteration;
 use stencil_protocol::client::{Reply, Request, RetryKey};
 use stencil_protocol::status::{ClusterStatus, Event, EventKind, JobState, JobStatus};
-use stencil_protocol::{Attempt, JobId, Seat};
+use stencil_protocol::{Assignment, Attempt, JobId};
 
-use self::witness::Witness;
+use self::input_monitor::InputMonitor;
 use crate::cluster::new_controller;
 use crate::{Host, Micros, Moment, Pid, World};
 
 pub(crate) struct Audit {
-    pub witness: Witness,
+    pub input_monitor: InputMonitor,
     /// Applies each entry at the instant that it is committed.
     observer: Controller,
     /// By [`JobId`].
@@ -67,7 +67,7 @@ impl Audit {
         crate::ring::register(&mut kernels);
         crate::plate::register(&mut kernels);
         Self {
-            witness: Witness::new(kernels),
+            input_monitor: InputMonitor::new(kernels),
             observer: new_controller(Host(0), Pid(0)),
             jobs: Vec::new(),
             packs: disks::Packs::default(),
@@ -106,15 +106,20 @@ impl World {
     }
 
     /// Call it as a task ends.
-    pub(crate) fn audit_task(&mut self, seat: Seat, iteration: Iteration, time: Micros) {
-        let job = &mut self.audit.jobs[seat.job.index()];
-        job.work.note_task(seat, iteration, self.now - time, self.now);
+    pub(crate) fn audit_task(
+        &mut self,
+        assignment: Assignment,
+        iteration: Iteration,
+        time: Micros,
+    ) {
+        let job = &mut self.audit.jobs[assignment.job.index()];
+        job.work.note_task(assignment, iteration, self.now - time, self.now);
         self.audit.effort.note_task(self.now - time, self.now);
-        let earliest = job.earliest_tasks.entry(seat.attempt).or_insert(iteration);
+        let earliest = job.earliest_tasks.entry(assignment.attempt).or_insert(iteration);
         *earliest = iteration.min(*earliest);
         job.tasks += 1;
-        job.wrong_tasks.extend(self.audit.witness.take_wrong());
-        if seat.attempt.next() < job.work.attempt() {
+        job.wrong_tasks.extend(self.audit.input_monitor.take_wrong());
+        if assignment.attempt.next() < job.work.attempt() {
             self.count("a replaced worker runs a task after a later rollback");
         }
     }
@@ -125,7 +130,7 @@ impl World {
     }
 
     pub(crate) fn is_overdue(&self) -> bool {
-        self.audit.effort.is_overdue(self.now, self.audit.witness.learned())
+        self.audit.effort.is_overdue(self.now, self.audit.input_monitor.learned())
     }
 
     pub(crate) fn audit_entry(&mut self, command: Command) {
@@ -176,10 +181,10 @@ impl World {
         for (key, Asked { request, is_logged, patches }) in std::mem::take(&mut self.audit.requests)
         {
             let times = match request {
-                Request::Submit(_, spec, _) => {
+                Request::Submit { spec, .. } => {
                     statuses.iter().filter(|job| job.name == spec.name).count() as u32
                 }
-                Request::Move(..) if patches > 0 => patches,
+                Request::Move { .. } if patches > 0 => patches,
                 // It may have been logged as refused, or have had nothing to change.
                 _ if is_logged => continue,
                 _ => 0,

@@ -91,10 +91,10 @@ impl Asker {
     fn key(&self) -> Option<String> {
         match self.request {
             Request::Open(key, _)
-            | Request::Submit(key, ..)
+            | Request::Submit { key, .. }
             | Request::Cancel(key, _)
-            | Request::Move(key, ..)
-            | Request::Drain(key, ..) => Some(key_label(key)),
+            | Request::Move { key, .. }
+            | Request::Drain { key, .. } => Some(key_label(key)),
             _ => None,
         }
     }

@@ -59,7 +59,7 @@ impl World {
     /// Has a user start a job, and follow its events. Unless it is submitted, the user runs its
     /// driver, and runs it again whenever it dies.
     pub fn add_job(&mut self, spec: JobSpec, calls: Vec<Call>, is_submitted: bool) {
-        let script = Rc::new(Script::new(calls, self.audit.witness.learning_loader()));
+        let script = Rc::new(Script::new(calls, self.audit.input_monitor.learning_loader()));
         let name = spec.name.clone();
         let job = Job {
             spec: spec.clone(),
@@ -71,7 +71,7 @@ impl World {
         self.jobs.insert(name.clone(), job);
         if is_submitted {
             let driver = node::Driver { files: Vec::new(), command: vec![name.clone()] };
-            self.request(|key| Request::Submit(key, spec, driver));
+            self.request(|key| Request::Submit { key, spec, driver });
         } else {
             self.keep_driver(name.clone());
         }

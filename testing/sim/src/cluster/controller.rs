@@ -46,12 +46,12 @@ pub(crate) fn new_controller(host: Host, pid: Pid) -> Controller {
 
 pub(crate) fn kind_of(command: &Command) -> Entry {
     match &command.op {
-        Op::Ask(_, ask) if matches!(**ask, Ask::Move(..)) => Entry::Patch,
+        Op::Ask(_, ask) if matches!(**ask, Ask::Move { .. }) => Entry::Patch,
         Op::Ask(..) => Entry::Request,
-        Op::Attempt(_, _, AttemptOp::Patch(_)) => Entry::Patch,
-        Op::Attempt(_, _, AttemptOp::Checkpoint(..)) => Entry::Checkpoint,
-        Op::Attempt(_, _, AttemptOp::Acknowledge(_)) => Entry::Acknowledge,
-        Op::Attempt(_, _, AttemptOp::Rollback(_)) => Entry::Rollback,
+        Op::Attempt { op: AttemptOp::Patch(_), .. } => Entry::Patch,
+        Op::Attempt { op: AttemptOp::Checkpoint(..), .. } => Entry::Checkpoint,
+        Op::Attempt { op: AttemptOp::Acknowledge(_), .. } => Entry::Acknowledge,
+        Op::Attempt { op: AttemptOp::Rollback(_), .. } => Entry::Rollback,
         _ => Entry::Other,
     }
 }

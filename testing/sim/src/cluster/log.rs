@@ -46,7 +46,7 @@ pub(crate) struct Log {
 struct Replica {
     applied: usize,
     /// If it believes that it leads: its term, and how many entries there were when that ended.
-    tenure: Option<(Term, usize)>,
+    leadership: Option<(Term, usize)>,
     /// When it will notice, unless it reaches a majority first.
     steps_down_at: Micros,
     follows: Option<Pid>,
@@ -59,7 +59,7 @@ impl Log {
     }
 
     pub fn term_led_by(&self, pid: Pid) -> Option<Term> {
-        Some(self.replicas.get(&pid)?.tenure?.0)
+        Some(self.replicas.get(&pid)?.leadership?.0)
     }
 }
 
@@ -121,13 +121,13 @@ impl World {
             self.count("uncommitted entries are lost");
         }
         let end = self.log.committed.len();
-        let tenures = self.log.replicas.values_mut().filter_map(|r| r.tenure.as_mut());
-        tenures.for_each(|(_, own_end)| *own_end = end.min(*own_end));
+        let leaderships = self.log.replicas.values_mut().filter_map(|r| r.leadership.as_mut());
+        leaderships.for_each(|(_, own_end)| *own_end = end.min(*own_end));
         self.step_down(pid);
         self.apply_committed(pid);
         let term = self.log.term.next();
         (self.log.term, self.log.leader) = (term, Some(pid));
-        self.replica(pid).tenure = Some((term, usize::MAX));
+        self.replica(pid).leadership = Some((term, usize::MAX));
         self.renew_lease(pid);
         self.trace(pid, format_args!("leads term {term}"));
         self.count("an election");
@@ -188,7 +188,7 @@ impl World {
     }
 
     fn step_down(&mut self, pid: Pid) {
-        if self.replica(pid).tenure.take().is_some() {
+        if self.replica(pid).leadership.take().is_some() {
             self.trace(pid, format_args!("steps down"));
             self.log.leader.take_if(|leader| *leader == pid);
             self.replica(pid).follows = None;
@@ -221,7 +221,7 @@ impl World {
 
     /// Applies all that is committed, or for one that believes that it leads, all of its own term.
     fn apply_committed(&mut self, pid: Pid) {
-        let end = self.replica(pid).tenure.map_or(usize::MAX, |(_, end)| end);
+        let end = self.replica(pid).leadership.map_or(usize::MAX, |(_, end)| end);
         while let index = self.replica(pid).applied
             && index < end
             && let Some(entry) = self.log.committed.get(index).cloned()

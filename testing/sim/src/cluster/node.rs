@@ -149,11 +149,13 @@ impl World {
                 self.node(pid).workers.get(&index).copied().into_iter().for_each(|w| self.end(w));
             }
             // No simulated user exports a job.
-            Action::Errand(id, errand) => self.run_errand(pid, id, errand),
+            Action::StoreRequest(id, store_request) => {
+                self.run_store_request(pid, id, store_request)
+            }
             Action::Copy(pack, sources) => self.copy_pack(pid, pack, &sources),
             Action::Verify(checkpoint, packs) => self.verify_packs(pid, checkpoint, packs),
             Action::Delete(packs) => self.delete_packs(pid, packs),
-            Action::StartDriver(job, name, _) => {
+            Action::StartDriver { job, name, .. } => {
                 let driver = self.start_driver(&name, Some((pid, job)));
                 self.node(pid).drivers.insert(job, driver);
             }

@@ -1,4 +1,4 @@
-//! Moving packs between workers and stores, with the patience of the real transfers.
+//! Moving packs between workers and stores, with the timeout of the real transfers.
 
 use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
@@ -6,15 +6,15 @@ use std::rc::Rc;
 
 use stencil_checkpoint::{MemoryDisk, Store, StoreError, pack};
 use stencil_model::{Buffer, FieldId, PartitionId};
-use stencil_protocol::node::{Errand, ErrandId};
+use stencil_protocol::node::{StoreRequest, StoreRequestId};
 use stencil_protocol::worker::{PackRead, ShardWrite};
-use stencil_protocol::{CheckpointId, PackId, Seat};
+use stencil_protocol::{Assignment, CheckpointId, PackId};
 use stencil_worker::ShardData;
 
 use crate::{Host, MS, Micros, Pid, SECOND, World};
 
-const WRITE_PATIENCE: Micros = 8 * SECOND;
-const READ_PATIENCE: [Micros; 2] = [2 * SECOND, 15 * SECOND];
+const WRITE_TIMEOUT: Micros = 8 * SECOND;
+const READ_TIMEOUT: [Micros; 2] = [2 * SECOND, 15 * SECOND];
 
 /// A transfer goes on while a clone of this is held by its worker.
 pub(super) type Wanted = Rc<()>;
@@ -27,11 +27,11 @@ impl World {
     pub(super) fn save_shard(
         &mut self,
         pid: Pid,
-        seat: Seat,
+        assignment: Assignment,
         write: &ShardWrite,
         data: ShardData,
     ) -> Wanted {
-        let (job, checkpoint, shard) = (seat.job, write.checkpoint, write.shard);
+        let (job, checkpoint, shard) = (assignment.job, write.checkpoint, write.shard);
         let id = |field| PackId { job, checkpoint, shard, field };
         self.audit.note_shard(data.iter().map(|&(field, _)| id(field)));
         // The buffers are shared with the engine, and are read only when their time comes.
@@ -50,18 +50,25 @@ impl World {
                 failures_left.set(failures_left.get() - usize::from(stored.is_none()));
                 if failures_left.get() == 0 && answered.upgrade().is_some() {
                     let why = "no store took it".to_owned();
-                    world.tell_worker(pid, |engine| engine.on_not_saved(seat, checkpoint, why));
+                    world.tell_worker(pid, |engine| {
+                        engine.on_not_saved(assignment, checkpoint, why)
+                    });
                 }
             };
             let pace = self.dice.within(0..=u64::from(write.deadline_ms) * MS);
             self.later(pid, pace, move |world| {
-                world.call_store(pid, holder, WRITE_PATIENCE, put, done)
+                world.call_store(pid, holder, WRITE_TIMEOUT, put, done)
             });
         }
         wanted
     }
 
-    pub(super) fn restore_packs(&mut self, pid: Pid, seat: Seat, reads: Vec<PackRead>) -> Wanted {
+    pub(super) fn restore_packs(
+        &mut self,
+        pid: Pid,
+        assignment: Assignment,
+        reads: Vec<PackRead>,
+    ) -> Wanted {
         let wanted = Wanted::default();
         let so_far = Rc::new(RefCell::new(Some((reads.len(), Restored::new()))));
         for PackRead { pack, partitions, holders } in reads {
@@ -69,14 +76,15 @@ impl World {
             let done = move |world: &mut Self, bytes: Option<Vec<u8>>| {
                 let Some((left, mut all)) = wanted.upgrade().and(so_far.take()) else { return };
                 let Some(bytes) = bytes else {
-                    return world.tell_worker(pid, |engine| engine.on_restored(seat, Err(pack)));
+                    return world
+                        .tell_worker(pid, |engine| engine.on_restored(assignment, Err(pack)));
                 };
                 let parts = pack::decode(pack, &bytes).expect("a store gives only sound copies");
                 all.extend(
                     parts.into_iter().map(|(partition, data)| (partition, pack.field, data)),
                 );
                 if left == 1 {
-                    world.tell_worker(pid, |engine| engine.on_restored(seat, Ok(all)));
+                    world.tell_worker(pid, |engine| engine.on_restored(assignment, Ok(all)));
                 } else {
                     so_far.replace(Some((left - 1, all)));
                 }
@@ -113,16 +121,21 @@ impl World {
         });
     }
 
-    /// The simulated machines share no folder, so only the errands for a record's pages succeed.
-    pub(super) fn run_errand(&mut self, node: Pid, id: ErrandId, errand: Errand) {
-        match errand {
-            Errand::StorePage(..) => self.count("a page of a record is stored"),
-            Errand::ReadPage(_) => self.count("a page of a record is read back"),
+    /// The simulated machines share no folder, so only the store requests for a record's pages succeed.
+    pub(super) fn run_store_request(
+        &mut self,
+        node: Pid,
+        id: StoreRequestId,
+        store_request: StoreRequest,
+    ) {
+        match store_request {
+            StoreRequest::StorePage(..) => self.count("a page of a record is stored"),
+            StoreRequest::ReadPage(_) => self.count("a page of a record is read back"),
             _ => return,
         }
         let delay = self.disk_delay();
         self.later(node, delay, move |world| {
-            world.use_store(node, |store| store.run_errand(id, &errand))
+            world.use_store(node, |store| store.run_store_request(id, &store_request))
         });
     }
 
@@ -143,12 +156,12 @@ impl World {
         mut attempts: Vec<(SocketAddr, Micros)>,
         done: Done<Vec<u8>>,
     ) {
-        let Some((holder, patience)) = attempts.pop() else { return done(self, None) };
+        let Some((holder, timeout)) = attempts.pop() else { return done(self, None) };
         let asked = wanted.clone();
         let get = move |world: &mut Self, node| {
             world.use_store(node, |store| store.get(pack, asked.as_deref()).ok())
         };
-        self.call_store(pid, holder, patience, get, move |world, bytes| match bytes {
+        self.call_store(pid, holder, timeout, get, move |world, bytes| match bytes {
             Some(bytes) => done(world, Some(bytes)),
             None => {
                 world.count("a holder fails a read");
@@ -179,12 +192,12 @@ impl World {
     }
 
     /// Has the node at `address` do something, and gives the caller its answer, unless that takes
-    /// longer than `patience`. The node may still do it after the caller has given up.
+    /// longer than `timeout`. The node may still do it after the caller has given up.
     fn call_store<T: 'static>(
         &mut self,
         pid: Pid,
         address: SocketAddr,
-        patience: Micros,
+        timeout: Micros,
         serve: impl FnOnce(&mut Self, Pid) -> Option<T> + 'static,
         done: impl FnOnce(&mut Self, Option<T>) + 'static,
     ) {
@@ -197,7 +210,7 @@ impl World {
                 }
             });
         };
-        give(self, answer.clone(), patience, None);
+        give(self, answer.clone(), timeout, None);
         let delay = 3 * self.latency(near, far) + self.disk_delay();
         self.after(delay, move |world| {
             if !world.network.joins(near, far, false) {
@@ -221,6 +234,6 @@ impl World {
 }
 
 fn attempts(stores: &[SocketAddr]) -> Vec<(SocketAddr, Micros)> {
-    let round = |patience| stores.iter().map(move |&store| (store, patience));
-    READ_PATIENCE.into_iter().flat_map(round).rev().collect()
+    let round = |timeout| stores.iter().map(move |&store| (store, timeout));
+    READ_TIMEOUT.into_iter().flat_map(round).rev().collect()
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use stencil_model::{KernelId, PartitionId};
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::worker::{FromWorker, ToWorker, Trouble, WorkerInfo};
-use stencil_protocol::{Incarnation, JobId, Seat, Timeouts, WorkerName};
-use stencil_worker::{Action, Core, Engine, Portion};
+use stencil_protocol::worker::{FromWorker, ToWorker, WorkerFault, WorkerInfo};
+use stencil_protocol::{Assignment, Incarnation, JobId, Timeouts, WorkerName};
+use stencil_worker::{Action, Core, Engine, TaskKind};
 
 use super::store::Wanted;
 use crate::network::{ConnectionId, Incoming, Service, decode};
@@ -24,7 +24,7 @@ pub(crate) struct WorkerProcess {
     leader: Option<SocketAddr>,
     /// The connection to it, and whether a session has begun on that.
     session: Option<(ConnectionId, bool)>,
-    /// A link that breaks stays broken until the seat is given up.
+    /// A link that breaks stays broken until the assignment is given up.
     links: BTreeMap<SocketAddr, ConnectionId>,
     save: Option<Wanted>,
     restore: Option<Wanted>,
@@ -37,17 +37,19 @@ fn header_of(frame: &[u8]) -> Header {
 }
 
 impl World {
-    /// A worker's seat, if it is alive and has one.
-    pub fn seat_of(&self, pid: Pid) -> Option<Seat> {
-        self.workers.get(&pid)?.engine.seat()
+    /// A worker's assignment, if it is alive and has one.
+    pub fn assignment_of(&self, pid: Pid) -> Option<Assignment> {
+        self.workers.get(&pid)?.engine.assignment()
     }
 
     /// Gives a worker a frame, now or when it wakes.
     pub fn deliver_frame(&mut self, pid: Pid, frame: Vec<u8>) {
         self.run_on(pid, move |world| {
             let Header { to, .. } = header_of(&frame);
-            let is_stale = |seat: Seat| seat.job == to.job && seat.attempt > to.attempt;
-            if world.seat_of(pid).is_some_and(is_stale) {
+            let is_stale = |assignment: Assignment| {
+                assignment.job == to.job && assignment.attempt > to.attempt
+            };
+            if world.assignment_of(pid).is_some_and(is_stale) {
                 world.count("a frame arrives from before a rollback");
             }
             world.tell_worker(pid, |engine| engine.on_peer(&frame));
@@ -75,7 +77,7 @@ impl World {
         let info = WorkerInfo { name, incarnation, address, cores, memory_bytes: 1 << 30 };
         let process = WorkerProcess {
             node,
-            engine: Engine::new(info, self.audit.witness.checking_loader()),
+            engine: Engine::new(info, self.audit.input_monitor.checking_loader()),
             idle: (0..cores).map(|_| (Core::default(), self.now)).collect(),
             leader: None,
             session: None,
@@ -137,7 +139,7 @@ impl World {
                 continue;
             }
             let time = self.task_time(pid, &core);
-            let job = core.seat().map(|seat| seat.job.index());
+            let job = core.assignment().map(|assignment| assignment.job.index());
             self.note_computing(|index, _| Some(index) == job, time);
             self.later(pid, time, move |world| world.finish_task(pid, core, time));
         }
@@ -188,8 +190,8 @@ impl World {
         *begun += 1;
         let has_history = *begun > 2;
         let is_stuck = self.mishap.take_if(|_| has_history).is_some();
-        if let Some(seat) = core.seat().filter(|_| is_stuck) {
-            self.end_on_leaving(pid, seat.job);
+        if let Some(assignment) = core.assignment().filter(|_| is_stuck) {
+            self.end_on_leaving(pid, assignment.job);
         }
         is_stuck
     }
@@ -197,7 +199,7 @@ impl World {
     /// A worker ends itself if it leaves a job while a core is still in one of its kernels.
     fn end_on_leaving(&mut self, pid: Pid, job: JobId) {
         self.later(pid, Timeouts::default().failure_ms() * MS, move |world| {
-            match world.seat_of(pid).is_some_and(|seat| seat.job == job) {
+            match world.assignment_of(pid).is_some_and(|assignment| assignment.job == job) {
                 true => world.end_on_leaving(pid, job),
                 false => world.end(pid),
             }
@@ -220,7 +222,7 @@ impl World {
         let slowness = self.machines[&self.host_of(pid)].slowness;
         let usual = self.setup.task_time * slowness * if is_hot { 4 } else { 1 };
         let time = self.dice.within(usual / 2..=usual * 3 / 2);
-        if core.portion() == Portion::Whole {
+        if core.task_kind() == TaskKind::Whole {
             return time;
         }
         self.count("a task computes only edges");
@@ -228,18 +230,21 @@ impl World {
     }
 
     fn finish_task(&mut self, pid: Pid, mut core: Core, time: Micros) {
-        let seat = core.seat().expect("a core with a task has a seat");
+        let assignment = core.assignment().expect("a core with a task has an assignment");
         let mut frames = Vec::new();
         core.execute(|address, header, payload| frames.push((address, [header, payload].concat())));
         if let Some((_, _, iteration)) = core.place() {
-            self.audit_task(seat, iteration, time);
-            if self.sabotage.is_some_and(|(at, until)| at == iteration && seat.attempt < until) {
+            self.audit_task(assignment, iteration, time);
+            if self
+                .sabotage
+                .is_some_and(|(at, until)| at == iteration && assignment.attempt < until)
+            {
                 frames.clear();
             }
         }
-        let is_current = self.seat_of(pid) == Some(seat);
+        let is_current = self.assignment_of(pid) == Some(assignment);
         if !is_current {
-            self.count("a task ends after its seat is gone");
+            self.count("a task ends after its assignment is gone");
         }
         // However late they are, the frames of one link keep their order.
         let mut late = BTreeMap::<_, Vec<_>>::new();
@@ -265,11 +270,11 @@ impl World {
         if self.setup.trace_frames {
             self.trace(pid, format_args!("c{link} to {address}: {header:?}"));
         }
-        if let Content::Handover(_) = header.content
+        if let Content::PartitionTransfer(_) = header.content
             && let Some(&receiver) = self.network.listeners.get(&address)
         {
             self.count("a partition moves");
-            self.moments.push(Moment::Handover(pid, receiver));
+            self.moments.push(Moment::PartitionTransfer(pid, receiver));
         }
         self.send_bytes(pid, link, frame);
     }
@@ -277,8 +282,8 @@ impl World {
     fn perform_for_worker(&mut self, pid: Pid, action: Action) {
         match action {
             Action::Tell(message) => {
-                if let FromWorker::Trouble(_, trouble) = &message {
-                    self.note_trouble(trouble);
+                if let FromWorker::WorkerFault(_, fault) = &message {
+                    self.count_worker_fault(fault);
                 }
                 if let Some((id, true)) = self.worker(pid).session {
                     self.send(pid, id, &message);
@@ -293,13 +298,13 @@ impl World {
                     .into_iter()
                     .for_each(|id| self.abort(pid, id));
             }
-            Action::Save(seat, write, data) => {
-                self.worker(pid).save = Some(self.save_shard(pid, seat, &write, data));
+            Action::Save { assignment, write, data } => {
+                self.worker(pid).save = Some(self.save_shard(pid, assignment, &write, data));
             }
-            Action::Restore(seat, reads) => {
+            Action::Restore(assignment, reads) => {
                 self.count("a worker reads a checkpoint");
                 self.moments.push(Moment::Restoring(pid));
-                self.worker(pid).restore = Some(self.restore_packs(pid, seat, reads));
+                self.worker(pid).restore = Some(self.restore_packs(pid, assignment, reads));
             }
             Action::Vacate { keep_saving } => {
                 let worker = self.worker(pid);
@@ -310,14 +315,14 @@ impl World {
         }
     }
 
-    fn note_trouble(&mut self, trouble: &Trouble) {
-        match trouble {
-            Trouble::LinkBroken(_) => self.count("a worker reports a broken link"),
-            Trouble::Unreadable(_) => self.count("a worker cannot read a pack"),
-            Trouble::NotSaved(..) => self.count("a worker cannot save a shard"),
+    fn count_worker_fault(&mut self, fault: &WorkerFault) {
+        match fault {
+            WorkerFault::LinkBroken(_) => self.count("a worker reports a broken link"),
+            WorkerFault::Unreadable(_) => self.count("a worker cannot read a pack"),
+            WorkerFault::NotSaved(..) => self.count("a worker cannot save a shard"),
             // A rollback would hide it, but no fault should ever cause it.
-            Trouble::Inconsistent(why) => self.complain(format!("a worker stopped: {why}")),
-            Trouble::Failed(_) => {}
+            WorkerFault::Inconsistent(why) => self.complain(format!("a worker stopped: {why}")),
+            WorkerFault::Failed(_) => {}
         }
     }
 

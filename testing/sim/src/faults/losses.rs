@@ -20,9 +20,10 @@ impl World {
     }
 
     fn pick_off_one(&mut self) {
-        let seated = self.pids(Role::Worker).into_iter().filter(|&pid| self.seat_of(pid).is_some());
-        let seated: Vec<_> = seated.collect();
-        if let Some(pid) = self.dice.pick(seated) {
+        let assigned =
+            self.pids(Role::Worker).into_iter().filter(|&pid| self.assignment_of(pid).is_some());
+        let assigned: Vec<_> = assigned.collect();
+        if let Some(pid) = self.dice.pick(assigned) {
             self.count("fault: pick off a worker");
             self.strike(pid);
         }

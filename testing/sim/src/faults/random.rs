@@ -194,7 +194,7 @@ impl World {
 
     fn move_some(&mut self, job: String) {
         let moves = Moves::Count(self.dice.scale(1..=12) as u32);
-        self.request(|key| Request::Move(key, job, moves));
+        self.request(|key| Request::Move { key, name: job, moves });
     }
 
     fn move_named(&mut self) -> Option<()> {
@@ -203,14 +203,18 @@ impl World {
         let to = self.dice.one_in(2).then(|| WorkerName { machine: host.machine_name(), index });
         let span = self.dice.scale(1..=16) as u32;
         let partitions = (0..span).map(PartitionId).filter(|_| self.dice.one_in(2)).collect();
-        self.request(|key| Request::Move(key, job, Moves::Named(partitions, to)));
+        self.request(|key| Request::Move { key, name: job, moves: Moves::Named(partitions, to) });
         Some(())
     }
 
     fn drain(&mut self, host: Host) {
-        self.request(|key| Request::Drain(key, host.machine_name(), true));
+        self.request(|key| Request::Drain { key, machine: host.machine_name(), drained: true });
         self.after_outage(move |world| {
-            world.request(|key| Request::Drain(key, host.machine_name(), false))
+            world.request(|key| Request::Drain {
+                key,
+                machine: host.machine_name(),
+                drained: false,
+            })
         });
     }
 }

@@ -88,8 +88,10 @@ fn victim(world: &mut World, moment: &Moment) -> Option<(&'static str, Pid)> {
             ("ambush: the leader, sending a patch", world.leader()?)
         }
         Moment::PatchSent(worker) => ("ambush: a worker, being patched", worker),
-        Moment::Handover(source, _) if world.dice.one_in(2) => ("ambush: a move's source", source),
-        Moment::Handover(_, destination) => ("ambush: a move's destination", destination),
+        Moment::PartitionTransfer(source, _) if world.dice.one_in(2) => {
+            ("ambush: a move's source", source)
+        }
+        Moment::PartitionTransfer(_, destination) => ("ambush: a move's destination", destination),
         Moment::Restoring(worker) => ("ambush: a worker, restoring", worker),
         Moment::Event(_) | Moment::Task(..) | Moment::Frame(..) | Moment::Control(_) => {
             return None;

@@ -1,6 +1,6 @@
 //! What becomes of packets on their way: delay, loss, and arrival.
 
-use super::{Connection, ConnectionId, Incoming, MESH_PATIENCE, MESH_SILENCE, Packet, Service};
+use super::{Connection, ConnectionId, Incoming, MESH_SILENCE, MESH_TIMEOUT, Packet, Service};
 use crate::{Host, MS, Micros, World};
 
 /// How often stalled connections are tried again.
@@ -22,13 +22,13 @@ impl World {
         for id in self.network.all().collect::<Vec<_>>() {
             (0..2).for_each(|side| self.deliver(id, side));
             let Some(connection) = self.network.connections.get(&id) else { continue };
-            let Connection { ends: [near, far], service, healthy_at, patience, .. } = connection;
+            let Connection { ends: [near, far], service, healthy_at, timeout, .. } = connection;
             let is_mesh = *service == Service::Mesh;
             let answers = |pid| !is_mesh || self.is_running(pid);
             let is_healthy = self.network.joins(near.host, far.host, is_mesh)
                 && near.holder.is_some()
                 && far.holder.is_some_and(answers);
-            let (silent, patience) = (self.now - healthy_at, *patience);
+            let (silent, timeout) = (self.now - healthy_at, *timeout);
             let is_dialling = is_mesh && !is_healthy && silent > MESH_SILENCE;
             let dialled = &mut self.connection(id).dialled;
             *dialled = match is_dialling {
@@ -36,10 +36,10 @@ impl World {
                 false => dialled.saturating_sub(RETRANSMIT / 4),
             };
             let is_spent =
-                *dialled + MESH_SILENCE > *MESH_PATIENCE.end() && silent > MESH_SILENCE * 3 / 2;
+                *dialled + MESH_SILENCE > *MESH_TIMEOUT.end() && silent > MESH_SILENCE * 3 / 2;
             if is_healthy {
                 self.connection(id).healthy_at = self.now;
-            } else if silent > patience || is_spent {
+            } else if silent > timeout || is_spent {
                 self.sever(id);
             }
         }

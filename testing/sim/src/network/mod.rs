@@ -12,13 +12,13 @@ use stencil_model::id_type;
 use crate::{Host, MS, Micros, Moment, Pid, SECOND, World};
 
 /// How long a connection outlives a silent peer.
-const TCP_PATIENCE: Micros = 30 * SECOND;
+const TCP_TIMEOUT: Micros = 30 * SECOND;
 /// A link replaces a connection that has been silent for about 4 s, and gives up 12 s later. One
 /// simulated connection stands for all of a link's. A paused peer answers none of them.
-const MESH_PATIENCE: std::ops::RangeInclusive<Micros> = 15 * SECOND..=16_200 * MS;
+const MESH_TIMEOUT: std::ops::RangeInclusive<Micros> = 15 * SECOND..=16_200 * MS;
 const MESH_SILENCE: Micros = 4 * SECOND;
 /// In a storm, some links cannot resend what their first connection lost, and so break with it.
-const FRAIL_MESH_PATIENCE: std::ops::RangeInclusive<Micros> = 3 * SECOND..=4500 * MS;
+const FRAIL_MESH_TIMEOUT: std::ops::RangeInclusive<Micros> = 3 * SECOND..=4500 * MS;
 
 id_type! {
     /// Never reused.
@@ -61,7 +61,7 @@ struct Connection {
     /// The dialler's first.
     ends: [End; 2],
     is_accepted: bool,
-    patience: Micros,
+    timeout: Micros,
     healthy_at: Micros,
     /// How long a link has spent dialling, less a quarter of the time that it has had a connection.
     dialled: Micros,
@@ -137,12 +137,12 @@ impl World {
             address,
             ends: [end(self.host_of(pid), Some(pid)), end(Host::of(address), None)],
             is_accepted: false,
-            patience: match service {
+            timeout: match service {
                 Service::Mesh if self.is_stormy && !self.dice.one_in(3) => {
-                    self.dice.within(FRAIL_MESH_PATIENCE)
+                    self.dice.within(FRAIL_MESH_TIMEOUT)
                 }
-                Service::Mesh => self.dice.within(MESH_PATIENCE),
-                _ => TCP_PATIENCE,
+                Service::Mesh => self.dice.within(MESH_TIMEOUT),
+                _ => TCP_TIMEOUT,
             },
             healthy_at: self.now,
             dialled: 0,

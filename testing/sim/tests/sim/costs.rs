@@ -39,7 +39,11 @@ fn costs(workers: u64, partitions: u64) -> [Fact; 2] {
     };
 
     world.run_for(5 * SECOND);
-    world.request(|key| Request::Move(key, NAME.into(), Moves::Count(MOVED as u32)));
+    world.request(|key| Request::Move {
+        key,
+        name: NAME.into(),
+        moves: Moves::Count(MOVED as u32),
+    });
     let until = world.now + SECOND;
     let (_, bytes) = measure(&mut world, |world| world.now > until);
     assert_eq!(conclude(world)["a partition moves"], MOVED);

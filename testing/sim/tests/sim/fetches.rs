@@ -47,7 +47,11 @@ fn a_driver_that_does_not_read_holds_back_the_workers_parts() {
 fn a_fetch_outlives_a_worker_that_leaves_with_parts_of_it() {
     let (mut world, driver) = stalled_fetch();
     let last = *world.machine_hosts().last().unwrap();
-    world.request(|key| stencil_protocol::client::Request::Drain(key, last.machine_name(), true));
+    world.request(|key| stencil_protocol::client::Request::Drain {
+        key,
+        machine: last.machine_name(),
+        drained: true,
+    });
     assert!(world.run_until(10 * SECOND, |world| world.status().jobs[0].workers.len() == 3));
     world.resume(driver);
     assert!(world.run_until(10 * SECOND, |world| world.pids(Role::Driver).is_empty()));

@@ -22,7 +22,7 @@ fn wait_for_hang(world: &mut World) -> String {
 }
 
 #[test]
-fn a_lost_halo_is_mended_by_a_rollback_which_the_checker_allows_only_for_sabotage() {
+fn a_lost_halo_is_fixed_by_a_rollback_which_the_checker_allows_only_for_sabotage() {
     let mut world = sabotaged(2);
     let reason = wait_for_hang(&mut world);
     assert!(reason.contains("waits for a halo of `state`"), "{reason}");

@@ -15,17 +15,19 @@ fn ring_with_a_spare(seed: u64) -> World {
     world
 }
 
-/// The worker in the seat with this number.
-fn member(world: &World, id: usize) -> Pid {
-    let has_it = |pid: &Pid| world.seat_of(*pid).is_some_and(|seat| seat.member.index() == id);
-    world.pids(Role::Worker).into_iter().rfind(has_it).expect("a worker has that seat")
+/// The worker in the assignment with this number.
+fn rank(world: &World, id: usize) -> Pid {
+    let has_it = |pid: &Pid| {
+        world.assignment_of(*pid).is_some_and(|assignment| assignment.rank.index() == id)
+    };
+    world.pids(Role::Worker).into_iter().rfind(has_it).expect("a worker has that assignment")
 }
 
 #[test]
 fn a_replaced_worker_that_wakes_at_any_moment_does_no_harm() {
     for seed in 0..12 {
         let mut world = ring_with_a_spare(seed);
-        let host = world.host_of(member(&world, seed as usize % 5));
+        let host = world.host_of(rank(&world, seed as usize % 5));
         let pids = world.pids_on(host);
         pids.iter().for_each(|&pid| world.pause(pid));
         wait_for_event(&mut world, is_resumed);
@@ -43,7 +45,7 @@ fn a_replaced_worker_that_sleeps_through_the_next_rollback_does_no_harm() {
         let spec = JobSpec { spares: 2, ..spec(NAME) };
         world.add_job(spec, ring(20, 3000), false);
         wait_for_event(&mut world, is_saved);
-        let sleeper = member(&world, 1);
+        let sleeper = rank(&world, 1);
         wait(&mut world, |moment| {
             matches!(*moment, Moment::Task(w, _) if w == sleeper).then_some(())
         });
@@ -52,7 +54,7 @@ fn a_replaced_worker_that_sleeps_through_the_next_rollback_does_no_harm() {
         wait_for_event(&mut world, is_resumed);
         wait_for_event(&mut world, is_saved);
         wait_for_event(&mut world, is_saved);
-        world.kill(member(&world, 3));
+        world.kill(rank(&world, 3));
         wait_for_event(&mut world, is_resumed);
         world.run_for(seed * seed * MS);
         pids.iter().for_each(|&pid| world.resume(pid));
@@ -70,7 +72,7 @@ fn a_replay_shows_a_kernel_that_is_not_deterministic() {
         world.add_job(spec, fickle_ring(20, 3000), false);
         wait_for_event(&mut world, is_saved);
         world.run_for(100 * MS);
-        world.kill(member(&world, victim));
+        world.kill(rank(&world, victim));
         wait_for_event(&mut world, is_resumed);
         let failed = wait_for_event(&mut world, |kind| matches!(kind, EventKind::Failed { .. }));
         let text = format!("{failed:?}");
@@ -79,15 +81,15 @@ fn a_replay_shows_a_kernel_that_is_not_deterministic() {
     }
 }
 
-/// With more than 17 members, the tree has three levels, and member 1 is on the middle one.
+/// With more than 17 ranks, the tree has three levels, and rank 1 is on the middle one.
 #[test]
-fn members_may_be_lost_together_anywhere_in_a_deep_tree() {
+fn ranks_may_be_lost_together_anywhere_in_a_deep_tree() {
     for victims in [&[0][..], &[1], &[19], &[0, 18], &[1, 17, 5], &[0, 1, 20]] {
         let mut world = cluster(4, 21);
         world.add_job(spec(NAME), ring(63, 1500), false);
         wait_for_event(&mut world, is_saved);
         world.run_for(100 * MS);
-        victims.iter().for_each(|&victim| world.kill(member(&world, victim)));
+        victims.iter().for_each(|&victim| world.kill(rank(&world, victim)));
         let counts = conclude(world);
         assert_eq!(counts.get("a rollback to a checkpoint"), Some(&1), "{victims:?}");
     }
@@ -96,11 +98,11 @@ fn members_may_be_lost_together_anywhere_in_a_deep_tree() {
 #[test]
 fn a_move_is_refused_while_a_replay_waits_for_machines() {
     let mut world = ring_with_a_spare(0);
-    world.kill(member(&world, 1));
+    world.kill(rank(&world, 1));
     wait_for_event(&mut world, is_resumed);
     for (pack, holders) in world.holders(JOB) {
         holders.into_iter().for_each(|host| world.corrupt(host, &pack::file_name(pack)));
     }
-    world.request(|key| Request::Move(key, NAME.into(), Moves::Count(2)));
+    world.request(|key| Request::Move { key, name: NAME.into(), moves: Moves::Count(2) });
     assert_eq!(conclude(world)["a job waits for good, since every copy was destroyed"], 1);
 }

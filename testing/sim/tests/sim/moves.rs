@@ -14,7 +14,7 @@ fn draining_ring(seed: u64) -> (World, Pid) {
     world.add_job(JobSpec { spares: 1, ..spec(NAME) }, ring(PARTITIONS as u32, 2000), false);
     let source = wait_for_task(&mut world, 100);
     let machine = world.host_of(source).machine_name();
-    world.request(move |key| Request::Drain(key, machine.clone(), true));
+    world.request(move |key| Request::Drain { key, machine: machine.clone(), drained: true });
     (world, source)
 }
 
@@ -23,7 +23,8 @@ fn wait_for_transfer_frames(world: &mut World, mut count: u64) -> Pid {
     wait(world, |moment| {
         let Moment::Frame(worker, frame) = moment else { return None };
         let (Header { content, .. }, _) = postcard::take_from_bytes(frame).unwrap();
-        count -= u64::from(matches!(content, Content::Piece(..) | Content::Handover(_)));
+        count -=
+            u64::from(matches!(content, Content::Piece { .. } | Content::PartitionTransfer(_)));
         (count == 0).then_some(*worker)
     })
 }

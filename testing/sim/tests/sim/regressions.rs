@@ -22,15 +22,15 @@ fn held_ring() -> World {
 }
 
 #[test]
-fn a_new_member_is_reached_at_the_address_of_one_that_left_and_died() {
+fn a_new_rank_is_reached_at_the_address_of_one_that_left_and_died() {
     let mut world = cluster((0..).find(|&seed| Setup::new(seed).reuses_ports).unwrap(), 4);
     world.add_job(spec(NAME), ring(12, 4_000), false);
     let leaver = wait_for_task(&mut world, 10);
     let machine = world.host_of(leaver).machine_name();
-    world.request(|key| Request::Drain(key, machine.clone(), true));
-    assert!(world.run_until(10 * SECOND, |world| world.seat_of(leaver).is_none()));
+    world.request(|key| Request::Drain { key, machine: machine.clone(), drained: true });
+    assert!(world.run_until(10 * SECOND, |world| world.assignment_of(leaver).is_none()));
     world.kill(leaver);
-    world.request(|key| Request::Drain(key, machine, false));
+    world.request(|key| Request::Drain { key, machine, drained: false });
     assert!(world.run_until(10 * SECOND, |world| world.status().jobs[0].workers.len() == 4));
     conclude(world);
 }
@@ -79,7 +79,7 @@ fn a_driver_that_is_run_again_after_its_finish_has_not_diverged() {
     let mut world = held_ring();
     // A patch that nobody carries out keeps the finish from being committed.
     world.pids(Role::Worker).into_iter().for_each(|pid| world.pause(pid));
-    world.request(|key| Request::Move(key, NAME.into(), Moves::Count(2)));
+    world.request(|key| Request::Move { key, name: NAME.into(), moves: Moves::Count(2) });
     wait_for_event(&mut world, |kind| matches!(kind, EventKind::Patched { .. }));
     world.hold(NAME, false);
     world.run_for(100 * MS);
@@ -121,12 +121,12 @@ fn a_worker_rejoins_after_the_links_to_it_broke_while_it_was_out() {
     world.hold(NAME, true);
     wait_for_task(&mut world, 100);
     let host = world.machine_hosts()[0];
-    world.request(|key| Request::Drain(key, host.machine_name(), true));
+    world.request(|key| Request::Drain { key, machine: host.machine_name(), drained: true });
     world.run_for(5 * SECOND);
     world.isolate(&[host], 18 * SECOND);
     world.run_for(36 * SECOND);
     assert!(world.counts.contains_key("a worker reports a broken link"));
-    world.request(|key| Request::Drain(key, host.machine_name(), false));
+    world.request(|key| Request::Drain { key, machine: host.machine_name(), drained: false });
     world.run_for(5 * SECOND);
     let counts = conclude(world);
     assert_eq!((counts["a patch for new workers"], counts["a job finishes"]), (1, 1));
@@ -139,7 +139,7 @@ fn a_worker_that_was_leaving_takes_over_from_the_last_that_was_staying() {
     wait_for_task(&mut world, 100);
     let [leaving, staying] = world.machine_hosts()[..] else { unreachable!() };
     world.scrap(staying);
-    world.request(|key| Request::Drain(key, leaving.machine_name(), true));
+    world.request(|key| Request::Drain { key, machine: leaving.machine_name(), drained: true });
     wait_for_event(&mut world, |kind| matches!(kind, EventKind::Patched { .. }));
     assert_eq!(conclude(world)["a job finishes"], 1);
 }

@@ -21,7 +21,7 @@ fn a_paused_worker_wakes_after_recovery_at_iteration_5012() {
     assert!((1..FEARED).contains(&resumed.iteration.0));
     wait_for_task(&mut world, FEARED);
 
-    assert_eq!(world.seat_of(worker).map(|seat| seat.attempt), Some(Attempt(0)));
+    assert_eq!(world.assignment_of(worker).map(|assignment| assignment.attempt), Some(Attempt(0)));
     world.counts.clear();
     sleepers.iter().for_each(|&pid| world.resume(pid));
     let counts = conclude(world);
@@ -133,7 +133,9 @@ fn a_leader_is_isolated_together_with_its_client() {
     world.isolate(&[leader_host(&world), USERS], 20 * SECOND);
     let before = world.history.facts.len();
     world.add_job(spec("second"), ring(4, 10), true);
-    (0..8).for_each(|_| world.request(|key| Request::Move(key, NAME.into(), Moves::Count(2))));
+    (0..8).for_each(|_| {
+        world.request(|key| Request::Move { key, name: NAME.into(), moves: Moves::Count(2) })
+    });
     world.run_for(19 * SECOND);
 
     let was_given = |answer| {

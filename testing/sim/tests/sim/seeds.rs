@@ -33,7 +33,7 @@ const PATHS: &[(&str, u64)] = &[
     ("a rollback with a quarantine", 70),
     ("a store cannot take a pack", 200),
     ("a store finds a copy corrupt", 200),
-    ("a task ends after its seat is gone", 400),
+    ("a task ends after its assignment is gone", 400),
     ("a worker cannot read a pack", 10),
     ("a worker reports a broken link", 4_000),
     ("ambush: a holder, at an acknowledgement", 40),

@@ -192,7 +192,7 @@ fn a_drained_machine_that_cannot_reach_its_replacement_costs_one_rollback() {
         let (from, to): (Vec<_>, Vec<_>) = hosts.partition(|&host| has_work(&mut world, host));
         world.cut(&from, &to, true, FOR_EVER);
         world.cut(&to, &from, true, FOR_EVER);
-        world.request(|key| Request::Drain(key, from[0].machine_name(), true));
+        world.request(|key| Request::Drain { key, machine: from[0].machine_name(), drained: true });
         world.run_calmly(100 * SECOND);
         assert_eq!(rollbacks(&world), 1, "seed {seed}");
         assert!(has_work(&mut world, to[0]) && !has_work(&mut world, from[0]), "seed {seed}");
@@ -213,7 +213,11 @@ fn a_broken_link_between_drained_machines_costs_one_rollback() {
         world.pause(leader);
         world.after(500 * MS, move |world| world.resume(leader));
         for host in &hosts {
-            world.request(|key| Request::Drain(key, host.machine_name(), true));
+            world.request(|key| Request::Drain {
+                key,
+                machine: host.machine_name(),
+                drained: true,
+            });
         }
         world.run_calmly(25 * SECOND);
         let busy = Vec::from_iter(hosts.into_iter().filter(|&host| has_work(&mut world, host)));
@@ -278,7 +282,11 @@ fn a_network_partition_among_drained_machines_is_resolved() {
         world.pause(leader);
         world.after(500 * MS, move |world| world.resume(leader));
         for host in &hosts {
-            world.request(|key| Request::Drain(key, host.machine_name(), true));
+            world.request(|key| Request::Drain {
+                key,
+                machine: host.machine_name(),
+                drained: true,
+            });
         }
         world.run_calmly(25 * SECOND);
         let busy = Vec::from_iter(hosts.into_iter().filter(|&host| has_work(&mut world, host)));

@@ -8,7 +8,7 @@ use stencil_client::{Cluster, Interrupt, job_spec};
 use stencil_protocol::client::JobSpec;
 
 use crate::commands::options::{DriverGraceArg, amount};
-use crate::{Context, Exit, Result, Target, Venue};
+use crate::{Context, Exit, JobCluster, Result, Target};
 
 /// How long after Ctrl-C the program may spend on ending its job.
 const LAST_WORDS: Duration = Duration::from_secs(3);
@@ -46,19 +46,19 @@ pub(crate) struct JobArgs {
 /// A cluster that is ready for jobs.
 pub(crate) struct Site {
     pub cluster: Cluster,
-    _venue: Venue,
+    _job_cluster: JobCluster,
 }
 
 impl JobArgs {
     /// Finds or starts the cluster. `None` means the reference run.
     pub fn site(&self, context: &Context) -> Result<Option<Site>> {
-        let Some(venue) = self.target.open(context)? else { return Ok(None) };
-        let mut cluster = Cluster::connect(venue.folder())?;
-        if self.name.is_none() && matches!(venue, Venue::Existing(_)) {
+        let Some(job_cluster) = self.target.open(context)? else { return Ok(None) };
+        let mut cluster = Cluster::connect(job_cluster.folder())?;
+        if self.name.is_none() && matches!(job_cluster, JobCluster::Existing(_)) {
             // Nobody will come back for a job with no name, so it must not keep its workers.
             cluster = cluster.with_interrupt(catch_ctrl_c());
         }
-        Ok(Some(Site { cluster, _venue: venue }))
+        Ok(Some(Site { cluster, _job_cluster: job_cluster }))
     }
 
     /// What to ask for. A job with no name gets one that starts with `kind` and that no other has.

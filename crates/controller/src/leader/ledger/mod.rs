@@ -1,42 +1,42 @@
 //! Accounts for the core-time that a job holds.
 //!
-//! Time is cut into stretches of about a second. Each ends at a position, not at a moment, so that
-//! members are compared over the same work however far apart they run. A report costs one look-up,
-//! and a stretch one pass over the members.
+//! Time is cut into windows of about a second. Each ends at a position, not at a moment, so that
+//! ranks are compared over the same work however far apart they run. A report costs one look-up,
+//! and a window one pass over the ranks.
 
 mod split;
 
 use std::collections::BTreeMap;
 
-use split::{Baseline, Effort, Stretch};
+use split::{Baseline, Effort, Window};
 use stencil_protocol::worker::Report;
-use stencil_protocol::{Attempt, CoreTime, MemberId, Position};
+use stencil_protocol::{Attempt, CoreTime, Position, RankId};
 
-use super::{Conductor, Scene};
+use super::{JobCoordinator, Scene};
 use crate::state::JobOp;
 
-const STRETCH_US: u64 = 1_000_000;
+const WINDOW_US: u64 = 1_000_000;
 /// A failover forgets at most about this much, which is then estimated.
 const LOG_EVERY_MS: u64 = 5000;
 
 #[derive(Default)]
 pub(super) struct Ledger {
-    /// Of the stretches that are over.
+    /// Of the windows that are over.
     closed: CoreTime,
     /// The latest of them.
     pub recent: CoreTime,
     baseline: Baseline,
-    open: Stretch,
-    /// Where the open stretch ends, once it is long enough, and how many blocks come before that.
+    open: Window,
+    /// Where the open window ends, once it is long enough, and how many blocks come before that.
     end: Option<(Position, u64)>,
-    /// What members have held since the last commit. A rollback makes it a stall.
+    /// What ranks have held since the last commit. A rollback makes it a stall.
     uncommitted: u64,
-    /// Under an earlier leader, and not logged. It is taken to be like the next stretch.
+    /// Under an earlier leader, and not logged. It is taken to be like the next window.
     unseen: u64,
-    accounts: BTreeMap<MemberId, Account>,
+    accounts: BTreeMap<RankId, Account>,
     /// The attempt that the accounts belong to.
     attempt: Option<Attempt>,
-    /// Whether this is a new leader's first stretch, whose members report task time from before.
+    /// Whether this is a new leader's first window, whose ranks report task time from before.
     is_inherited: bool,
     /// As of the last look.
     seen: Option<Seen>,
@@ -48,9 +48,9 @@ struct Account {
     cores: u32,
     busy_reported_us: u64,
     within: Effort,
-    /// Reported from beyond the end of the open stretch.
+    /// Reported from beyond the end of the open window.
     beyond: Effort,
-    /// The share of its cores' time that it spent in tasks, in the last stretch.
+    /// The share of its cores' time that it spent in tasks, in the last window.
     busy: f32,
 }
 
@@ -67,24 +67,24 @@ struct Seen {
 }
 
 impl Ledger {
-    /// Everything so far, with an estimate for the open stretch.
+    /// Everything so far, with an estimate for the open window.
     pub fn total(&self) -> CoreTime {
         let unseen = self.closed.scaled(self.unseen as f64 / self.closed.total().max(1) as f64);
         self.closed + unseen + self.open.split(&self.efforts(), &mut { self.baseline })
     }
 
-    /// The share of a member's time that went to tasks lately.
-    pub fn busy(&self, member: MemberId) -> f32 {
-        self.accounts.get(&member).map_or(0.0, |account| account.busy)
+    /// The share of a rank's time that went to tasks lately.
+    pub fn busy(&self, rank: RankId) -> f32 {
+        self.accounts.get(&rank).map_or(0.0, |account| account.busy)
     }
 
     pub fn on_report(&mut self, report: &Report, cores: u32) {
-        let account = self.accounts.entry(report.seat.member).or_insert_with(|| Account {
+        let account = self.accounts.entry(report.assignment.rank).or_insert_with(|| Account {
             cores,
             busy_reported_us: if self.is_inherited { report.busy_us } else { 0 },
             ..Account::default()
         });
-        // A count that falls is a replacement's, in the same seat.
+        // A count that falls is a replacement's, in the same assignment.
         let before = std::mem::replace(&mut account.busy_reported_us, report.busy_us);
         let is_beyond = self.end.is_some_and(|(end, _)| report.done > end);
         let effort = if is_beyond { &mut account.beyond } else { &mut account.within };
@@ -116,10 +116,10 @@ impl Ledger {
 
     fn close(&mut self) {
         if std::mem::take(&mut self.is_inherited) {
-            // Each member's first report only set its count, so just the stall is known.
-            let Stretch { wall_us, held, spares, unowed, .. } = self.open;
+            // Each rank's first report only set its count, so just the stall is known.
+            let Window { wall_us, held, spares, unowed, .. } = self.open;
             self.unseen = self.unseen.saturating_add(held.saturating_sub(unowed));
-            self.open = Stretch { wall_us, held: unowed, unowed, spares, ..Stretch::default() };
+            self.open = Window { wall_us, held: unowed, unowed, spares, ..Window::default() };
             self.accounts.values_mut().for_each(|account| account.within = Effort::default());
         }
         let time = self.open.split(&self.efforts(), &mut self.baseline);
@@ -145,19 +145,19 @@ impl Ledger {
         }
         self.close();
         self.accounts.clear();
-        self.open.is_troubled = is_rollback;
+        self.open.has_fault = is_rollback;
     }
 }
 
-impl Conductor {
+impl JobCoordinator {
     /// Call it whenever the job has had news.
     pub fn keep_ledger(&mut self, scene: &mut Scene) {
         let (job, view, is_gathered) = (scene.job, &self.view, self.has_heard_all(scene));
         let (run, ledger) = (&job.run, &mut self.ledger);
-        let spare_cores = job.crew.spare_cores();
+        let spare_cores = job.allocation.spare_cores();
         let now = Seen {
             at_us: scene.now_us,
-            cores: job.crew.cores.saturating_sub(spare_cores).into(),
+            cores: job.allocation.cores.saturating_sub(spare_cores).into(),
             spare_cores: spare_cores.into(),
             is_owed: view.watermark.lowest().is_some(),
             committed: run.committed,
@@ -169,7 +169,7 @@ impl Conductor {
             None if view.attempt.is_some() => {
                 let since_ms = job.accounted_ms.max(job.started_ms);
                 let unseen_us = scene.out.wall_ms.saturating_sub(since_ms).saturating_mul(1000);
-                ledger.unseen = unseen_us.saturating_mul(job.crew.cores.into());
+                ledger.unseen = unseen_us.saturating_mul(job.allocation.cores.into());
                 (ledger.closed, ledger.is_inherited) = (job.traffic.core_time, self.inherited);
             }
             None => return,
@@ -179,17 +179,17 @@ impl Conductor {
         {
             return ledger.end_attempt(view.attempt.is_some());
         }
-        let is_missing = is_gathered && run.placed && !view.seats.absent.is_empty();
-        ledger.open.is_troubled |= is_missing || !view.seats.held_back.is_empty();
+        let is_missing = is_gathered && run.placed && !view.assignments.absent.is_empty();
+        ledger.open.has_fault |= is_missing || !view.assignments.held_back.is_empty();
         // The first patch only hands out the shares.
         let is_moving = run.patched > run.committed && view.watermark.has_advanced;
         ledger.open.is_disturbed |= is_moving || run.pending.is_some();
         ledger.open.is_saving |= run.pending.is_some();
-        ledger.open.is_held |= view.exposure.is_held;
+        ledger.open.is_held |= view.unsaved_work.is_held;
 
-        if ledger.open.wall_us >= STRETCH_US && ledger.open.blocks > 0 {
+        if ledger.open.wall_us >= WINDOW_US && ledger.open.blocks > 0 {
             let (end, blocks) =
-                *ledger.end.get_or_insert((view.seats.dispatched, run.sequenced.blocks));
+                *ledger.end.get_or_insert((view.assignments.dispatched, run.sequenced.blocks));
             if run.committed < end {
                 return;
             }
@@ -197,7 +197,7 @@ impl Conductor {
             ledger.open.blocks -= beyond;
             ledger.close();
             ledger.open.blocks = beyond;
-            ledger.accounts.retain(|&member, _| job.crew.get(member).is_some());
+            ledger.accounts.retain(|&rank, _| job.allocation.get(rank).is_some());
             // A successor estimates only what came after the last entry.
             if ledger.unseen == 0 && scene.now_ms >= ledger.logged_ms + LOG_EVERY_MS {
                 ledger.logged_ms = scene.now_ms;

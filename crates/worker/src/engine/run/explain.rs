@@ -44,11 +44,11 @@ impl Run {
         let exchanges_per_mille = (exchanges * 1e3) as u32;
         let loads =
             Loads { partitions, stages, exchanges_per_mille, exchange_bytes, stolen_per_mille: 0 };
-        self.tell(FromWorker::Loads(self.seat(), loads));
+        self.tell(FromWorker::Loads(self.assignment(), loads));
     }
 
     pub fn tell_waits(&mut self) {
-        self.tell(FromWorker::Waits(self.seat(), self.waits()));
+        self.tell(FromWorker::Waits(self.assignment(), self.waits()));
     }
 
     /// Whether it will get further without another message.
@@ -93,7 +93,7 @@ impl Run {
         let reduction = self.reductions.iter().find_map(|(&tick, r)| Some((tick, r.awaited()?)));
         match reduction {
             _ if self.restored.is_none() => wait(Cause::Restore),
-            Some((tick, member)) => Wait { tick, ..wait(Cause::Reduction(member)) },
+            Some((tick, rank)) => Wait { tick, ..wait(Cause::Reduction(rank)) },
             None => wait(Cause::Grant),
         }
     }
@@ -115,7 +115,14 @@ impl Run {
                 let (links, owners) = here?.links(exchange);
                 let missing = slot.inbox.first_missing(stamp, links)?;
                 let field = self.context.schema.field(exchange.channel.field).name.clone();
-                (here?.cursor, Cause::Halo(field, links[missing].neighbour, owners[missing]))
+                (
+                    here?.cursor,
+                    Cause::Halo {
+                        field,
+                        partition: links[missing].neighbour,
+                        rank: owners[missing],
+                    },
+                )
             }
         };
         let TapeStep { stamp, iteration, .. } = *self.tape.get(cursor)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use stencil_model::{Buffer, Failure, FieldId, PartitionId, Pieces};
 use stencil_protocol::Position;
 use stencil_protocol::client::PIECE_BYTES_MAX;
-use stencil_protocol::worker::{FromWorker, Trouble};
+use stencil_protocol::worker::{FromWorker, WorkerFault};
 
 use super::Run;
 use crate::engine::tape::Fetch;
@@ -40,7 +40,12 @@ impl Run {
     ) {
         self.answer = None;
         if found.is_empty() {
-            return self.tell(FromWorker::Fetched(self.seat(), position, Vec::new(), true));
+            return self.tell(FromWorker::Fetched {
+                assignment: self.assignment(),
+                position,
+                pieces: Vec::new(),
+                is_last: true,
+            });
         }
         found.sort_unstable_by_key(|&(id, _)| id);
         self.offer(Answer { position, field, rest: found.into() });
@@ -57,19 +62,28 @@ impl Run {
         // The client has refused the others, but cannot know how long a list is.
         if let Some((id, piece)) = part.iter().find(|(_, piece)| piece.len() > PIECE_BYTES_MAX) {
             let (name, bytes) = (&schema.field(field).name, piece.len());
-            return self.halt(Trouble::Failed(Failure::Invalid(format!(
+            return self.halt(WorkerFault::Failed(Failure::Invalid(format!(
                 "`{name}` in partition {id} takes {bytes} bytes, and at most {PIECE_BYTES_MAX} \
                  can be fetched; use more partitions, or let a kernel write it to a file"
             ))));
         }
-        self.tell(FromWorker::Fetched(self.seat(), position, part, is_last));
+        self.tell(FromWorker::Fetched {
+            assignment: self.assignment(),
+            position,
+            pieces: part,
+            is_last,
+        });
         if !is_last {
             self.offer(answer);
         }
     }
 
     fn offer(&mut self, answer: Answer) {
-        self.tell(FromWorker::Offer(self.seat(), answer.position, answer.next_part().1 as u64));
+        self.tell(FromWorker::Offer {
+            assignment: self.assignment(),
+            position: answer.position,
+            bytes: answer.next_part().1 as u64,
+        });
         self.answer = Some(answer);
     }
 }

@@ -21,8 +21,8 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use stencil_model::{Buffer, FieldId, Halo, KernelLoader, PartitionId};
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::worker::{FromWorker, Grant, Join, Trouble};
-use stencil_protocol::{MemberId, PackId, Position, Seat, Tick};
+use stencil_protocol::worker::{FromWorker, Grant, Join, WorkerFault};
+use stencil_protocol::{Assignment, PackId, Position, RankId, Tick};
 
 use self::fetch::Answer;
 pub use self::ready::Affinity;
@@ -32,9 +32,9 @@ use self::retire::Watermark;
 use self::slot::Slot;
 use self::unroll::Unroller;
 use super::context::Context;
-use super::grain::HaloLateness;
 use super::inbox::Pool;
-use super::load::Burden;
+use super::load::WorkerLoad;
+use super::splitting::HaloLateness;
 use super::tape::{Stamp, Tape};
 use super::task_times::TaskTimes;
 use super::values::Values;
@@ -54,7 +54,7 @@ pub struct Run {
     woken: Vec<PartitionId>,
     reductions: BTreeMap<Tick, Reduction>,
     pool: Pool,
-    burden: Burden,
+    worker_load: WorkerLoad,
     lateness: HaloLateness,
     task_times: TaskTimes,
     watermark: Watermark,
@@ -63,7 +63,7 @@ pub struct Run {
     restored: Option<BTreeMap<PartitionId, Vec<(FieldId, Buffer)>>>,
     /// Where links have broken.
     broken: BTreeSet<SocketAddr>,
-    troubles: Vec<Trouble>,
+    faults: Vec<WorkerFault>,
     /// Whether a trouble has stopped the run for good.
     halted: bool,
     actions: VecDeque<Action>,
@@ -71,10 +71,10 @@ pub struct Run {
 
 impl Run {
     pub fn new(join: Join, serial: u64, cores: u32, loader: Arc<dyn KernelLoader>) -> Self {
-        let Join { seat, position, schema, templates, restore } = join;
+        let Join { assignment, position, schema, templates, restore } = join;
         let restores = !restore.is_empty();
         Self {
-            context: Arc::new(Context::new(seat, serial, schema, loader)),
+            context: Arc::new(Context::new(assignment, serial, schema, loader)),
             unroller: Unroller::new(position, templates),
             tape: Tape::default(),
             values: Values::default(),
@@ -84,21 +84,21 @@ impl Run {
             woken: Vec::new(),
             reductions: BTreeMap::new(),
             pool: Pool::default(),
-            burden: Burden::new(cores),
+            worker_load: WorkerLoad::new(cores),
             lateness: HaloLateness::default(),
             task_times: TaskTimes::default(),
             watermark: Watermark::new(position),
             answer: None,
             restored: (!restores).then(BTreeMap::new),
             broken: BTreeSet::new(),
-            troubles: Vec::new(),
+            faults: Vec::new(),
             halted: false,
-            actions: restores.then_some(Action::Restore(seat, restore)).into_iter().collect(),
+            actions: restores.then_some(Action::Restore(assignment, restore)).into_iter().collect(),
         }
     }
 
-    pub fn seat(&self) -> Seat {
-        self.context.seat
+    pub fn assignment(&self) -> Assignment {
+        self.context.assignment
     }
 
     /// The end of its grants.
@@ -133,7 +133,7 @@ impl Run {
         self.advance();
     }
 
-    /// Takes a frame that is addressed to this seat.
+    /// Takes a frame that is addressed to this assignment.
     pub fn on_peer(&mut self, Header { to, tick, epoch, content }: Header, payload: &[u8]) {
         if self.halted || tick.position < self.watermark.done {
             return;
@@ -147,10 +147,10 @@ impl Run {
             }
             Content::Partials(child, partials) => self.on_partials(stamp, child, partials),
             Content::Totals(totals) => self.on_totals(stamp, &totals),
-            Content::Piece(id, field, offset) => {
-                self.parcel(id, stamp).add_piece(field, offset, payload)
+            Content::Piece { partition: id, field, offset } => {
+                self.incoming_partition(id, stamp).add_piece(field, offset, payload)
             }
-            Content::Handover(id) => self.on_handover(id, stamp, payload),
+            Content::PartitionTransfer(id) => self.on_partition_transfer(id, stamp, payload),
         }
         self.advance();
     }
@@ -158,17 +158,17 @@ impl Run {
     pub fn on_link_broken(&mut self, address: SocketAddr) {
         // A worker that left and came back has the same address and a higher number.
         let peer = self.context.addresses.iter().rev().find(|&(_, &other)| other == address);
-        if let Some((&member, _)) = peer {
-            self.complain(Trouble::LinkBroken(member));
+        if let Some((&rank, _)) = peer {
+            self.complain(WorkerFault::LinkBroken(rank));
         }
         self.broken.insert(address);
     }
 
-    /// Learns where members are. One may listen where an earlier one did, behind a broken link.
-    fn meet(&mut self, members: impl IntoIterator<Item = (MemberId, SocketAddr)>) {
-        for (member, address) in members {
-            if !self.context.addresses.contains_key(&member) {
-                Arc::make_mut(&mut self.context).addresses.insert(member, address);
+    /// Learns where ranks are. One may listen where an earlier one did, behind a broken link.
+    fn meet(&mut self, ranks: impl IntoIterator<Item = (RankId, SocketAddr)>) {
+        for (rank, address) in ranks {
+            if !self.context.addresses.contains_key(&rank) {
+                Arc::make_mut(&mut self.context).addresses.insert(rank, address);
                 self.actions.extend(self.broken.take(&address).map(Action::Redial));
             }
         }
@@ -176,7 +176,7 @@ impl Run {
 
     pub fn on_restored(&mut self, read: Result<Vec<(PartitionId, FieldId, Buffer)>, PackId>) {
         match read {
-            Err(pack) => self.halt(Trouble::Unreadable(pack)),
+            Err(pack) => self.halt(WorkerFault::Unreadable(pack)),
             Ok(pieces) => {
                 let restored = self.restored.get_or_insert_default();
                 for (partition, field, buffer) in pieces {
@@ -191,8 +191,8 @@ impl Run {
     pub fn repeat_to_new_leader(&mut self) {
         self.actions.retain(|action| !matches!(action, Action::Tell(FromWorker::Report(_))));
         self.report_again();
-        for trouble in self.troubles.clone() {
-            self.tell(FromWorker::Trouble(self.seat(), trouble));
+        for fault in self.faults.clone() {
+            self.tell(FromWorker::WorkerFault(self.assignment(), fault));
         }
     }
 
@@ -215,22 +215,22 @@ impl Run {
         self.actions.push_back(Action::Tell(message));
     }
 
-    fn complain(&mut self, trouble: Trouble) {
-        if !self.troubles.contains(&trouble) {
-            tracing::warn!(seat = ?self.seat(), ?trouble);
-            self.troubles.push(trouble.clone());
-            self.tell(FromWorker::Trouble(self.seat(), trouble));
+    fn complain(&mut self, fault: WorkerFault) {
+        if !self.faults.contains(&fault) {
+            tracing::warn!(assignment = ?self.assignment(), ?fault);
+            self.faults.push(fault.clone());
+            self.tell(FromWorker::WorkerFault(self.assignment(), fault));
         }
     }
 
-    fn halt(&mut self, trouble: Trouble) {
+    fn halt(&mut self, fault: WorkerFault) {
         if !std::mem::replace(&mut self.halted, true) {
-            self.complain(trouble);
+            self.complain(fault);
         }
     }
 
     /// Stopping and recovering beats a wrong bit.
     fn inconsistent(&mut self, why: String) {
-        self.halt(Trouble::Inconsistent(why));
+        self.halt(WorkerFault::Inconsistent(why));
     }
 }

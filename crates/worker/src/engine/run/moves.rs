@@ -8,8 +8,8 @@ use stencil_protocol::worker::Patch;
 
 use super::Run;
 use super::slot::{Expected, State};
-use crate::engine::handover::Parcel;
 use crate::engine::partition::Partition;
+use crate::engine::partition_transfer::IncomingPartition;
 use crate::engine::tape::{Amendment, Stamp, Work};
 
 impl Run {
@@ -42,18 +42,25 @@ impl Run {
         self.push_exchanges(refresh.into_iter(), true);
     }
 
-    /// The parcel that brings `id` at the patch with this stamp.
-    pub(super) fn parcel(&mut self, id: PartitionId, stamp: Stamp) -> &mut Parcel {
-        let parcels = &mut self.slots.entry(id).or_default().parcels;
-        let index = parcels.iter().position(|(other, _)| *other == stamp).unwrap_or_else(|| {
-            parcels.push((stamp, Parcel::default()));
-            parcels.len() - 1
-        });
-        &mut parcels[index].1
+    /// The incoming partition that brings `id` at the patch with this stamp.
+    pub(super) fn incoming_partition(
+        &mut self,
+        id: PartitionId,
+        stamp: Stamp,
+    ) -> &mut IncomingPartition {
+        let incoming_partitions = &mut self.slots.entry(id).or_default().incoming_partitions;
+        let index = incoming_partitions
+            .iter()
+            .position(|(other, _)| *other == stamp)
+            .unwrap_or_else(|| {
+                incoming_partitions.push((stamp, IncomingPartition::default()));
+                incoming_partitions.len() - 1
+            });
+        &mut incoming_partitions[index].1
     }
 
-    pub(super) fn on_handover(&mut self, id: PartitionId, stamp: Stamp, closing: &[u8]) {
-        if self.parcel(id, stamp).close(closing) {
+    pub(super) fn on_partition_transfer(&mut self, id: PartitionId, stamp: Stamp, closing: &[u8]) {
+        if self.incoming_partition(id, stamp).close(closing) {
             self.admit(id);
         } else {
             self.inconsistent(format!("partition {id} arrived damaged"));
@@ -75,19 +82,18 @@ impl Run {
         let Some(slot) = self.slots.get_mut(&id).filter(|slot| slot.state == State::Away) else {
             return;
         };
-        let parcel_for = |next: &Expected| {
-            slot.parcels.iter().position(|(s, p)| *s == next.stamp && p.is_closed())
+        let incoming_partition_for = |next: &Expected| {
+            slot.incoming_partitions.iter().position(|(s, p)| *s == next.stamp && p.is_closed())
         };
-        let Some(next) = slot
-            .expected
-            .pop_front_if(|next| next.arrival.from.is_none() || parcel_for(next).is_some())
-        else {
+        let Some(next) = slot.expected.pop_front_if(|next| {
+            next.arrival.from.is_none() || incoming_partition_for(next).is_some()
+        }) else {
             return;
         };
         let (mut partition, here) =
-            (Box::new(Partition::new(id, next.cursor)), self.context.seat.member);
-        if let Some(index) = parcel_for(&next) {
-            if slot.parcels.swap_remove(index).1.open(&mut partition).is_none() {
+            (Box::new(Partition::new(id, next.cursor)), self.context.assignment.rank);
+        if let Some(index) = incoming_partition_for(&next) {
+            if slot.incoming_partitions.swap_remove(index).1.open(&mut partition).is_none() {
                 return self.inconsistent(format!("partition {id} arrived with data missing"));
             }
             partition.route(next.arrival.routes, here);
@@ -98,9 +104,9 @@ impl Run {
             }
             partition.relink(next.arrival.routes, here);
         }
-        slot.stages = std::mem::take(&mut partition.luggage.stages);
+        slot.stages = std::mem::take(&mut partition.carried_state.stages);
         slot.stages.on_moved();
-        self.burden.add(partition.load());
+        self.worker_load.add(partition.load());
         (slot.state, slot.partition) = (State::Woken, Some(partition));
         self.woken.push(id);
     }

@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use stencil_model::PartitionId;
-use stencil_protocol::MemberId;
+use stencil_protocol::RankId;
 
-use crate::engine::grain::Portion;
-use crate::engine::load::{Burden, TIGHT_SLACK};
+use crate::engine::load::{TIGHT_SLACK, WorkerLoad};
 use crate::engine::partition::Partition;
+use crate::engine::splitting::TaskKind;
 use crate::engine::tape::{Cursor, Tape, Work};
 
 /// A core looks at this many of the most urgent tasks for one whose memory is in its cache.
@@ -46,7 +46,7 @@ struct Urgency {
     /// Then those whose halos have the network to cross,
     interior: bool,
     /// with those for one worker together, so that their halos can share a packet.
-    peer: Option<MemberId>,
+    peer: Option<RankId>,
     id: PartitionId,
     last_core: Option<usize>,
 }
@@ -62,14 +62,14 @@ impl ReadyQueue {
         self.heap.len()
     }
 
-    pub fn push(&mut self, partition: &Partition, tape: &Tape, burden: &Burden) {
+    pub fn push(&mut self, partition: &Partition, tape: &Tape, worker_load: &WorkerLoad) {
         let Partition { id, cursor, last_core, .. } = *partition;
         let peer = partition.peers().first().copied();
         self.heap.push(Reverse(Urgency {
             runs_kernel: tape.get(cursor).is_some_and(|step| matches!(step.work, Work::Launch(..))),
             cursor,
-            is_whole: partition.grain.next() == Portion::Whole,
-            has_slack: burden.slack(&partition.luggage.load) >= TIGHT_SLACK,
+            is_whole: partition.splitting.next() == TaskKind::Whole,
+            has_slack: worker_load.slack(&partition.carried_state.load) >= TIGHT_SLACK,
             interior: peer.is_none(),
             peer,
             id,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use stencil_model::{Accumulator, Iteration, Launch, Place, Scalar, Schema};
 use stencil_placement::Branch;
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::worker::Trouble;
-use stencil_protocol::{MemberId, Tick};
+use stencil_protocol::worker::WorkerFault;
+use stencil_protocol::{RankId, Tick};
 
 use super::Run;
 use crate::engine::tape::Stamp;
@@ -17,7 +17,7 @@ use crate::engine::{Action, frame};
 #[derive(Default)]
 pub struct Reduction {
     /// From children, which may be ahead of this worker's tape.
-    partials: Vec<(MemberId, Stamp, Vec<Accumulator>)>,
+    partials: Vec<(RankId, Stamp, Vec<Accumulator>)>,
     open: Option<Open>,
 }
 
@@ -25,8 +25,8 @@ struct Open {
     stamp: Stamp,
     iteration: Iteration,
     launch: Arc<Launch>,
-    parent: Option<MemberId>,
-    children: Vec<MemberId>,
+    parent: Option<RankId>,
+    children: Vec<RankId>,
     accumulators: Vec<Accumulator>,
     results: Vec<Cell>,
     awaits: Awaits,
@@ -47,8 +47,8 @@ impl Open {
 }
 
 impl Reduction {
-    /// The other member that it waits for, if any.
-    pub fn awaited(&self) -> Option<MemberId> {
+    /// The other rank that it waits for, if any.
+    pub fn awaited(&self) -> Option<RankId> {
         let open = self.open.as_ref()?;
         match open.awaits {
             Awaits::Tasks => None,
@@ -57,7 +57,7 @@ impl Reduction {
         }
     }
 
-    fn has_heard(&self, child: MemberId) -> bool {
+    fn has_heard(&self, child: RankId) -> bool {
         self.partials.iter().any(|&(other, ..)| other == child)
     }
 }
@@ -71,7 +71,7 @@ impl Run {
         results: Vec<Cell>,
     ) {
         let Branch::Inside { parent, children } = self.unroller.branch.clone() else {
-            unreachable!("only a member of the tree unrolls blocks");
+            unreachable!("only a rank of the tree unrolls blocks");
         };
         self.reductions.entry(stamp.tick).or_default().open = Some(Open {
             stamp,
@@ -108,12 +108,7 @@ impl Run {
         }
     }
 
-    pub(super) fn on_partials(
-        &mut self,
-        stamp: Stamp,
-        child: MemberId,
-        partials: Vec<Accumulator>,
-    ) {
+    pub(super) fn on_partials(&mut self, stamp: Stamp, child: RankId, partials: Vec<Accumulator>) {
         let is_over =
             stamp.tick < self.unroller.stamp.tick && !self.reductions.contains_key(&stamp.tick);
         if is_over {
@@ -154,7 +149,7 @@ impl Run {
         let stamp = open.stamp;
         for (child, sent, partials) in &reduction.partials {
             if *sent != stamp || !open.children.contains(child) {
-                let why = format!("member {child} sent unexpected partials for {stamp:?}");
+                let why = format!("rank {child} sent unexpected partials for {stamp:?}");
                 return self.inconsistent(why);
             }
             merge(&mut open.accumulators, partials);
@@ -162,13 +157,17 @@ impl Run {
         open.awaits = Awaits::Parent;
         if let Some(parent) = open.parent {
             let accumulators = std::mem::take(&mut open.accumulators);
-            return self.post(parent, stamp, Content::Partials(self.seat().member, accumulators));
+            return self.post(
+                parent,
+                stamp,
+                Content::Partials(self.assignment().rank, accumulators),
+            );
         }
         match open.accumulators.iter().map(Accumulator::finish).collect::<Result<Vec<_>, _>>() {
             Ok(totals) => self.on_totals(stamp, &totals),
             Err(error) => {
                 let place = open.place(&self.context.schema);
-                self.halt(Trouble::Failed(error.at(place)));
+                self.halt(WorkerFault::Failed(error.at(place)));
             }
         }
     }
@@ -177,8 +176,8 @@ impl Run {
         self.reductions.get_mut(&tick)?.open.as_mut()
     }
 
-    fn post(&mut self, to: MemberId, Stamp { epoch, tick, .. }: Stamp, content: Content) {
-        let header = Header { to: self.context.seat_of(to), tick, epoch, content };
+    fn post(&mut self, to: RankId, Stamp { epoch, tick, .. }: Stamp, content: Content) {
+        let header = Header { to: self.context.assignment_of(to), tick, epoch, content };
 
         let frame = frame::join(&header, &[]);
         self.actions.push_back(Action::Send(self.context.addresses[&to], frame));

@@ -75,7 +75,7 @@ impl Run {
             Work::Checkpoint(shard) => {
                 let (write, mut data) = *shard;
                 data.iter_mut().for_each(|(_, pieces)| pieces.sort_unstable_by_key(|&(id, _)| id));
-                self.actions.push_back(Action::Save(self.seat(), write, data));
+                self.actions.push_back(Action::Save { assignment: self.assignment(), write, data });
             }
             _ => {}
         }
@@ -83,9 +83,9 @@ impl Run {
 
     fn report(&mut self, values: Vec<(ValueId, Scalar)>) {
         let Watermark { done, busy, .. } = self.watermark;
-        let (busy_us, state_bytes) = (busy.as_micros() as u64, self.burden.state_bytes);
+        let (busy_us, state_bytes) = (busy.as_micros() as u64, self.worker_load.state_bytes);
         self.tell(FromWorker::Report(Report {
-            seat: self.seat(),
+            assignment: self.assignment(),
             done,
             values,
             busy_us,

@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use stencil_placement::Arrival;
 use stencil_protocol::worker::PartitionLoad;
 
-use crate::engine::handover::Parcel;
 use crate::engine::inbox::Inbox;
 use crate::engine::partition::Partition;
+use crate::engine::partition_transfer::IncomingPartition;
 use crate::engine::stages::StageCosts;
 use crate::engine::tape::{Cursor, Stamp};
 
@@ -23,7 +23,7 @@ pub struct Slot {
     /// Its arrivals on the tape, earliest first.
     pub expected: VecDeque<Expected>,
     /// By the stamp of the patch that moves it.
-    pub parcels: Vec<(Stamp, Parcel)>,
+    pub incoming_partitions: Vec<(Stamp, IncomingPartition)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -63,6 +63,6 @@ impl Slot {
         self.state == State::Away
             && self.inbox.is_empty()
             && self.expected.is_empty()
-            && self.parcels.is_empty()
+            && self.incoming_partitions.is_empty()
     }
 }

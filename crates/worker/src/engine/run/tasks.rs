@@ -9,8 +9,8 @@ use stencil_protocol::worker::Stage;
 use super::slot::State;
 use super::{Affinity, Run};
 use crate::engine::Core;
-use crate::engine::grain::{Portion, edges};
 use crate::engine::partition::Partition;
+use crate::engine::splitting::{TaskKind, edges};
 use crate::engine::tape::{Amendment, Cursor, Tape, Work};
 
 impl Run {
@@ -33,9 +33,9 @@ impl Run {
         let step = self.tape.get(cursor).expect("a ready partition is at a step");
         (core.id, core.stamp, core.iteration) = (id, step.stamp, step.iteration);
         (core.launch, core.departs_to) = (None, None);
-        core.slack = self.burden.slack(&partition.luggage.load);
-        core.sent_early = partition.grain.edges_sent();
-        core.portion = partition.grain.next();
+        core.slack = self.worker_load.slack(&partition.carried_state.load);
+        core.sent_early = partition.splitting.edges_sent();
+        core.task_kind = partition.splitting.next();
         core.sends.clear();
         match &step.work {
             Work::Launch(launch, params) => {
@@ -44,7 +44,7 @@ impl Run {
                 core.params.clear();
                 core.params.extend(params.iter().filter_map(|cell| cell.get()));
                 partition.sent_until = list_sends(&self.tape, cursor.next(), core);
-                if core.portion == Portion::Edges {
+                if core.task_kind == TaskKind::Edges {
                     let schema = &*self.context.schema;
                     core.sends.retain(|&(send, _)| edges::can_supply(schema, launch, send));
                 }
@@ -54,7 +54,7 @@ impl Run {
                     unreachable!("at a patch, only a move needs a core");
                 };
                 core.departs_to = Some(to);
-                partition.luggage.stages = std::mem::take(&mut slot.stages);
+                partition.carried_state.stages = std::mem::take(&mut slot.stages);
             }
             _ => partition.sent_until = list_sends(&self.tape, cursor, core),
         }
@@ -63,14 +63,14 @@ impl Run {
     }
 
     pub fn finish(&mut self, core: &mut Core, elapsed: Duration) {
-        if let Some(trouble) = core.trouble.take() {
+        if let Some(fault) = core.fault.take() {
             *core = Core::default();
-            return self.halt(trouble);
+            return self.halt(fault);
         }
         let State::Running(cursor, before) = self.slots[&core.id].state else {
             unreachable!("only a running partition finishes");
         };
-        self.burden.remove(before);
+        self.worker_load.remove(before);
         match core.partition.take() {
             Some(partition) => self.take_back(partition, core, elapsed),
             None => {
@@ -84,7 +84,7 @@ impl Run {
     fn take_back(&mut self, mut partition: Box<Partition>, core: &mut Core, elapsed: Duration) {
         self.count_time(&mut partition, core, elapsed);
         // Otherwise the partition stays at the launch, for its next task.
-        if core.portion == Portion::Whole {
+        if core.task_kind == TaskKind::Whole {
             self.deliver_local_halos(&partition, core);
             if core.launch.is_some() {
                 self.contribute(core.stamp.tick, &core.reductions);
@@ -98,10 +98,10 @@ impl Run {
 
     /// Adds a task's time to every measure, and its partition's new load to the worker's.
     fn count_time(&mut self, partition: &mut Partition, core: &mut Core, elapsed: Duration) {
-        let kernel = core.kernel().filter(|_| core.portion == Portion::Whole);
-        let load = kernel.map_or(elapsed, |kernel| partition.grain.load(kernel, elapsed));
-        partition.luggage.load.add(core.iteration, kernel, load);
-        self.burden.add(partition.load());
+        let kernel = core.kernel().filter(|_| core.task_kind == TaskKind::Whole);
+        let load = kernel.map_or(elapsed, |kernel| partition.splitting.load(kernel, elapsed));
+        partition.carried_state.load.add(core.iteration, kernel, load);
+        self.worker_load.add(partition.load());
         self.tape.get_mut(partition.cursor).expect("a task is at a step").busy += elapsed;
         if let Some(kernel) = core.kernel() {
             self.task_times.add(kernel, core.stamp.tick, core.iteration, elapsed);
@@ -117,7 +117,7 @@ impl Run {
         {
             let waited = if launch.halos.is_empty() { Duration::ZERO } else { core.waited };
             self.lateness.add(waited, elapsed);
-            partition.grain.end(launch.kernel, core.portion, elapsed);
+            partition.splitting.end(launch.kernel, core.task_kind, elapsed);
         }
     }
 
@@ -126,7 +126,7 @@ impl Run {
         for &(exchange, stamp) in &core.sends {
             let (links, owners) = partition.links(exchange);
             for ((link, &owner), halo) in links.iter().zip(owners).zip(&mut outgoing) {
-                if owner == self.context.seat.member {
+                if owner == self.context.assignment.rank {
                     let data = std::mem::replace(&mut halo.data, self.pool.buffer());
                     self.deliver(link.neighbour, stamp, Halo { data, ..*halo });
                 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stencil_model::{Arg, Channel, Failure, Iteration, Launch, Operand, Until, ValueId};
 use stencil_placement::Branch;
-use stencil_protocol::worker::{Entry, Grant, Instance, Order, Plan, Trouble};
+use stencil_protocol::worker::{Entry, Grant, Instance, Order, Plan, WorkerFault};
 use stencil_protocol::{Position, Tick};
 use stencil_template::{Step, Template};
 
@@ -157,7 +157,7 @@ impl Run {
             return self.inconsistent(format!("order {position} goes back to epoch {epoch}"));
         }
         self.unroller.stamp =
-            Stamp { attempt: self.seat().attempt, epoch, tick: Tick { position, step: 0 } };
+            Stamp { attempt: self.assignment().attempt, epoch, tick: Tick { position, step: 0 } };
         match order {
             Order::Declare(declaration) => {
                 Arc::make_mut(&mut self.context).declare(declaration, position)
@@ -270,9 +270,9 @@ impl Run {
         self.unroller.frame.rounds_without_launch += 1;
         let iteration = self.unroller.iteration;
         if rounds >= until.rounds_max {
-            self.halt(Trouble::Failed(Failure::NotConverged { iteration, rounds }));
+            self.halt(WorkerFault::Failed(Failure::NotConverged { iteration, rounds }));
         } else if self.unroller.frame.rounds_without_launch > ROUNDS_WITHOUT_LAUNCH_MAX {
-            self.halt(Trouble::Failed(Failure::Invalid(format!(
+            self.halt(WorkerFault::Failed(Failure::Invalid(format!(
                 "in iteration {iteration}, a loop went round {ROUNDS_WITHOUT_LAUNCH_MAX} times \
                  without launching anything; do that arithmetic in the driver or in a kernel"
             ))));

@@ -4,9 +4,9 @@ use stencil_model::{Halo, PartitionId};
 
 use super::Run;
 use super::slot::State;
-use crate::engine::grain;
 use crate::engine::inbox::Inbox;
 use crate::engine::partition::Partition;
+use crate::engine::splitting;
 use crate::engine::tape::{Amendment, Stamp, TapeStep, Work};
 
 /// Why a partition cannot take its next step by itself.
@@ -38,17 +38,22 @@ impl Run {
                     State::Ready => {
                         let schema = &*self.context.schema;
                         if schema.auto_tiles().is_some() {
-                            let (burden, lateness) = (&self.burden, &self.lateness);
-                            grain::plan(&mut partition, (&self.tape, schema), burden, lateness);
+                            let (worker_load, lateness) = (&self.worker_load, &self.lateness);
+                            splitting::plan(
+                                &mut partition,
+                                (&self.tape, schema),
+                                worker_load,
+                                lateness,
+                            );
                         }
-                        self.ready.push(&partition, &self.tape, &self.burden)
+                        self.ready.push(&partition, &self.tape, &self.worker_load)
                     }
                     _ => {}
                 }
                 (slot.state, slot.partition) = (state, Some(partition));
             }
             Stop::Removed => {
-                self.burden.remove(partition.load());
+                self.worker_load.remove(partition.load());
                 self.count_passed(partition.cursor);
                 self.on_departed(id);
             }
@@ -85,7 +90,8 @@ impl Run {
 
     /// Does what the step at the cursor asks, if that needs no core and no waiting.
     fn take_step(&mut self, partition: &mut Partition, inbox: &mut Inbox) -> Result<(), Stop> {
-        let (schema, here, id) = (&*self.context.schema, self.context.seat.member, partition.id);
+        let (schema, here, id) =
+            (&*self.context.schema, self.context.assignment.rank, partition.id);
         let TapeStep { work, .. } =
             self.tape.get_mut(partition.cursor).ok_or(Stop::Wait(State::Parked))?;
         match work {
@@ -115,17 +121,17 @@ impl Run {
                     return Err(Stop::Wait(if known { State::Ready } else { State::Parked }));
                 }
                 if !launch.receives.is_empty() {
-                    self.burden.remove(partition.load());
-                    let kept = partition.keep_messages(launch, self.context.seat.attempt);
-                    self.burden.add(partition.load());
+                    self.worker_load.remove(partition.load());
+                    let kept = partition.keep_messages(launch, self.context.assignment.attempt);
+                    self.worker_load.add(partition.load());
                     kept.ok_or(Stop::Inconsistent("was about to keep stale messages"))?;
                 }
             }
             Work::Upload(field, pieces) => {
                 if let Ok(index) = pieces.binary_search_by_key(&id, |&(partition, _)| partition) {
-                    self.burden.remove(partition.load());
+                    self.worker_load.remove(partition.load());
                     partition.set_field(*field, schema.stored(*field, id, &pieces[index].1));
-                    self.burden.add(partition.load());
+                    self.worker_load.add(partition.load());
                 }
             }
             Work::Fetch(fetch) => {
@@ -146,9 +152,9 @@ impl Run {
                     Some(Amendment::Remove) => return Err(Stop::Removed),
                     Some(Amendment::Reroute(reroutes)) => partition.reroute(reroutes, here),
                     Some(Amendment::Relink(routes)) => {
-                        self.burden.remove(partition.load());
+                        self.worker_load.remove(partition.load());
                         partition.discard_messages_over_changed_links(routes, schema);
-                        self.burden.add(partition.load());
+                        self.worker_load.add(partition.load());
                         partition.relink(std::mem::take(routes), here)
                     }
                 }

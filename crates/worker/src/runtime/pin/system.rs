@@ -34,25 +34,25 @@ pub fn give_way() -> io::Result<()> {
 
 /// Keeps a thread and its processes on these CPUs.
 pub fn confine(thread: Pid, cpus: &CpuSet) -> io::Result<()> {
-    Ok(family(thread).try_for_each(|member| sched_setaffinity(Some(member), cpus))?)
+    Ok(family(thread).try_for_each(|process| sched_setaffinity(Some(process), cpus))?)
 }
 
 /// What a thread and its processes have had of the CPU.
 pub fn usage(thread: Pid) -> Usage {
-    family(thread).fold(Usage::default(), |sum, member| {
-        let ran_ns = read(member, "schedstat").split(' ').next().and_then(|ns| ns.parse().ok());
+    family(thread).fold(Usage::default(), |sum, process| {
+        let ran_ns = read(process, "schedstat").split(' ').next().and_then(|ns| ns.parse().ok());
         Usage {
             ran: sum.ran + Duration::from_nanos(ran_ns.unwrap_or(0)),
             // Where Linux keeps no count, a thread must not look as if it never ran.
-            wants_cpu: sum.wants_cpu || ran_ns > Some(0) && read(member, "stat").contains(") R "),
+            wants_cpu: sum.wants_cpu || ran_ns > Some(0) && read(process, "stat").contains(") R "),
         }
     })
 }
 
 /// How long a thread and each of its processes have run, and have waited for a CPU.
 pub fn ran_and_waited(thread: Pid) -> impl Iterator<Item = (Duration, Duration)> {
-    family(thread).filter_map(|member| {
-        let counts = read(member, "schedstat");
+    family(thread).filter_map(|process| {
+        let counts = read(process, "schedstat");
         let mut times = counts.split(' ').map(|ns| ns.parse().ok().map(Duration::from_nanos));
         times.next()?.zip(times.next()?)
     })

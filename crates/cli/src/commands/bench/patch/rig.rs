@@ -14,7 +14,7 @@ use stencil_model::{Iteration, Statement, StatementId, ValueId};
 use stencil_protocol::Term;
 use stencil_protocol::client::{FromDriver, JobSpec, Moves, Reply, Request, RetryKey, ToDriver};
 use stencil_protocol::node::FromNode;
-use stencil_protocol::worker::{FromWorker, Trouble};
+use stencil_protocol::worker::{FromWorker, WorkerFault};
 use stencil_worker::{Core, Engine};
 
 use super::cast::{WORKERS_PER_MACHINE, index, node, worker};
@@ -27,7 +27,7 @@ const FIRST_NODE: u64 = 1 << 32;
 const DRIVER: ConnId = ConnId(2 << 32);
 const OPERATOR: ConnId = ConnId(3 << 32);
 /// The leader waits for a moment before it starts a job or rolls one back, but not for this long.
-const PATIENCE_TICKS: u32 = 50;
+const TIMEOUT_TICKS: u32 = 50;
 
 /// Whether workers run the tasks that become ready.
 #[derive(Clone, Copy, PartialEq)]
@@ -86,7 +86,7 @@ impl Rig {
         rig.leader.on_request(DRIVER, Request::Open(RetryKey(0), spec));
         rig.settle(Tasks::Held)?;
         rig.leader.on_driver(DRIVER, FromDriver::Watch(ValueId(0)));
-        (0..PATIENCE_TICKS / 2).try_for_each(|_| rig.tick().map(drop))?;
+        (0..TIMEOUT_TICKS / 2).try_for_each(|_| rig.tick().map(drop))?;
         Ok(rig)
     }
 
@@ -111,7 +111,7 @@ impl Rig {
     /// Does what `stencil move` does.
     pub fn patch(&mut self, moves: Moves) -> Result<Cost> {
         self.requests += 1;
-        let request = Request::Move(RetryKey(self.requests), JOB.into(), moves);
+        let request = Request::Move { key: RetryKey(self.requests), name: JOB.into(), moves };
         let began = cpu_us();
         self.leader.on_request(OPERATOR, request);
         self.cost.leader_us += cpu_us() - began;
@@ -120,12 +120,13 @@ impl Rig {
 
     /// Has a worker call for a rollback, and returns the cost of the tick that makes it.
     pub fn roll_back(&mut self) -> Result<Cost> {
-        let seat = self.workers[0].seat().ok_or_else(|| Error::failed("the job is not running"))?;
-        let trouble = Trouble::Inconsistent("the benchmark wants a rebuild".into());
-        self.leader.on_worker(ConnId(0), FromWorker::Trouble(seat, trouble));
-        for _ in 0..PATIENCE_TICKS {
+        let assignment =
+            self.workers[0].assignment().ok_or_else(|| Error::failed("the job is not running"))?;
+        let fault = WorkerFault::Inconsistent("the benchmark wants a rebuild".into());
+        self.leader.on_worker(ConnId(0), FromWorker::WorkerFault(assignment, fault));
+        for _ in 0..TIMEOUT_TICKS {
             let cost = self.tick()?;
-            if self.workers[0].seat() != Some(seat) {
+            if self.workers[0].assignment() != Some(assignment) {
                 return Ok(cost);
             }
         }
@@ -233,8 +234,8 @@ impl Rig {
     fn collect(&mut self, worker: usize, frames: &mut Mail) -> Result<()> {
         while let Some(action) = self.workers[worker].poll() {
             match action {
-                stencil_worker::Action::Tell(FromWorker::Trouble(_, trouble)) => {
-                    return Err(Error::failed(format!("a worker stopped: {trouble:?}")));
+                stencil_worker::Action::Tell(FromWorker::WorkerFault(_, fault)) => {
+                    return Err(Error::failed(format!("a worker stopped: {fault:?}")));
                 }
                 stencil_worker::Action::Tell(message) => {
                     self.to_leader.push((worker, encode(&message)))

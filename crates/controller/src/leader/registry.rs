@@ -25,7 +25,7 @@ pub(super) struct Node {
 }
 
 #[derive(Default)]
-pub(super) struct Roster {
+pub(super) struct Registry {
     timeouts: Timeouts,
     pub nodes: BTreeMap<MachineName, Node>,
     machines: BTreeMap<ConnId, MachineName>,
@@ -42,7 +42,7 @@ pub(super) struct Roster {
     pub changed_ms: u64,
 }
 
-impl Roster {
+impl Registry {
     pub fn new(timeouts: Timeouts) -> Self {
         Self { timeouts, ..Self::default() }
     }

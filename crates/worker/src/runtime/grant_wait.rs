@@ -6,13 +6,13 @@ use stencil_protocol::Position;
 use stencil_protocol::worker::ToWorker;
 
 #[derive(Default)]
-pub struct Hunger {
+pub struct GrantWait {
     granted: Option<Position>,
     since: Option<Instant>,
     unreported: Duration,
 }
 
-impl Hunger {
+impl GrantWait {
     pub fn on_received(&mut self, message: &ToWorker) {
         match message {
             ToWorker::Join(_) => *self = Self::default(),
@@ -24,7 +24,7 @@ impl Hunger {
         }
     }
 
-    /// The worker reports the orders before `done`. Returns its hunger since the last report.
+    /// The worker reports the orders before `done`. Returns its grant wait since the last report.
     pub fn on_report(&mut self, done: Position) -> Duration {
         self.since = (self.granted == Some(done)).then(Instant::now);
         std::mem::take(&mut self.unreported)

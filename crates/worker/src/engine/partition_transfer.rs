@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stencil_model::{Buffer, FieldId};
 use stencil_protocol::peer::Content;
 
-use super::partition::{Luggage, Partition};
+use super::partition::{CarriedState, Partition};
 
 /// Small enough that taking one in does not hold up the receiver's engine.
 const PIECE_BYTES: usize = 256 << 10;
@@ -15,36 +15,39 @@ const RESERVE_BYTES_MAX: u64 = 256 << 20;
 struct Closing {
     /// Of each field; `None` for one that is still as declared.
     lengths: Vec<Option<usize>>,
-    luggage: Luggage,
+    carried_state: CarriedState,
 }
 
 /// Passes `partition` to `send`, frame by frame, freeing each field as it goes.
 pub fn send(partition: Partition, mut send: impl FnMut(Content, &[u8])) {
-    let Partition { id, fields, luggage, .. } = partition;
+    let Partition { id, fields, carried_state, .. } = partition;
     let lengths = fields.iter().map(|field| field.as_ref().map(|buffer| buffer.len())).collect();
     for (field, buffer) in (0..).map(FieldId).zip(fields) {
         let Some(buffer) = buffer else { continue };
         if buffer.len() > PIECE_BYTES {
             // An empty piece at the end tells the receiver how much room to make.
-            send(Content::Piece(id, field, buffer.len() as u64), &[]);
+            send(Content::Piece { partition: id, field, offset: buffer.len() as u64 }, &[]);
         }
         for (index, piece) in buffer.chunks(PIECE_BYTES).enumerate() {
-            send(Content::Piece(id, field, (index * PIECE_BYTES) as u64), piece);
+            send(
+                Content::Piece { partition: id, field, offset: (index * PIECE_BYTES) as u64 },
+                piece,
+            );
         }
     }
-    let closing = postcard::to_stdvec(&Closing { lengths, luggage });
-    send(Content::Handover(id), &closing.expect("luggage can always be encoded"));
+    let closing = postcard::to_stdvec(&Closing { lengths, carried_state });
+    send(Content::PartitionTransfer(id), &closing.expect("carried state can always be encoded"));
 }
 
 /// What has come so far.
 #[derive(Default)]
-pub struct Parcel {
+pub struct IncomingPartition {
     fields: Vec<(FieldId, Buffer)>,
     closing: Option<Box<Closing>>,
 }
 
-impl Parcel {
-    /// Adds a piece, unless it is a repeat. A gap shows when the parcel is opened.
+impl IncomingPartition {
+    /// Adds a piece, unless it is a repeat. A gap shows when the incoming partition is opened.
     pub fn add_piece(&mut self, field: FieldId, offset: u64, piece: &[u8]) {
         match self.fields.iter_mut().find(|(other, _)| *other == field) {
             Some((_, buffer)) if buffer.len() as u64 == offset => buffer.append(piece),
@@ -68,15 +71,15 @@ impl Parcel {
 
     /// Puts the contents in `partition`, unless some are missing.
     pub fn open(mut self, partition: &mut Partition) -> Option<()> {
-        let Closing { lengths, luggage } = *self.closing?;
+        let Closing { lengths, carried_state } = *self.closing?;
         for (field, length) in (0..).map(FieldId).zip(lengths) {
             let Some(length) = length else { continue };
             let found = self.fields.iter_mut().find(|(other, _)| *other == field);
             let buffer = found.map(|(_, buffer)| std::mem::take(buffer)).unwrap_or_default();
             (buffer.len() == length).then(|| partition.set_field(field, buffer))?;
         }
-        partition.luggage = luggage;
-        partition.luggage.load.restart();
+        partition.carried_state = carried_state;
+        partition.carried_state.load.restart();
         Some(())
     }
 }

@@ -16,7 +16,7 @@ use stencil_protocol::{GrainTuning, Tick};
 
 use self::edges::HaloHash;
 pub use self::lateness::HaloLateness;
-use super::load::Burden;
+use super::load::WorkerLoad;
 use super::partition::Partition;
 use super::tape::{Tape, Work};
 
@@ -24,7 +24,7 @@ const TUNING: GrainTuning = GrainTuning::DEFAULT;
 
 /// What one task does of its launch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Portion {
+pub enum TaskKind {
     /// It runs the kernel over the tile, and ends the launch.
     #[default]
     Whole,
@@ -34,7 +34,7 @@ pub enum Portion {
 
 /// How far one partition has come with the launch at its cursor, and what its launches have cost.
 #[derive(Default)]
-pub struct Grain {
+pub struct TaskSplit {
     progress: Progress,
     /// By [`KernelId`].
     costs: Vec<Costs>,
@@ -69,15 +69,15 @@ struct Costs {
 pub fn plan(
     partition: &mut Partition,
     (tape, schema): (&Tape, &Schema),
-    burden: &Burden,
+    worker_load: &WorkerLoad,
     lateness: &HaloLateness,
 ) {
     let mut steps = tape.from(partition.cursor).map(|step| &step.work);
     let Some(Work::Launch(launch, _)) = steps.next() else { return };
-    if launch.whole_tiles || partition.grain.progress != Progress::Unplanned {
+    if launch.whole_tiles || partition.splitting.progress != Progress::Unplanned {
         return;
     }
-    let stage_share = burden.stage_share(&partition.luggage.load);
+    let stage_share = worker_load.stage_share(&partition.carried_state.load);
     let mut sends = steps
         .filter(|work| !matches!(work, Work::Mark(_)))
         .map_while(|work| if let Work::Send(exchange) = work { Some(*exchange) } else { None });
@@ -85,12 +85,12 @@ pub fn plan(
         && stage_share >= TUNING.edges_stage_share_min
         && !partition.peers().is_empty()
         && sends.any(|send| edges::can_supply(schema, launch, send));
-    let costs = partition.grain.costs_mut(launch.kernel);
+    let costs = partition.splitting.costs_mut(launch.kernel);
     let budget = costs.whole.mul_f32(TUNING.edge_cost_max);
     if partition.checks.is_due(schema, launch.kernel, partition.id) {
-        partition.grain.progress = Progress::Checked;
+        partition.splitting.progress = Progress::Checked;
     } else if may_send_early && is_affordable(&mut costs.edges, budget) {
-        partition.grain.progress = Progress::EdgesPlanned;
+        partition.splitting.progress = Progress::EdgesPlanned;
     }
 }
 
@@ -108,17 +108,17 @@ fn remeasure(cost: &mut Duration, elapsed: Duration) {
     *cost = if cost.is_zero() { elapsed } else { elapsed.min(*cost * 2) };
 }
 
-impl Grain {
+impl TaskSplit {
     /// What the partition's next task does.
-    pub fn next(&self) -> Portion {
-        if self.progress == Progress::EdgesPlanned { Portion::Edges } else { Portion::Whole }
+    pub fn next(&self) -> TaskKind {
+        if self.progress == Progress::EdgesPlanned { TaskKind::Edges } else { TaskKind::Whole }
     }
 
     /// Ends a task of `kernel` that took `elapsed`.
-    pub fn end(&mut self, kernel: KernelId, portion: Portion, elapsed: Duration) {
+    pub fn end(&mut self, kernel: KernelId, task_kind: TaskKind, elapsed: Duration) {
         let was_checked = self.progress == Progress::Checked;
         let costs = self.costs_mut(kernel);
-        if portion == Portion::Edges {
+        if task_kind == TaskKind::Edges {
             return remeasure(&mut costs.edges, elapsed);
         }
         if !was_checked || costs.whole.is_zero() {

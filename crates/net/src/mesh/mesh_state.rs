@@ -25,7 +25,7 @@ pub(super) enum Notice {
     Failed(Token),
 }
 
-pub(super) struct Switchboard {
+pub(super) struct MeshState {
     pub access: Access,
     pub registry: Arc<Registry>,
     pub id: MeshId,
@@ -44,7 +44,7 @@ struct Links {
     by_addr: BTreeMap<SocketAddr, Arc<Link>>,
 }
 
-impl Switchboard {
+impl MeshState {
     pub fn new(registry: &Registry, access: Access) -> io::Result<Self> {
         Ok(Self {
             access,

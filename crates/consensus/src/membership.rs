@@ -10,41 +10,43 @@ use crate::member::Member;
 use crate::types::{Metrics, Raft};
 use crate::{MemberId, ReplaceError};
 
-/// Makes `id` at `address` a learner, waits up to `patience` for it to catch up, and then gives
-/// it the seat of the voter at `seat`.
-pub(crate) async fn seat(
+/// Makes `id` at `address` a learner, waits up to `timeout` for it to catch up, and then gives
+/// it the slot of the voter at `slot`.
+pub(crate) async fn replace_voter(
     member: &Member,
     (id, address): (MemberId, &str),
-    seat: &str,
-    patience: Duration,
+    slot: &str,
+    timeout: Duration,
 ) -> Result<(), ReplaceError> {
     let raft = member.raft().filter(|raft| raft.is_leader()).ok_or(ReplaceError::NotLeading)?;
-    let _one_at_a_time = member.roster_change.lock().await;
-    if Roster::of(raft).joint {
+    let _one_at_a_time = member.membership_change.lock().await;
+    if CurrentMembership::of(raft).joint {
         change(raft, ChangeMembers::AddVoterIds(BTreeSet::new())).await?;
     }
-    let roster = Roster::of(raft);
+    let membership = CurrentMembership::of(raft);
     // Only `id` lives at this address now, so other learners there are its dead predecessors.
-    let (known, stale): (BTreeSet<_>, BTreeSet<_>) = (roster.learners.iter())
+    let (known, stale): (BTreeSet<_>, BTreeSet<_>) = (membership.learners.iter())
         .filter_map(|(learner, at)| (at == address).then_some(*learner))
         .partition(|learner| *learner == id);
     if !stale.is_empty() {
         change(raft, ChangeMembers::RemoveNodes(stale)).await?;
     }
-    if roster.voters.iter().any(|(voter, _)| *voter == id) {
+    if membership.voters.iter().any(|(voter, _)| *voter == id) {
         return Ok(());
     }
-    let leaving = roster.voter_at(seat).ok_or_else(|| ReplaceError::UnknownMember(seat.into()))?;
-    if seat != address && roster.voter_at(address).is_some() {
+    let leaving =
+        membership.voter_at(slot).ok_or_else(|| ReplaceError::UnknownMember(slot.into()))?;
+    if slot != address && membership.voter_at(address).is_some() {
         return Err(ReplaceError::AlreadyMember(address.into()));
     }
     if known.is_empty() {
         change(raft, ChangeMembers::AddNodes([(id, BasicNode::new(address))].into())).await?;
     }
-    if !catches_up(raft, id, patience).await {
+    if !catches_up(raft, id, timeout).await {
         return Err(ReplaceError::CatchingUp(address.into()));
     }
-    let staying = roster.voters.iter().map(|(voter, _)| *voter).filter(|voter| *voter != leaving);
+    let staying =
+        membership.voters.iter().map(|(voter, _)| *voter).filter(|voter| *voter != leaving);
     change(raft, ChangeMembers::ReplaceAllVoters(staying.chain([id]).collect())).await?;
     tracing::info!(%leaving, joining = %id, address, "replaced a voter");
     Ok(())
@@ -63,23 +65,23 @@ async fn change(raft: &Raft, edit: ChangeMembers<MemberId, BasicNode>) -> Result
     waited.map(drop).map_err(|_| ReplaceError::NotLeading)
 }
 
-/// Whether `learner` gets everything that is in the log now within `patience`.
-async fn catches_up(raft: &Raft, learner: MemberId, patience: Duration) -> bool {
+/// Whether `learner` gets everything that is in the log now within `timeout`.
+async fn catches_up(raft: &Raft, learner: MemberId, timeout: Duration) -> bool {
     let goal = crate::member::metrics(raft).last_log_index;
     let reached = |metrics: &Metrics| {
         let matched = metrics.replication.as_ref().and_then(|all| all.get(&learner));
         matched.is_some_and(|matched| matched.index() >= goal)
     };
-    raft.wait(Some(patience)).metrics(reached, "a learner").await.is_ok()
+    raft.wait(Some(timeout)).metrics(reached, "a learner").await.is_ok()
 }
 
-struct Roster {
+struct CurrentMembership {
     joint: bool,
     voters: Vec<(MemberId, String)>,
     learners: Vec<(MemberId, String)>,
 }
 
-impl Roster {
+impl CurrentMembership {
     fn of(raft: &Raft) -> Self {
         let membership = crate::member::metrics(raft).membership_config;
         let (voters, learners) = (membership.nodes().map(|(id, node)| (*id, node.addr.clone())))

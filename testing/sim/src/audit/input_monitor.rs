@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 use stencil_model::{Kernel, KernelError, KernelLoader, KernelSpec, Registry, Schema, Task};
 use xxhash_rust::xxh3::Xxh3Default;
 
-/// Stands between each kernel and its tasks. Clones are the same witness.
+/// Stands between each kernel and its tasks. Clones are the same input monitor.
 #[derive(Clone)]
-pub(crate) struct Witness {
+pub(crate) struct InputMonitor {
     kernels: Arc<Registry>,
     memory: Arc<Mutex<Memory>>,
     is_learning: bool,
@@ -24,7 +24,7 @@ struct Memory {
     wrong: Vec<String>,
 }
 
-impl Witness {
+impl InputMonitor {
     pub fn new(kernels: Registry) -> Self {
         Self { kernels: Arc::new(kernels), memory: Arc::default(), is_learning: false }
     }
@@ -66,11 +66,11 @@ impl Witness {
     }
 }
 
-impl KernelLoader for Witness {
+impl KernelLoader for InputMonitor {
     fn load(&self, spec: &KernelSpec, schema: &Schema) -> Result<Arc<dyn Kernel>, KernelError> {
-        let (kernel, witness) = (self.kernels.load(spec, schema)?, self.clone());
+        let (kernel, input_monitor) = (self.kernels.load(spec, schema)?, self.clone());
         Ok(Arc::new(move |task: &mut Task<'_>| {
-            witness.see(task);
+            input_monitor.see(task);
             kernel.run(task)
         }))
     }

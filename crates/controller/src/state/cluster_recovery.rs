@@ -9,7 +9,7 @@ use stencil_protocol::CheckpointId;
 use super::{Applying, Job, Rollback, State};
 
 impl State {
-    pub(super) fn refound(&mut self, cx: &mut Applying) {
+    pub(super) fn recover(&mut self, cx: &mut Applying) {
         self.next_job.0 = self.next_job.0.max(cx.time_ms);
         self.shelf.iter_mut().for_each(|job| skip_ids(job, cx));
         for id in self.live.keys().copied().collect::<Vec<_>>() {
@@ -17,7 +17,10 @@ impl State {
                 skip_ids(job, cx);
                 if job.started {
                     let reason = "the cluster was recovered from one controller's log".into();
-                    job.roll_back(Rollback { lost: [].into(), recruits: Vec::new(), reason }, cx);
+                    job.roll_back(
+                        Rollback { lost: [].into(), new_workers: Vec::new(), reason },
+                        cx,
+                    );
                 }
             });
         }

@@ -1,6 +1,6 @@
 //! Founds a cluster anew from one member's log, after most logs have been lost for good.
 //!
-//! [`refound`] only leaves a note in the folder. The member acts on it when it next starts, once
+//! [`recover`] only leaves a note in the folder. The member acts on it when it next starts, once
 //! every other listed controller is blank, so no part of the old cluster can be running beside it.
 
 use std::collections::BTreeMap;
@@ -14,18 +14,18 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{BasicNode, EntryPayload, LogIdOptionExt};
 
 use crate::member::{Fault, Member};
-use crate::standing::{Pace, survey};
+use crate::rejoin::{Backoff, gather_reports};
 use crate::store::{self, Identity};
-use crate::types::{Entry, Lineage, LogId, Record, Vote};
+use crate::types::{Entry, GroupId, LogId, Record, Vote};
 use crate::{Address, MemberId, OpenError, Waiting};
 
 /// The note's file, which holds the owner's command.
-const NOTE: &str = "refound";
+const NOTE: &str = "recover";
 
 /// Marks the log in `dir` as the one from which the cluster with this id starts again, and returns
 /// its controller's address. Commits that only other logs had are lost. `command` is applied after
 /// everything in the log, so that the owner can allow for them.
-pub async fn refound(dir: &Path, cluster: &str, command: &[u8]) -> Result<Address, OpenError> {
+pub async fn recover(dir: &Path, cluster: &str, command: &[u8]) -> Result<Address, OpenError> {
     let address = store::folder::address(dir)?;
     let (log, _) = store::open(dir, cluster, &address)?;
     let outcome = match log.last_log_id() {
@@ -45,11 +45,11 @@ pub(crate) async fn carry_out(member: &Member) -> Result<bool, Fault> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
         command => Bytes::from(command?),
     };
-    let mut pace = Pace::new();
+    let mut pace = Backoff::new();
     let founders = loop {
-        match survey(member).await?.refounders() {
+        match gather_reports(member).await?.recovering() {
             Ok(founders) => break founders,
-            Err(missing) => member.set_waiting(Some(Waiting::ToRefound(missing))),
+            Err(missing) => member.set_waiting(Some(Waiting::ToRecover(missing))),
         }
         pace.wait().await;
     };
@@ -66,8 +66,8 @@ async fn rewrite(
     command: Bytes,
 ) -> Result<(), Fault> {
     let (mut store, id) = (member.store.clone(), member.id());
-    // The new lineage shuts out the old cluster's disks, and voids what the witnesses have recorded.
-    store.update_identity(|_| Identity { id, lineage: Some(Lineage(rand::random())) });
+    // The new group id shuts out the old cluster's disks, and voids what the witnesses have recorded.
+    store.update_identity(|_| Identity { id, group_id: Some(GroupId(rand::random())) });
     let raft_term = store.raft_term() + 1;
     store.save_vote(&Vote::new(raft_term, id)).await?;
     let voters = founders.into_iter().map(|(id, address)| (id, BasicNode::new(address)));
@@ -76,7 +76,7 @@ async fn rewrite(
     let payloads = [
         EntryPayload::Membership(voters.collect::<BTreeMap<_, _>>().into()),
         EntryPayload::Normal(Record::Witnesses(Box::default())),
-        EntryPayload::Normal(Record::Refounded { term_min, command }),
+        EntryPayload::Normal(Record::Recovered { term_min, command }),
     ];
     // A crash can leave the snapshot ahead of the log, and the new entries must follow both.
     let last = member.last_log_id();

@@ -5,13 +5,14 @@ use stencil_checkpoint::Inventory;
 use stencil_protocol::status::Traffic;
 use stencil_protocol::{Attempt, Timeouts};
 
-use super::alarm::Alarm;
-use super::cap::Exposure;
+use super::allocator::Allocator;
+use super::cap::UnsavedWork;
 use super::checkpoints::Checkpoints;
 use super::commit::Watermark;
 use super::driver::Session;
 use super::driver_absence::DriverAbsence;
-use super::grants::Seats;
+use super::fault_set::FaultSet;
+use super::grants::Assignments;
 use super::health::Health;
 use super::hosting::Hosting;
 use super::ledger::Ledger;
@@ -21,16 +22,15 @@ use super::overruns::Overruns;
 use super::pace::Pacer;
 use super::printing::Transcript;
 use super::record::Archiver;
-use super::roster::Roster;
+use super::registry::Registry;
 use super::slow_eviction::SlowEviction;
-use super::staffing::Staffing;
-use super::survey::Gauge;
+use super::status_snapshot::LoadCache;
 use super::watchdog::Watchdog;
 use super::{Output, Proposal};
 use crate::State;
 use crate::state::Job;
 
-/// What a conductor may see and use.
+/// What a coordinator may see and use.
 pub(super) struct Scene<'a> {
     pub state: &'a State,
     pub job: &'a Job,
@@ -38,15 +38,15 @@ pub(super) struct Scene<'a> {
     pub now_ms: u64,
     pub timeouts: Timeouts,
     pub out: &'a mut Output,
-    pub roster: &'a mut Roster,
+    pub registry: &'a mut Registry,
     pub inventory: &'a mut Inventory,
     pub health: &'a mut Health,
-    pub staffing: &'a mut Staffing,
+    pub allocator: &'a mut Allocator,
 }
 
 /// Leads one job. Its methods are spread over this module's siblings, by topic.
 #[derive(Default)]
-pub(super) struct Conductor {
+pub(super) struct JobCoordinator {
     /// Whether the job began under another leader.
     pub inherited: bool,
     pub driver: Option<Session>,
@@ -58,14 +58,14 @@ pub(super) struct Conductor {
     pub checkpoints: Checkpoints,
     pub archiver: Archiver,
     pub ledger: Ledger,
-    pub gauge: Gauge,
+    pub load_cache: LoadCache,
     pub balancer: Balancer,
     pub overruns: Overruns,
     pub messages: u64,
     pub bytes: u64,
     /// How many attempts in a row have committed nothing.
     pub futile_attempts: u32,
-    /// The latest proposal to change members or placement. Only one is in flight.
+    /// The latest proposal to change ranks or placement. Only one is in flight.
     pub rearranging: Proposal,
     pub view: View,
 }
@@ -75,16 +75,16 @@ pub(super) struct Conductor {
 pub(super) struct View {
     /// `None` unless the job is running.
     pub attempt: Option<Attempt>,
-    pub seats: Seats,
+    pub assignments: Assignments,
     pub watermark: Watermark,
     pub pacer: Pacer,
-    pub exposure: Exposure,
-    pub alarm: Alarm,
+    pub unsaved_work: UnsavedWork,
+    pub fault_set: FaultSet,
     pub watchdog: Watchdog,
     pub slow_eviction: SlowEviction,
 }
 
-impl Conductor {
+impl JobCoordinator {
     pub fn inherited() -> Self {
         Self { inherited: true, ..Self::default() }
     }
@@ -100,22 +100,22 @@ impl Conductor {
         if attempt != self.view.attempt {
             let futile = self.view.attempt.is_some() && !self.view.watermark.has_advanced;
             self.futile_attempts = if futile { self.futile_attempts + 1 } else { 0 };
-            let exposure = match self.inherited && self.view.attempt.is_none() {
-                true => Exposure::inherited(scene.job, scene.out.wall_ms),
-                false => Exposure::default(),
+            let unsaved_work = match self.inherited && self.view.attempt.is_none() {
+                true => UnsavedWork::inherited(scene.job, scene.out.wall_ms),
+                false => UnsavedWork::default(),
             };
             if self.view.attempt.is_some() {
                 self.balancer.on_recovery();
             }
-            self.view = View { attempt, exposure, ..View::default() };
+            self.view = View { attempt, unsaved_work, ..View::default() };
             self.refetch();
             self.checkpoints.on_new_attempt(scene);
-            scene.staffing.stir();
+            scene.allocator.mark_dirty();
         }
         if attempt.is_some() {
-            self.seat_members(scene);
+            self.assign_ranks(scene);
             self.send_grants(scene);
-            self.measure_exposure(scene);
+            self.measure_unsaved_work(scene);
         } else if scene.job.outcome.is_some() {
             self.stop_hosting(scene);
         }
@@ -124,12 +124,12 @@ impl Conductor {
     /// What lies on the driver's round trip, and so waits for no timer.
     pub fn settle(&mut self, scene: &mut Scene) {
         if self.view.attempt.is_some() {
-            self.measure_exposure(scene);
+            self.measure_unsaved_work(scene);
             self.commit(scene);
         }
         self.keep_ledger(scene);
         self.log_statements(scene);
-        self.tend_record(scene);
+        self.reconcile_record(scene);
         self.serve_fetch(scene);
         self.pull_parts(scene);
         self.report_progress(scene);
@@ -144,8 +144,8 @@ impl Conductor {
         if self.view.attempt.is_some() {
             self.review_checkpoints(scene);
             self.watch_for_hang(scene);
-            if let Some(reason) = self.view.slow_eviction.review(scene, &self.view.seats) {
-                self.view.alarm.raise(reason);
+            if let Some(reason) = self.view.slow_eviction.review(scene, &self.view.assignments) {
+                self.view.fault_set.raise(reason);
             }
             self.recover(scene);
             self.mention_setbacks(scene.job);

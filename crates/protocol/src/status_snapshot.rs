@@ -6,7 +6,7 @@ use stencil_model::PartitionId;
 use crate::status::{Event, JobStatus};
 use crate::*;
 
-/// What the asker has from its last survey, and so need not be sent again.
+/// What the asker has from its last status snapshot, and so need not be sent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Known {
     /// The job.
@@ -23,7 +23,7 @@ pub struct Known {
 
 /// A close look at one job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Survey {
+pub struct StatusSnapshot {
     /// What to pass next time.
     pub known: Known,
     /// The leader's wall clock, in milliseconds since 1970.

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::MemberId;
+use crate::leadership::Sighting;
 use crate::member::Member;
 use crate::rpc::Request;
-use crate::tenure::Sighting;
 use crate::types::{Raft, RunId};
 
 /// One failed dial may be chance.
@@ -29,9 +29,9 @@ pub struct Callers {
     /// On the leader: the nodes that it serves.
     pub served_nodes: usize,
     /// On a follower: the nodes that it has sent to the leader, and that keep coming back.
-    pub stranded_nodes: usize,
+    pub cut_off_nodes: usize,
     /// On a follower: whether a client has just said that it cannot reach the leader.
-    pub has_stranded_client: bool,
+    pub has_cut_off_client: bool,
 }
 
 /// A follower's evidence that the leader is hard to reach.
@@ -61,10 +61,8 @@ fn successor(
     let is_refusing = 2 * complaints.values().filter(|c| c.cannot_dial).count() > voters;
     let reason = |complaint: &Complaint| match complaint.callers {
         _ if is_refusing => Some(Unreached::MostControllers),
-        Callers { stranded_nodes, .. } if stranded_nodes > served_nodes => {
-            Some(Unreached::MostNodes)
-        }
-        Callers { has_stranded_client: true, .. } if complaint.connected_nodes >= served_nodes => {
+        Callers { cut_off_nodes, .. } if cut_off_nodes > served_nodes => Some(Unreached::MostNodes),
+        Callers { has_cut_off_client: true, .. } if complaint.connected_nodes >= served_nodes => {
             Some(Unreached::AClient)
         }
         _ => None,
@@ -74,7 +72,7 @@ fn successor(
 }
 
 #[derive(Default)]
-pub(crate) struct Handover {
+pub(crate) struct LeadershipTransfer {
     state: Mutex<Evidence>,
 }
 
@@ -82,13 +80,13 @@ pub(crate) struct Handover {
 struct Evidence {
     callers: Callers,
     failed_dials: u32,
-    /// Until when this member does not report each kind of stranded caller.
+    /// Until when this member does not report each kind of cut-off caller.
     reserved_until: BTreeMap<Unreached, Instant>,
     /// On the leader: each follower's latest complaint, and when it came.
     received: BTreeMap<MemberId, (Complaint, Instant)>,
 }
 
-impl Handover {
+impl LeadershipTransfer {
     pub fn set_callers(&self, callers: Callers) {
         self.state.lock().callers = callers;
     }
@@ -99,9 +97,9 @@ impl Handover {
         let is_reserved =
             |kind| state.reserved_until.get(&kind).is_some_and(|&t| Instant::now() < t);
         let mut callers = state.callers;
-        callers.has_stranded_client &= !is_reserved(Unreached::AClient);
+        callers.has_cut_off_client &= !is_reserved(Unreached::AClient);
         if is_reserved(Unreached::MostNodes) {
-            callers.stranded_nodes = 0;
+            callers.cut_off_nodes = 0;
         }
         let cannot_dial = state.failed_dials >= FAILED_DIALS_TO_COMPLAIN;
         Complaint { cannot_dial, callers, connected_nodes }

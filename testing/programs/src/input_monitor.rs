@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use stencil_client::model::Iteration;
 
 /// Kernels print a [`FirstTask`] only where this environment variable is set.
-pub const WITNESS: &str = "STENCIL_WITNESS";
+pub const INPUT_MONITOR: &str = "STENCIL_WITNESS";
 /// Starts the line.
 pub const FIRST_TASK: &str = "FIRST TASK";
 
@@ -32,15 +32,15 @@ impl std::str::FromStr for FirstTask {
 }
 
 /// Belongs to one loading of a kernel.
-pub struct Witness {
+pub struct InputMonitor {
     seed: u64,
     has_spoken: AtomicBool,
 }
 
-impl Witness {
+impl InputMonitor {
     /// For the program with this seed.
     pub fn new(seed: u64) -> Self {
-        Self { seed, has_spoken: std::env::var_os(WITNESS).is_none().into() }
+        Self { seed, has_spoken: std::env::var_os(INPUT_MONITOR).is_none().into() }
     }
 
     /// Call it at the start of each task.

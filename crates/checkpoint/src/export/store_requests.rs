@@ -1,8 +1,8 @@
-//! Handing out the errands of one export or import, with limits and retries.
+//! Handing out the store requests of one export or import, with limits and retries.
 
 use std::collections::BTreeMap;
 
-use stencil_protocol::node::{Errand, ErrandId, ErrandTarget, ToNode};
+use stencil_protocol::node::{StoreRequest, StoreRequestId, StoreRequestTarget, ToNode};
 use stencil_protocol::{JobId, MachineName};
 
 use crate::Inventory;
@@ -12,13 +12,13 @@ const FAILURES_MAX: usize = 3;
 /// Shared storage is slow when a thousand machines use it, and a machine that dies is noticed anyway.
 const TIMEOUT_MS: u64 = 1_800_000;
 
-type Key = ErrandTarget;
+type Key = StoreRequestTarget;
 
 #[derive(Clone, Debug)]
-pub struct Errands {
+pub struct StoreRequests {
     job: JobId,
     pub folder: String,
-    /// By machine: the number of the session that was told, and each errand's deadline.
+    /// By machine: the number of the session that was told, and each store request's deadline.
     running: BTreeMap<MachineName, (u64, BTreeMap<Key, u64>)>,
     runners: BTreeMap<Key, MachineName>,
     failed_on: BTreeMap<Key, Vec<MachineName>>,
@@ -26,13 +26,13 @@ pub struct Errands {
     pub failure: Option<String>,
 }
 
-impl Errands {
+impl StoreRequests {
     pub fn new(job: JobId, folder: String) -> Self {
         let (running, runners, failed_on) = Default::default();
         Self { job, folder, running, runners, failed_on, failure: None }
     }
 
-    /// Takes back the errands whose answers can no longer come, and fails those that are overdue.
+    /// Takes back the store requests whose answers can no longer come, and fails those that are overdue.
     pub fn review(&mut self, inventory: &Inventory, now_ms: u64) {
         self.running.retain(|name, (session, _)| inventory.session(name) == Some(*session));
         self.runners.retain(|_, name| self.running.contains_key(name));
@@ -44,17 +44,17 @@ impl Errands {
         }
     }
 
-    /// Whether every connected machine has all the errands that it may have at once.
+    /// Whether every connected machine has all the store requests that it may have at once.
     pub fn is_saturated(&self, inventory: &Inventory) -> bool {
         self.runners.len() >= PER_MACHINE_MAX * inventory.connected().size_hint().0
     }
 
-    /// Gives an errand to the least busy of `candidates`, unless it is running or they all are.
+    /// Gives a store request to the least busy of `candidates`, unless it is running or they all are.
     /// Those on which it has failed get it only if it has failed on all.
     pub fn assign<'a>(
         &mut self,
         key: Key,
-        errand: &Errand,
+        store_request: &StoreRequest,
         candidates: impl Iterator<Item = &'a MachineName>,
         inventory: &Inventory,
         now_ms: u64,
@@ -62,22 +62,24 @@ impl Errands {
         if self.runners.contains_key(&key) {
             return None;
         }
-        let load = |name| self.running.get(name).map_or(0, |(_, errands)| errands.len());
+        let load =
+            |name| self.running.get(name).map_or(0, |(_, store_requests)| store_requests.len());
         let has_failed = |name| self.failed_on.get(&key).is_some_and(|all| all.contains(name));
         let name = candidates.min_by_key(|&name| (has_failed(name), load(name)))?;
         let session = inventory.session(name).filter(|_| load(name) < PER_MACHINE_MAX)?;
-        let (_, errands) = self.running.entry(name.clone()).or_insert((session, BTreeMap::new()));
-        errands.insert(key, now_ms + TIMEOUT_MS);
+        let (_, store_requests) =
+            self.running.entry(name.clone()).or_insert((session, BTreeMap::new()));
+        store_requests.insert(key, now_ms + TIMEOUT_MS);
         self.runners.insert(key, name.clone());
-        let id = ErrandId { job: self.job, folder: self.folder.clone(), target: key };
-        Some((name.clone(), ToNode::Errand(id, errand.clone())))
+        let id = StoreRequestId { job: self.job, folder: self.folder.clone(), target: key };
+        Some((name.clone(), ToNode::StoreRequest(id, store_request.clone())))
     }
 
-    /// Takes a node's answer, and says whether it is the success of an errand that it was given.
+    /// Takes a node's answer, and says whether it is the success of a store request that it was given.
     pub fn on_done(
         &mut self,
         name: &MachineName,
-        id: &ErrandId,
+        id: &StoreRequestId,
         outcome: &Result<(), String>,
     ) -> bool {
         let is_ours = id.job == self.job && id.folder == self.folder;
@@ -90,8 +92,8 @@ impl Errands {
 
     fn finish(&mut self, name: &MachineName, key: Key, outcome: &Result<(), String>) {
         self.runners.remove(&key);
-        if let Some((_, errands)) = self.running.get_mut(name) {
-            errands.remove(&key);
+        if let Some((_, store_requests)) = self.running.get_mut(name) {
+            store_requests.remove(&key);
         }
         if let Err(why) = outcome {
             let failed_on = self.failed_on.entry(key).or_default();

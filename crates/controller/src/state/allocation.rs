@@ -5,55 +5,55 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use stencil_placement::Capacity;
 use stencil_protocol::worker::WorkerInfo;
-use stencil_protocol::{MachineName, MemberId, Position, WorkerName};
+use stencil_protocol::{MachineName, Position, RankId, WorkerName};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A worker that runs the job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Member {
+pub(crate) struct Rank {
     pub info: WorkerInfo,
     /// Where its orders begin in this attempt.
     pub joined: Position,
-    /// Where they end, if a patch takes it out. It stays a member until that is committed.
+    /// Where they end, if a patch takes it out. It stays a rank until that is committed.
     pub left: Option<Position>,
 }
 
-/// Members and spares. They are held by name, so a worker that restarts is kept for its job.
+/// Ranks and spares. They are held by name, so a worker that restarts is kept for its job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Crew {
-    members: BTreeMap<MemberId, Member>,
-    ids: BTreeMap<WorkerName, MemberId>,
+pub(crate) struct Allocation {
+    ranks: BTreeMap<RankId, Rank>,
+    ids: BTreeMap<WorkerName, RankId>,
     /// With their cores.
     spares: BTreeMap<WorkerName, u32>,
-    /// The id of the next member.
-    pub next: MemberId,
-    /// The cores of members and spares.
+    /// The id of the next rank.
+    pub next: RankId,
+    /// The cores of ranks and spares.
     pub cores: u32,
-    /// How many members it started with, and so grows back to.
+    /// How many ranks it started with, and so grows back to.
     pub strength: usize,
 }
 
-impl Crew {
-    pub fn get(&self, id: MemberId) -> Option<&Member> {
-        self.members.get(&id)
+impl Allocation {
+    pub fn get(&self, id: RankId) -> Option<&Rank> {
+        self.ranks.get(&id)
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (MemberId, &Member)> {
-        self.members.iter().map(|(id, member)| (*id, member))
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (RankId, &Rank)> {
+        self.ranks.iter().map(|(id, rank)| (*id, rank))
     }
 
-    pub fn iter_from(&self, first: MemberId) -> impl Iterator<Item = (MemberId, &Member)> {
-        self.members.range(first..).map(|(id, member)| (*id, member))
+    pub fn iter_from(&self, first: RankId) -> impl Iterator<Item = (RankId, &Rank)> {
+        self.ranks.range(first..).map(|(id, rank)| (*id, rank))
     }
 
-    pub fn members_on(&self, machine: &MachineName) -> impl Iterator<Item = &WorkerInfo> {
+    pub fn ranks_on(&self, machine: &MachineName) -> impl Iterator<Item = &WorkerInfo> {
         let name = |index| WorkerName { machine: machine.clone(), index };
-        self.ids.range(name(0)..=name(u32::MAX)).map(|(_, id)| &self.members[id].info)
+        self.ids.range(name(0)..=name(u32::MAX)).map(|(_, id)| &self.ranks[id].info)
     }
 
-    /// The members that no patch takes out.
-    pub fn staying(&self) -> impl Iterator<Item = (MemberId, &WorkerInfo)> {
-        self.iter().filter(|(_, m)| m.left.is_none()).map(|(id, member)| (id, &member.info))
+    /// The ranks that no patch takes out.
+    pub fn staying(&self) -> impl Iterator<Item = (RankId, &WorkerInfo)> {
+        self.iter().filter(|(_, m)| m.left.is_none()).map(|(id, rank)| (id, &rank.info))
     }
 
     pub fn spares(&self) -> impl ExactSizeIterator<Item = &WorkerName> {
@@ -64,25 +64,25 @@ impl Crew {
         self.spares.values().fold(0, |all, &cores| all.saturating_add(cores))
     }
 
-    pub fn id_of(&self, name: &WorkerName) -> Option<MemberId> {
+    pub fn id_of(&self, name: &WorkerName) -> Option<RankId> {
         self.ids.get(name).copied()
     }
 
-    /// The member that is this very run of a worker.
-    pub fn member(&self, worker: &WorkerInfo) -> Option<MemberId> {
-        self.id_of(&worker.name).filter(|id| self.members[id].info == *worker)
+    /// The rank that is this very run of a worker.
+    pub fn rank(&self, worker: &WorkerInfo) -> Option<RankId> {
+        self.id_of(&worker.name).filter(|id| self.ranks[id].info == *worker)
     }
 
     pub fn holds(&self, name: &WorkerName) -> bool {
         self.ids.contains_key(name) || self.spares.contains_key(name)
     }
 
-    /// The ids and sizes that these workers would have as members.
-    pub fn capacities(&self, recruits: &[WorkerInfo]) -> stencil_placement::Members {
-        (self.next.0..).map(MemberId).zip(recruits.iter().map(capacity)).collect()
+    /// The ids and sizes that these workers would have as ranks.
+    pub fn capacities(&self, new_workers: &[WorkerInfo]) -> stencil_placement::Ranks {
+        (self.next.0..).map(RankId).zip(new_workers.iter().map(capacity)).collect()
     }
 
-    /// Does nothing if a member has that name.
+    /// Does nothing if a rank has that name.
     pub(super) fn add(&mut self, info: WorkerInfo, joined: Position) {
         if self.ids.contains_key(&info.name) {
             return;
@@ -90,24 +90,24 @@ impl Crew {
         let as_spare = self.spares.remove(&info.name).unwrap_or(0);
         self.cores = self.cores.wrapping_add(info.cores).wrapping_sub(as_spare);
         self.ids.insert(info.name.clone(), self.next);
-        self.members.insert(self.next, Member { info, joined, left: None });
+        self.ranks.insert(self.next, Rank { info, joined, left: None });
         self.next = self.next.next();
     }
 
-    pub(super) fn remove(&mut self, id: MemberId) -> Option<WorkerInfo> {
-        let info = self.members.remove(&id)?.info;
+    pub(super) fn remove(&mut self, id: RankId) -> Option<WorkerInfo> {
+        let info = self.ranks.remove(&id)?.info;
         self.ids.remove(&info.name);
         self.cores = self.cores.wrapping_sub(info.cores);
         Some(info)
     }
 
-    pub(super) fn dismiss(&mut self, id: MemberId, at: Position) {
-        self.members.entry(id).and_modify(|member| member.left = Some(at));
+    pub(super) fn dismiss(&mut self, id: RankId, at: Position) {
+        self.ranks.entry(id).and_modify(|rank| rank.left = Some(at));
     }
 
-    /// Seats everyone at the start of an attempt.
+    /// Assigns everyone at the start of an attempt.
     pub(super) fn rejoin(&mut self) {
-        self.members.values_mut().for_each(|member| member.joined = Position(0));
+        self.ranks.values_mut().for_each(|rank| rank.joined = Position(0));
     }
 
     pub(super) fn reserve(&mut self, spares: Vec<WorkerInfo>) {

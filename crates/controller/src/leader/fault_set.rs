@@ -4,31 +4,31 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_model::Failure;
 use stencil_protocol::node::WorkerEnd;
-use stencil_protocol::worker::Trouble;
-use stencil_protocol::{MemberId, WorkerName};
+use stencil_protocol::worker::WorkerFault;
+use stencil_protocol::{RankId, WorkerName};
 
-use super::{Conductor, Proposal, Scene};
+use super::{JobCoordinator, Proposal, Scene};
 use crate::state::{AttemptOp, JobOp};
 
 /// What has gone wrong in one attempt.
 #[derive(Default)]
-pub(super) struct Alarm {
-    /// The first thing that only a rollback can mend.
+pub(super) struct FaultSet {
+    /// The first thing that only a rollback can fix.
     pub reason: Option<String>,
     /// Since when a rollback has been called for.
     pub since_ms: Option<u64>,
     pub next_try_ms: u64,
     /// Who complained of a link, and to whom it led.
-    pub broken: BTreeSet<(MemberId, MemberId)>,
-    pub accused: BTreeSet<MemberId>,
-    /// Members that failed at their part, though they are alive.
-    pub failed: BTreeSet<MemberId>,
-    /// How members ended, and whether a kernel is known to be the cause.
+    pub broken: BTreeSet<(RankId, RankId)>,
+    pub accused: BTreeSet<RankId>,
+    /// Ranks that failed at their part, though they are alive.
+    pub failed: BTreeSet<RankId>,
+    /// How ranks ended, and whether a kernel is known to be the cause.
     pub ends: BTreeMap<WorkerName, (String, bool)>,
     pub waiting: Proposal,
 }
 
-impl Alarm {
+impl FaultSet {
     pub fn raise(&mut self, reason: String) {
         self.reason.get_or_insert(reason);
     }
@@ -38,15 +38,15 @@ impl Alarm {
     }
 }
 
-impl Conductor {
-    pub fn on_trouble(&mut self, scene: &mut Scene, member: MemberId, trouble: Trouble) {
-        let (job, alarm) = (scene.job, &mut self.view.alarm);
-        let name = |id| job.crew.get(id).map(|member| &member.info.name);
-        let Some(worker) = name(member) else { return };
-        match trouble {
-            Trouble::Failed(Failure::UnlikeMachines { place, difference }) => {
+impl JobCoordinator {
+    pub fn on_fault(&mut self, scene: &mut Scene, rank: RankId, fault: WorkerFault) {
+        let (job, fault_set) = (scene.job, &mut self.view.fault_set);
+        let name = |id| job.allocation.get(id).map(|rank| &rank.info.name);
+        let Some(worker) = name(rank) else { return };
+        match fault {
+            WorkerFault::Failed(Failure::UnlikeMachines { place, difference }) => {
                 let machine = worker.machine.clone();
-                alarm.raise(format!(
+                fault_set.raise(format!(
                     "{machine} is left out of the job, because it differs from the driver's \
                      machine in {difference}, on which the kernel `{}` depends",
                     place.kernel
@@ -56,19 +56,23 @@ impl Conductor {
                 // The rollback is planned once this is in the state.
                 self.rearranging = scene.out.propose_for_job(job, avoid);
             }
-            Trouble::Failed(failure) => drop(scene.out.propose_for_job(job, JobOp::Fail(failure))),
-            Trouble::LinkBroken(peer) => {
+            WorkerFault::Failed(failure) => {
+                _ = scene.out.propose_for_job(job, JobOp::Fail(failure))
+            }
+            WorkerFault::LinkBroken(peer) => {
                 let Some(other) = name(peer) else { return };
-                alarm.raise(format!("the link from {worker} to {other} broke"));
-                alarm.broken.insert((member, peer));
-                alarm.accused.insert(peer);
+                fault_set.raise(format!("the link from {worker} to {other} broke"));
+                fault_set.broken.insert((rank, peer));
+                fault_set.accused.insert(peer);
             }
-            Trouble::Unreadable(pack) => {
-                alarm.raise(format!("{worker} could not read checkpoint {}", pack.checkpoint));
-                alarm.failed.insert(member);
+            WorkerFault::Unreadable(pack) => {
+                fault_set.raise(format!("{worker} could not read checkpoint {}", pack.checkpoint));
+                fault_set.failed.insert(rank);
             }
-            Trouble::Inconsistent(what) => alarm.raise(format!("{worker} stopped, since {what}")),
-            Trouble::NotSaved(id, why) => self.give_up_checkpoint(
+            WorkerFault::Inconsistent(what) => {
+                fault_set.raise(format!("{worker} stopped, since {what}"))
+            }
+            WorkerFault::NotSaved(id, why) => self.give_up_checkpoint(
                 scene,
                 id,
                 Some(&worker.machine),
@@ -81,9 +85,9 @@ impl Conductor {
         let job = scene.job;
         let places: Vec<_> =
             end.suspects.into_iter().filter(|s| s.0 == job.id).map(|s| s.1).collect();
-        let (is_rank, worker) = (job.crew.id_of(&name).is_some(), name.clone());
+        let (is_rank, worker) = (job.allocation.id_of(&name).is_some(), name.clone());
         if is_rank {
-            self.view.alarm.ends.insert(name, (end.how.clone(), job.has_crashed_at(&places)));
+            self.view.fault_set.ends.insert(name, (end.how.clone(), job.has_crashed_at(&places)));
         }
         if end.lacked_memory && is_rank {
             let reason = format!("worker {worker} ended ({})", end.how);

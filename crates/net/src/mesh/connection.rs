@@ -14,11 +14,11 @@ use super::session::Say;
 use super::wire::{Scratch, TURN_BYTES, Wire};
 use crate::Error;
 
-pub(super) struct Circuit {
+pub(super) struct MeshConnection {
     pub wire: Arc<Wire>,
     pub addr: SocketAddr,
     pub opening: Opening,
-    pub duty: Duty,
+    pub purpose: Purpose,
     pub heard_goodbye: bool,
     /// When the opening must be over.
     pub open_by: Instant,
@@ -26,10 +26,10 @@ pub(super) struct Circuit {
 }
 
 /// What our direction is for.
-pub(super) enum Duty {
+pub(super) enum Purpose {
     /// Nothing yet: the peer dialled.
     Spare,
-    /// The link, once the opening is over or it has left its first circuit.
+    /// The link, once the opening is over or it has left its first connection.
     Awaits(Arc<Link>),
     Carries(Arc<Link>),
     /// The link, until it has said goodbye and the peer has answered.
@@ -42,8 +42,8 @@ pub(super) enum Duty {
     Spent,
 }
 
-impl Circuit {
-    /// A circuit that was dialled for `link`, or else accepted.
+impl MeshConnection {
+    /// A connection that was dialled for `link`, or else accepted.
     pub fn new(
         wire: Arc<Wire>,
         addr: SocketAddr,
@@ -51,15 +51,25 @@ impl Circuit {
         open_by: Instant,
     ) -> Self {
         let opening = Opening::new(link.as_ref().map(|link| link.token));
-        let duty = link.map_or(Duty::Spare, Duty::Awaits);
-        Self { wire, addr, opening, duty, heard_goodbye: false, open_by, cursor: Cursor::default() }
+        let purpose = link.map_or(Purpose::Spare, Purpose::Awaits);
+        Self {
+            wire,
+            addr,
+            opening,
+            purpose,
+            heard_goodbye: false,
+            open_by,
+            cursor: Cursor::default(),
+        }
     }
 
-    /// The link that must reconnect if this circuit fails.
+    /// The link that must reconnect if this connection fails.
     pub fn link(&self) -> Option<&Arc<Link>> {
-        match &self.duty {
-            Duty::Awaits(link) | Duty::Carries(link) | Duty::Releases { link, .. } => Some(link),
-            Duty::Spare | Duty::Spent => None,
+        match &self.purpose {
+            Purpose::Awaits(link) | Purpose::Carries(link) | Purpose::Releases { link, .. } => {
+                Some(link)
+            }
+            Purpose::Spare | Purpose::Spent => None,
         }
     }
 
@@ -93,21 +103,21 @@ impl Circuit {
     /// Goes on with writing that had to stop. It must not flush a link otherwise, since the link's
     /// user may be holding frames back.
     pub fn resume(&self) -> Result<(), Error> {
-        match &self.duty {
-            Duty::Carries(_) | Duty::Releases { .. } if !self.wire.take_stall() => {}
-            Duty::Carries(link) => link.flush(),
-            Duty::Releases { link, .. } => {
+        match &self.purpose {
+            Purpose::Carries(_) | Purpose::Releases { .. } if !self.wire.take_stall() => {}
+            Purpose::Carries(link) => link.flush(),
+            Purpose::Releases { link, .. } => {
                 link.flush();
                 self.wire.write()?;
             }
-            Duty::Spare | Duty::Awaits(_) | Duty::Spent => drop(self.wire.write()?),
+            Purpose::Spare | Purpose::Awaits(_) | Purpose::Spent => drop(self.wire.write()?),
         }
         Ok(())
     }
 
-    /// Ends our direction. Returns whether the circuit can be dropped.
+    /// Ends our direction. Returns whether the connection can be dropped.
     pub fn retire(&mut self) -> Result<bool, Error> {
-        self.duty = Duty::Spent;
+        self.purpose = Purpose::Spent;
         if self.opening.peer().is_none() {
             return Ok(true);
         }

@@ -28,11 +28,11 @@ enum Contact {
 
 /// The outcome of the latest probe of each other voter. Empty unless this member leads.
 #[derive(Default)]
-pub(super) struct Attendance {
+pub(super) struct PeerLiveness {
     contacts: Mutex<BTreeMap<MemberId, Contact>>,
 }
 
-impl Attendance {
+impl PeerLiveness {
     pub fn gone(&self) -> BTreeSet<MemberId> {
         let contacts = self.contacts.lock();
         contacts.iter().filter(|(_, it)| matches!(it, Contact::Gone)).map(|(id, _)| *id).collect()
@@ -46,7 +46,7 @@ impl Attendance {
     pub async fn run(&self, member: &Member) -> Infallible {
         let (timing, mut links) = (member.config.timing, BTreeMap::<MemberId, Link>::new());
         loop {
-            let is_leading = member.tenure.raft_term(member.tenure.last_begun()).is_some();
+            let is_leading = member.leadership.raft_term(member.leadership.last_begun()).is_some();
             let membership = member.membership();
             let others: Vec<_> =
                 membership.voter_ids().filter(|id| is_leading && *id != member.id()).collect();

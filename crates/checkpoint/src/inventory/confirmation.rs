@@ -6,24 +6,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_protocol::{MachineName, RollCallId};
+use stencil_protocol::{ConfirmationId, MachineName};
 
 use super::Inventory;
 use crate::{COPIES, Manifest};
 
 /// Who held the pending checkpoint's packs when the roll was called.
 #[derive(Clone, Debug)]
-pub struct RollCall {
+pub struct ReplicaConfirmation {
     /// What to ask each of them.
-    pub id: RollCallId,
+    pub id: ConfirmationId,
     /// The holders of each pack. Most packs share theirs with others.
     holders: BTreeSet<BTreeSet<MachineName>>,
     sessions: BTreeMap<MachineName, Option<u64>>,
 }
 
-/// How a roll call stands.
+/// How a replica confirmation stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Attendance {
+pub enum ConfirmationStatus {
     /// Each pack has at least this many holders that answered, which is enough.
     Enough(u32),
     /// Enough may yet answer.
@@ -32,7 +32,7 @@ pub enum Attendance {
     Void,
 }
 
-impl RollCall {
+impl ReplicaConfirmation {
     /// The machines to ask.
     pub fn machines(&self) -> impl Iterator<Item = &MachineName> {
         self.sessions.keys()
@@ -40,19 +40,19 @@ impl RollCall {
 }
 
 impl Inventory {
-    /// Begins a roll call, once [`Inventory::safety`] has found every copy. It costs O(packs).
-    pub fn call_roll(&mut self, manifest: &Manifest) -> RollCall {
-        self.roll_call = self.roll_call.next();
+    /// Begins a replica confirmation, once [`Inventory::safety`] has found every copy. It costs O(packs).
+    pub fn call_roll(&mut self, manifest: &Manifest) -> ReplicaConfirmation {
+        self.confirmation = self.confirmation.next();
         let sources = manifest.pending_sources().into_iter().flatten();
         let packs = sources.flat_map(|(field, id)| manifest.packs(field, id));
         let holders: BTreeSet<BTreeSet<_>> =
             packs.map(|pack| self.holders(pack).cloned().collect()).collect();
         let sessions = holders.iter().flatten().map(|name| (name.clone(), self.session(name)));
-        RollCall { id: self.roll_call, sessions: sessions.collect(), holders }
+        ReplicaConfirmation { id: self.confirmation, sessions: sessions.collect(), holders }
     }
 
     /// Counts the answers so far. An answer to a later call does for an earlier one.
-    pub fn attendance(&self, call: &RollCall) -> Attendance {
+    pub fn confirmation_status(&self, call: &ReplicaConfirmation) -> ConfirmationStatus {
         let asked = |name| {
             self.machines.get(name).filter(|machine| Some(machine.session) == call.sessions[name])
         };
@@ -60,13 +60,13 @@ impl Inventory {
         for holders in &call.holders {
             let remaining = holders.iter().filter_map(asked);
             if remaining.clone().count() < COPIES {
-                return Attendance::Void;
+                return ConfirmationStatus::Void;
             }
             fewest = fewest.min(remaining.filter(|machine| machine.answered >= call.id).count());
         }
         match fewest {
-            ..COPIES => Attendance::Waiting,
-            _ => Attendance::Enough(fewest.try_into().unwrap_or(u32::MAX)),
+            ..COPIES => ConfirmationStatus::Waiting,
+            _ => ConfirmationStatus::Enough(fewest.try_into().unwrap_or(u32::MAX)),
         }
     }
 }

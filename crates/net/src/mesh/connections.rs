@@ -1,11 +1,11 @@
 //! Every connection of a mesh, and which link uses which (`journal/halo-transport.md`).
 //!
-//! Each link dials. If the mesh with the greater id then holds both a circuit that it dialled and
+//! Each link dials. If the mesh with the greater id then holds both a connection that it dialled and
 //! one that the same peer dialled, its link moves to the peer's. The link says goodbye at the end of
 //! a frame, and sends no more until the peer's own goodbye shows that all was read. So frames
 //! keep their order, and none is lost without the link breaking.
 //!
-//! If a circuit fails, its link dials again, and resends what the peer lacks
+//! If a connection fails, its link dials again, and resends what the peer lacks
 //! (`journal/reconnecting-links.md`).
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,11 +17,11 @@ use mio::Token;
 use mio::net::TcpStream;
 
 use super::allowance::Allowance;
-use super::circuit::{Circuit, Duty};
+use super::connection::{MeshConnection, Purpose};
 use super::inbound::Streams;
+use super::mesh_state::MeshState;
 use super::opening::MeshId;
 use super::session::Session;
-use super::switchboard::Switchboard;
 use super::wire::{Scratch, Wire};
 use super::{Link, LinkTimeouts};
 use crate::{Error, socket};
@@ -33,19 +33,19 @@ const FRUITLESS_MAX: u32 = 5;
 /// A peer's link is remembered for this many times as long as it would try to reconnect.
 const STREAM_LIFETIMES: u32 = 20;
 
-pub(super) struct Circuits {
-    board: Arc<Switchboard>,
-    all: BTreeMap<Token, Circuit>,
+pub(super) struct MeshConnections {
+    board: Arc<MeshState>,
+    all: BTreeMap<Token, MeshConnection>,
     /// By the link's token.
     routes: BTreeMap<Token, Route>,
-    /// The newest circuits that may pair up, by the peer and by whether we dialled.
+    /// The newest connections that may pair up, by the peer and by whether we dialled.
     single: BTreeMap<(MeshId, bool), Token>,
     /// When links are to dial, earliest first.
     dials: VecDeque<(Instant, Token)>,
     streams: Streams,
     scratch: Scratch,
     pub timeouts: LinkTimeouts,
-    /// Whether our links stay on their own circuits if those are over the loopback.
+    /// Whether our links stay on their own connections if those are over the loopback.
     pub keeps_loopback_apart: bool,
 }
 
@@ -53,7 +53,7 @@ pub(super) struct Circuits {
 #[derive(Default)]
 struct Route {
     dialled: Option<Token>,
-    /// The peer's circuit, if the link has moved or is moving there.
+    /// The peer's connection, if the link has moved or is moving there.
     adopted: Option<Token>,
     /// The mesh that first answered. A successor at its address knows nothing of the link.
     peer: Option<MeshId>,
@@ -63,14 +63,14 @@ struct Route {
     fruitless: u32,
 }
 
-impl Circuits {
-    pub fn new(board: Arc<Switchboard>) -> Self {
+impl MeshConnections {
+    pub fn new(board: Arc<MeshState>) -> Self {
         let (all, routes, single, dials, streams, scratch, timeouts, keeps_loopback_apart) =
             Default::default();
         Self { board, all, routes, single, dials, streams, scratch, timeouts, keeps_loopback_apart }
     }
 
-    /// Dials for a link. Returns the new circuit, which needs a deadline.
+    /// Dials for a link. Returns the new connection, which needs a deadline.
     pub fn dial(&mut self, link: Token) -> Option<Token> {
         let link = self.board.find(link).filter(|link| !link.is_broken())?;
         let (token, route) = (self.board.new_token(), self.routes.entry(link.token).or_default());
@@ -98,7 +98,7 @@ impl Circuits {
         }
     }
 
-    /// Handles a socket's event. Returns a circuit that a link has begun to leave, which needs a
+    /// Handles a socket's event. Returns a connection that a link has begun to leave, which needs a
     /// deadline.
     pub fn serve(
         &mut self,
@@ -106,14 +106,14 @@ impl Circuits {
         hangup: bool,
         deliver: &mut impl FnMut(&[u8]),
     ) -> Option<Token> {
-        let circuit = self.all.get_mut(&token)?;
-        let was_open = circuit.opening.peer().is_some();
+        let connection = self.all.get_mut(&token)?;
+        let was_open = connection.opening.peer().is_some();
         let (scratch, streams) = (&mut self.scratch, &mut self.streams);
-        let received = circuit.receive(self.board.id, hangup, scratch, streams, deliver);
-        let outcome = received.and_then(|_| circuit.resume());
-        let opened = circuit.opening.peer().filter(|_| !was_open);
+        let received = connection.receive(self.board.id, hangup, scratch, streams, deliver);
+        let outcome = received.and_then(|_| connection.resume());
+        let opened = connection.opening.peer().filter(|_| !was_open);
         // The peer hangs up as soon as it has answered a goodbye, which is no failure.
-        if circuit.heard_goodbye && self.on_goodbye(token) {
+        if connection.heard_goodbye && self.on_goodbye(token) {
             return None;
         }
         match outcome.and_then(|()| opened.map_or(Ok(()), |peer| self.on_opened(token, peer))) {
@@ -130,7 +130,7 @@ impl Circuits {
         route.adopted.into_iter().chain(route.dialled).for_each(|token| self.retire(token));
     }
 
-    /// Checks a circuit whose deadline has passed, or that must make way for newer ones. Returns
+    /// Checks a connection whose deadline has passed, or that must make way for newer ones. Returns
     /// whether it needs another deadline.
     pub fn expire(
         &mut self,
@@ -138,19 +138,19 @@ impl Circuits {
         is_crowded: bool,
         deliver: &mut impl FnMut(&[u8]),
     ) -> bool {
-        let Some(circuit) = self.all.get_mut(&token) else { return false };
-        let waited = match &mut circuit.duty {
+        let Some(connection) = self.all.get_mut(&token) else { return false };
+        let waited = match &mut connection.purpose {
             // Until then a big frame is under way, and the socket has its own timeout.
-            Duty::Releases { .. } if !circuit.wire.said_goodbye() => return true,
-            Duty::Releases { awaited, .. } => {
+            Purpose::Releases { .. } if !connection.wire.said_goodbye() => return true,
+            Purpose::Releases { awaited, .. } => {
                 if awaited.get_or_insert_with(Instant::now).elapsed() < self.timeouts.silence {
                     return true;
                 }
                 self.timeouts.silence
             }
-            _ if circuit.opening.peer().is_some() => return false,
-            Duty::Spare if is_crowded => self.timeouts.silence,
-            _ if Instant::now() < circuit.open_by => return true,
+            _ if connection.opening.peer().is_some() => return false,
+            Purpose::Spare if is_crowded => self.timeouts.silence,
+            _ if Instant::now() < connection.open_by => return true,
             _ => self.timeouts.reconnect,
         };
         self.fail(token, &Error::TimedOut(waited), deliver);
@@ -160,7 +160,7 @@ impl Circuits {
     /// Ends every connection, as a reset from the network would.
     #[cfg(test)]
     pub fn sever_all(&self) {
-        self.all.values().for_each(|circuit| circuit.wire.shut_down());
+        self.all.values().for_each(|connection| connection.wire.shut_down());
     }
 
     fn add(
@@ -178,14 +178,14 @@ impl Circuits {
         };
         let wire = Wire::new(socket, session, self.board.registry.clone(), token)?;
         wire.set_timeout(timeout)?;
-        self.all.insert(token, Circuit::new(wire, addr, link.cloned(), open_by));
+        self.all.insert(token, MeshConnection::new(wire, addr, link.cloned(), open_by));
         Ok(())
     }
 
-    /// Continues the link that a circuit was dialled for, from what its peer has received.
+    /// Continues the link that a connection was dialled for, from what its peer has received.
     fn on_opened(&mut self, token: Token, peer: MeshId) -> Result<(), Error> {
-        let Some(circuit) = self.all.get(&token) else { return Ok(()) };
-        let (link, received) = (circuit.link().cloned(), circuit.opening.number());
+        let Some(connection) = self.all.get(&token) else { return Ok(()) };
+        let (link, received) = (connection.link().cloned(), connection.opening.number());
         let Some((route, link)) = link.and_then(|l| self.routes.get_mut(&l.token).zip(Some(l)))
         else {
             return Ok(());
@@ -202,82 +202,84 @@ impl Circuits {
         Ok(())
     }
 
-    /// Begins to move our link, if this circuit makes one each way. Returns the one that it leaves.
+    /// Begins to move our link, if this connection makes one each way. Returns the one that it leaves.
     fn pair_up(&mut self, token: Token, peer: MeshId) -> Option<Token> {
-        let circuit = self.all.get(&token)?;
-        let stays_apart = self.keeps_loopback_apart && circuit.addr.ip().is_loopback();
+        let connection = self.all.get(&token)?;
+        let stays_apart = self.keeps_loopback_apart && connection.addr.ip().is_loopback();
         if stays_apart || peer >= self.board.id {
             return None;
         }
-        self.single.insert((peer, circuit.opening.is_dialer()), token);
+        self.single.insert((peer, connection.opening.is_dialer()), token);
         let (&ours, &theirs) =
             self.single.get(&(peer, true)).zip(self.single.get(&(peer, false)))?;
-        let (Duty::Carries(link), Duty::Spare) = (&self.all[&ours].duty, &self.all[&theirs].duty)
+        let (Purpose::Carries(link), Purpose::Spare) =
+            (&self.all[&ours].purpose, &self.all[&theirs].purpose)
         else {
             return None;
         };
         let link = link.clone();
         self.all[&theirs].wire.set_timeout(self.timeouts.silence).ok()?;
         self.routes.get_mut(&link.token)?.adopted = Some(theirs);
-        self.all.get_mut(&theirs)?.duty = Duty::Awaits(link.clone());
+        self.all.get_mut(&theirs)?.purpose = Purpose::Awaits(link.clone());
         link.leave_wire();
         let old = self.all.get_mut(&ours)?;
-        old.duty = Duty::Releases { link, awaited: old.wire.said_goodbye().then(Instant::now) };
+        old.purpose =
+            Purpose::Releases { link, awaited: old.wire.said_goodbye().then(Instant::now) };
         Some(ours)
     }
 
-    /// Gives a circuit's wire to the link that it awaits. The peer has `received` bytes of the
+    /// Gives a connection's wire to the link that it awaits. The peer has `received` bytes of the
     /// link, or else all.
     fn attach(&mut self, token: Token, received: Option<u64>) -> Result<(), Error> {
-        if let Some(circuit) = self.all.get_mut(&token)
-            && let Duty::Awaits(link) = &circuit.duty
+        if let Some(connection) = self.all.get_mut(&token)
+            && let Purpose::Awaits(link) = &connection.purpose
         {
-            link.attach(circuit.wire.clone(), received.unwrap_or_else(|| link.sent()))?;
-            circuit.duty = Duty::Carries(link.clone());
+            link.attach(connection.wire.clone(), received.unwrap_or_else(|| link.sent()))?;
+            connection.purpose = Purpose::Carries(link.clone());
         }
         Ok(())
     }
 
-    /// The peer will send no more on this circuit. Returns whether the circuit is gone.
+    /// The peer will send no more on this connection. Returns whether the connection is gone.
     fn on_goodbye(&mut self, token: Token) -> bool {
-        let circuit = &self.all[&token];
-        self.streams.on_goodbye(&circuit.cursor);
-        match &circuit.duty {
-            Duty::Releases { link, .. } if circuit.wire.said_goodbye() => {
+        let connection = &self.all[&token];
+        self.streams.on_goodbye(&connection.cursor);
+        match &connection.purpose {
+            Purpose::Releases { link, .. } if connection.wire.said_goodbye() => {
                 let next = self.routes.get(&link.token).and_then(|route| route.adopted);
                 self.remove(token);
                 if let Some(next) = next.filter(|&next| self.attach(next, None).is_err()) {
                     self.all[&next].wire.shut_down();
                 }
             }
-            Duty::Spare | Duty::Spent => self.retire(token),
+            Purpose::Spare | Purpose::Spent => self.retire(token),
             _ => {}
         }
         !self.all.contains_key(&token)
     }
 
     fn retire(&mut self, token: Token) {
-        if self.all.get_mut(&token).is_some_and(|circuit| circuit.retire().unwrap_or(true)) {
+        if self.all.get_mut(&token).is_some_and(|connection| connection.retire().unwrap_or(true)) {
             self.remove(token);
         }
     }
 
     fn fail(&mut self, token: Token, error: &Error, deliver: &mut impl FnMut(&[u8])) {
-        let Some(circuit) = self.all.get_mut(&token) else { return };
-        if circuit.opening.peer().is_some() && is_transient(error) {
+        let Some(connection) = self.all.get_mut(&token) else { return };
+        if connection.opening.peer().is_some() && is_transient(error) {
             // The peer has kept no copy of what our system acknowledged, so that must be read.
-            circuit.wire.shut_down();
+            connection.wire.shut_down();
             let (id, scratch, streams) = (self.board.id, &mut self.scratch, &mut self.streams);
-            while let Ok(true) = circuit.receive(id, true, scratch, streams, deliver) {}
+            while let Ok(true) = connection.receive(id, true, scratch, streams, deliver) {}
         }
-        let Some(circuit) = self.remove(token) else { return };
-        match circuit.link() {
+        let Some(connection) = self.remove(token) else { return };
+        match connection.link() {
             Some(link) => self.reconnect(link, error),
-            None => error.log_refusal(circuit.addr),
+            None => error.log_refusal(connection.addr),
         }
     }
 
-    /// Has a link that lost a circuit dial again, or breaks it.
+    /// Has a link that lost a connection dial again, or breaks it.
     fn reconnect(&mut self, link: &Link, error: &Error) {
         let (Some(route), now) = (self.routes.get_mut(&link.token), Instant::now()) else { return };
         let deadline = route.allowance.deadline();
@@ -285,10 +287,10 @@ impl Circuits {
             return link.fail(error);
         }
         link.detach();
-        // A link that was moving has a second circuit.
+        // A link that was moving has a second connection.
         for token in route.dialled.take().into_iter().chain(route.adopted.take()) {
             if let Some(other) = self.all.get_mut(&token) {
-                other.duty = Duty::Spent;
+                other.purpose = Purpose::Spent;
                 other.wire.shut_down();
             }
         }
@@ -299,14 +301,14 @@ impl Circuits {
         self.dials.push_front((now, link.token));
     }
 
-    fn remove(&mut self, token: Token) -> Option<Circuit> {
-        let circuit = self.all.remove(&token)?;
-        self.streams.release(&circuit.cursor, STREAM_LIFETIMES * self.timeouts.reconnect);
-        let key = circuit.opening.peer().map(|peer| (peer, circuit.opening.is_dialer()));
+    fn remove(&mut self, token: Token) -> Option<MeshConnection> {
+        let connection = self.all.remove(&token)?;
+        self.streams.release(&connection.cursor, STREAM_LIFETIMES * self.timeouts.reconnect);
+        let key = connection.opening.peer().map(|peer| (peer, connection.opening.is_dialer()));
         if let Some(key) = key.filter(|key| self.single.get(key) == Some(&token)) {
             self.single.remove(&key);
         }
-        Some(circuit)
+        Some(connection)
     }
 }
 

@@ -48,7 +48,7 @@ pub(crate) enum Sighting {
     Other(Option<Address>),
 }
 
-pub(crate) struct Tenure {
+pub(crate) struct Leadership {
     state: Mutex<State>,
     /// Bounded by [`BACKLOG_BYTES_MAX`].
     proposals: mpsc::UnboundedSender<Proposal>,
@@ -87,7 +87,7 @@ impl Outbox {
     }
 }
 
-impl Tenure {
+impl Leadership {
     pub fn new(updates: mpsc::Sender<Update>) -> (Self, mpsc::UnboundedReceiver<Proposal>) {
         let (proposals, queue) = mpsc::unbounded_channel();
         let outbox = Outbox { updates: Some(updates), following: Some(None) }.into();

@@ -3,32 +3,32 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use stencil_protocol::worker::WorkerInfo;
-use stencil_protocol::{MemberId, WorkerName};
+use stencil_protocol::{RankId, WorkerName};
 
 use super::memory_admission::arrange;
 use super::notices::Topic;
-use super::{Conductor, Leader, Proposal, Scene, list};
+use super::{JobCoordinator, Leader, Proposal, Scene, list};
 use crate::State;
 use crate::state::{AttemptOp, Job, JobOp, PlannedPatch};
 
 /// Workers that connect within this of each other join a job in one patch.
 const ARRIVALS_MS: u64 = 300;
 const REVIEW_MS: u64 = 1000;
-/// After a stir. A review costs O(workers), and thousands may connect at once.
-const STIRRED_REVIEW_MS: u64 = 50;
+/// After a change. A review costs O(workers), and thousands may connect at once.
+const DIRTY_REVIEW_MS: u64 = 50;
 
 #[derive(Default)]
-pub(super) struct Staffing {
+pub(super) struct Allocator {
     /// Only one proposal that takes idle workers is in flight.
     proposal: Proposal,
-    stirred: bool,
+    dirty: bool,
     reviewed_ms: Option<u64>,
 }
 
-impl Staffing {
+impl Allocator {
     /// Workers have come or gone.
-    pub fn stir(&mut self) {
-        self.stirred = true;
+    pub fn mark_dirty(&mut self) {
+        self.dirty = true;
     }
 
     /// Someone waits for the result.
@@ -38,36 +38,37 @@ impl Staffing {
 }
 
 impl Leader {
-    pub(super) fn staff(&mut self, state: &State) {
+    pub(super) fn allocate(&mut self, state: &State) {
         let now = self.now_ms();
-        let gap = if self.staffing.stirred { STIRRED_REVIEW_MS } else { REVIEW_MS };
-        if self.staffing.reviewed_ms.is_some_and(|then| now < then + gap)
-            || !self.out.is_applied(self.staffing.proposal)
+        let gap = if self.allocator.dirty { DIRTY_REVIEW_MS } else { REVIEW_MS };
+        if self.allocator.reviewed_ms.is_some_and(|then| now < then + gap)
+            || !self.out.is_applied(self.allocator.proposal)
             || state.live.is_empty()
         {
             return;
         }
-        (self.staffing.reviewed_ms, self.staffing.stirred) = (Some(now), false);
-        let idle: Vec<_> = self.roster.idle(state).cloned().collect();
+        (self.allocator.reviewed_ms, self.allocator.dirty) = (Some(now), false);
+        let idle: Vec<_> = self.registry.idle(state).cloned().collect();
         // Jobs that run come first, but only for what they started with.
         let running = || state.live.values().filter(|job| job.started).map(|job| job.id);
-        let restaff = |leader: &mut Self, expand| {
-            running()
-                .find_map(|id| leader.conduct(state, id, |job, s| job.restaff(s, &idle, expand))?)
+        let reallocate = |leader: &mut Self, expand| {
+            running().find_map(|id| {
+                leader.coordinate(state, id, |job, s| job.reallocate(s, &idle, expand))?
+            })
         };
-        let proposal = restaff(self, false).or_else(|| match self.admit(state, &idle) {
+        let proposal = reallocate(self, false).or_else(|| match self.admit(state, &idle) {
             Queue::Admitted(proposal) => Some(proposal),
             Queue::Blocked => None,
-            Queue::Empty => restaff(self, true),
+            Queue::Empty => reallocate(self, true),
         });
         if let Some(proposal) = proposal {
-            self.staffing = Staffing { proposal, ..Staffing::default() };
+            self.allocator = Allocator { proposal, ..Allocator::default() };
         }
     }
 
     /// First come, first served, but a job that the cluster is too small for blocks nobody.
     fn admit(&mut self, state: &State, idle: &[WorkerInfo]) -> Queue {
-        if self.roster.used.are_expected_back(self.now_ms()) {
+        if self.registry.used.are_expected_back(self.now_ms()) {
             return Queue::Blocked;
         }
         let mut queue = Queue::Empty;
@@ -85,7 +86,7 @@ impl Leader {
                 let start =
                     JobOp::Start(idle[..wanted].to_vec(), idle[idle.len() - spares..].to_vec());
                 let proposal = self.out.propose_for_job(job, start);
-                self.conduct(state, job.id, |job, scene| {
+                self.coordinate(state, job.id, |job, scene| {
                     job.notices.set(Topic::Workers, None);
                     job.check_machines(scene);
                 });
@@ -93,7 +94,7 @@ impl Leader {
             }
             let fit = |worker: &&WorkerInfo| !state.is_drained(&worker.name.machine);
             let all = all.get_or_insert_with(|| {
-                Vec::from_iter(self.roster.all_usable().filter(fit).cloned())
+                Vec::from_iter(self.registry.all_usable().filter(fit).cloned())
             });
             let total = all.len();
             let most = job.spec.workers.map_or(total.saturating_sub(spares), |n| n as usize);
@@ -109,7 +110,7 @@ impl Leader {
                 }
                 false => "the job is queued until other jobs free the workers that it needs".into(),
             };
-            let known = self.conduct(state, job.id, |job, scene| {
+            let known = self.coordinate(state, job.id, |job, scene| {
                 let known = job.has_heard_all(scene);
                 job.notices.set(Topic::Workers, known.then_some(&text));
                 known
@@ -128,78 +129,81 @@ enum Queue {
     Admitted(Proposal),
 }
 
-impl Conductor {
-    /// Makes one step toward the crew that the job should have. With `expand`, a job that asked
+impl JobCoordinator {
+    /// Makes one step toward the allocation that the job should have. With `expand`, a job that asked
     /// for all workers takes all.
-    fn restaff(
+    fn reallocate(
         &mut self,
         scene: &mut Scene,
         idle: &[WorkerInfo],
         expand: bool,
     ) -> Option<Proposal> {
         let (job, state) = (scene.job, scene.state);
-        let members = job.crew.staying().count();
+        let ranks = job.allocation.staying().count();
         let is_excluded = |name: &WorkerName| {
             state.excluded.contains_key(&name.machine) || job.unlike.contains_key(&name.machine)
         };
-        let evicted = job.crew.staying().filter(|(_, worker)| is_excluded(&worker.name));
+        let evicted = job.allocation.staying().filter(|(_, worker)| is_excluded(&worker.name));
         let evicted: BTreeSet<_> = evicted.map(|(id, _)| id).collect();
-        let spares = job.crew.spares().filter(|name| !is_excluded(name));
-        let spares: Vec<_> = spares.filter_map(|name| scene.roster.usable(name)).collect();
+        let spares = job.allocation.spares().filter(|name| !is_excluded(name));
+        let spares: Vec<_> = spares.filter_map(|name| scene.registry.usable(name)).collect();
         let idle = idle.iter().filter(|worker| !is_excluded(&worker.name));
         let mut candidates: VecDeque<_> = spares.iter().copied().chain(idle).cloned().collect();
 
-        let mut vacancies = (job.crew.strength + evicted.len()).saturating_sub(members);
+        let mut vacancies = (job.allocation.strength + evicted.len()).saturating_sub(ranks);
         if expand && job.spec.workers.is_none() {
             vacancies = vacancies.max(candidates.len().saturating_sub(job.spec.spares as usize));
         }
-        let recruits: Vec<_> = candidates.drain(..vacancies.min(candidates.len())).collect();
-        if !evicted.is_empty() || !recruits.is_empty() {
-            let more_may_come = scene.now_ms < scene.roster.changed_ms + ARRIVALS_MS;
+        let new_workers: Vec<_> = candidates.drain(..vacancies.min(candidates.len())).collect();
+        if !evicted.is_empty() || !new_workers.is_empty() {
+            let more_may_come = scene.now_ms < scene.registry.changed_ms + ARRIVALS_MS;
             if !self.is_steady(scene) || (more_may_come && evicted.is_empty()) {
-                scene.staffing.stir();
+                scene.allocator.mark_dirty();
                 return None;
             }
-            let patch = self.plan_crew(scene, evicted, recruits)?;
+            let patch = self.plan_allocation(scene, evicted, new_workers)?;
             self.rearranging =
                 scene.out.propose_for_attempt(job, AttemptOp::Patch(Box::new(patch)));
             return Some(self.rearranging);
         }
         // A spare that is away may only be restarting, or finding the new leader.
-        let settled = scene.now_ms >= scene.roster.changed_ms + scene.timeouts.failure_ms();
-        let away = job.crew.spares().len() - spares.len();
+        let settled = scene.now_ms >= scene.registry.changed_ms + scene.timeouts.failure_ms();
+        let away = job.allocation.spares().len() - spares.len();
         candidates.truncate(job.spec.spares as usize);
         let improves = if away > 0 { settled } else { candidates.len() > spares.len() };
         improves.then(|| scene.out.propose_for_job(job, JobOp::Reserve(candidates.into())))
     }
 
-    /// Whether the job has its shares and all its members, and no change to them is in flight.
+    /// Whether the job has its shares and all its ranks, and no change to them is in flight.
     pub fn is_steady(&self, scene: &Scene) -> bool {
         scene.job.run.placed
-            && self.view.seats.absent.is_empty()
-            && self.view.seats.held_back.is_empty()
-            && !self.view.alarm.is_raised()
+            && self.view.assignments.absent.is_empty()
+            && self.view.assignments.held_back.is_empty()
+            && !self.view.fault_set.is_raised()
             && scene.out.is_applied(self.rearranging)
     }
 
-    fn plan_crew(
+    fn plan_allocation(
         &self,
         scene: &Scene,
-        evicted: BTreeSet<MemberId>,
-        recruits: Vec<WorkerInfo>,
+        evicted: BTreeSet<RankId>,
+        new_workers: Vec<WorkerInfo>,
     ) -> Option<PlannedPatch> {
         let job: &Job = scene.job;
-        let held = |member| self.view.seats.state_bytes_of(member);
+        let held = |rank| self.view.assignments.state_bytes_of(rank);
         let planner = job.placement.planner(&job.run.structure, &held);
-        let joining = job.crew.capacities(&recruits);
+        let joining = job.allocation.capacities(&new_workers);
         let (plan, reason) = if evicted.is_empty() {
-            (planner.grow(&joining), format!("{} joined", list(recruits.iter().map(|w| &w.name))))
+            (
+                planner.grow(&joining),
+                format!("{} joined", list(new_workers.iter().map(|w| &w.name))),
+            )
         } else {
             let machines =
-                evicted.iter().filter_map(|&id| Some(&job.crew.get(id)?.info.name.machine));
+                evicted.iter().filter_map(|&id| Some(&job.allocation.get(id)?.info.name.machine));
             let machines = list(machines.collect::<BTreeSet<_>>());
             (planner.drain(&evicted, &joining), format!("{machines} must be left without work"))
         };
-        Some(PlannedPatch { base: job.placement.epoch(), plan: plan.ok()?, recruits, reason })
+        Some(PlannedPatch { base: job.placement.epoch(), plan: plan.ok()?, new_workers, reason })
     }
 }

@@ -42,7 +42,7 @@ impl Inventory {
     /// Says which nodes should delete or copy packs. Call it several times a second.
     ///
     /// When there is nothing to do, it costs O(1) for each field of each job.
-    pub fn tend<'a>(
+    pub fn reconcile<'a>(
         &mut self,
         now_ms: u64,
         owner: impl Fn(JobId) -> Owner<'a>,

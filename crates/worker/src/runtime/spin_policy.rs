@@ -20,7 +20,7 @@ const ALERT: Duration = Duration::from_millis(20);
 const SLACK_AMPLE: Duration = Duration::from_millis(1);
 
 /// One core's waits.
-pub struct Vigil {
+pub struct SpinPolicy {
     length: Duration,
     began: Instant,
     offered: Instant,
@@ -28,7 +28,7 @@ pub struct Vigil {
     is_relaxed: bool,
 }
 
-impl Vigil {
+impl SpinPolicy {
     pub fn new() -> Self {
         Self {
             length: LENGTH_STEP,
@@ -76,13 +76,13 @@ mod tests {
 
     #[test]
     fn a_core_with_slack_sleeps_at_once_unless_a_tight_partition_has_just_run() {
-        let (mut vigil, now) = (Vigil::new(), Instant::now());
-        vigil.begin(now, None);
-        assert!(vigil.goes_on(now));
-        vigil.on_task_ended(SLACK_AMPLE);
-        assert!(!vigil.goes_on(now));
-        vigil.begin(now, Some(now));
-        assert!(vigil.goes_on(now + ALERT / 2));
-        assert!(!vigil.goes_on(now + ALERT));
+        let (mut spin_policy, now) = (SpinPolicy::new(), Instant::now());
+        spin_policy.begin(now, None);
+        assert!(spin_policy.goes_on(now));
+        spin_policy.on_task_ended(SLACK_AMPLE);
+        assert!(!spin_policy.goes_on(now));
+        spin_policy.begin(now, Some(now));
+        assert!(spin_policy.goes_on(now + ALERT / 2));
+        assert!(!spin_policy.goes_on(now + ALERT));
     }
 }

@@ -1,0 +1,204 @@
+//! Gets a member from start-up to being a full voter, by asking the others and acting on what
+//! [`crate::admission`] concludes.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use openraft::BasicNode;
+use openraft::storage::RaftLogStorage;
+use tokio::sync::watch;
+
+use crate::admission::{CatchUpPoint, PeerReports};
+use crate::member::{Fault, Member};
+use crate::rpc::{Joined, Request};
+use crate::types::{GroupId, Raft, Vote};
+use crate::witness::WitnessReplies;
+use crate::{Address, MemberId, Waiting};
+
+/// Waits until a restarted member may run Raft, and prepares its vote and catch-up point.
+pub(crate) async fn readmit(member: &Member) -> Result<(), Fault> {
+    // Side by side, since a leader that needs this member for its quorum takes long to fail a fence.
+    let (leaders, leader) = watch::channel(None);
+    let catch_up_point = tokio::select! {
+        catch_up_point = catch_up_point_from_reports(member, leaders) => catch_up_point?,
+        catch_up_point = catch_up_point_from_fence(member, leader) => catch_up_point,
+    };
+    resume(member, catch_up_point).await
+}
+
+/// Meanwhile keeps `leaders` up to date with whoever reports that it leads.
+async fn catch_up_point_from_reports(
+    member: &Member,
+    leaders: watch::Sender<Option<Address>>,
+) -> Result<CatchUpPoint, Fault> {
+    let mut pace = Backoff::new();
+    loop {
+        let peer_reports = gather_reports(member).await?;
+        let waiting = match sound_catch_up_point(member, &peer_reports).await {
+            Ok(catch_up_point) => return Ok(catch_up_point),
+            Err(waiting) => waiting,
+        };
+        if member.disk_trusted.load(Ordering::Relaxed) {
+            tracing::warn!(absent = ?peer_reports.absent(), "trusting this disk, as told");
+            return Ok(peer_reports.catch_up_point());
+        }
+        leaders.send_replace(peer_reports.leader().cloned());
+        member.set_waiting(peer_reports.missing_to_form().map(Waiting::ToForm).or(Some(waiting)));
+        pace.wait().await;
+    }
+}
+
+async fn catch_up_point_from_fence(
+    member: &Member,
+    mut leader: watch::Receiver<Option<Address>>,
+) -> CatchUpPoint {
+    while leader.changed().await.is_ok() {
+        let Some(address) = leader.borrow_and_update().clone() else { continue };
+        if let Ok(fence) = member.dialer.link(&address).call(&Request::Fence).await {
+            return CatchUpPoint::at_fence(fence);
+        }
+    }
+    std::future::pending().await
+}
+
+/// The catch-up point that follows from `peer_reports`, with the witnesses' help if some voters are absent.
+async fn sound_catch_up_point(
+    member: &Member,
+    peer_reports: &PeerReports,
+) -> Result<CatchUpPoint, Waiting> {
+    if peer_reports.absent().is_empty() {
+        return Ok(peer_reports.catch_up_point());
+    }
+    let mut witness_replies = WitnessReplies::new();
+    if let Some(query) = member.witness_query(CatchUpPoint::default()) {
+        // Each witness that answers beyond the quorum makes up for one more old disk, so all are awaited.
+        let (ids, timeout) =
+            (peer_reports.newest().witnesses.ids(), member.config.timing.failure / 3);
+        witness_replies = member.witnesses.gather(&ids, query, timeout, |_| false).await;
+    }
+    peer_reports.witnessed_catch_up_point(&witness_replies, &member.config.machine)
+}
+
+async fn resume(member: &Member, catch_up_point: CatchUpPoint) -> Result<(), Fault> {
+    if catch_up_point.raft_term > member.store.raft_term() {
+        // Spend our vote in that term, and shut out the leaders of earlier ones.
+        member.store.clone().save_vote(&Vote::new(catch_up_point.raft_term, member.id())).await?;
+    }
+    *member.catch_up_point.lock() = catch_up_point.last_log_id;
+    Ok(())
+}
+
+/// Runs beside Raft. Whenever this member is not a full voter under a live leader, it looks for a
+/// cluster to found or to join.
+pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> {
+    let mut pace = Backoff::new();
+    loop {
+        if member.is_settled() {
+            member.set_waiting(None);
+            pace = Backoff::new();
+            tokio::time::sleep(Backoff::SLOW).await;
+            continue;
+        }
+        let peer_reports = gather_reports(member).await?;
+        let absent = peer_reports.absent();
+        let trusted =
+            member.disk_trusted.load(Ordering::Relaxed).then(|| peer_reports.catch_up_point());
+        if !member.is_full_voter()
+            && let Some(latest) = sound_catch_up_point(member, &peer_reports).await.ok().or(trusted)
+        {
+            // The entry that set the catch-up point may have been uncommitted, and be gone by now. Any
+            // sound catch-up point is as good as the first.
+            let mut catch_up_point = member.catch_up_point.lock();
+            *catch_up_point = latest.last_log_id.min(*catch_up_point);
+        }
+        let mut waiting = peer_reports.missing_to_form().map(Waiting::ToForm);
+        if let Some(founders) = peer_reports.founders() {
+            found(member, raft, founders).await?;
+        } else if let Some(leader) = peer_reports.leader() {
+            let join =
+                Request::Join { id: peer_reports.own.id, address: peer_reports.address.clone() };
+            if let Ok(Joined::Stranger) = member.dialer.link(leader).call(&join).await {
+                waiting = Some(Waiting::ToBeAdded);
+            }
+        } else if peer_reports.has_lost_quorum() {
+            waiting = Some(Waiting::ForRecovery);
+        } else if !absent.is_empty()
+            && peer_reports.catch_up_point().last_log_id < *member.catch_up_point.lock()
+        {
+            // Whoever had the entries that this member waits for is gone.
+            waiting = Some(Waiting::ForControllers(absent));
+        }
+        member.set_waiting(waiting.or((!member.is_full_voter()).then_some(Waiting::ToCatchUp)));
+        pace.wait().await;
+    }
+}
+
+async fn found(
+    member: &Member,
+    raft: &Raft,
+    founders: BTreeMap<MemberId, String>,
+) -> Result<(), Fault> {
+    tracing::info!(?founders, "founding the cluster");
+    if member.adopt(GroupId(rand::random())) {
+        let voters: BTreeMap<_, _> =
+            founders.into_iter().map(|(id, address)| (id, BasicNode::new(address))).collect();
+        raft.initialize(voters).await?;
+    }
+    Ok(())
+}
+
+/// Asks every listed controller and every voter that the answers reveal.
+pub(crate) async fn gather_reports(member: &Member) -> Result<PeerReports, Fault> {
+    let address = member.config.address.clone();
+    let mut peer_reports =
+        PeerReports { address, own: member.report().await?, others: BTreeMap::new() };
+    let mut asked = std::collections::BTreeSet::from([peer_reports.address.clone()]);
+    let mut answers = FuturesUnordered::new();
+    // Once all voters have answered, do not wait for a listed controller that has retired.
+    // A member that is about to found the cluster anew needs them all.
+    while !peer_reports.absent().is_empty()
+        || peer_reports.others.values().all(|r| r.group_id.is_none())
+    {
+        for address in peer_reports.other_voters().union(&peer_reports.own.listed) {
+            if asked.insert(address.clone()) {
+                let (address, mut link) = (address.clone(), member.dialer.link(address));
+                answers.push(async move { (address, link.call(&Request::Report).await) });
+            }
+        }
+        match answers.next().await {
+            Some((address, Ok(report))) => drop(peer_reports.others.insert(address, report)),
+            Some((address, Err(error))) => tracing::debug!(address, %error, "no report"),
+            None => break,
+        }
+    }
+    if peer_reports.outnumbered() {
+        return Err(format!(
+            "{} holds the log of an earlier cluster at these addresses; move it away, and this \
+             controller will join the present one",
+            member.config.dir.display()
+        )
+        .into());
+    }
+    Ok(peer_reports)
+}
+
+/// Retries quickly at first, so that clusters start quickly, and then at leisure.
+pub(crate) struct Backoff {
+    began: Instant,
+}
+
+impl Backoff {
+    const FAST: Duration = Duration::from_millis(20);
+    const SLOW: Duration = Duration::from_millis(250);
+
+    pub fn new() -> Self {
+        Self { began: Instant::now() }
+    }
+
+    pub async fn wait(&mut self) {
+        tokio::time::sleep((self.began.elapsed() / 8).clamp(Self::FAST, Self::SLOW)).await;
+    }
+}
