@@ -62,7 +62,7 @@ now ends itself three seconds after leaving a job whose kernel still runs.
 ## Code must be the same bytes twice
 
 A driver that is run again is checked against its record, code included. Cloudpickle's output can hold
-paths, random class and Numba ids, the order of sets, and which equal strings are one object. `_shipping.py`
+paths, random class and Numba ids, the order of sets, and which equal strings are one object. `_shipping/pickler.py`
 removes each, and a test compares folders, hash seeds and cached bytecode. One release of cloudpickle drops
 file names altogether, which ruined tracebacks, so names and source lines travel apart.
 

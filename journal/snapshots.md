@@ -56,7 +56,7 @@ Release wheels of 80b0278 and of this design ran in turn, three times each, on e
 | A number that changes | 296-342 | 588-675 | 340-491 | 734-1,144 |
 
 The old figures for arrays and the DataFrame are for checks that missed changes. The last row is for a whole snapshot at each launch. Since then, if
-only floats in variables have changed, their bytes are patched in the image (`_floats.py`). That took the driver 33-62 us, against 341-536 for 80b0278
+only floats in variables have changed, their bytes are patched in the image (`_shipping/floats.py`). That took the driver 33-62 us, against 341-536 for 80b0278
 (real; a development build against the release, three runs each in turn, busy host). Each process still loads the whole image, so the whole launch took 714-878 us against 535-784.
 
 ## Kernels that change what they captured
@@ -96,7 +96,7 @@ So the target of 5 us is met in the driver, and missed for the whole launch, in 
   0.5% of that kernel's own time for each of four kinds of check. State in an
   array or cache that only the kernel reads, and that rarely affects a result, can be missed.
 - Settings that an installed package keeps in compiled code, or deeper than three attributes, are sent only for the libraries
-  listed in `_settings.py`. An inherited environment variable that only compiled code reads is sent if an extension module holds its
+  listed in `_capture/settings.py`. An inherited environment variable that only compiled code reads is sent if an extension module holds its
   name, or the kernel uses `subprocess` or `ctypes`.
 - A job's kernels can capture 224 MiB at once, because a joining worker gets the schema in one message.
 - A captured container that keeps growing declares a small kernel for each length, and those are never dropped.

@@ -16,7 +16,7 @@ from unittest import mock
 
 import stencil
 from stencil import halo, write
-from stencil._tiling import Tiling
+from stencil._io.tiling import Tiling
 
 LEVELS = 40
 TILES = {"1": (2, 4), "3": (4, 6), "9": (8, 9), "24": (12, 16)}

@@ -2,7 +2,7 @@ from collections.abc import Callable, Sequence
 from mmap import mmap
 from typing import Any, TypeAlias, type_check_only
 
-from stencil._venue import Spec
+from stencil._driver.venue import Spec
 
 WIRE_VERSION: int
 

@@ -10,8 +10,10 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NoReturn
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from stencil import _input, _native, _venue
-from stencil._axes import Labels
+from stencil import _native
+from stencil._driver import venue
+from stencil._io import input
+from stencil._io.axes import Labels
 from stencil.errors import BadInput
 from stencil.task import WHOLE_TASK, Array, List, converted, unmasked
 
@@ -82,10 +84,10 @@ class Field:
         is_number = type(values) is int or (type(values) is float and self.dtype.kind == "f")
         array = np.asarray(values, self.dtype) if is_number else unmasked(values, f"`{self.name}`")
         if type(values) is int:
-            _input.check_digits(self.name, self.dtype, np.asarray(values))
+            input.check_digits(self.name, self.dtype, np.asarray(values))
         if array.size:
-            _input.check_dtype(self.name, self.dtype, "what it was given", array.dtype)
-            _input.check_digits(self.name, self.dtype, array)
+            input.check_dtype(self.name, self.dtype, "what it was given", array.dtype)
+            input.check_digits(self.name, self.dtype, array)
         if shape is not None and array.ndim == 0:
             array = np.broadcast_to(array, shape)
         if array.shape != (shape if shape is not None else (array.size,)):
@@ -114,7 +116,7 @@ class TiledField(Field):
         self._dims = dims
         named = (name, dims or (() if extra else grid._axes.dims), scratch)
         self._handle = self._job._native.tiled(named, self.dtype.name, grid._handle, self.shape)
-        self._sources: dict[tuple[str, str, bool], _input.Source] = {}
+        self._sources: dict[tuple[str, str, bool], input.Source] = {}
 
     def _bind(self, launch: _native.Launch, use: Use) -> None:
         if use.through is None:
@@ -141,7 +143,7 @@ class TiledField(Field):
 
         Land, and tiles that are not in the job, hold `land`: by default NaN, or 0 for integers.
         """
-        land = _input.no_data(self.dtype) if land is None else land
+        land = input.no_data(self.dtype) if land is None else land
         whole = np.full(self.shape, land, self.dtype)
         for partition, data in self._job._native.fetch(self._handle, self.grid.partitions):
             tile = whole[self.grid.index(partition)]
@@ -170,10 +172,10 @@ class TiledField(Field):
         Named axes are matched to the grid's, and put in the order of its coordinates. With
         `align=False` they are taken as they are stored.
         """
-        where = (_venue.resolve(path), variable or self.name, align)
+        where = (venue.resolve(path), variable or self.name, align)
         if where not in self._sources:
-            target = _input.Target(self.name, self.shape, self.dtype.name, self._dims)
-            self._sources[where] = _input.Source(
+            target = input.Target(self.name, self.shape, self.dtype.name, self._dims)
+            self._sources[where] = input.Source(
                 *where[:2], target, self.grid._axes if align else None
             )
         self._dims = self._sources[where].check_here(at) or self._dims

@@ -14,9 +14,10 @@ from typing import Any, Literal, TypeAlias, overload
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from stencil import _native, _unfinished, _venue
-from stencil._axes import Axes
-from stencil._tiling import Tiling
+from stencil import _native
+from stencil._driver import unfinished, venue
+from stencil._io.axes import Axes
+from stencil._io.tiling import Tiling
 from stencil.errors import BadInput, Error
 from stencil.fields import Field, LocalField, TiledField, swap
 from stencil.launches import Argument, Kernel, Launcher, write
@@ -72,16 +73,16 @@ class Job:
             raise BadInput(
                 "`work_lost_max`, `checkpoint_every` and `driver_grace` cannot be negative"
             )
-        self.name = _venue.job_name(name)
+        self.name = venue.job_name(name)
         """What the cluster calls it."""
         every_ms = None if checkpoint_every is None else round(checkpoint_every * 1000)
-        self._cluster = _venue.cluster(cluster, reference)
+        self._cluster = venue.cluster(cluster, reference)
         if self._cluster is None:
             self._native = _native.Job.reference(self.name)
         else:
             lost_ms = None if work_lost_max is None else round(work_lost_max * 1000)
             grace_ms = None if driver_grace is None else round(driver_grace * 1000)
-            spec = _venue.Spec(
+            spec = venue.Spec(
                 self.name, workers, spares, iterations, every_ms, lost_ms, grace_ms, balance
             )
             self._native = self._cluster.open(spec)
@@ -94,7 +95,7 @@ class Job:
         self._loop_copies: builtins.list[Any] = []
         self._tiles = 0  # In the grid that has most.
         self._is_open = True
-        _unfinished.add(self)
+        unfinished.add(self)
 
     def __enter__(self) -> Job:
         return self
@@ -318,7 +319,7 @@ class Job:
             overwrite: Whether to replace another job's output. Other files are never replaced.
         """
         output = Output(
-            self, _venue.resolve(path), fields, dims, coords or {}, attrs or {}, overwrite
+            self, venue.resolve(path), fields, dims, coords or {}, attrs or {}, overwrite
         )
         self._outputs.append(output)
         return output
@@ -372,7 +373,7 @@ class Job:
         if not self._is_open:
             return
         self._is_open = False
-        _unfinished.discard(self)
+        unfinished.discard(self)
         self._launcher.close()
         self._loop_copies.clear()
         interrupted = isinstance(error, KeyboardInterrupt)

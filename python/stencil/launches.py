@@ -14,8 +14,9 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 
 import numpy as np
 
-from stencil import _files, _native
-from stencil._snapshots import Shipper, Snapshot
+from stencil import _native
+from stencil._shipping import files
+from stencil._shipping.snapshots import Shipper, Snapshot
 from stencil.draws import Draws, Form
 from stencil.errors import BadInput
 from stencil.fields import Adapted, Field, LocalField, TiledField, Use
@@ -168,7 +169,7 @@ class Launcher:
         if known.snapshot:
             params += known.snapshot.words
             if known.snapshot.files:
-                _files.note(self._job, known.snapshot.files)
+                files.note(self._job, known.snapshot.files)
         return self._job.launch(launch, params)
 
     @property
@@ -211,7 +212,7 @@ class Launcher:
     def close(self) -> None:
         """Lets go of the kernels, and of the copies of what they captured."""
         self._known.clear()
-        _files.forget(self._job)
+        files.forget(self._job)
 
     def _learn(self, identity: Any, kernel: Kernel) -> _Known:
         stale = self._known.pop(identity, None)

@@ -10,7 +10,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
-from stencil import _elf, _linking, _native, _platform, _settings, _venue
+from stencil import _native
+from stencil._capture import platform, settings
+from stencil._driver import venue
+from stencil._libraries import elf, linking
 from stencil.errors import BadInput
 
 # With fused multiply-adds, which the compiler may use on one machine and not on another, about one
@@ -69,14 +72,14 @@ class NativeKernel:
 
     def _context(self) -> _Context:
         variables = sorted(each for each in os.environb.items() if self._may_read(each[0]))
-        return _Context(variables, _venue.working_directory() if self.opens_files else None)
+        return _Context(variables, venue.working_directory() if self.opens_files else None)
 
     def _may_read(self, variable: bytes) -> bool:
         if not self.reads_environment:
             # Fortran's run-time library reads these. One sets the byte order of files.
             return variable.startswith(b"GFORTRAN_")
         is_named = len(variable) > 2 and variable in self.code
-        return is_named or _settings.is_sent_unasked(os.fsdecode(variable))
+        return is_named or settings.is_sent_unasked(os.fsdecode(variable))
 
 
 class Library:
@@ -94,12 +97,12 @@ class Library:
             raise BadInput(f"cannot read the library {path}: {error.strerror}") from None
         if not code.startswith(b"\x7fELF"):
             raise BadInput(f"{path} is not a shared library; stencil.build makes one from source")
-        shipped, compared = _linking.dependencies(Path(path).absolute(), search)
+        shipped, compared = linking.dependencies(Path(path).absolute(), search)
         files = [("its library", code), *shipped.items()]
         self._code, *self._habits = _native.pack_library(
-            [(name, _elf.without_unique_symbols(each)) for name, each in files],
+            [(name, elf.without_unique_symbols(each)) for name, each in files],
             compared,
-            _platform.compares_machines(),
+            platform.compares_machines(),
         )
 
     def __getattr__(self, name: str) -> NativeKernel:

@@ -19,8 +19,8 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import ArrayLike
 
-from stencil import _records, _store
-from stencil._axes import Labels
+from stencil._io import records, store
+from stencil._io.axes import Labels
 from stencil.errors import BadInput, Error
 from stencil.fields import TiledField
 from stencil.launches import write
@@ -67,17 +67,17 @@ class Output:
         self._grid._axes.check_output(labels)
         cluster = job._cluster
         identity = f"{cluster.id()}-{job._native.id()}" if cluster else secrets.token_hex(8)
-        arrays = _store.describe(self._grid._tiling, fields, dims, coords, attrs)
+        arrays = store.describe(self._grid._tiling, fields, dims, coords, attrs)
         if job.is_catching_up:
             # It may have been resumed from an export, under a new id.
-            identity = _store.owner(path)
+            identity = store.owner(path)
             self._declare_stages(identity)
             # A driver that has changed, or finds another job's store, is refused before it writes.
             job.wait()
-            self._store = _store.Store(path, identity, arrays, coords, overwrite)
+            self._store = store.Store(path, identity, arrays, coords, overwrite)
         else:
-            identity = _store.exported_owner(path, job._native.exported_fields()) or identity
-            self._store = _store.Store(path, identity, arrays, coords, overwrite)
+            identity = store.exported_owner(path, job._native.exported_fields()) or identity
+            self._store = store.Store(path, identity, arrays, coords, overwrite)
             self._declare_stages(identity)
         self._identity = identity
         self._kernels: tuple[Any, Any] | None = None
@@ -122,7 +122,7 @@ class Output:
     def _declare_stages(self, identity: str) -> None:
         """Their names put the store's owner and fields into the job's record."""
         prefix, axes = f"output {len(self._job._outputs)}", len(self._grid.shape)
-        self._stamp = self._job.array(f"{prefix} record of {identity}", _records.STAMP_ITEMS)
+        self._stamp = self._job.array(f"{prefix} record of {identity}", records.STAMP_ITEMS)
         self._staged = [
             TiledField(self._grid, f"{prefix}: {field.name}", field.dtype, field.shape[axes:])
             for field in self._fields
@@ -133,10 +133,10 @@ class Output:
             sea = np.zeros(self._grid.tiles, bool)
             sea.flat[self._grid.partitions] = True
             names = tuple(field.name for field in self._fields)
-            plan = _records.Plan(self.path, self._store.workspace, names, self._grid._tiling, sea)
+            plan = records.Plan(self.path, self._store.workspace, names, self._grid._tiling, sea)
             self._kernels = (
-                partial(_records.write_output, plan),
-                partial(_records.flush_output, plan),
+                partial(records.write_output, plan),
+                partial(records.flush_output, plan),
             )
         return self._kernels
 
@@ -174,10 +174,10 @@ class Output:
             self._trouble = error
 
     def _publish_committed(self) -> None:
-        committed, records = self._job.committed, 0
+        committed, count = self._job.committed, 0
         while self._due and self._due[0][0] < committed:
-            records = self._due.popleft()[1]
-        self._store.publish(records)
+            count = self._due.popleft()[1]
+        self._store.publish(count)
 
     def _close(self, finished: bool) -> None:
         self._closing.set()

@@ -17,8 +17,8 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 import numpy as np
 
-from stencil import _edits
-from stencil._carried import Surroundings
+from stencil._checks import edits
+from stencil._checks.carried import Surroundings
 from stencil.errors import BadInput
 from stencil.fields import Field, TiledField
 from stencil.values import Value, Variable
@@ -192,7 +192,7 @@ class _Codec:
             shared |= _shares_memory(arrays) | {id(it) for it in arrays if id(_owner(it)) in shared}
             self.holders |= {path: it for path, it in self._restorable.items() if id(it) in shared}
         inputs = [(f"state.{name}", it) for name, it in vars(state).items()] + around.inputs()
-        self._inputs = _edits.describe(inputs)
+        self._inputs = edits.describe(inputs)
         self._names = {id(holder): name for name, holder in self.holders.items()}
         self._find_outside = partial(self._objects_outside, around)
         self._outside = self._find_outside()
@@ -279,7 +279,7 @@ class _Codec:
         saved = _Unpickler(io.BytesIO(data), resolve).load()
         for name in vars(self._state).keys() - saved["variables"].keys():
             print(f"`state.{name}` was not saved, and keeps its first value", file=sys.stderr)
-        for change in _edits.changes(saved.get("inputs", {}), self._inputs, saved["step"]):
+        for change in edits.changes(saved.get("inputs", {}), self._inputs, saved["step"]):
             print(change, file=sys.stderr)
         for name in saved["contents"].keys() & self._restorable.keys():
             _refill(name, self._restorable[name], saved["contents"][name])

@@ -11,8 +11,8 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
-from stencil._axes import Axes, Labels
-from stencil._tiling import Tiling
+from stencil._io.axes import Axes, Labels
+from stencil._io.tiling import Tiling
 from stencil.errors import BadInput
 from stencil.fields import Messages, TiledField
 from stencil.task import Array, unmasked

@@ -24,7 +24,8 @@ import xarray as xr
 from support import is_running, run, wait_for
 
 import stencil
-from stencil import TASK, _snapshots, write
+from stencil import TASK, write
+from stencil._shipping import snapshots
 
 CASES = []
 
@@ -538,8 +539,8 @@ def test_a_captured_number_that_changes_keeps_the_template(cluster):
 
 
 def test_a_large_array_that_keeps_changing_is_not_kept_for_ever(job, monkeypatch):
-    monkeypatch.setattr(_snapshots, "_SPARE_BYTES", 1 << 20)
-    monkeypatch.setattr(_snapshots, "_HELD_BYTES_MAX", 20 << 20)
+    monkeypatch.setattr(snapshots, "_SPARE_BYTES", 1 << 20)
+    monkeypatch.setattr(snapshots, "_HELD_BYTES_MAX", 20 << 20)
     job._launcher._shipper._allowance = 1 << 20
     forcing, fixed, wanted = np.zeros(1 << 16), np.arange(1 << 16), np.zeros(4)
 

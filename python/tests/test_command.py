@@ -51,7 +51,7 @@ def test_what_kernels_print_reaches_the_user(script, where):
 )
 def test_exit_codes(script, where, line, code, phrase):
     _, errors = run("run", script(line), *where, "--", "--years", "3", code=code)
-    assert phrase in errors and "_run.py" not in errors
+    assert phrase in errors and "_driver/run.py" not in errors
 
 
 ENDINGS = {

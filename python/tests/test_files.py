@@ -10,7 +10,7 @@ import zarr
 from support import wait_for
 
 import stencil
-from stencil import _records, _store
+from stencil._io import records, store
 
 FORCING = np.random.default_rng(0).random((3, 11, 13))
 
@@ -166,7 +166,7 @@ def test_a_record_whose_background_write_was_lost_is_written_from_its_stage(job,
 def test_more_records_than_one_chunk_of_time(tmp_path):
     with stencil.Job(reference=True) as job:
         output = job.output(tmp_path / "out", job.grid((1,), (1,)).field("u"))
-        output._written = _records.TIME_CHUNK - 1
+        output._written = records.TIME_CHUNK - 1
         output.write(5)
         output.write(6)
     assert opened(output.path).time.values[-2:].tolist() == [5, 6]
@@ -176,7 +176,7 @@ def test_a_replaced_driver_cannot_shorten_the_store(tmp_path):
     with stencil.Job(reference=True) as job:
         old = job.output(tmp_path / "out", job.grid((1,), (1,)).field("u"))._store
         old.publish(3)
-        new = _store.Store(str(tmp_path / "out"), old._identity, old._arrays, {}, False)
+        new = store.Store(str(tmp_path / "out"), old._identity, old._arrays, {}, False)
         new.publish(2)
         assert len(opened(tmp_path / "out").time) == 3
         new.publish(9)

@@ -8,7 +8,7 @@ import pytest
 from support import HERE
 
 import stencil
-from stencil import _snapshots
+from stencil._shipping import snapshots
 
 HELPER = """
 import dataclasses, enum
@@ -25,7 +25,7 @@ def is_sea(name):
 SCRIPT = """
 import hashlib, numba, numpy as np, helper, stencil
 from helper import Physics
-from stencil import _snapshots, _shipping
+from stencil._shipping import pickler, snapshots
 TABLE, physics = np.arange(3.0), Physics()
 @numba.njit
 def fast(x):
@@ -36,14 +36,14 @@ with stencil.Job(reference=True) as job:
     job.graph(1)
     assert job.launch(kernel, reduce="sum") == 3.5
 library = stencil.build("kernels.c", "kernels.f90")
-image, _ = _snapshots.image_of(kernel, _shipping.Reach(), lambda m: m.copy, _snapshots.Labels())
+image, _ = snapshots.image_of(kernel, pickler.Reach(), lambda m: m.copy, snapshots.Labels())
 print(hashlib.sha256(image + library.any.code).hexdigest())
 """
 
 
 def test_code_is_the_same_in_any_process_and_folder(tmp_path):
     digests = set()
-    runners = [[], ["-m", "stencil._run"], []]
+    runners = [[], ["-m", "stencil._driver.run"], []]
     for seed, (folder, runner) in enumerate(zip(["a", "b/deeper", "a"], runners, strict=True)):
         (tmp_path / folder).mkdir(parents=True, exist_ok=True)
         sources = {name: (HERE / name).read_text() for name in ("kernels.c", "kernels.f90")}
@@ -57,7 +57,7 @@ def test_code_is_the_same_in_any_process_and_folder(tmp_path):
 
 
 def test_code_from_another_python_is_refused(monkeypatch):
-    monkeypatch.setattr(_snapshots, "PYTHON", "2.7")
+    monkeypatch.setattr(snapshots, "PYTHON", "2.7")
     refusal = pytest.raises(stencil.JobFailed, match=r"the driver runs Python 2\.7")
     with refusal, stencil.Job(reference=True) as job:
         job.graph(1)

@@ -13,6 +13,7 @@ from support import Cluster, wait_for
 
 import stencil
 from stencil import write
+from stencil._capture import platform
 
 START = np.linspace(0, 9, 1 << 16)
 SOURCE = """#include <math.h>
@@ -116,7 +117,7 @@ def test_a_job_that_no_machine_suits_is_refused_unless_it_is_exact(mixed, monkey
         u[...] = np.sqrt(np.abs(u) + u**2) / 3
 
     monkeypatch.setattr(np, "__version__", "2.0.0rc0")
-    stencil._platform._measure.cache_clear()
+    platform._measure.cache_clear()
     try:
         np.testing.assert_array_equal(run(mixed, shrink)[0], np.sqrt(START + START**2) / 3)
         with pytest.raises(stencil.JobFailed, match=r"`grow`.*version of numpy.*2.0.0rc0"):
@@ -124,7 +125,7 @@ def test_a_job_that_no_machine_suits_is_refused_unless_it_is_exact(mixed, monkey
         monkeypatch.setenv("STENCIL_COMPARE_MACHINES", "0")
         np.testing.assert_allclose(run(mixed, grow)[0], np.exp(START))
     finally:
-        stencil._platform._measure.cache_clear()
+        platform._measure.cache_clear()
 
 
 SUBMITTED = """

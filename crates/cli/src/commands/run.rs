@@ -12,7 +12,7 @@ use super::options::DriverGraceArg;
 use super::resume::{ResumeArg, resume_from};
 use crate::{Error, Result, Shape, Target};
 
-const HAS_PACKAGE: &str = "import importlib.util as u; exit(not u.find_spec('stencil._run'))";
+const HAS_PACKAGE: &str = "import importlib.util as u; exit(not u.find_spec('stencil._driver'))";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -51,7 +51,7 @@ pub(crate) fn run(mut args: Args) -> Result<()> {
         args.name = Some(resume_from(&cluster, from, args.name.as_deref())?.0);
     }
     let mut python = Command::new(interpreter());
-    python.args(["-P", "-m", "stencil._run"]).arg(&args.script).args(&args.args);
+    python.args(["-P", "-m", "stencil._driver.run"]).arg(&args.script).args(&args.args);
     python.envs(args.name.map(|name| ("STENCIL_JOB", name)));
     python.envs(args.submitted_from.map(|folder| ("STENCIL_SUBMITTED_FROM", folder)));
     python

@@ -148,7 +148,7 @@ impl Host {
     fn start(adjustments: Vec<Variables>) -> Result<Self, KernelError> {
         let mailbox = Mailbox::create().map_err(cannot_start)?;
         let mut command = Command::new(interpreter());
-        command.args(["-P", "-m", "stencil._host", &WIRE_VERSION.to_string()]);
+        command.args(["-P", "-m", "stencil._hosting.host", &WIRE_VERSION.to_string()]);
         command.args([mailbox.path(), arena::path()?]);
         command.envs(THREAD_COUNTS.map(|name| (name, "1"))).env("PYTHONHASHSEED", "0");
         for (name, value) in adjustments.iter().flatten() {

@@ -10,7 +10,10 @@ from types import FrameType, ModuleType
 SHIPPED = "__stencil_shipped__"
 """A variable that marks the copy of a module that a kernel's process was sent."""
 
-_LIBRARIES = (sysconfig.get_path("stdlib") + os.sep, os.path.dirname(__file__) + os.sep)
+PACKAGE_FOLDER = os.path.dirname(os.path.dirname(__file__)) + os.sep
+"""What the path of each of Stencil's own files begins with."""
+
+_LIBRARIES = (sysconfig.get_path("stdlib") + os.sep, PACKAGE_FOLDER)
 
 
 @cache

@@ -12,9 +12,10 @@ from typing import Any
 import numpy as np
 
 from stencil import _native
-from stencil._land import at_sea
-from stencil._loading import Kernels, Loaded
-from stencil._platform import UnlikeMachine
+from stencil._capture.origin import PACKAGE_FOLDER
+from stencil._capture.platform import UnlikeMachine
+from stencil._hosting.land import at_sea
+from stencil._hosting.loading import Kernels, Loaded
 from stencil.errors import BadInput
 
 PRINT_BYTES_MAX = 4096
@@ -99,7 +100,7 @@ def describe(error: BaseException, kernel: Loaded | None) -> str:
     if kernel is not None:
         kernel.show_source()
     frames = error.__traceback__
-    while frames and frames.tb_frame.f_code.co_filename.startswith(os.path.dirname(__file__)):
+    while frames and frames.tb_frame.f_code.co_filename.startswith(PACKAGE_FOLDER):
         frames = frames.tb_next
     text = "".join(traceback.format_exception(type(error), error, frames)).rstrip()
     if isinstance(error, ModuleNotFoundError):

@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from stencil._carried import globals_read, is_users
+from stencil._checks.carried import globals_read, is_users
 
 _ITEMS_MAX = 2000
 _DEPTH_MAX = 4

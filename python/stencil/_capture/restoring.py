@@ -1,4 +1,4 @@
-"""Rebuilds, in a kernel's process, the objects that `_shipping` took apart."""
+"""Rebuilds, in a kernel's process, the objects that `_shipping.pickler` took apart."""
 
 import builtins
 import functools
@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from stencil._origin import SHIPPED
+from stencil._capture.origin import SHIPPED
 from stencil.errors import BadInput
 from stencil.task import Array
 

@@ -19,8 +19,8 @@ from typing import TypeAlias
 import numpy as np
 
 from stencil import _native
-from stencil._input import no_data
-from stencil._tiling import Tiling
+from stencil._io.input import no_data
+from stencil._io.tiling import Tiling
 from stencil.errors import BadInput
 from stencil.task import Array, Task
 

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from types import CellType
 from typing import Any
 
-from stencil._guards import Guards
+from stencil._capture.guards import Guards
 
 
 class Floats:

@@ -7,7 +7,8 @@ import sys
 import threading
 import traceback
 
-from stencil import _unfinished
+from stencil._capture.origin import PACKAGE_FOLDER
+from stencil._driver import unfinished
 from stencil.errors import Error
 
 INTERRUPTED = 130
@@ -42,9 +43,9 @@ def run(script: str) -> None:
     try:
         runpy.run_path(script, run_name="__main__")
     except BaseException as error:
-        _unfinished.end_all(error)
+        unfinished.end_all(error)
         raise
-    _unfinished.end_all(None)
+    unfinished.end_all(None)
 
 
 def exit_if_deaf_to_interrupt() -> None:
@@ -70,7 +71,7 @@ def exit_if_deaf_to_interrupt() -> None:
 
 
 def print_users_frames(error: Exception) -> None:
-    ours = (os.path.dirname(__file__) + os.sep, "<frozen ")
+    ours = (PACKAGE_FOLDER, "<frozen ")
     frames = traceback.extract_tb(error.__traceback__)
     frames[:] = [frame for frame in frames if not frame.filename.startswith(ours)]
     print("".join(frames.format()), end="", file=sys.stderr)

@@ -19,11 +19,11 @@ from typing import Any, NoReturn
 import numpy as np
 from numpy.random import SeedSequence
 
-from stencil._guards import Guards, class_scope, is_cache, is_flat, is_plain, root, slots
-from stencil._origin import SHIPPED, is_users_class
-from stencil._reruns import Budget
-from stencil._restoring import ARRAY_LABEL, Withheld
-from stencil._shipping import IMMUTABLE, is_compiled
+from stencil._capture.guards import Guards, class_scope, is_cache, is_flat, is_plain, root, slots
+from stencil._capture.origin import SHIPPED, is_users_class
+from stencil._capture.restoring import ARRAY_LABEL, Withheld
+from stencil._hosting.reruns import Budget
+from stencil._shipping.pickler import IMMUTABLE, is_compiled
 from stencil.errors import BadInput
 
 _UNSET = object()

@@ -17,12 +17,14 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil import _frozen, _native, _platform, _settings
-from stencil._driver_code import Driver
-from stencil._floats import Floats
-from stencil._guards import Guards
-from stencil._restoring import ARRAY_LABEL, PYTHON
-from stencil._shipping import Pickler, Reach
+from stencil import _native
+from stencil._capture import platform, settings
+from stencil._capture.guards import Guards
+from stencil._capture.restoring import ARRAY_LABEL, PYTHON
+from stencil._shipping import frozen
+from stencil._shipping.driver_code import Driver
+from stencil._shipping.floats import Floats
+from stencil._shipping.pickler import Pickler, Reach
 from stencil.errors import BadInput
 
 _PIECE_BYTES = 1 << 20
@@ -221,10 +223,10 @@ def image_of(
             continue
         driver = Driver(pickler.globals)
         words = set(reach.words)
-        pickler.dump(_settings.assignments(pickler.packages, words, driver.code, pickler.guards))
+        pickler.dump(settings.assignments(pickler.packages, words, driver.code, pickler.guards))
         if pickler.is_final():
             break
-    _frozen.check(pickler.compiled, driver.code)
+    frozen.check(pickler.compiled, driver.code)
     reads, files = driver.reads(pickler), pickler.file_names()
     pickler.is_complete = True
     source = tuple((file, *sorted(lines.items())) for file, lines in pickler.source.items())
@@ -233,9 +235,9 @@ def image_of(
     arrays = tuple((labels.of(array), array) for array in pickler.arrays)
     pickler.dump((source, tuple(pickler.modules.values()), *reads, arrays, has_hidden_state))
     first = Pickler(Reach(), ship, Guards())
-    uses = _platform.Uses(reach.words | pickler.numerics, pickler.packages, pickler.codes)
-    read = _settings.read(words | reach.words, pickler.packages, pickler.guards)
-    first.dump(tuple(read._replace(machine=_platform.facts(uses))))
-    settings = first.out.getvalue()
-    pickler.files = files if _settings.may_use_files(read) else frozenset()
-    return len(settings).to_bytes(8, "little") + settings + pickler.out.getvalue(), pickler
+    uses = platform.Uses(reach.words | pickler.numerics, pickler.packages, pickler.codes)
+    read = settings.read(words | reach.words, pickler.packages, pickler.guards)
+    first.dump(tuple(read._replace(machine=platform.facts(uses))))
+    header = first.out.getvalue()
+    pickler.files = files if settings.may_use_files(read) else frozenset()
+    return len(header).to_bytes(8, "little") + header + pickler.out.getvalue(), pickler

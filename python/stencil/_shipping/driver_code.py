@@ -8,10 +8,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil import _names
-from stencil._guards import root
-from stencil._origin import is_users, is_users_class, users_frames
-from stencil._shipping import Pickler
+from stencil._capture import code_names
+from stencil._capture.guards import root
+from stencil._capture.origin import is_users, is_users_class, users_frames
+from stencil._shipping.pickler import Pickler
 
 _DEPTH = 3
 _ITEMS = 32
@@ -55,20 +55,20 @@ class Driver:
         objects: dict[int, tuple[str, Any]] = {}
         for frame in self._frames if kernel.mutable else ():
             ahead, anywhere = (
-                _names.loads(frame.f_code, frame.f_lasti),
-                _names.loads(frame.f_code),
+                code_names.loads(frame.f_code, frame.f_lasti),
+                code_names.loads(frame.f_code),
             )
             variables = frame.f_locals
             for kind, name in sorted(each for each in ahead if each[0] != "attribute"):
                 value = (frame.f_globals if kind == "global" else variables).get(name)
                 # Its only use may be to make the partials that are launched.
-                bindings = max(1, _names.given_to_partials(frame.f_code)[name])
+                bindings = max(1, code_names.given_to_partials(frame.f_code)[name])
                 if anywhere[kind, name] > bindings or not any(value is each for each in given):
                     for part in _parts(value, loads, _DEPTH):
                         if id(part) in kernel.mutable:
                             objects.setdefault(id(part), (name, kernel.mutable[id(part)]))
         shared = {name for _, name in of_kernels & (kernel.bound | as_attributes)}
-        tallies = tuple(sorted(_names.tallies(kernel.codes) - names - shared))
+        tallies = tuple(sorted(code_names.tallies(kernel.codes) - names - shared))
         return Reads(tuple(sorted(names)), tuple(sorted(shared)), tuple(objects.values()), tallies)
 
     def _loads(self, kernel: set[CodeType]) -> tuple[set[tuple[str, str]], set[tuple[str, str]]]:
@@ -79,38 +79,38 @@ class Driver:
         launched = _only_launched(frozenset(self.code)) - running.keys()
         for top in self.code:
             # A closure's variables are seen only in the function that makes it.
-            is_around_kernel = not kernel.isdisjoint(_names.nested(top))
-            for code in (code for code in _names.nested(top) if code not in kernel):
-                ahead = _names.loads(code, running.get(code, -1))
+            is_around_kernel = not kernel.isdisjoint(code_names.nested(top))
+            for code in (code for code in code_names.nested(top) if code not in kernel):
+                ahead = code_names.loads(code, running.get(code, -1))
                 seen = {each for each in ahead if is_around_kernel or each[0] != "cell"}
                 if code in launched:
                     of_kernels |= seen
-                    seen = {each for each in seen if each[1] not in _names.may_write(code)}
+                    seen = {each for each in seen if each[1] not in code_names.may_write(code)}
                 found |= seen
                 # A function that is running may be called again.
                 if code in running and code.co_name != "<module>":
-                    found.update(each for each in _names.loads(code) if each[0] != "cell")
+                    found.update(each for each in code_names.loads(code) if each[0] != "cell")
         return found, of_kernels
 
 
 @lru_cache(maxsize=64)
 def _only_launched(tops: frozenset[CodeType]) -> frozenset[CodeType]:
     """The functions that are named only as kernels of launches, or by such kernels."""
-    codes = {code for top in tops for code in _names.nested(top)}
+    codes = {code for top in tops for code in code_names.nested(top)}
     by_name: dict[str, set[CodeType]] = {}
     for code in codes:
-        unnamed = (each for each in _names.nested(code) if each.co_name.startswith("<"))
+        unnamed = (each for each in code_names.nested(code) if each.co_name.startswith("<"))
         by_name.setdefault(code.co_name, set()).update((code, *unnamed))
 
     def closure(found: set[CodeType]) -> set[CodeType]:
         pending = [*found]
         while pending:
-            for name in _names.uses(pending.pop()).other:
+            for name in code_names.uses(pending.pop()).other:
                 pending += by_name.get(name, found) - found
                 found |= by_name.get(name, found)
         return found
 
-    named = (by_name.get(name, ()) for code in codes for name in _names.uses(code).launched)
+    named = (by_name.get(name, ()) for code in codes for name in code_names.uses(code).launched)
     kernels = closure(set().union(*named))
     return frozenset(kernels - closure(codes - kernels))
 

@@ -24,10 +24,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil import _names, _platform, _venue
-from stencil._guards import Guards, are_equal, class_scope, is_plain, slots
-from stencil._origin import is_users, is_users_class, is_users_file
-from stencil._restoring import ANY_VARIABLE, fill_instance
+from stencil._capture import code_names, platform
+from stencil._capture.guards import Guards, are_equal, class_scope, is_plain, slots
+from stencil._capture.origin import is_users, is_users_class, is_users_file
+from stencil._capture.restoring import ANY_VARIABLE, fill_instance
+from stencil._driver import venue
 
 _OF_THE_HOST = re.compile(
     r"STENCIL_.*|PYTHON.*|PYTEST_.*|LD_.*|\w+_NUM_THREADS|NPY_\w+_CPU_FEATURES|OPENBLAS_CORETYPE"
@@ -66,7 +67,7 @@ class Settings(NamedTuple):
     is_whole_environment: bool
     folder: str
     libraries: tuple[tuple[str, Any], ...]
-    machine: _platform.Facts = ()
+    machine: platform.Facts = ()
 
 
 class _Outcome(NamedTuple):
@@ -208,7 +209,7 @@ def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
                 guards.returns(name, now, libraries[-1][1])
     folder = _NO_FILES
     if may_use_any or "pathlib" in packages or _uses_files(words):
-        folder = _venue.working_directory()
+        folder = venue.working_directory()
         guards.returns(os, os.getcwd, os.getcwd())
     variables = vars(os.environ)["_data"]
     guards.items(variables)
@@ -267,13 +268,13 @@ def assignments(
     the words of the packages' functions that the kernel calls to `words`.
     """
     packages = packages - {"stencil", "builtins", "cloudpickle", "sys", "os", ""}
-    found = [_names.names(code) for code in driver]
+    found = [code_names.names(code) for code in driver]
     assigned = set().union(*(names.assigned for names in found))
     named = assigned.union(*(names.words for names in found))
     modules = _loaded(packages) if packages - _KNOWN or assigned else []
     unknown = [module for module in modules if module.__name__.partition(".")[0] not in _KNOWN]
     for _ in range(_CALL_DEPTH):
-        for names in [_names.names(f.__code__) for f in _functions(unknown, named)]:
+        for names in [code_names.names(f.__code__) for f in _functions(unknown, named)]:
             named |= names.words | names.assigned
             if names.words & {"environ", "getenv"}:
                 words |= {ANY_VARIABLE} if names.reads_any_variable else names.words
@@ -413,7 +414,7 @@ class Process:
             self._switch(before, after)
         else:
             self._write(self._changes)
-            _platform.check(settings.machine)
+            platform.check(settings.machine)
             self._remember(digest)
         self._adopted = digest
 

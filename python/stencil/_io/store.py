@@ -15,8 +15,8 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import numpy as np
 from numpy.typing import ArrayLike
 
-from stencil._records import TIME_CHUNK, chunk_shape
-from stencil._tiling import Tiling
+from stencil._io.records import TIME_CHUNK, chunk_shape
+from stencil._io.tiling import Tiling
 from stencil.errors import BadInput, Refused
 
 if TYPE_CHECKING:

@@ -15,10 +15,12 @@ from typing import Any
 
 import numpy as np
 
-from stencil import _land, _native, _settings
-from stencil._effects import Watch
-from stencil._reruns import Budget, Stopped, without_effects
-from stencil._restoring import PYTHON, Unpickler
+from stencil import _native
+from stencil._capture import settings
+from stencil._capture.restoring import PYTHON, Unpickler
+from stencil._hosting import land
+from stencil._hosting.effects import Watch
+from stencil._hosting.reruns import Budget, Stopped, without_effects
 from stencil.errors import BadInput
 from stencil.task import Array, List, Outbox
 
@@ -41,7 +43,7 @@ class Loaded:
         self.image = image
         end = 8 + int.from_bytes(image[:8], "little")
         self.settings_digest = image[8:end]
-        self.settings = _settings.Settings(*Unpickler(image[8:end], kernels.fetch, {}).load())
+        self.settings = settings.Settings(*Unpickler(image[8:end], kernels.fetch, {}).load())
         kernels.process.adopt(self.settings, self.settings_digest)
         unpickler = Unpickler(image[end:], kernels.fetch, arrays)
         self.function: Callable[..., Any] = unpickler.load()
@@ -101,7 +103,7 @@ class Kernels:
 
     def __init__(self, host: _native.Host) -> None:
         self._host = host
-        self.process = _settings.Process()
+        self.process = settings.Process()
         self.active: Loaded | None = None
         """The snapshot whose settings and modules the process has."""
         self._declared: OrderedDict[bytes, _Declared] = OrderedDict()
@@ -228,11 +230,11 @@ class Kernels:
         if advice is not None or len(results) != len(kinds := self._host.reductions()):
             return
         pairs = zip(kinds, results, strict=True)
-        reductions = [kind if _land.is_subtotal(each, sea) else None for kind, each in pairs]
+        reductions = [kind if land.is_subtotal(each, sea) else None for kind, each in pairs]
         if any(reductions):
             self._activate(loaded)
             with without_effects(), suppress(Stopped):
-                _land.Trials(loaded.function, arguments, sea).check_subtotals(reductions)
+                land.Trials(loaded.function, arguments, sea).check_subtotals(reductions)
 
     def _mark_selected(self, loaded: Loaded, arguments: Sequence[Any], result: Any) -> Any:
         """Tells `u[task.sea]` from a term for each cell, where they happen to have one shape."""
@@ -240,14 +242,14 @@ class Kernels:
             return result
         sea, _ = self._host.coast() or (np.ones(0, bool), "")
         results = result if isinstance(result, tuple) else (result,)
-        if not any(_land.may_be_selected(each, arguments, sea) for each in results):
+        if not any(land.may_be_selected(each, arguments, sea) for each in results):
             return result
         results, shapes = _detached(results, arguments), None
         self._activate(loaded)
         with without_effects(), suppress(Stopped):
-            shapes = _land.Trials(loaded.function, arguments, sea).shapes_without_land()
+            shapes = land.Trials(loaded.function, arguments, sea).shapes_without_land()
         pairs = zip(results, shapes or map(np.shape, results), strict=True)
-        return tuple(it if np.shape(it) == shape else _land.Selected(it) for it, shape in pairs)
+        return tuple(it if np.shape(it) == shape else land.Selected(it) for it, shape in pairs)
 
     def _outcome(self, declared: _Declared, loaded: Loaded) -> list[Any]:
         """All that the task would produce from its arguments as they are now, which it restores."""

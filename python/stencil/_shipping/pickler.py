@@ -34,11 +34,20 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
-from stencil import _caches, _names, _native, _restoring
-from stencil._floats import Floats
-from stencil._guards import Guards, class_scope, has_only_attributes, is_flat, is_plain, root, slots
-from stencil._names import Kind
-from stencil._origin import is_importable, is_users, is_users_class
+from stencil import _native
+from stencil._capture import caches, code_names, restoring
+from stencil._capture.code_names import Kind
+from stencil._capture.guards import (
+    Guards,
+    class_scope,
+    has_only_attributes,
+    is_flat,
+    is_plain,
+    root,
+    slots,
+)
+from stencil._capture.origin import is_importable, is_users, is_users_class
+from stencil._shipping.floats import Floats
 
 INLINE_BYTES_MAX = 4096
 """A larger array travels as pieces of its own."""
@@ -157,12 +166,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is str or kind is bytes:
             return self._strings.setdefault(obj, obj)
         if kind is tuple:
-            return (_restoring.TUPLE, *obj)
+            return (restoring.TUPLE, *obj)
         if kind is frozenset:
-            return (_restoring.FROZENSET, *_in_order(obj))
+            return (restoring.FROZENSET, *_in_order(obj))
         if kind is _native.Memory:
             self._arrays += 1
-            return (_restoring.MEMORY, self._arrays, self._ship(obj))
+            return (restoring.MEMORY, self._arrays, self._ship(obj))
         if kind is dict or kind is list or kind is set or kind is bytearray:
             if id(obj) not in self._seen:
                 self.mutable[id(obj)] = obj
@@ -175,7 +184,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.guards.returns(obj, obj.copy, bytes(obj))
             return None
         self.guards.items(obj)
-        return (_restoring.SET, *_in_order(obj)) if type(obj) is set else None
+        return (restoring.SET, *_in_order(obj)) if type(obj) is set else None
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
@@ -193,16 +202,16 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._module(obj)
         if kind is CodeType:
             bare = _Call(self.dispatch_table[CodeType](obj.replace(co_filename="")))
-            return _restoring.code, (bare, self._read(obj))
+            return restoring.code, (bare, self._read(obj))
         if kind is CellType:
             self.guards.cell(obj)
             with suppress(ValueError):
                 self.floats.add(obj, [("", obj.cell_contents)])
-                return _restoring.cell, (), (obj.cell_contents,), None, None, _restoring.fill_cell
-            return _restoring.cell, ()
+                return restoring.cell, (), (obj.cell_contents,), None, None, restoring.fill_cell
+            return restoring.cell, ()
         if kind in (np.ndarray, np.memmap) and not obj.dtype.hasobject and obj.nbytes:
             parts = self._array(obj)
-            return parts if obj.flags.writeable else (*parts, True, None, None, _restoring.protect)
+            return parts if obj.flags.writeable else (*parts, True, None, None, restoring.protect)
         if kind is functools.partial:
             self.partials.append(obj)
             return obj.__reduce__()
@@ -222,28 +231,28 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.numerics.update(f"{obj.__module__}.{obj.__qualname__}".split("."))
         if isinstance(obj, FunctionType | types.BuiltinFunctionType):
             return NotImplemented
-        return _restoring.installed, (obj.__module__, obj.__qualname__)
+        return restoring.installed, (obj.__module__, obj.__qualname__)
 
     def _object(self, obj: Any) -> Any:
         kind = type(obj)
         if obj is os.environ:
-            self._reach.words.add(_restoring.ANY_VARIABLE)
-            return _restoring.installed, ("os", "environ")
+            self._reach.words.add(restoring.ANY_VARIABLE)
+            return restoring.installed, ("os", "environ")
         if kind is _CACHED:
             self.has_hidden_state = True
             return self._cached(obj)
         if kind is functools.cached_property:
-            return _restoring.cached_property, (obj.func, obj.attrname)
+            return restoring.cached_property, (obj.func, obj.attrname)
         if _is_numba(obj):
             self.numerics.add("numba")
             if obj.targetoptions.get("fastmath"):
                 self.numerics.add("fastmath")
             fixed = () if obj._can_compile else tuple(obj.nopython_signatures)
             options = (tuple(obj.targetoptions.items()), tuple(obj.locals.items()))
-            return self._compiled(obj, (_restoring.numba_jit, (obj.py_func, *options, fixed)))
+            return self._compiled(obj, (restoring.numba_jit, (obj.py_func, *options, fixed)))
         if is_compiled(obj):
             self.numerics.add("jax")
-            return self._compiled(obj, (_restoring.jax_jit, (kind, obj.__getstate__())))
+            return self._compiled(obj, (restoring.jax_jit, (kind, obj.__getstate__())))
         if kind in _VIEWS:
             return self.guards.reduced(obj, self._dispatch_table[kind])
         if kind in self._dispatch_table:
@@ -255,10 +264,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             # NumPy would drop the attributes of a subclass.
             self.guards.items(vars(obj))
             made, state = (_Call(self.guards.reduced(obj)),), tuple(vars(obj).items())
-            return _restoring.itself, made, state, None, None, _restoring.fill_instance
+            return restoring.itself, made, state, None, None, restoring.fill_instance
         if isinstance(obj, np.ndarray) and getattr(obj, "hardmask", False):
             # NumPy would make the mask soft.
-            return _restoring.hardened, (_Call(self.guards.reduced(obj)),)
+            return restoring.hardened, (_Call(self.guards.reduced(obj)),)
         return self.guards.reduced(obj)
 
     def _needs_no_own_pickling(self, obj: Any) -> bool:
@@ -270,11 +279,11 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _cached(self, function: Any) -> Any:
         """A function of `functools.lru_cache` travels with the results that it holds."""
-        table, entries = _caches.entries(function)
+        table, entries = caches.entries(function)
         self.guards.items(table)
         state = tuple(each for each in entries if self._is_trial or self._can_pickle(each))
         made = (function.__wrapped__, *function.cache_parameters().values())
-        return _caches.restore, made, state, None, None, _caches.fill
+        return caches.restore, made, state, None, None, caches.fill
 
     def _compiled(self, obj: Any, parts: tuple[Any, ...]) -> Any:
         """A kernel's process keeps compiled functions by digest, so it compiles each only once."""
@@ -290,7 +299,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         digest = hashlib.blake2b(alone.out.getvalue(), digest_size=16).digest()
         self.compiled.append((obj, digest))
         # It would keep an older copy of a class, whose instances are of another type.
-        return _restoring.once, (None if alone.has_classes else digest, _Call(parts))
+        return restoring.once, (None if alone.has_classes else digest, _Call(parts))
 
     def _array(self, array: Any) -> Any:
         self.guards.layout(array)
@@ -304,7 +313,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             is_cheap = base.nbytes <= max(4 * array.nbytes, _WHOLE_BASE_BYTES)
             if is_cheap or id(base) in self._reach.shared_bases:
                 offset = _address(array) - _address(base)
-                return _restoring.view, (base, offset, array.dtype, array.shape, array.strides)
+                return restoring.view, (base, offset, array.dtype, array.shape, array.strides)
             self._copied.add(id(base))
         if is_flat(array):
             memory, strides = self.guards.memory(array), array.strides
@@ -314,18 +323,18 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             memory, strides = _native.Memory(copy.ravel("K").view(np.uint8), False), copy.strides
             self.guards.returns(array, array.tobytes, copy.tobytes())
         data = memory if array.nbytes > INLINE_BYTES_MAX else memory.copy
-        return _restoring.array, (data, array.dtype, array.shape, strides)
+        return restoring.array, (data, array.dtype, array.shape, strides)
 
     def _function(self, function: FunctionType) -> Any:
         code, scope = function.__code__, function.__globals__
         self.guards.function(function)
         if code.co_qualname == "singledispatch.<locals>.wrapper":
-            return _restoring.single_dispatch, (vars(function)["registry"],)
+            return restoring.single_dispatch, (vars(function)["registry"],)
         _refuse_numbered_sets(function)
-        names = _names.names(code)
+        names = code_names.names(code)
         self._reach.words |= names.words
         if names.reads_any_variable:
-            self._reach.words.add(_restoring.ANY_VARIABLE)
+            self._reach.words.add(restoring.ANY_VARIABLE)
         self.bound.update(("cell", name) for name in code.co_freevars)
         home = sys.modules.get(scope.get("__name__", ""))
         variables: tuple[tuple[str, Any], ...] = ()
@@ -349,9 +358,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             cells = tuple(_as_read(code, name, cell) for name, cell in named)
         state = (variables, tuple(attributes), imported)
         made = (code, home, cells)
-        return _restoring.function, made, state, None, None, _restoring.fill_function
+        return restoring.function, made, state, None, None, restoring.fill_function
 
-    def _imports(self, names: _names.Names, scope: dict[str, Any]) -> tuple[ModuleType, ...]:
+    def _imports(self, names: code_names.Names, scope: dict[str, Any]) -> tuple[ModuleType, ...]:
         """The user's modules that a function imports as it runs."""
         wanted = []
         for name, level, members in names.imports:
@@ -384,7 +393,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             name = scope.get("__name__", "")
             package = scope.get("__package__") or ""
             self._scopes[id(scope)] = _Call(
-                (_restoring.module, (name, package, "__path__" in scope))
+                (restoring.module, (name, package, "__path__" in scope))
             )
         return self._scopes[id(scope)]
 
@@ -392,10 +401,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         name, scope = module.__name__, vars(module)
         if name in sys.modules and not is_users(module):
             self.packages.add(name.partition(".")[0])
-            return _restoring.installed_module, (name, *self._submodules(module))
+            return restoring.installed_module, (name, *self._submodules(module))
         self.modules[name] = module
         state = self._attributes(scope)
-        return _restoring.itself, (self._scope(scope),), state, None, None, _restoring.fill_module
+        return restoring.itself, (self._scope(scope),), state, None, None, restoring.fill_module
 
     def _submodules(self, module: ModuleType) -> list[str]:
         """The driver has imported these, so the kernel may use them without an import."""
@@ -412,7 +421,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(kind).__name__ == "JitClassType" and not is_importable(kind):
             self.has_classes = True
             spec = tuple(vars(kind)["class_type"].struct.items())
-            return _restoring.numba_class, (kind.__bases__[0], spec)
+            return restoring.numba_class, (kind.__bases__[0], spec)
         if not is_users_class(kind):
             self.packages.add(kind.__module__.partition(".")[0])
             reduced = super().reducer_override(kind)
@@ -454,7 +463,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.guards.instance(thing, [name for name, value in state if type(value) is not _Call])
         if kind.__dictoffset__:
             self.floats.add(vars(thing), (each for each in state if each[0] in vars(thing)))
-        return _restoring.instance, (kind,), state, None, None, _restoring.fill_instance
+        return restoring.instance, (kind,), state, None, None, restoring.fill_instance
 
     def _attributes(self, scope: dict[str, Any]) -> tuple[tuple[str, Any], ...]:
         """The variables of a module that the kernel can name."""
@@ -491,7 +500,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 if not is_reflected and name not in words:
                     self._left_out.add(name)
                     self._is_sliced = True
-                chosen.append((name, _Call((_restoring.Withheld, (name,)))))
+                chosen.append((name, _Call((restoring.Withheld, (name,)))))
         return tuple(chosen)
 
     def _can_pickle(self, value: Any) -> bool:
@@ -532,7 +541,7 @@ def _in_order(members: Any) -> list[Any]:
 
 def _as_read(code: CodeType, name: str, variable: Any) -> Any:
     """A variable or its cell, but of a dictionary only the entries that `code` can read."""
-    keys = _names.literal_keys(code).get(name)
+    keys = code_names.literal_keys(code).get(name)
     with suppress(ValueError):
         value = variable.cell_contents if type(variable) is CellType else variable
         if keys and type(value) is dict:
@@ -543,7 +552,7 @@ def _as_read(code: CodeType, name: str, variable: Any) -> Any:
 def _refuse_numbered_sets(function: FunctionType) -> None:
     """The order of a set of strings differs from process to process."""
     cells = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
-    for name in sorted(_names.numbered(function.__code__)):
+    for name in sorted(code_names.numbered(function.__code__)):
         value = function.__globals__.get(name)
         with suppress(KeyError, ValueError):
             value = cells[name].cell_contents

@@ -23,8 +23,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil import _bytecode
-from stencil._guards import Guards, is_flat, root
+from stencil._capture.guards import Guards, is_flat, root
+from stencil._capture.origin import PACKAGE_FOLDER
+from stencil._checks import bytecode
 from stencil.fields import Field
 
 _HOLD_ARRAYS = ("pandas.core", "pandas.Series", "pandas.DataFrame", "xarray.core", "scipy.sparse")
@@ -41,7 +42,7 @@ class _Place(NamedTuple):
 
     label: str
     name: str | None
-    """As in `_bytecode.Names`, or None for contents."""
+    """As in `bytecode.Names`, or None for contents."""
     read: Callable[[], Any]
     before: Any
 
@@ -52,7 +53,7 @@ class Bindings:
     def __init__(self, frame: FrameType, value_class: type) -> None:
         self._value_class = value_class
         self._package = frame.f_globals.get("__name__", "").partition(".")[0]
-        self._names = _bytecode.Names()
+        self._names = bytecode.Names()
         self._places: list[_Place] = []
         self._uses: dict[int, int] = {}
         self._seen: dict[int, Any] = {}
@@ -109,7 +110,7 @@ class Bindings:
         return True
 
     def _add_block(self, frame: FrameType) -> None:
-        names = _bytecode.of_with_block(frame.f_code, frame.f_lasti)
+        names = bytecode.of_with_block(frame.f_code, frame.f_lasti)
         self._add_names(names)
         for name in names.assigned | names.read_first:
             if name[0] != ".":
@@ -117,7 +118,7 @@ class Bindings:
 
     def _add_function(self, function: FunctionType) -> None:
         code = function.__code__
-        names = _bytecode.of_function(code)
+        names = bytecode.of_function(code)
         self._add_names(names)
         cells = dict(zip(code.co_freevars, function.__closure__ or (), strict=True))
         for name in names.read_first:
@@ -127,7 +128,7 @@ class Bindings:
                 self._add_place(name, name, partial(function.__globals__.get, name, _ABSENT))
         self._pending.append((f"a default of {function.__name__}", function.__defaults__))
 
-    def _add_names(self, names: _bytecode.Names) -> None:
+    def _add_names(self, names: bytecode.Names) -> None:
         self._names.assigned |= names.assigned
         self._names.read_first |= names.read_first
         for name in names.read_first & self._unnamed.keys():
@@ -224,10 +225,10 @@ def alias(variable: Any, was_set: bool) -> str | None:
     A list may also collect variables that are new, so it counts only if this one `was_set` before.
     """
     frame = sys._getframe(1)
-    while frame.f_globals.get("__package__") == __package__ and frame.f_back:
+    while frame.f_code.co_filename.startswith(PACKAGE_FOLDER) and frame.f_back:
         frame = frame.f_back
-    copies = _bytecode.copies(frame.f_code)
-    records = _bytecode.records(frame.f_code) if was_set else ()
+    copies = bytecode.copies(frame.f_code)
+    records = bytecode.records(frame.f_code) if was_set else ()
     for target, source in (*copies, *records):
         if _named(frame, source) is variable:
             held = _named(frame, target)

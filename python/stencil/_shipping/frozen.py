@@ -10,7 +10,7 @@ from numbers import Number
 from types import CodeType
 from typing import Any
 
-from stencil import _names
+from stencil._capture import code_names
 from stencil.errors import BadInput
 
 _COMPILE_AGAIN = {"recompile", "clear_cache", "clear_caches"}
@@ -23,7 +23,7 @@ def check(compiled: list[tuple[Any, bytes]], driver: Iterable[CodeType]) -> None
         stale = [*_stale_numbers(function)]
         if _digests.setdefault(function, digest) == digest and not stale:
             continue
-        if stale or all(_COMPILE_AGAIN.isdisjoint(_names.names(code).words) for code in driver):
+        if stale or all(_COMPILE_AGAIN.isdisjoint(code_names.names(code).words) for code in driver):
             what = f"`{stale[0]}`" if stale else "something"
             raise BadInput(
                 f"{what} that the compiled function `{function.__name__}` reads from outside has "

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 
 from stencil import _native
-from stencil._axes import Alignment, Axes, Labels
+from stencil._io.axes import Alignment, Axes, Labels
 from stencil.errors import BadInput
 from stencil.task import Array, Task
 

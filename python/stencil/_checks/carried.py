@@ -30,7 +30,8 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from stencil import _settings
+from stencil._capture import settings
+from stencil._capture.origin import PACKAGE_FOLDER
 from stencil.fields import Field
 from stencil.values import Value, Variable
 
@@ -38,7 +39,6 @@ if TYPE_CHECKING:
     from stencil.job import Job
 
 _INSTALLED = tuple(sysconfig.get_path(name) + os.sep for name in ("stdlib", "purelib", "platlib"))
-_PACKAGE = os.path.dirname(__file__) + os.sep
 _NAMES_A_VARIABLE = re.compile(r"(LOAD|STORE|DELETE)_(?:FAST|NAME|GLOBAL|DEREF|CLOSURE|FROM_DICT)")
 _NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)|RAISE|RERAISE")
 # Code that calls one of these can read any variable.
@@ -49,7 +49,7 @@ _CACHE: Any = type(cache(len))
 
 def is_users(file: str | None) -> bool:
     """Whether this file is part of the script, and not of Python or an installed package."""
-    return bool(file) and not str(file).startswith((*_INSTALLED, _PACKAGE, "<frozen"))
+    return bool(file) and not str(file).startswith((*_INSTALLED, PACKAGE_FOLDER, "<frozen"))
 
 
 @cache
@@ -264,7 +264,7 @@ class Surroundings:
     def remember(self, job: Job, declared: list[Any]) -> None:
         """Notes the variables as the loop begins. Restart points save the `declared` objects."""
         self._job, self._declared = job, {id(item) for item in declared}
-        self._libraries = _settings.libraries_with_settings()
+        self._libraries = settings.libraries_with_settings()
         self._before = dict(self._hashes())
 
     def reachable(self, declared: list[Any]) -> set[int]:

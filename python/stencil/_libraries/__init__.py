@@ -1,0 +1,1 @@
+"""Runs in the driver: prepares libraries of C, C++ and Fortran kernels for shipping."""

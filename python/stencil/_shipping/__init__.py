@@ -1,0 +1,1 @@
+"""Runs in the driver, at each launch: takes a snapshot of a Python kernel and sends it."""
