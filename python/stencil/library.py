@@ -133,7 +133,8 @@ def build(*sources: str | os.PathLike[str], flags: Sequence[str] = ()) -> Librar
         linker = next(each for each in ("FC", "CXX", "CC") if each in languages)
         extra = ["-lstdc++"] if "CXX" in languages else []
         # Symbolic, so that a kernel's helper called `step` is not the C library's.
-        link = ["-shared", "-s", "-Wl,-Bsymbolic", "-o", "kernels.so", *objects, *flags]
+        # Symbols are kept, so that messages can name variables. Debugging data would name `folder`.
+        link = ["-shared", "-Wl,--strip-debug,-Bsymbolic", "-o", "kernels.so", *objects, *flags]
         _run(linker, [*link, *extra, "-lm"], folder)
         search = [flag[2:] for flag in flags if flag.startswith("-L")]
         return Library(Path(folder, "kernels.so"), search=search)

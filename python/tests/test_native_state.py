@@ -88,10 +88,11 @@ def test_module_arrays_are_scratch_space_and_a_first_call_sets_constants(job, mo
 
 def test_a_saved_variable_that_carries_state_is_refused(venue, model):
     refusal = pytest.raises(stencil.JobFailed, match=r"`relax`.*earlier tasks.*`u`.*in a field")
-    with refusal, stencil.Job(**venue) as job:
+    with refusal as refused, stencil.Job(**venue) as job:
         u = job.grid(START.shape, (1, 1)).field("u", START)
         for _ in job.steps(2):
             job.launch(model.relax, write(u))
+    refused.match(r"changed `previous`\..*--check")
 
 
 @pytest.fixture(scope="module")

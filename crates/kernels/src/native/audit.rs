@@ -1,131 +1,108 @@
-//! Chooses the tasks to audit: to run a second time in a freshly loaded copy of their library.
+//! Audits: running a task again, in a freshly loaded copy of its library.
 //!
-//! If the two runs differ, the kernel depends on what earlier tasks left in static variables. A
-//! library that never writes to them is never audited.
+//! If the runs differ, the kernel depends on what earlier tasks left in static variables. Only a
+//! kernel's 1st, 2nd, 4th, 8th... task in an instance is audited, so audits find the common
+//! mistakes early and cost almost nothing in a long job. `stencil run --check` tests every task.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::HashMap;
+use std::thread::ThreadId;
 
-use rustix::time::{ClockId, clock_gettime};
+use parking_lot::Mutex;
+use stencil_model::{Accumulator, Buffer, KernelError, Task};
 
-use super::instance::Function;
+use super::instance::{Image, Instance, Voice};
+use super::library::Callable;
+use super::setup::Progress;
 
-/// This thread's CPU time. Audits are charged by it, so that a busy machine does not make fewer.
-pub fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
-}
+/// Unloading does not free what a library has allocated. After this many such leaks, the copy for
+/// audits is reloaded only for a kernel's first two tasks. It still has another history than the
+/// instance that it is compared with, since it runs only the audited tasks.
+const LEAKS_MAX: u32 = 8;
+/// A refusal names at most this many variables.
+const NAMES_MAX: usize = 12;
 
-/// How much time one instance of a library may spend on audits. It may spend as much again on
-/// looking for writes to its variables.
-#[derive(Clone, Copy)]
-pub struct AuditBudget {
-    /// What it earns, as a part of the time that passes.
-    share: f64,
-    /// What it starts with, and the most that it can save, in seconds.
-    allowance_s: f64,
-    /// How far it may overspend on milestones, in seconds.
-    debt_s: f64,
-}
+const ADVICE: &str = "Static and module variables may hold scratch data, and constants that are the \
+    same for every task. Keep anything else in a field or pass it as an argument, and set constants \
+    in `stencil_init`, or in a kernel that is launched with numbers alone. Only some tasks are \
+    audited; `stencil run --check` tests them all";
 
-impl AuditBudget {
-    pub const WORKER: Self = Self { share: 0.004, allowance_s: 0.03, debt_s: 0.2 };
-    pub const REFERENCE: Self = Self { share: 0.2, allowance_s: 0.5, debt_s: 2.0 };
-
-    fn settle(&self, credit_s: &mut f64, passed: Duration, spent: Duration) {
-        let earned = *credit_s + passed.as_secs_f64() * self.share;
-        *credit_s = earned.min(self.allowance_s) - spent.as_secs_f64();
-    }
-}
-
-/// How many tasks of one kernel an instance has begun.
+/// The instances of one library that run tasks again. There is one for each thread if the
+/// library has thread-local variables, and otherwise one in all.
 #[derive(Default)]
-struct Counts {
-    ever: u64,
-    /// Since some variable was last written for the first time.
-    since_new_write: u64,
+pub struct Auditors(Mutex<HashMap<Option<ThreadId>, Auditor>>);
+
+#[derive(Default)]
+struct Auditor {
+    instance: Option<Instance>,
+    progress: Progress,
+    leaks: u32,
 }
 
-/// The audits of one instance.
-///
-/// A kernel's *milestones* are its 1st, 2nd, 4th, 8th task and so on. The count starts again when a
-/// variable is written for the first time, which is how a switch that is set late in a run shows
-/// itself. Other tasks are audited whenever there is credit.
-pub struct AuditSchedule {
-    budget: AuditBudget,
-    audit_credit_s: f64,
-    look_credit_s: f64,
-    /// Whether the instance may differ from a fresh one.
-    has_state: bool,
-    tasks: BTreeMap<Function, Counts>,
-    skips_next: bool,
-}
-
-/// Where the time went, from the end of one task of an instance to the end of its next.
-pub struct Times {
-    pub passed: Duration,
-    pub looking: Duration,
-    pub auditing: Duration,
-}
-
-impl AuditSchedule {
-    pub fn new(budget: AuditBudget, has_state: bool) -> Self {
-        Self {
-            budget,
-            audit_credit_s: budget.allowance_s,
-            look_credit_s: budget.allowance_s,
-            has_state,
-            tasks: BTreeMap::new(),
-            skips_next: false,
-        }
-    }
-
-    /// Whether the instance has run other kernels, which may have left something for this one,
-    /// but never this one.
-    pub fn is_untried(&self, function: Function) -> bool {
-        !self.tasks.is_empty() && !self.has_run(function)
-    }
-
-    pub fn has_run(&self, function: Function) -> bool {
-        self.tasks.contains_key(&function)
-    }
-
-    /// Whether the kernel's latest task is its first since some variable was first written.
-    pub fn follows_new_write(&self, function: Function) -> bool {
-        self.tasks.get(&function).is_some_and(|it| it.since_new_write == 1 && it.ever > 1)
-    }
-
-    /// Counts a task that is about to begin, and says whether to audit it. `has_new_writes` is
-    /// called if there is time for it. The first audit of a kernel is made whatever it costs.
-    pub fn begin(
-        &mut self,
-        function: Function,
-        was_ever_audited: bool,
-        has_new_writes: impl FnOnce() -> bool,
-    ) -> bool {
-        let ever = self.tasks.get(&function).map_or(1, |counts| counts.ever + 1);
-        if (ever.is_power_of_two() || self.look_credit_s > 0.0) && has_new_writes() {
-            self.has_state = true;
-            self.tasks.values_mut().for_each(|counts| counts.since_new_write = 0);
-        }
-        let counts = self.tasks.entry(function).or_default();
-        *counts = Counts { ever, since_new_write: counts.since_new_write + 1 };
-        let is_milestone = ever.is_power_of_two() || counts.since_new_write.is_power_of_two();
-        let is_affordable = match (std::mem::take(&mut self.skips_next), is_milestone) {
-            (_, true) => self.audit_credit_s > -self.budget.debt_s,
-            (skips, false) => !skips && self.audit_credit_s > 0.0,
+impl Auditors {
+    /// Runs the task `done` again, and says how it differed, if it did. It was the kernel's `nth` in
+    /// its instance, and began with `writes` and `reductions`.
+    ///
+    /// It is run twice. The second run sees what the same tile leaves behind, and so finds state
+    /// that only like tiles pass on, such as those at one edge, whatever ran before `done`.
+    pub fn compare(
+        &self,
+        image: &Image,
+        kernel: &Callable,
+        nth: u64,
+        done: &Task<'_>,
+        (writes, reductions): (Vec<Buffer>, Vec<Accumulator>),
+    ) -> Result<Option<String>, KernelError> {
+        let thread = image.has_thread_locals().then(|| std::thread::current().id());
+        let mut auditors = self.0.lock();
+        let Auditor { instance, progress, leaks } = auditors.entry(thread).or_default();
+        let is_optional = nth > 2 && kernel.setups.missed_by(progress).is_some();
+        let may_skip_reload = is_optional && instance.as_ref().is_some_and(Instance::may_leak);
+        let fresh = match instance.take() {
+            None => Instance::load(image, kernel.environment, Voice::Muted)?,
+            Some(used) if may_skip_reload && *leaks >= LEAKS_MAX => used,
+            Some(used) => {
+                *leaks += u32::from(may_skip_reload);
+                *progress = Progress::default();
+                used.reload(image, kernel.environment)?
+            }
         };
-        self.has_state && (is_affordable || !was_ever_audited)
+        let fresh = instance.insert(fresh);
+        let mut inputs = std::iter::repeat_n((writes, reductions), 2);
+        Ok(inputs.find_map(|(mut writes, mut reductions)| {
+            let again = &mut Task { writes: &mut writes, reductions: &mut reductions, ..*done };
+            let caught_up = kernel.setups.catch_up(fresh, progress, again);
+            match caught_up.and_then(|()| kernel.run(fresh, again)) {
+                Err(why) => Some(format!("failed ({why})")),
+                Ok(()) => difference(done, again).map(|what| format!("gave another {what}")),
+            }
+        }))
     }
+}
 
-    /// The second run was in a copy that could not be reloaded. If that copy ran every task, it
-    /// would gather the same state, and agree.
-    pub fn on_stale_audit(&mut self) {
-        self.skips_next = true;
-    }
+/// The error for a task whose audit showed `symptom`, in an instance whose variables have `changed`.
+pub fn refusal(symptom: &str, changed: &[String]) -> KernelError {
+    let names = changed[..changed.len().min(NAMES_MAX)].join(", ");
+    let suspects = match changed.len() {
+        0 => String::new(),
+        1..=NAMES_MAX => format!(" Tasks have changed {names}."),
+        all => format!(" Tasks have changed {names} and {} more variables.", all - NAMES_MAX),
+    };
+    format!(
+        "it depends on state that earlier tasks left in its library: in another copy of the \
+         library, the same task {symptom}.{suspects} {ADVICE}"
+    )
+    .into()
+}
 
-    /// A task has ended.
-    pub fn end(&mut self, Times { passed, looking, auditing }: Times) {
-        self.budget.settle(&mut self.look_credit_s, passed, looking);
-        self.budget.settle(&mut self.audit_credit_s, passed, auditing);
+/// What differs between the results of two runs of one task. Margins and land do not count.
+fn difference(one: &Task<'_>, other: &Task<'_>) -> Option<String> {
+    let written = one.launch.writes.iter().zip(one.writes.iter().zip(&*other.writes));
+    for (&field, (a, b)) in written {
+        if a != b && one.contents(field, a) != one.contents(field, b) {
+            return Some(format!("`{}`", one.schema.field(field).name));
+        }
     }
+    let totals = [one, other].map(|task| task.reductions.iter().map(Accumulator::finish));
+    let [a, b] = totals;
+    a.ne(b).then(|| "reduced value".to_owned())
 }

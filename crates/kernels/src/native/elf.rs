@@ -7,6 +7,9 @@ const MAGIC: &[u8] = b"\x7fELF\x02\x01";
 const SEGMENT_TABLE_AT: usize = 32;
 const SEGMENT_COUNT_AT: usize = 56;
 const SEGMENT_BYTES: usize = 56;
+const SECTION_TABLE_AT: usize = 40;
+const SECTION_COUNT_AT: usize = 60;
+const SECTION_BYTES: usize = 64;
 const SYMBOL_BYTES: usize = 24;
 const RELOCATION_BYTES: usize = 24;
 /// The largest page size of any supported system.
@@ -22,6 +25,9 @@ const DT_SONAME: usize = 14;
 const DT_JMPREL: usize = 23;
 const DT_VERNEED: usize = 0x6fff_fffe;
 const DT_VERNEEDNUM: usize = 0x6fff_ffff;
+const SHT_SYMTAB: usize = 2;
+const SHT_DYNSYM: usize = 11;
+const STT_OBJECT: usize = 1;
 const SHN_ABS: usize = 0xfff1;
 /// A symbol's `st_info`, for a function that is bound locally.
 const LOCAL_FUNCTION: usize = 2;
@@ -69,6 +75,7 @@ pub struct Elf {
     needed: Vec<Reference>,
     /// The symbols that it takes from other libraries, and where each is in the symbol table.
     imports: Vec<(String, usize)>,
+    variables: Vec<(String, Range<usize>)>,
 }
 
 impl Elf {
@@ -119,7 +126,12 @@ impl Elf {
             }
         }
         let own_name_at = places(DT_SONAME).next();
-        Some(Self { bytes, segments, strings, own_name_at, needed, imports })
+        let mut variables = read_objects(file).unwrap_or_default();
+        let elf =
+            Self { bytes, segments, strings, own_name_at, needed, imports, variables: vec![] };
+        variables
+            .retain(|(_, at)| elf.writable().any(|it| it.start <= at.start && at.end <= it.end));
+        Some(Self { variables, ..elf })
     }
 
     /// The names of the libraries that it links to. Some come twice.
@@ -145,6 +157,11 @@ impl Elf {
             let sealed = sealed.filter(|sealed| sealed.address == segment.address);
             sealed.map_or(segment.address, Segment::end).min(segment.end())..segment.end()
         })
+    }
+
+    /// The symbols that lie within [`Self::writable`]. A stripped file has only those that it exports.
+    pub fn variables(&self) -> &[(String, Range<usize>)] {
+        &self.variables
     }
 
     /// A copy of the file that calls itself `own_path`, links to the paths that `path_of` gives for
@@ -214,6 +231,24 @@ fn read_segments(file: &[u8]) -> Option<Vec<Segment>> {
         (segment.offset.checked_add(segment.file_bytes)? <= file.len()).then_some(segment)
     };
     (0..read(file, SEGMENT_COUNT_AT, 2)?).map(segment).collect()
+}
+
+/// The names and addresses of the data in the file's fullest symbol table.
+fn read_objects(file: &[u8]) -> Option<Vec<(String, Range<usize>)>> {
+    let sections = file.get(read(file, SECTION_TABLE_AT, 8)?..)?;
+    let field = |section: usize, at, width| read(sections, section * SECTION_BYTES + at, width);
+    let contents = |section| file.get(field(section, 24, 8)?..)?.get(..field(section, 32, 8)?);
+    let find =
+        |kind| (0..read(file, SECTION_COUNT_AT, 2)?).find(|&it| field(it, 4, 4) == Some(kind));
+    let table = find(SHT_SYMTAB).or_else(|| find(SHT_DYNSYM))?;
+    let names = contents(field(table, 40, 4)?)?;
+    let object = |symbol: &[u8]| {
+        (read(symbol, 4, 1)? & 0xf == STT_OBJECT).then_some(())?;
+        let name = CStr::from_bytes_until_nul(names.get(read(symbol, 0, 4)?..)?).ok()?;
+        let start = read(symbol, 8, 8)?;
+        Some((name.to_string_lossy().into_owned(), start..start.checked_add(read(symbol, 16, 8)?)?))
+    };
+    Some(contents(table)?.chunks(SYMBOL_BYTES).filter_map(object).collect())
 }
 
 /// The little-endian number of `width` bytes at `at`.

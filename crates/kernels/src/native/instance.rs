@@ -164,7 +164,10 @@ pub struct Instance {
     files: Vec<File>,
     /// The address at which the file with the kernels is loaded.
     base: usize,
-    variables: Vec<Range<usize>>,
+    /// Where its static variables are.
+    segments: Vec<Range<usize>>,
+    /// Those of them that have symbols.
+    variables: Vec<(String, Range<usize>)>,
     /// Code that a thread of its own may be running is never unloaded.
     is_permanent: bool,
     /// It has thread-local variables, or the dynamic linker would not unload the one before it.
@@ -208,14 +211,18 @@ impl Instance {
         image.keep_openmp_loaded();
         let base = |index: usize| Some(locate(&path(&files[index]), libc::RTLD_NOLOAD)?.0);
         let loaded = image.user_files().filter_map(|(index, elf)| Some((base(index)?, elf)));
-        let variables = loaded.flat_map(|(base, elf)| {
-            elf.writable().map(move |range| base + range.start..base + range.end)
-        });
+        let (mut segments, mut variables) = (Vec::new(), Vec::new());
+        for (base, elf) in loaded {
+            let shifted = |range: &Range<usize>| base + range.start..base + range.end;
+            segments.extend(elf.writable().map(|range| shifted(&range)));
+            variables.extend(elf.variables().iter().map(|(name, at)| (name.clone(), shifted(at))));
+        }
         // SAFETY: each of them takes one integer.
         let setters = THREAD_SETTERS.iter().filter_map(|&name| unsafe { library.get(name) }.ok());
         let mut instance = Self {
             base: base(0).unwrap_or_default(),
-            variables: variables.collect(),
+            segments,
+            variables,
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
             thread_setters: setters.map(|setter| *setter).collect(),
@@ -319,13 +326,13 @@ impl Instance {
     /// Starts to watch its static variables. The watch must not outlive the instance.
     pub fn watch(&self) -> Statics {
         // SAFETY: they are mapped for as long as the instance is loaded.
-        unsafe { Statics::new(&self.variables) }
+        unsafe { Statics::new(&self.segments, &self.variables) }
     }
 
     /// Whether a static variable seems to point to something that it has allocated.
     pub fn has_allocated(&self) -> bool {
         // SAFETY: the variables are mapped for as long as the instance is loaded.
-        unsafe { statics::any_word(&self.variables, is_on_heap) }
+        unsafe { statics::any_word(&self.segments, is_on_heap) }
     }
 
     /// Whether reloading it may leak memory.

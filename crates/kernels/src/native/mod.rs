@@ -25,7 +25,6 @@ use serde::{Deserialize, Serialize};
 use stencil_model::{CodeHash, Kernel, KernelError, KernelSpec, Task};
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::audit::AuditBudget;
 pub use self::bundle::Bundle;
 pub use self::context::DriverContext;
 use self::context::Environment;
@@ -73,14 +72,12 @@ impl Libraries {
             postcard::from_bytes(&spec.config).map_err(|_| "its config is damaged")?;
         let (environment, mut loaded) =
             (Environment::new(config.context.clone(), role), self.0.lock());
-        let budget =
-            if role == Role::Worker { AuditBudget::WORKER } else { AuditBudget::REFERENCE };
         let library = match loaded.get(&hash) {
             Some(library) => library.clone(),
-            None => Arc::new(Library::load(code, budget, environment)?),
+            None => Arc::new(Library::load(code, environment, role)?),
         };
         loaded.insert(hash, library.clone());
-        let callable = library.find(&spec.name, config, environment, role)?;
+        let callable = library.find(&spec.name, config, environment)?;
         Ok(NativeKernel { name: spec.name.clone(), library, callable, role, checked: 0.into() })
     }
 }

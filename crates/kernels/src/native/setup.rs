@@ -86,7 +86,7 @@ impl Setups {
         task: &Task<'_>,
     ) -> Result<(), KernelError> {
         for (call, &hash) in self.calls.iter().zip(&self.hashes).skip(progress.hashes.len()) {
-            let (SetupCall { name, params, iteration, .. }, mut statics) =
+            let (SetupCall { name, params, iteration, .. }, statics) =
                 (&call.made, instance.watch());
             let mut task = Task {
                 iteration: *iteration,
@@ -101,7 +101,7 @@ impl Setups {
                 .set_up(call.function, &call.signature, call.environment, &mut task)
                 .map_err(|why| format!("its set-up call `{name}` failed: {why}"))?;
             progress.hashes.push(hash);
-            progress.has_set_variables = statics.has_new_writes() || instance.has_allocated();
+            progress.has_set_variables = statics.has_changed() || instance.has_allocated();
         }
         Ok(())
     }

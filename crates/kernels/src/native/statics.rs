@@ -7,44 +7,51 @@ use std::os::unix::fs::FileExt;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Each range of memory is split into at most this many blocks, of at least a word each.
-const BLOCKS_MAX: usize = 4096;
-/// In a larger range, only the pages that have been written are read. Fortran models often declare
+/// In a range that is larger than this, only the pages that have been written are read. Fortran models often declare
 /// gigabytes of arrays, and use a corner of them.
 const READ_WHOLE_BYTES_MAX: usize = 1 << 20;
 
 type Addresses = Range<usize>;
 
-/// Notices when a library writes to static memory that it had left alone so far.
+/// Notices when a library's static memory differs from what it was when the watch began.
 pub struct Statics {
-    /// For each range, the blocks that have not changed since the library was loaded, with their
-    /// hashes. Scratch arrays drop out at once, so looking again costs little.
-    unchanged: Vec<(Addresses, Vec<(Addresses, u64)>)>,
+    /// All of that memory, with hashes. It includes variables that have no symbol.
+    segments: Vec<(Addresses, u64)>,
+    /// The variables that have symbols, with their names and hashes.
+    variables: Vec<(String, Addresses, u64)>,
 }
 
 impl Statics {
     /// # Safety
     /// The ranges of addresses must be readable whenever this is used.
-    pub unsafe fn new(ranges: &[Addresses]) -> Self {
-        let blocks = |range: &Addresses| {
-            let size = range.len().div_ceil(BLOCKS_MAX).max(1).next_multiple_of(8);
-            let blocks =
-                range.clone().step_by(size).map(|start| start..range.end.min(start + size));
-            let parts = parts_in_use(range);
-            blocks.map(|block| (block.clone(), hash(&block, &parts))).collect()
-        };
-        Self { unchanged: ranges.iter().map(|range| (range.clone(), blocks(range))).collect() }
+    pub unsafe fn new(segments: &[Addresses], variables: &[(String, Addresses)]) -> Self {
+        let named =
+            |(name, range): &(String, Addresses)| (name.clone(), range.clone(), hash(range));
+        Self {
+            segments: segments.iter().map(|range| (range.clone(), hash(range))).collect(),
+            variables: variables.iter().map(named).collect(),
+        }
     }
 
-    /// Whether any block has changed for the first time since the last call.
-    pub fn has_new_writes(&mut self) -> bool {
-        let mut found = false;
-        for (range, blocks) in &mut self.unchanged {
-            let (parts, before) = (parts_in_use(range), blocks.len());
-            blocks.retain(|(block, loaded)| hash(block, &parts) == *loaded);
-            found |= blocks.len() < before;
-        }
-        found
+    pub fn has_changed(&self) -> bool {
+        self.segments.iter().any(|(range, before)| hash(range) != *before)
+    }
+
+    /// The variables that have changed, as a message should name them.
+    pub fn changed_variables(&self) -> Vec<String> {
+        let changed = self.variables.iter().filter(|(_, range, before)| hash(range) != *before);
+        changed.map(|(symbol, ..)| source_name(symbol)).collect()
+    }
+}
+
+/// Undoes what compilers add: gfortran's `__model_MOD_flux`, and the number in a local `count.1`.
+fn source_name(symbol: &str) -> String {
+    match symbol.strip_prefix("__").and_then(|rest| rest.split_once("_MOD_")) {
+        Some((module, name)) => format!("`{name}` of module `{module}`"),
+        None => format!(
+            "`{}`",
+            symbol.trim_end_matches(char::is_numeric).strip_suffix('.').unwrap_or(symbol)
+        ),
     }
 }
 
@@ -88,13 +95,9 @@ fn written_pages(range: &Addresses) -> Option<Vec<Addresses>> {
     Some(parts.filter(|part| bytes(part) != &zeros[..part.len()]).collect())
 }
 
-/// A hash of what `parts` hold of `block`.
-fn hash(block: &Addresses, parts: &[Addresses]) -> u64 {
-    let later = &parts[parts.partition_point(|part| part.end <= block.start)..];
-    later.iter().take_while(|part| part.start < block.end).fold(0, |hash, part| {
-        let shared = part.start.max(block.start)..part.end.min(block.end);
-        xxh3_64_with_seed(bytes(&shared), hash ^ shared.start as u64)
-    })
+fn hash(range: &Addresses) -> u64 {
+    let add = |hash, part: &Addresses| xxh3_64_with_seed(bytes(part), hash ^ part.start as u64);
+    parts_in_use(range).iter().fold(0, add)
 }
 
 fn bytes(addresses: &Addresses) -> &[u8] {
