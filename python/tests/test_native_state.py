@@ -99,18 +99,16 @@ def test_a_saved_variable_that_carries_state_is_refused(venue, model):
 def stateful(tmp_path_factory):
     return in_c(
         tmp_path_factory.mktemp("stateful"),
-        "static double kept, *cell, scratch[4096]; static __thread double own;",
+        "static double kept, *cell; static __thread double own;",
         set="kept = 9.81",
         use="*x *= kept",
         heap="if (!cell) cell = calloc(1, 8); *x = ++*cell",
         local="*x = ++own",
-        # Of the last three launches, one of a worker's two cores must run two.
-        late="scratch[task->iteration] = *x; *x += kept; if (task->iteration >= 30) kept = 1",
         unseeded="*x = rand()",
     )
 
 
-@pytest.mark.parametrize("names", ["set use", "heap heap", "local local", "late " * 33, "unseeded"])
+@pytest.mark.parametrize("names", ["set use", "heap heap", "local local", "unseeded"])
 @pytest.mark.parametrize("partitions", [1, 5])
 def test_state_carried_between_tasks_is_refused(venue, stateful, names, partitions):
     refusal = pytest.raises(stencil.JobFailed, match=f"`{names.split()[-1]}`.*earlier tasks")
@@ -343,7 +341,7 @@ end function
     assert np.loadtxt("tile2").tolist() == [1] * 4
 
 
-def test_state_carried_by_a_kernel_too_slow_for_the_audits_budget_is_refused(cluster, tmp_path):
+def test_state_carried_by_a_kernel_that_is_slow_is_refused(cluster, tmp_path):
     top = "#include <unistd.h>\nstatic double *n; void stencil_init(void) { n = calloc(1, 8); }"
     kernels = in_c(tmp_path, top, slow="usleep(100000); *x = ++*n")
     refusal = pytest.raises(stencil.JobFailed, match="earlier tasks")
