@@ -2,10 +2,8 @@
 
 import argparse
 import contextlib
-import itertools
 import json
 import os
-import statistics
 import subprocess
 import tempfile
 from dataclasses import dataclass
@@ -77,12 +75,6 @@ def memory_kib(pid, name):
 def commits(events):
     """The time in milliseconds, and the iteration, of each commit."""
     return [(e["time_ms"], e["iteration"]) for e in events if e["event"] == "committed"]
-
-
-def pace_ms(events):
-    """The median time of an iteration."""
-    pairs = itertools.pairwise(commits(events))
-    return statistics.median((b[0] - a[0]) / (b[1] - a[1]) for a, b in pairs)
 
 
 def arguments(description, **defaults):

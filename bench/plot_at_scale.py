@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plots the runs on separate machines as SVG, from JSON lines on stdin.
 
-scaling    goodput by the number of workers, from what at_scale.py printed
+scaling    goodput by the number of workers, from results/machines-56.jsonl
 timeline   the time of a step through one run, from `stencil events --json`
 """
 
