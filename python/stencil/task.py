@@ -43,7 +43,7 @@ class Task:
         return self._sea
 
     def _with_sea(self, sea: Array) -> "Task":
-        return Task(self.partition, self.iteration, self._spans, sea, self.is_replay)
+        return Task(self.partition, self.iteration, self._spans, sea)
 
 
 def generator(key: Sequence[int], counter: Sequence[int]) -> np.random.Generator:
