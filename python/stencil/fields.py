@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NoReturn
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -206,16 +206,11 @@ class TiledField(Field):
 
     def min(self) -> Value:
         """Its least item, as a `Value`."""
-        return self._extreme("min")
+        return self._job.launch(items, self, reduce="min")
 
     def max(self) -> Value:
         """Its greatest item, as a `Value`."""
-        return self._extreme("max")
-
-    def _extreme(self, reduce: Literal["min", "max"]) -> Value:
-        value = self._job.launch(items, self, reduce=reduce)
-        value._is_condition = self.dtype.kind == "b"
-        return value
+        return self._job.launch(items, self, reduce="max")
 
 
 class LocalField(Field):

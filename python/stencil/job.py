@@ -263,8 +263,9 @@ class Job:
 
         The block runs once here, to record it, so it cannot wait for a value. Use a `variable` to
         carry one from round to round, and `swap` to exchange fields. A block that changes Python
-        variables or objects which it also reads is refused. Loops nest. The job fails if
-        `max_rounds` are not enough. If the block raises, what it launched before that runs once.
+        variables or objects which it also reads is refused, and so is `break`. Loops nest. The job
+        fails if `max_rounds` are not enough. If the block raises, what it launched before that runs
+        once.
         """
         return Loop(self._native, max_rounds, self._loop_copies)
 

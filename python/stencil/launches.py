@@ -95,7 +95,7 @@ class _Parameter(NamedTuple):
     """The type that a Python kernel gets, if that is not a plain `int` or `float`."""
 
 
-_VALUE, _CONDITION = _Parameter(Value), _Parameter(Value, np.bool_)
+_VALUE = _Parameter(Value)
 
 
 @dataclass(frozen=True)
@@ -145,7 +145,7 @@ class Launcher:
             if kind is None:
                 key.append(argument)
             elif kind is _VALUE:
-                key.append(_CONDITION if argument._is_condition else kind)
+                key.append(kind)
                 params.append(argument._operand())
             elif kind is not Number:
                 key.append(kind)

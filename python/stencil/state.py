@@ -231,7 +231,7 @@ class _Codec:
                 return "variable", id(item), item._peek()
             if isinstance(item, Value):
                 scalars.append(item._operand())
-                return "value", len(scalars) - 1, item._is_condition
+                return "value", len(scalars) - 1
             return ("field", item.name) if isinstance(item, Field) else None
 
         generators = _global_generators()
@@ -264,7 +264,8 @@ class _Codec:
         def resolve(reference: tuple[Any, ...]) -> Any:
             kind, key, *more = reference
             if kind == "value":
-                return Value._from_saved(native, scalars[key], more[0])
+                # Exports from before workers had booleans mark them here.
+                return Value._from_saved(native, bool(scalars[key]) if any(more) else scalars[key])
             if kind == "variable":
                 if key not in variables:
                     variables[key] = Variable(native, more[0])

@@ -18,28 +18,27 @@ from stencil.errors import BadInput, Error
 
 
 class Value:
-    """A number that the workers will have: an exact integer, or a float.
+    """A number that the workers will have: a boolean, an exact integer, or a float.
 
     Passing it to a launch, comparing it or computing with it costs the driver no wait. `float()`,
     `if`, `while`, formatting, rounding, `//`, `%`, and most powers and NumPy functions wait for it.
-    As in Python, arithmetic on integers gives an integer,
-    except for `/`. One that outgrows 64 bits can be read only as a float.
+    Types follow NumPy. Arithmetic on integers gives an integer, except for `/`, and one that
+    outgrows 64 bits can be read only as a float. Comparisons give booleans. For two of those, `&`,
+    `|`, `+` and `*` are logical, and so is `~`; with an integer, a boolean counts as 0 or 1.
     """
 
-    __slots__ = ("_handle", "_is_condition", "_job", "_uses")
+    __slots__ = ("_handle", "_job", "_uses")
     __hash__ = None  # type: ignore[assignment]
 
     def __init__(self, job: _native.Job, handle: _native.Value) -> None:
         self._job, self._handle = job, handle
-        self._is_condition, self._uses = False, 0
+        self._uses = 0
 
     @staticmethod
-    def _from_saved(job: _native.Job, saved: _native.Value | float, is_condition: bool) -> Value:
+    def _from_saved(job: _native.Job, saved: _native.Value | float) -> Value:
         """A value from a restart point. One that came with an export is a plain number by now."""
         handle = job.compute("copy", saved, saved) if isinstance(saved, int | float) else saved
-        value = Value(job, handle)
-        value._is_condition = is_condition
-        return value
+        return Value(job, handle)
 
     def _operand(self) -> _native.Value:
         self._uses += 1
@@ -48,31 +47,17 @@ class Value:
     def _compute(self, arithmetic: str, first: Value | float, second: Value | float) -> Value:
         return Value(self._job, self._job.compute(arithmetic, operand(first), operand(second)))
 
-    def _test(self, arithmetic: str, first: Value | float, second: Value | float) -> Value:
-        condition = self._compute(arithmetic, first, second)
-        condition._is_condition = True
-        return condition
-
-    def _join(self, arithmetic: str, other: Value | int) -> Value:
-        """Bitwise for two integers, as in Python, but logical if either is a condition."""
-        if self._is_condition or _is_condition(other):
-            first, second = (each if _is_condition(each) else each != 0 for each in (self, other))
-            return self._test(arithmetic, first, second)
-        return self._compute(arithmetic, self, other)
-
     def _number(self) -> float:
-        nearest, exact, has_overflowed = self._job.read(self._operand())
+        number, has_overflowed = self._job.read(self._operand())
         if has_overflowed:
             raise BadInput(
                 "this value comes from an integer that has overflowed 64 bits, so it is not "
                 "known exactly; take float() of it, or multiply it by 1.0"
             )
-        if self._is_condition:
-            return bool(nearest)
-        return nearest if exact is None else exact
+        return number
 
     def __float__(self) -> float:
-        return self._job.read(self._operand())[0]
+        return float(self._job.read(self._operand())[0])
 
     def __int__(self) -> int:
         return int(self._number())
@@ -175,37 +160,31 @@ class Value:
         return self._compute("max", self, other)
 
     def __lt__(self, other: Value | float) -> Value:
-        return self._test("less", self, other)
+        return self._compute("less", self, other)
 
     def __le__(self, other: Value | float) -> Value:
-        return self._test("less_or_equal", self, other)
+        return self._compute("less_or_equal", self, other)
 
     def __gt__(self, other: Value | float) -> Value:
-        return self._test("less", other, self)
+        return self._compute("less", other, self)
 
     def __ge__(self, other: Value | float) -> Value:
-        return self._test("less_or_equal", other, self)
+        return self._compute("less_or_equal", other, self)
 
     def __eq__(self, other: Value | float) -> Value:  # type: ignore[override]
-        return self._test("equal", self, other)
+        return self._compute("equal", self, other)
 
     def __ne__(self, other: Value | float) -> Value:  # type: ignore[override]
-        return (self == other) == 0.0
+        return ~(self == other)
 
     def __invert__(self) -> Value:
-        """Bitwise for an integer, which it waits for. But 0 and 1 may be the least or greatest of
-        some truth values, so for those, for floats and inside `repeat` it is logical."""
-        if not (self._is_condition or self._job.is_in_loop()):
-            number = self._number()
-            if type(number) is int and number not in (0, 1):
-                return -1 - self
-        return self == 0.0
+        return self._compute("not", self, self)
 
     def __and__(self, other: Value | int) -> Value:
-        return self._join("and", other)
+        return self._compute("and", self, other)
 
     def __or__(self, other: Value | int) -> Value:
-        return self._join("or", other)
+        return self._compute("or", self, other)
 
     __rand__ = __and__
     __ror__ = __or__
@@ -226,6 +205,7 @@ _WITHOUT_WAITING: dict[np.ufunc, Any] = {
     np.not_equal: operator.ne,
     np.bitwise_and: operator.and_,
     np.bitwise_or: operator.or_,
+    np.invert: operator.invert,
 }
 
 
@@ -243,7 +223,7 @@ class Variable(Value):
 
     def __init__(self, job: _native.Job, initial: Value | float) -> None:
         self._job, self._variable = job, job.variable(operand(initial))
-        self._is_condition, self._uses, self._was_set = _is_condition(initial), 0, False
+        self._uses, self._was_set = 0, False
 
     def _operand(self) -> _native.Value:
         self._uses += 1
@@ -252,20 +232,18 @@ class Variable(Value):
     def _peek(self) -> Value | float:
         """What it holds now. Unlike `get`, this adds nothing to the job."""
         held = self._job.peek(self._variable)
-        if isinstance(held, int | float):
-            return bool(held) if self._is_condition else held
-        return Value._from_saved(self._job, held, self._is_condition)
+        return held if isinstance(held, int | float) else Value(self._job, held)
 
     def get(self) -> Value:
         """What it holds now. A later `set` does not change that."""
-        return Value._from_saved(self._job, self._operand(), self._is_condition)
+        return Value(self._job, self._operand())
 
     def set(self, value: Value | float) -> None:
         """Makes it hold `value` from here on."""
         if mistake := alias(self, self._was_set):
             raise BadInput(mistake)
         self._job.assign(self._variable, operand(value))
-        self._is_condition, self._was_set = _is_condition(value), True
+        self._was_set = True
 
     def __iadd__(self, other: Value | float) -> Variable:
         self.set(self + other)
@@ -327,15 +305,13 @@ class Loop:
             raise BadInput("the loop never calls until, so it could never end")
 
 
-def _is_condition(value: object) -> bool:
-    return value._is_condition if isinstance(value, Value) else isinstance(value, bool | np.bool_)
-
-
 def operand(value: Any) -> _native.Value | float:
     """`value` as the native half takes it."""
     if isinstance(value, Value):
         return value._operand()
-    if isinstance(value, Integral | np.bool_):
+    if isinstance(value, bool | np.bool_):
+        return bool(value)
+    if isinstance(value, Integral):
         return int(value)
     if isinstance(value, Real):
         return float(value)

@@ -155,3 +155,22 @@ def test_swap_is_the_fix_for_double_buffering(job):
         rounds += 1
         loop.until(rounds >= 5)
     assert (old.fetch().tolist(), new.fetch().tolist()) == ([5] * 4, [4] * 4)
+
+
+def test_break_is_refused_unless_it_ends_a_loop_within_the_block():
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        rounds = job.variable(0)
+        with job.repeat(5) as loop:
+            for _ in range(3):
+                rounds += 1
+                break
+            loop.until(rounds >= 3)
+        with pytest.raises(stencil.BadInput, match=r"`break` on line \d+.*until"):
+            for step in range(2):
+                with job.repeat(5) as loop:
+                    rounds += 1
+                    loop.until(rounds >= 5)
+                    if step == 0:
+                        break
+        assert int(rounds) == 3

@@ -111,6 +111,41 @@ def test_inverting(job):
     assert ~job.launch(lambda u: u > 0, u, reduce="min") and not ~(u.sum() > 0)
 
 
+def test_booleans_and_integers_combine_as_in_numpy(job):
+    job.graph(1)
+    numbers = [np.True_, np.False_, np.int64(0), np.int64(1), np.int64(-6)]
+    operations = [operator.and_, operator.or_, operator.add, operator.mul, operator.ne]
+    results = []
+    for a, b in itertools.product(numbers, repeat=2):
+        value = job.launch(lambda a: a, a, reduce="max")
+        results += [(each(value, b), each(a, b)) for each in operations]
+        results += [(~value, ~a), (abs(value), abs(a)), (~(value & b), ~(a & b))]
+    assert [str(got) for got, _ in results] == [str(wanted) for _, wanted in results]
+
+
+def test_a_type_that_only_the_workers_know_is_kept_in_a_loop(job):
+    def clear(u, is_large, mask):
+        u[(u > 2) & is_large] = mask
+
+    u = job.grid((6,), (2,)).field("u", np.arange(6))
+    with job.repeat(1) as loop:
+        is_large = job.launch(lambda u: u > 4, u, reduce="max")
+        job.launch(clear, write(u), is_large, ~u.min())
+        loop.until(~~is_large)
+    assert u.fetch().tolist() == [0, 1, 2, -1, -1, -1]
+    assert str(job.launch(lambda u: u < 0, u, reduce="sum")) == "3"
+
+
+@pytest.mark.parametrize("terms", itertools.permutations([True, 1, 1.0]))
+def test_of_equal_extremes_the_widest_type_wins_in_any_order(terms):
+    with stencil.Job(reference=True) as job:
+        job.graph(3)
+        term = lambda task: terms[task.partition]  # noqa: E731
+        assert str(job.launch(term, stencil.TASK, reduce="max")) == "1.0"
+        others = job.subset(at for at, each in enumerate(terms) if type(each) is not float)
+        assert str(job.launch(term, stencil.TASK, reduce="min", over=others)) == "1"
+
+
 def test_a_variable_that_holds_a_condition_stays_one(job):
     job.graph(1)
     flag = job.variable(0)

@@ -62,6 +62,14 @@ impl Accumulator {
         }
     }
 
+    /// Contributes a boolean. A sum counts those that are true, and their extremes are booleans.
+    pub fn add_boolean(&mut self, term: bool) {
+        match self.reduce {
+            Reduce::Sum => self.add_integer(term),
+            Reduce::Min | Reduce::Max => self.take_if_extreme(term.into()),
+        }
+    }
+
     /// Contributes every term of `other`.
     pub fn merge(&mut self, other: &Self) {
         match self.reduce {
@@ -112,9 +120,11 @@ impl Accumulator {
     fn take_if_extreme(&mut self, term: Scalar) {
         let wanted = if self.reduce == Reduce::Min { Ordering::Less } else { Ordering::Greater };
         let order = term.compare(self.extreme).unwrap_or(wanted.reverse());
-        // Of equal terms the same one must win in any order: zeros go by sign, and a float wins.
+        // Of equal terms the same one must win in any order: zeros go by sign, a float beats an
+        // integer, and an integer beats a boolean.
         let order = order.then(term.f64().total_cmp(&self.extreme.f64()));
-        if order == wanted || (order.is_eq() && term.integer().is_none()) {
+        let is_wider = term.integer().is_none() || self.extreme.boolean().is_some();
+        if order == wanted || (order.is_eq() && is_wider) {
             self.extreme = term;
         }
     }

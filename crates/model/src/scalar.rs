@@ -4,8 +4,9 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-/// A 64-bit float, or an integer from -2^63 to 2^64 - 1. As in Python, the type goes with the value:
-/// reductions and arithmetic give an exact integer when all their inputs are integers.
+/// A 64-bit float, an integer from -2^63 to 2^64 - 1, or a boolean. As in NumPy, the type goes with
+/// the value: reductions and arithmetic give an exact integer when all their inputs are integers,
+/// and a boolean among other numbers counts as the integer 0 or 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Scalar {
     bits: [u8; 8],
@@ -21,6 +22,7 @@ enum ScalarKind {
     Unsigned,
     /// The bits are the nearest float.
     Overflowed,
+    Boolean,
 }
 
 impl Scalar {
@@ -28,7 +30,7 @@ impl Scalar {
     pub fn f64(self) -> f64 {
         match self.kind {
             ScalarKind::Float | ScalarKind::Overflowed => f64::from_le_bytes(self.bits),
-            ScalarKind::Signed => self.i64() as f64,
+            ScalarKind::Signed | ScalarKind::Boolean => self.i64() as f64,
             ScalarKind::Unsigned => self.u64() as f64,
         }
     }
@@ -43,13 +45,18 @@ impl Scalar {
         i64::from_le_bytes(self.bits)
     }
 
-    /// The exact value, if it is an integer that has not overflowed.
+    /// The exact value, if it is a boolean or an integer that has not overflowed.
     pub fn integer(self) -> Option<i128> {
         match self.kind {
-            ScalarKind::Signed => Some(self.i64().into()),
+            ScalarKind::Signed | ScalarKind::Boolean => Some(self.i64().into()),
             ScalarKind::Unsigned => Some(self.u64().into()),
             ScalarKind::Float | ScalarKind::Overflowed => None,
         }
+    }
+
+    /// The value, if it is a boolean.
+    pub fn boolean(self) -> Option<bool> {
+        (self.kind == ScalarKind::Boolean).then(|| self.is_true())
     }
 
     /// Whether it is an integer that outgrew 64 bits, or was computed from one. Only its nearest
@@ -95,6 +102,12 @@ impl From<f64> for Scalar {
     }
 }
 
+impl From<bool> for Scalar {
+    fn from(value: bool) -> Self {
+        Self { kind: ScalarKind::Boolean, ..i64::from(value).into() }
+    }
+}
+
 impl From<u64> for Scalar {
     fn from(value: u64) -> Self {
         i128::from(value).into()
@@ -122,11 +135,11 @@ impl From<i128> for Scalar {
 pub enum Arithmetic {
     /// The bits of `a`, unchanged.
     Copy,
-    /// `a + b`
+    /// `a + b`, which for two booleans is `a | b`.
     Add,
     /// `a - b`
     Subtract,
-    /// `a * b`
+    /// `a * b`, which for two booleans is `a & b`.
     Multiply,
     /// `a / b`, which is always a float.
     Divide,
@@ -138,24 +151,26 @@ pub enum Arithmetic {
     Abs,
     /// The square root of `a`.
     Sqrt,
-    /// 1 if `a < b`, else 0.
+    /// Whether `a < b`.
     Less,
-    /// 1 if `a <= b`, else 0.
+    /// Whether `a <= b`.
     LessOrEqual,
-    /// 1 if `a == b`, else 0.
+    /// Whether `a == b`.
     Equal,
-    /// Bitwise for integers. Otherwise 1 if neither is zero, else 0.
+    /// Bitwise for integers. For two booleans, or with a float, whether neither is zero.
     And,
-    /// Bitwise for integers. Otherwise 1 if either is not zero, else 0.
+    /// Bitwise for integers. For two booleans, or with a float, whether either is not zero.
     Or,
+    /// Bitwise for an integer. For a boolean or a float, whether `a` is zero.
+    Not,
 }
 
 impl Arithmetic {
     /// The result.
     pub fn apply(self, a: Scalar, b: Scalar) -> Scalar {
         let (x, y) = (a.f64(), b.f64());
+        let are_booleans = a.boolean().and(b.boolean()).is_some();
         let integers = a.integer().zip(b.integer());
-        let truth = |holds: bool| Scalar::from(i64::from(holds));
         let combine = |exact: fn(i128, i128) -> Option<i128>, nearest: f64| {
             if a.is_float() || b.is_float() {
                 return Scalar::canonical(nearest);
@@ -164,12 +179,15 @@ impl Arithmetic {
             exact.map_or_else(|| Scalar::overflowed(nearest), Scalar::from)
         };
         let test = |holds: fn(Ordering) -> bool| {
-            let outcome = truth(a.compare(b).is_some_and(holds));
+            let outcome = Scalar::from(a.compare(b).is_some_and(holds));
             let is_too_close = x == y && (a.has_overflowed() || b.has_overflowed());
             if is_too_close { Scalar::overflowed(outcome.f64()) } else { outcome }
         };
         match self {
             Self::Copy => a,
+            Self::Add | Self::Or if are_booleans => (a.is_true() || b.is_true()).into(),
+            Self::Multiply | Self::And if are_booleans => (a.is_true() && b.is_true()).into(),
+            Self::Abs if a.boolean().is_some() => a,
             Self::Add => combine(i128::checked_add, x + y),
             Self::Subtract => combine(i128::checked_sub, x - y),
             Self::Multiply => combine(i128::checked_mul, x * y),
@@ -188,8 +206,10 @@ impl Arithmetic {
             Self::And | Self::Or if a.has_overflowed() || b.has_overflowed() => {
                 Scalar::overflowed(f64::NAN)
             }
-            Self::And => integers.map_or(truth(x != 0.0 && y != 0.0), |(a, b)| (a & b).into()),
-            Self::Or => integers.map_or(truth(x != 0.0 || y != 0.0), |(a, b)| (a | b).into()),
+            Self::And => integers.map_or((x != 0.0 && y != 0.0).into(), |(a, b)| (a & b).into()),
+            Self::Or => integers.map_or((x != 0.0 || y != 0.0).into(), |(a, b)| (a | b).into()),
+            Self::Not if a.is_float() || a.boolean().is_some() => (!a.is_true()).into(),
+            Self::Not => Self::Subtract.apply((-1_i64).into(), a),
         }
     }
 }

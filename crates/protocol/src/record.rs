@@ -159,10 +159,12 @@ impl Entry {
 }
 
 /// Nine bytes for each scalar: its type, and then its bits. The types are 0 for a float, 1 for a signed
-/// integer, 2 for an unsigned one, and 3 for the nearest float to an integer that has overflowed.
+/// integer, 2 for an unsigned one, 3 for the nearest float to an integer that has overflowed, and 4
+/// for a boolean.
 pub fn encode_scalars(scalars: impl Iterator<Item = Scalar>) -> Bytes {
     let encode = |scalar: Scalar| {
         let kind = match scalar.integer() {
+            Some(_) if scalar.boolean().is_some() => 4,
             Some(integer) => 1 + u8::from(integer > i64::MAX.into()),
             None => 3 * u8::from(scalar.has_overflowed()),
         };
@@ -177,6 +179,7 @@ pub fn decode_scalars(bytes: &[u8]) -> impl ExactSizeIterator<Item = Scalar> {
         1 => i64::from_le_bytes(bits).into(),
         2 => u64::from_le_bytes(bits).into(),
         3 => Scalar::overflowed(f64::from_le_bytes(bits)),
+        4 => (bits != [0; 8]).into(),
         _ => f64::from_le_bytes(bits).into(),
     })
 }

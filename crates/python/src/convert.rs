@@ -6,7 +6,7 @@ use std::sync::Arc;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
-use pyo3::types::PyInt;
+use pyo3::types::{PyBool, PyInt};
 use stencil_client::{self as client, Exit, Interrupt};
 use stencil_kernels::DTYPES;
 use stencil_model::{Arithmetic, Dtype, PartitionId, Reduce, Scalar};
@@ -43,18 +43,27 @@ impl Value {
 pub fn from_operand(py: Python<'_>, param: client::Param) -> PyResult<Bound<'_, PyAny>> {
     match param {
         client::Param::Value(value) => Value(value).into_bound_py_any(py),
-        client::Param::Literal(scalar) => match scalar.integer() {
-            Some(integer) => integer.into_bound_py_any(py),
-            None if scalar.has_overflowed() => py.get_type::<PyInt>().call1((scalar.f64(),)),
-            None => scalar.f64().into_bound_py_any(py),
-        },
+        client::Param::Literal(scalar) => number(py, scalar),
     }
 }
 
-/// A value, an integer or a float.
+/// A `bool`, an `int` or a `float`.
+pub fn number(py: Python<'_>, scalar: Scalar) -> PyResult<Bound<'_, PyAny>> {
+    match (scalar.boolean(), scalar.integer()) {
+        (Some(truth), _) => truth.into_bound_py_any(py),
+        (_, Some(integer)) => integer.into_bound_py_any(py),
+        _ if scalar.has_overflowed() => py.get_type::<PyInt>().call1((scalar.f64(),)),
+        _ => scalar.f64().into_bound_py_any(py),
+    }
+}
+
+/// A value, a boolean, an integer or a float.
 pub fn operand(given: &Bound<'_, PyAny>) -> PyResult<client::Param> {
     if let Ok(value) = given.cast::<Value>() {
         return Ok(value.get().0.into());
+    }
+    if let Ok(truth) = given.cast::<PyBool>() {
+        return Ok(Scalar::from(truth.is_true()).into());
     }
     if !given.is_instance_of::<PyInt>() {
         return Ok(given.extract::<f64>()?.into());
@@ -97,6 +106,7 @@ pub fn arithmetic(name: &str) -> PyResult<Arithmetic> {
         "equal" => Arithmetic::Equal,
         "and" => Arithmetic::And,
         "or" => Arithmetic::Or,
+        "not" => Arithmetic::Not,
         _ => return Err(BadInput::new_err(format!("values cannot {name}"))),
     })
 }

@@ -9,7 +9,9 @@ use pyo3::types::{PyBytes, PyDict, PyFloat, PyTuple};
 use pyo3::{IntoPyObjectExt, intern};
 use stencil_kernels::DTYPES;
 use stencil_kernels::python::{Array, Given, Mailbox, Neighbour, Output, Reply, Request};
-use stencil_model::{Accumulator, Coast, CodeHash, Reduce};
+use stencil_model::{Accumulator, Coast, CodeHash, Dtype, Reduce};
+
+use crate::convert::number;
 
 type Object<'py> = Bound<'py, PyAny>;
 
@@ -83,8 +85,8 @@ impl Host {
         (hash, place, arguments, self.reductions.len(), sized).into_bound_py_any(py)
     }
 
-    /// Replies with a float or a flat array of 64-bit numbers for each reduction, and with
-    /// the outputs.
+    /// Replies with a float or a flat array for each reduction, and with the outputs. The arrays
+    /// hold 64-bit numbers, or bytes that stand for booleans.
     fn done(
         &mut self,
         results: Vec<Object<'_>>,
@@ -149,8 +151,11 @@ impl Views {
         let classes = self.classes.bind(py);
         match given {
             Given::Array(array) => self.array(py, array),
-            Given::Real(value) => value.into_bound_py_any(py),
-            Given::Integer(value) => value.into_bound_py_any(py),
+            // Unlike Python's own booleans, NumPy's work as masks and with `~`.
+            Given::Number(scalar) if let Some(truth) = scalar.boolean() => {
+                self.dtypes[Dtype::Bool as usize].bind(py).getattr("type")?.call1((truth,))
+            }
+            Given::Number(scalar) => number(py, *scalar),
             Given::List(items) => {
                 classes.call_method1(intern!(py, "List"), (self.array(py, items)?,))
             }
@@ -210,6 +215,8 @@ fn accumulate(reduce: Reduce, terms: &Object<'_>) -> PyResult<Accumulator> {
         floats.to_vec(py)?.into_iter().for_each(|term| total.add(term));
     } else if let Ok(signed) = PyBuffer::<i64>::get(terms) {
         signed.to_vec(py)?.into_iter().for_each(|term| total.add_integer(term));
+    } else if let Ok(booleans) = PyBuffer::<u8>::get(terms) {
+        booleans.to_vec(py)?.into_iter().for_each(|term| total.add_boolean(term != 0));
     } else {
         PyBuffer::<u64>::get(terms)?.to_vec(py)?.into_iter().for_each(|t| total.add_integer(t));
     }

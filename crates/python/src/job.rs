@@ -283,10 +283,11 @@ impl Job {
         self.call(py, |job| job.compute(arithmetic, a, b)).map(Value)
     }
 
-    /// The nearest float, the exact value if it is an integer, and whether it has overflowed.
-    fn read(&self, py: Python<'_>, value: Value) -> PyResult<(f64, Option<i128>, bool)> {
+    /// The number, and whether it has overflowed. If so, it is the nearest float.
+    fn read<'py>(&self, py: Python<'py>, value: Value) -> PyResult<(Object<'py>, bool)> {
         let scalar = self.call(py, |job| job.read(value.0))?;
-        Ok((scalar.f64(), scalar.integer(), scalar.has_overflowed()))
+        let known = if scalar.has_overflowed() { scalar.f64().into() } else { scalar };
+        Ok((number(py, known)?, scalar.has_overflowed()))
     }
 
     fn next_random_stream(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {

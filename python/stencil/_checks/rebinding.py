@@ -7,8 +7,11 @@ So this notes everything that the body can reach when it begins, and compares wh
 
 from __future__ import annotations
 
+import ast
 import contextlib
 import gc
+import itertools
+import linecache
 import os
 import random
 import sys
@@ -18,7 +21,15 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator
 from functools import lru_cache, partial
 from numbers import Number
-from types import FrameType, FunctionType, GeneratorType, MethodType, ModuleType, SimpleNamespace
+from types import (
+    CodeType,
+    FrameType,
+    FunctionType,
+    GeneratorType,
+    MethodType,
+    ModuleType,
+    SimpleNamespace,
+)
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -26,6 +37,7 @@ import numpy as np
 from stencil._capture.guards import Guards, is_flat, root
 from stencil._capture.origin import PACKAGE_FOLDER
 from stencil._checks import bytecode
+from stencil.errors import BadInput
 from stencil.fields import Field
 
 _HOLD_ARRAYS = ("pandas.core", "pandas.Series", "pandas.DataFrame", "xarray.core", "scipy.sparse")
@@ -110,6 +122,11 @@ class Bindings:
         return True
 
     def _add_block(self, frame: FrameType) -> None:
+        if line := _line_of_break(frame.f_code, frame.f_lasti):
+            raise BadInput(
+                f"the `break` on line {line} leaves a repeat loop, but the loop's body runs only "
+                "once in Python, so the workers would not stop there; end it with loop.until(...)"
+            )
         names = bytecode.of_with_block(frame.f_code, frame.f_lasti)
         self._add_names(names)
         for name in names.assigned | names.read_first:
@@ -255,6 +272,31 @@ def _ends_with(history: Any, variable: Any) -> bool:
         return False
     newest = next(reversed(_parts(history)))
     return any(each is variable for each in (newest, *_parts(newest)))
+
+
+@lru_cache(maxsize=4096)
+def _line_of_break(code: CodeType, entered_at: int) -> int | None:
+    """The line of a `break` out of the `with` block that the instruction at `entered_at` enters.
+
+    This needs the source, since bytecode does not tell `break` from the other ways out.
+    """
+    line = next(itertools.islice(code.co_positions(), entered_at // 2, None))[0] or 0
+    try:
+        nodes = ast.walk(ast.parse("".join(linecache.getlines(code.co_filename))))
+    except SyntaxError:
+        return None
+    blocks = (node for node in nodes if isinstance(node, ast.With))
+    pending: list[ast.AST] = [it for it in blocks if it.lineno <= line <= _header_end(it)]
+    while pending:
+        if isinstance(node := pending.pop(), ast.Break):
+            return node.lineno
+        is_loop = isinstance(node, ast.For | ast.While)
+        pending += node.orelse if is_loop else ast.iter_child_nodes(node)  # type: ignore[attr-defined]
+    return None
+
+
+def _header_end(block: ast.With) -> int:
+    return block.items[-1].context_expr.end_lineno or 0
 
 
 def _driver_frames(frame: FrameType | None) -> Iterator[FrameType]:

@@ -92,7 +92,7 @@ def flat(result: Any) -> Any:
         # A masked array, whose masked items are no terms.
         result = result.compressed()
     array = np.asarray(result)
-    widest = {"b": np.int64, "i": np.int64, "u": np.uint64}.get(array.dtype.kind, np.float64)
+    widest = {"b": np.uint8, "i": np.int64, "u": np.uint64}.get(array.dtype.kind, np.float64)
     return array.astype(widest, casting="safe", copy=False).ravel()
 
 

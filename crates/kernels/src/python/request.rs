@@ -52,10 +52,7 @@ fn given(
             });
             Given::Halos(halos.collect::<Result<_, KernelError>>()?)
         }
-        Argument::Real { index } | Argument::Integer { index } => {
-            let param = task.params[index];
-            param.integer().map_or(Given::Real(param.f64()), Given::Integer)
-        }
+        Argument::Real { index } | Argument::Integer { index } => Given::Number(task.params[index]),
         Argument::Random { index } => {
             Given::Random(task.random(index).for_partition(task.partition))
         }

@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Accumulator, Coast, CodeHash, Dtype, Iteration, PartitionId, RandomStream, Reduce,
+    Accumulator, Coast, CodeHash, Dtype, Iteration, PartitionId, RandomStream, Reduce, Scalar,
 };
 
 /// Changes with anything in this file or in the mailbox. The host refuses to start on another.
-pub const WIRE_VERSION: u32 = 4;
+pub const WIRE_VERSION: u32 = 5;
 
 /// One task.
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,9 +42,7 @@ pub enum Given {
     /// What each neighbour shows.
     Halos(Vec<(Neighbour, Array)>),
     /// A parameter.
-    Real(f64),
-    /// A parameter.
-    Integer(i128),
+    Number(Scalar),
     /// A generator.
     Random(RandomStream),
     /// The task itself, with the start and end on each axis of its first tiled field's tile.
