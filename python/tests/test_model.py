@@ -77,7 +77,7 @@ def test_arithmetic_on_values(job):
     numbers = [x + 1, 1 - x, np.float64(2) * x, 2 / x, -x, abs(-x), x.sqrt(), x.min(3), x.max(3)]
     assert list(map(float, numbers)) == [5, -3, 8, 0.5, -4, 4, 2, 3, 4]
     yes, no = x > 3, x < 4
-    truths = [yes, no, x <= 4, x >= 5, x == 4, x != 4, yes | no, yes & no, yes & x, no | no]
+    truths = [yes, no, x <= 4, x >= 5, x == 4, x != 4, yes | no, yes & no, yes & (x + 1), no | no]
     assert list(map(bool, truths)) == [True, False] * 5
 
 
