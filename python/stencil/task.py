@@ -42,9 +42,6 @@ class Task:
             return np.broadcast_to(True, [span.stop - span.start for span in self.index])
         return self._sea
 
-    def _with_sea(self, sea: Array) -> "Task":
-        return Task(self.partition, self.iteration, self._spans, sea)
-
 
 def generator(key: Sequence[int], counter: Sequence[int]) -> np.random.Generator:
     """The generator that a kernel gets for `stencil.random()`."""

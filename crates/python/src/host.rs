@@ -23,8 +23,6 @@ pub struct Host {
     reductions: Vec<Reduce>,
     /// The land in the current task's tile.
     coast: Option<Coast>,
-    /// Whether the kernel could have left that land out of a subtotal.
-    can_see_land: bool,
 }
 
 /// What makes a kernel's arguments.
@@ -57,13 +55,7 @@ impl Host {
             memory,
             classes: py.import("stencil.task")?.unbind(),
         };
-        Ok(Self {
-            mailbox: Mailbox::open(mailbox)?,
-            views,
-            reductions: Vec::new(),
-            coast: None,
-            can_see_land: false,
-        })
+        Ok(Self { mailbox: Mailbox::open(mailbox)?, views, reductions: Vec::new(), coast: None })
     }
 
     /// Waits for a task: its kernel's hash, its place, its arguments, how many results it
@@ -75,8 +67,6 @@ impl Host {
         let arguments = request.arguments.iter().map(|given| self.views.of(py, given, &request));
         let arguments = PyTuple::new(py, arguments.collect::<PyResult<Vec<_>>>()?)?;
         self.coast = request.coast.take();
-        self.can_see_land = self.coast.as_ref().is_none_or(|coast| coast.is_visible)
-            || request.arguments.iter().any(|given| matches!(given, Given::Task(_)));
         let is_sized =
             |&i: &usize| matches!(request.arguments[i], Given::List(_) | Given::Outbox(..));
         let sized: Vec<usize> = (0..request.arguments.len()).filter(is_sized).collect();
@@ -106,16 +96,9 @@ impl Host {
         self.mailbox.post(&Reply::Done(reductions, outputs.collect())).map_err(broken)
     }
 
-    /// `None` unless the task's tile has land. Otherwise whether each cell is sea, and what is wrong
-    /// with a subtotal, if anything.
-    fn coast<'py>(&self, py: Python<'py>) -> PyResult<Option<(Object<'py>, Option<&'static str>)>> {
-        let advice = (!self.can_see_land).then_some(Coast::SUBTOTAL_ADVICE);
-        self.coast.as_ref().map(|coast| Ok((self.views.sea(py, coast)?, advice))).transpose()
-    }
-
-    /// Whether the task's tile has land.
-    fn has_land(&self) -> bool {
-        self.coast.is_some()
+    /// Whether each cell of the task's tile is sea, or `None` if it has no land.
+    fn sea<'py>(&self, py: Python<'py>) -> PyResult<Option<Object<'py>>> {
+        self.coast.as_ref().map(|coast| self.views.sea(py, coast)).transpose()
     }
 
     /// What each of the current task's reductions is: `sum`, `min` or `max`.

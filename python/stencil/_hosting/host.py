@@ -48,13 +48,13 @@ def serve(host: _native.Host, printer: Labelled) -> None:
         key, printer.place, arguments, reductions, sized = host.next()
         try:
             try:
-                result = kernels.call(key, printer.place[0], arguments, reductions > 0)
+                result = kernels.call(key, printer.place[0], arguments)
             finally:
                 _native.reset_float_modes()
                 if printer.unfinished:
                     printer.write("\n")
             outputs = [(at, to, data) for at in sized for to, data in arguments[at]._outputs()]
-            host.done(terms(result, reductions, host), outputs)
+            host.done(terms(result, arguments, reductions, host), outputs)
         except UnlikeMachine as unlike:
             host.unlike(unlike.difference, unlike.variables)
         except BadInput as mistake:
@@ -70,7 +70,9 @@ def missing(error: ModuleNotFoundError) -> str:
     )
 
 
-def terms(result: Any, reductions: int, host: _native.Host) -> list[Any]:
+def terms(
+    result: Any, arguments: tuple[Any, ...], reductions: int, host: _native.Host
+) -> list[Any]:
     """What the kernel returned, as a float or a flat array of numbers for each reduction."""
     if reductions == 0:
         if result is None:
@@ -82,8 +84,8 @@ def terms(result: Any, reductions: int, host: _native.Host) -> list[Any]:
     results = result if isinstance(result, tuple) else (result,)
     if len(results) != reductions or any(each is None for each in results):
         raise BadInput(f"it must return {reductions} result(s), a number or array for each reduce")
-    if coast := host.coast():
-        results = tuple(at_sea(each, *coast) for each in results)
+    if (sea := host.sea()) is not None:
+        results = tuple(at_sea(each, arguments, sea) for each in results)
     return [each if isinstance(each, float) else flat(each) for each in results]
 
 

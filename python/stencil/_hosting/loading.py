@@ -18,7 +18,6 @@ import numpy as np
 from stencil import _native
 from stencil._capture import settings
 from stencil._capture.restoring import PYTHON, Unpickler
-from stencil._hosting import land
 from stencil._hosting.effects import Watch
 from stencil._hosting.reruns import Budget, Stopped, without_effects
 from stencil.errors import BadInput
@@ -78,7 +77,7 @@ class _Declared:
                 f"{os.uname().nodename} is {PYTHON}; use one version everywhere"
             )
         self.arrays: MutableMapping[Any, Array] = weakref.WeakValueDictionary()
-        self.rerun_budget, self.land_budget = Budget(), Budget()
+        self.rerun_budget = Budget()
         # Even a kernel that captures nothing has settings, so their check is never taken as free.
         self.settings_budget = Budget(always_affordable_s=0)
         self._types = [
@@ -116,7 +115,7 @@ class Kernels:
         starts = range(0, len(hashes), _HASH_BYTES)
         return b"".join(self._host.piece(hashes[at : at + _HASH_BYTES]) for at in starts)
 
-    def call(self, key: bytes, name: str, given: tuple[Any, ...], does_reduce: bool) -> Any:
+    def call(self, key: bytes, name: str, given: tuple[Any, ...]) -> Any:
         """Calls the kernel whose manifest has the hash `key`, and now and then checks it."""
         declared = self._declared.get(key) or self._declare(key)
         arguments: Sequence[Any]
@@ -154,12 +153,6 @@ class Kernels:
             with without_effects():
                 self._rerun(declared, loaded, name)
             declared.rerun_budget.spend(started)
-        if does_reduce and self._host.has_land():
-            if declared.land_budget.allows(task_s):
-                result, started = _detached(result, arguments), time.monotonic()
-                self._check_land(loaded, arguments, result)
-                declared.land_budget.spend(started)
-            return self._mark_selected(loaded, arguments, result)
         return result
 
     def _notice_changes(self, declared: _Declared, used: Loaded, name: str, task_s: float) -> bool:
@@ -223,33 +216,6 @@ class Kernels:
     def _fresh(self, used: Loaded) -> Loaded:
         self._activate(fresh := Loaded(used.image, self, {}))
         return fresh
-
-    def _check_land(self, loaded: Loaded, arguments: Sequence[Any], result: Any) -> None:
-        sea, advice = self._host.coast() or (np.ones(0, bool), "")
-        results = result if isinstance(result, tuple) else (result,)
-        if advice is not None or len(results) != len(kinds := self._host.reductions()):
-            return
-        pairs = zip(kinds, results, strict=True)
-        reductions = [kind if land.is_subtotal(each, sea) else None for kind, each in pairs]
-        if any(reductions):
-            self._activate(loaded)
-            with without_effects(), suppress(Stopped):
-                land.Trials(loaded.function, arguments, sea).check_subtotals(reductions)
-
-    def _mark_selected(self, loaded: Loaded, arguments: Sequence[Any], result: Any) -> Any:
-        """Tells `u[task.sea]` from a term for each cell, where they happen to have one shape."""
-        if not any(getattr(each, "ndim", 0) > 1 for each in arguments):
-            return result
-        sea, _ = self._host.coast() or (np.ones(0, bool), "")
-        results = result if isinstance(result, tuple) else (result,)
-        if not any(land.may_be_selected(each, arguments, sea) for each in results):
-            return result
-        results, shapes = _detached(results, arguments), None
-        self._activate(loaded)
-        with without_effects(), suppress(Stopped):
-            shapes = land.Trials(loaded.function, arguments, sea).shapes_without_land()
-        pairs = zip(results, shapes or map(np.shape, results), strict=True)
-        return tuple(it if np.shape(it) == shape else land.Selected(it) for it, shape in pairs)
 
     def _outcome(self, declared: _Declared, loaded: Loaded) -> list[Any]:
         """All that the task would produce from its arguments as they are now, which it restores."""
