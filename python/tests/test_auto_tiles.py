@@ -112,15 +112,16 @@ def test_a_kernel_that_depends_on_its_rectangle_fails_the_job(venue, kernel):
     ("kernel", "reduce", "phrase"),
     [
         # Even where every subtotal happens to be exact.
-        (lambda sea, distance: (sea * 0.0).sum(), "sum", "one by one"),
-        (lambda sea, distance: sea[0, 0] * 1.0 + sea.size, "max", "another value"),
-        (lambda sea, distance: distance.min(), "min", "land must not count"),
+        (lambda sea, distance, _: (sea * 0.0).sum(), "sum", "one by one"),
+        (lambda sea, distance, _: sea[0, 0] * 1.0 + sea.size, "max", "another value"),
+        (lambda sea, distance, _: distance.min(), "min", "land must not count"),
     ],
 )
 def test_a_reduction_that_depends_on_the_tiles_fails_the_job(venue, kernel, reduce, phrase):
     with pytest.raises(stencil.Error, match=phrase), stencil.Job(**venue) as job:
         grid = job.grid(SHAPE, "auto", mask=SEA)
-        job.launch(kernel, grid.field("sea", SEA), grid.field("distance", DISTANCE), reduce=reduce)
+        fields = grid.field("sea", SEA), grid.field("distance", DISTANCE)
+        job.launch(kernel, *fields, TASK, reduce=reduce)
 
 
 def test_an_ordinary_mistake_is_not_blamed_on_the_tiles(venue):

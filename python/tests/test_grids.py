@@ -1,7 +1,6 @@
 """Corners, masks, tilings and named axes: no answer may depend on the tiling."""
 
 import math
-from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -46,7 +45,7 @@ def test_land_is_the_same_in_any_tiling(job, library, tiles, tmp_path):
     assert float(total) == math.fsum(moved[SEA])
     subtotals = [
         job.launch(lambda u, task: u[task.sea].sum(), u, TASK, reduce="sum"),
-        job.launch(lambda u, sea: (u * sea).sum(), u, grid.field("sea", SEA), reduce="sum"),
+        job.launch(lambda u, task: u[SEA[task.index]].sum(), u, TASK, reduce="sum"),
     ]
     assert list(map(float, subtotals)) == [START[SEA].sum()] * 2
     output = job.output(tmp_path / "out.zarr", out)
@@ -68,22 +67,22 @@ def test_a_subtotal_that_must_include_land_is_refused(library, is_native):
 
 
 @pytest.mark.parametrize(
-    ("kernel", "reduce", "wanted"),
+    ("kernel", "reduce"),
     [
-        (lambda u: u.min(), "min", None),
-        (lambda u: u[u < 9], "min", None),
-        (lambda u: (u < 9).sum(), "sum", None),
-        (lambda u: abs(u).max(), "max", 63),
-        (lambda u: (u * 0).max(), "max", 0),
-        (lambda u: u[u > 0], "min", 3),
-        (lambda u: np.where(u > 0, u, np.inf).min(), "min", 3),
+        (lambda u: u.min(), "min"),
+        (lambda u: u[u < 9], "min"),
+        (lambda u: (u < 9).sum(), "sum"),
+        (lambda u: abs(u).max(), "max"),
     ],
 )
-def test_the_zeros_of_land_do_not_slip_into_a_subtotal(kernel, reduce, wanted):
-    outcome = pytest.raises(stencil.JobFailed, match="includes land")
-    with outcome if wanted is None else nullcontext(), stencil.Job(reference=True) as job:
-        u = job.grid((8, 8), (2, 2), mask=SEA).field("u", START * SEA)
-        assert float(job.launch(kernel, u, reduce=reduce)) == wanted
+def test_the_zeros_of_land_do_not_slip_into_a_subtotal(kernel, reduce):
+    with (
+        pytest.raises(stencil.JobFailed, match=r"includes land.*TASK"),
+        stencil.Job(reference=True) as job,
+    ):
+        job.launch(
+            kernel, job.grid((8, 8), (2, 2), mask=SEA).field("u", START * SEA), reduce=reduce
+        )
 
 
 @pytest.mark.parametrize(
@@ -223,24 +222,19 @@ def test_grids_that_disagree_share_no_launch():
 
 
 @pytest.mark.parametrize(("rows", "levels"), [(3, 4), (2, 2)])
-def test_selected_sea_cells_that_happen_to_have_the_shape_of_a_tile(job, rows, levels):
-    def terms(u, task):
-        return u[task.sea], u[task.sea].ravel(), u.sum(axis=-1), u.sum(axis=-1).ravel()
+def test_selected_sea_cells_that_happen_to_have_the_shape_of_a_tile(venue, rows, levels):
+    def clear(u, task):
+        return u, u.sum(axis=-1)[..., None], u[task.sea].sum()
 
     sea = np.ones((8, 8), bool)
     sea[:rows, :4] = False
-    u = job.grid((8, 8), (2, 2), mask=sea).field("u", 1.0, extra=(levels,))
-    totals = job.launch(terms, u, TASK, reduce=("sum",) * 4)
-    assert list(map(float, totals)) == [sea.sum() * levels] * 4
-
-
-def test_a_kernel_that_is_given_its_task_must_leave_land_out_too():
-    refusal = pytest.raises(stencil.JobFailed, match="includes land")
-    with refusal, stencil.Job(reference=True) as job:
-        u = job.grid((8, 8), (2, 2), mask=SEA).field("u", 1.0)
-        own_mask = job.launch(lambda u, task: u[SEA[task.index]].sum(), u, TASK, reduce="sum")
-        assert float(own_mask) == SEA.sum()
-        job.launch(lambda u, task: (u * START[task.index]).sum(), u, TASK, reduce="sum")
+    with pytest.raises(stencil.JobFailed, match="levels of its sea"), stencil.Job(**venue) as job:
+        u = job.grid((8, 8), (2, 2), mask=sea).field("u", 1.0, extra=(levels,))
+        totals = [*job.launch(clear, u, TASK, reduce=("sum",) * 3)]
+        totals += job.launch(lambda u: (u.sum(axis=-1),), u, reduce=("sum",))
+        numbers = list(map(float, totals))
+        job.launch(lambda u, task: u[task.sea].ravel(), u, TASK, reduce="sum")
+    assert numbers == [sea.sum() * levels] * 4
 
 
 def test_a_task_without_a_tile_has_no_index():
