@@ -263,10 +263,10 @@ class Launcher:
             setups = self._setups.get(known.kernel.code, ())
             known.is_current = known.kernel._declare(self._job, launch, setups, is_setup=False)
         elif known.snapshot:
-            for _ in known.snapshot.words:
-                launch.param(integer=True)
             types = [kind.restore if type(kind) is _Parameter else None for kind in kinds]
             typed = tuple((at, np.dtype(t).name, t is bool) for at, t in enumerate(types) if t)
+            code, data = known.snapshot.fingerprint
+            launch.captured(code, data + repr(typed).encode(), len(known.snapshot.words))
             self._job.declare(launch, known.name, known.snapshot.manifest + pickle.dumps(typed, 5))
         return launch
 

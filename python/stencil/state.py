@@ -19,6 +19,7 @@ import numpy as np
 
 from stencil._checks import edits
 from stencil._checks.carried import Surroundings
+from stencil._shipping import files
 from stencil.errors import BadInput
 from stencil.fields import Field, TiledField
 from stencil.values import Value, Variable
@@ -243,6 +244,7 @@ class _Codec:
             "variables": vars(self._state),
             "contents": contents,
             "generators": None if generators == self._generators else generators,
+            "files": sorted(files.in_use(self._job._native)),
             "outputs": {
                 output._identity + output.path: output._counts for output in self._job._outputs
             },
@@ -291,6 +293,10 @@ class _Codec:
             np.random.set_state(numpy)
         # What the launcher believes that the job holds dates from before the skipped steps.
         self._job._launcher = self._job._launcher.after_skipping()
+        # The driver must wait for kernels that use files where its predecessor did.
+        files.forget(native)
+        if saved.get("files"):
+            files.note(native, frozenset(saved["files"]))
         for output in self._job._outputs:
             output._restore(saved["outputs"].get(output._identity + output.path))
         return int(saved["step"])

@@ -4,6 +4,7 @@
 //! checkpoint. Its bytes follow from the log, so any leader may store it again.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use stencil_model::{Buffer, PartitionId};
 use stencil_protocol::node::{StoreRequest, StoreRequestId, StoreRequestTarget, ToNode};
 use stencil_protocol::{MachineName, PackId};
 
-use crate::{COPIES, Disk, Inventory, Store, StoreError, pack};
+use crate::{COPIES, Disk, Inventory, Manifest, Store, StoreError, pack};
 
 /// How many pages may be on their way to the stores. They share connections with heartbeats.
 const IN_FLIGHT_MAX: usize = 8;
@@ -86,6 +87,19 @@ impl PageWriter {
     pub fn is_late(&self) -> bool {
         self.is_late
     }
+}
+
+/// The first and the last of the pages below `end` that are needed, and that no connected machine has.
+pub fn missing_pages(
+    manifest: &Manifest,
+    end: u64,
+    inventory: &Inventory,
+) -> Option<RangeInclusive<u64>> {
+    let skipped = manifest.skipped_pages();
+    let needed = (0..skipped.start.min(end)).chain(skipped.end..end);
+    let mut missing = needed.filter(|&it| inventory.holders(manifest.page(it)).next().is_none());
+    let first = missing.next()?;
+    Some(first..=missing.next_back().unwrap_or(first))
 }
 
 /// The machines that lack this page, the best first. Consecutive pages start at different machines.

@@ -54,6 +54,20 @@ pub struct Launch {
     /// Whether tasks get whole tiles even where those are automatic. This is for launches that
     /// store or audit tiles; nothing then checks that their results are independent of the tiles.
     pub whole_tiles: bool,
+    /// What stands for the kernel when a driver that is run again is compared with the job's record.
+    /// With `None`, that is the kernel's declaration.
+    pub captured: Option<Captured>,
+}
+
+/// Identifies a kernel whose declaration depends on what its driver has shipped before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Captured {
+    /// A digest of its code and settings.
+    pub code: u64,
+    /// A digest of the data that it captures.
+    pub data: u64,
+    /// How many of the launch's last parameters only encode that data.
+    pub params: usize,
 }
 
 impl Launch {
@@ -69,6 +83,7 @@ impl Launch {
             params: Vec::new(),
             reductions: Vec::new(),
             whole_tiles: false,
+            captured: None,
         }
     }
 

@@ -60,7 +60,7 @@ pub use cluster::{Cluster, Events, Key, Status, job_spec};
 pub use error::{Error, Exit, Misuse, Result};
 pub use handle::{FieldRef, KernelRef, SubsetRef, TopologyRef, Value, Variable};
 pub use job::{DriverState, Job, STATEMENT_BYTES_MAX, TilingBasis};
-pub use launch::{Launch, Param};
+pub use launch::{Captured, Launch, Param};
 pub use monitor::{Monitor, Progress};
 pub use reference::ReferenceBackend;
 pub use session::{End, RUN_AHEAD_BYTES_MAX, Session};

@@ -34,6 +34,8 @@ pub enum Statement {
         iteration: Iteration,
         /// How many statements follow before the job has all that the export holds.
         statements: u64,
+        /// The fields that the export lacks. They are undefined until a statement overwrites them.
+        left_out: Vec<FieldId>,
     },
 }
 
@@ -67,6 +69,16 @@ impl Statement {
             _ => &mut [],
         }
     }
+
+    /// The fields that it overwrites in every partition, without reading them. An upload may be one
+    /// of several that do so together.
+    pub fn overwritten(&self) -> Vec<FieldId> {
+        match self {
+            Self::Upload(field, _) => vec![*field],
+            Self::Block(block) => block.body.launches().flat_map(Launch::overwritten).collect(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// The launches between two cuts: iteration ends, blocking reads, or statements of other kinds.
@@ -78,6 +90,17 @@ pub struct Block {
     pub args: Vec<Arg>,
     /// Whether an iteration ends with this block.
     pub ends_iteration: bool,
+    /// What a driver that is run again compares with its own block.
+    pub fingerprint: Fingerprint,
+}
+
+/// Digests of what a block does, which do not depend on how its driver has numbered or encoded things.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    /// Of its kernels' code and settings.
+    pub code: u32,
+    /// Of all the rest: its ops, their fields and arguments, and the data that its kernels capture.
+    pub data: u32,
 }
 
 /// A block's structure.
@@ -90,7 +113,7 @@ pub struct Body {
 }
 
 /// An input to a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Arg {
     /// Given by the driver.
     Literal(Scalar),
@@ -154,6 +177,11 @@ impl Launch {
         let updated = self.writes.iter().filter(|field| !self.outputs.contains(field));
         let seen = self.halos.iter().map(|channel| &channel.field);
         self.reads.iter().chain(updated).chain(seen).copied()
+    }
+
+    /// Its outputs, if it runs in every partition.
+    pub fn overwritten(&self) -> impl Iterator<Item = FieldId> {
+        self.outputs.iter().copied().filter(|_| self.over.is_none())
     }
 
     /// The fields that may be different after it, even in partitions where it does not run.

@@ -167,25 +167,35 @@ impl Structure {
         }
     }
 
-    /// Adds what a later structure of the same job has declared [on demand](Change::is_on_demand).
-    pub fn declare_ahead(&mut self, later: &Self) {
-        self.schema.code.clone_from(&later.schema.code);
-        self.schema.kernels.clone_from(&later.schema.kernels);
-        self.sets.clone_from(&later.sets);
+    /// Replaces what it has declared [on demand](Change::is_on_demand) by what `other` has.
+    pub fn adopt_on_demand(&mut self, other: &Self) {
+        self.schema.code.clone_from(&other.schema.code);
+        self.schema.kernels.clone_from(&other.schema.kernels);
+        self.sets.clone_from(&other.sets);
     }
 
-    /// Changes that make this structure from an empty one.
+    /// The changes [on demand](Change::is_on_demand) that it has had since it was like `earlier`.
+    pub fn on_demand_since(&self, earlier: &Self) -> Vec<Change> {
+        let (ours, theirs) = (&self.schema, &earlier.schema);
+        let is_gone = |hash: &_| !ours.code.contains_key(hash);
+        let gone: Vec<_> = theirs.code.keys().copied().filter(is_gone).collect();
+        let code = ours.code.iter().filter(|(hash, _)| !theirs.code.contains_key(hash));
+        let declarations = ((!gone.is_empty()).then_some(Declaration::Discard(gone)).into_iter())
+            .chain(code.map(|(_, code)| Declaration::Code(code.clone())))
+            .chain(ours.kernels[theirs.kernels.len()..].iter().cloned().map(Declaration::Kernel));
+        let sets = self.sets[earlier.sets.len()..].iter().cloned().map(Change::Set);
+        declarations.map(Change::Declare).chain(sets).collect()
+    }
+
+    /// Changes that make this structure from an empty one, other than [those on demand](Self::on_demand_since).
     pub fn changes(&self) -> impl Iterator<Item = Change> + use<> {
-        let Schema { fields, topologies, kernels, code } = self.schema.clone();
+        let Schema { fields, topologies, .. } = self.schema.clone();
         let declarations = (topologies.into_iter().map(Declaration::Topology))
-            .chain(fields.into_iter().map(Declaration::Field))
-            .chain(code.into_values().map(Declaration::Code))
-            .chain(kernels.into_iter().map(Declaration::Kernel));
+            .chain(fields.into_iter().map(Declaration::Field));
         let (add, add_edges) = (self.partitions.iter().copied().collect(), self.edges().collect());
         let edit = Change::Edit(Edit { add, add_edges, ..Edit::default() });
-        let sets = self.sets.clone().into_iter().map(Change::Set);
         let hints = Change::CostHints(self.cost_hints.clone().into_iter().collect());
-        declarations.map(Change::Declare).chain(sets).chain([edit, hints])
+        declarations.map(Change::Declare).chain([edit, hints])
     }
 
     fn remove(&mut self, partition: PartitionId) {
@@ -244,7 +254,7 @@ mod tests {
             structure.check_change(&change).unwrap();
             structure.apply(&change);
             let mut rebuilt = Structure::default();
-            for change in structure.changes() {
+            for change in structure.changes().chain(structure.on_demand_since(&rebuilt)) {
                 rebuilt.check_change(&change).unwrap();
                 rebuilt.apply(&change);
             }

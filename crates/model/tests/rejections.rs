@@ -37,7 +37,12 @@ fn edit(remove: &[u32], add: &[u32], edges: &[(TopologyId, u32, u32)]) -> Change
 }
 
 fn block(ops: Vec<Op>, registers: u32, args: Vec<Arg>) -> Statement {
-    Statement::Block(Block { body: Body { ops, registers }, args, ends_iteration: true })
+    Statement::Block(Block {
+        body: Body { ops, registers },
+        args,
+        ends_iteration: true,
+        ..Block::default()
+    })
 }
 
 fn launch(reads: &[FieldId], writes: &[FieldId], halos: &[(FieldId, TopologyId)]) -> Launch {

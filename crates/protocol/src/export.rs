@@ -46,7 +46,8 @@ pub struct Description {
     pub kernels: BTreeMap<String, BTreeSet<String>>,
     /// The newest restart point, if its driver made any.
     pub restart_point: Option<PointDescription>,
-    /// What its driver must repeat. `None` if the export was cut exactly at the restart point.
+    /// What its driver must repeat. `None` if the export was cut exactly at the restart point. If
+    /// there is neither, the job's record was lost, and the export can only be read.
     pub record: Option<RecordDescription>,
     /// The fields that it lacks because the job was about to overwrite them. A resumed script must
     /// do so too, before it reads them.
@@ -82,6 +83,9 @@ pub struct FieldDescription {
     pub halo: u32,
     /// Whether the export has its data. A field that was never written has none.
     pub is_stored: bool,
+    /// Whether it is scratch, and so has data only inside an iteration.
+    #[serde(default)]
+    pub is_scratch: bool,
 }
 
 /// The kinds of [`Layout`].
@@ -206,6 +210,7 @@ impl FieldDescription {
             tiles,
             halo,
             is_stored,
+            is_scratch: field.is_scratch,
         }
     }
 

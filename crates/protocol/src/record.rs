@@ -8,7 +8,9 @@
 //! little-endian.
 
 use bytes::{Buf, Bytes};
-use stencil_model::{AnswerChunk, Arg, Change, FieldId, PartitionId, Pieces, Scalar, Statement};
+use stencil_model::{
+    AnswerChunk, Arg, Change, FieldId, Fingerprint, PartitionId, Pieces, Scalar, Statement,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The size of the pages in which a record is stored, unless a job asks for another.
@@ -26,14 +28,14 @@ const SCALAR_BYTES: usize = 9;
 pub enum Kind {
     /// The declaration of a field or a topology. The word is its digest.
     Declaration = b'D',
-    /// The declaration of code, a kernel or a subset, which drivers make when they first need it. The
-    /// word is its digest.
+    /// The declaration of code, a kernel or a subset, which drivers make when they first need it. It is
+    /// never compared: the fingerprints of the blocks that use it stand for it.
     OnDemand = b'K',
     /// A change of partitions or edges. The word is its digest.
     Edit = b'E',
     /// An upload. The word is its digest.
     Upload = b'U',
-    /// A block that ends no iteration. The word is its digest, and the bytes are its values.
+    /// A block that ends no iteration. The word is its fingerprint, and the bytes are its values.
     Block = b'B',
     /// The same for a block that ends an iteration.
     Iteration = b'I',
@@ -112,11 +114,15 @@ impl Entry {
         Self { kind: Kind::of(statement), word, bytes }
     }
 
-    /// The word of a statement that is neither a fetch nor a restart point, and whose args are all
-    /// literals. Equal statements have equal words within one release.
+    /// The word of a statement that is neither a fetch nor a restart point. Equal statements have equal
+    /// words within one release.
     pub fn word_of(statement: &Statement) -> u64 {
         match statement {
             Statement::Import { statements, .. } => *statements,
+            Statement::Block(block) => {
+                u64::from(block.fingerprint.code) << 32 | u64::from(block.fingerprint.data)
+            }
+            Statement::Change(change) if change.is_on_demand() => 0,
             _ => xxh3_64(&postcard::to_stdvec(statement).expect("every statement can be encoded")),
         }
     }
@@ -150,6 +156,11 @@ impl Entry {
         }
         buffer.advance(HEADER_BYTES);
         Ok(Some(Self { kind, word, bytes: buffer.split_to(len).freeze() }))
+    }
+
+    /// The fingerprint of a block.
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint { code: (self.word >> 32) as u32, data: self.word as u32 }
     }
 
     /// The values of a block, or the scalars of a restart point.

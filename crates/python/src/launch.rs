@@ -3,9 +3,12 @@
 use std::path::PathBuf;
 
 use pyo3::prelude::*;
-use stencil_client::{self as client, FieldRef, KernelRef, Param, SubsetRef, TopologyRef};
+use stencil_client::{
+    self as client, Captured, FieldRef, KernelRef, Param, SubsetRef, TopologyRef,
+};
 use stencil_kernels::{Argument, DriverContext, NativeConfig, SetupCall, Signature};
 use stencil_model::{Distribution, Iteration, Reduce};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::convert::{self, BadInput, Field, Subset, Topology};
 
@@ -26,6 +29,7 @@ pub struct Launch {
     integers: Vec<bool>,
     reductions: Vec<Reduce>,
     whole_tiles: bool,
+    captured: Option<Captured>,
 }
 
 #[pymethods]
@@ -87,6 +91,13 @@ impl Launch {
         self.signature.0.push(argument);
     }
 
+    /// Takes the digests of a Python kernel, and the last parameters, which encode what it captures.
+    fn captured(&mut self, code: &[u8], data: &[u8], params: usize) {
+        let (code, data) = (xxh3_64(code), xxh3_64(&[data, &self.signature.encode()].concat()));
+        self.captured = Some(Captured { code, data, params });
+        (0..params).for_each(|_| self.param(true));
+    }
+
     fn task(&mut self, whole_tiles: bool) {
         self.whole_tiles |= whole_tiles;
         self.signature.0.push(Argument::Task);
@@ -109,6 +120,7 @@ impl Launch {
         }
         Ok(client::Launch {
             whole_tiles: self.whole_tiles,
+            captured: self.captured,
             kernel: self.kernel.expect("a launch is declared before it is issued"),
             over: self.over,
             reads,

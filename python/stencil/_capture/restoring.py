@@ -90,6 +90,10 @@ def itself(thing: Any) -> Any:
     return thing
 
 
+def between(_before: str, thing: Any, _after: str) -> Any:
+    return thing
+
+
 def installed(module: str, name: str) -> Any:
     return functools.reduce(getattr, name.split("."), importlib.import_module(module))
 

@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from stencil._checks.carried import globals_read, is_users
+from stencil._shipping.fingerprints import without_lines
 
 _ITEMS_MAX = 2000
 _DEPTH_MAX = 4
@@ -62,7 +63,7 @@ def _text(item: Any) -> str | None:
     if isinstance(item, types.FunctionType) and is_users(item.__code__.co_filename):
         item = item.__code__
     if isinstance(item, types.CodeType):
-        return _digest(repr(_without_lines(item)).encode())
+        return _digest(repr(without_lines(item)).encode())
     if type(item) is np.ndarray and not item.dtype.hasobject and item.nbytes <= _ARRAY_BYTES_MAX:
         return _digest(item.tobytes())
     if isinstance(item, int | float | complex | str | np.number | np.bool_ | None):
@@ -78,12 +79,6 @@ def _number(item: Any) -> str:
 
 def _digest(data: bytes) -> str:
     return _DIGEST + hashlib.sha256(data).hexdigest()[:16]
-
-
-def _without_lines(item: Any) -> Any:
-    if isinstance(item, types.CodeType):
-        return item.co_code, item.co_names, [*map(_without_lines, item.co_consts)]
-    return sorted(map(repr, item)) if isinstance(item, frozenset) else item
 
 
 def _members(path: str, item: Any) -> Iterator[tuple[str, Any]]:

@@ -27,6 +27,11 @@ def note(job: _native.Job, names: frozenset[str]) -> None:
     _in_use[job][1].update(names)
 
 
+def in_use(job: _native.Job) -> frozenset[str]:
+    """The names that have been noted, and not forgotten since."""
+    return frozenset(_in_use[job][1] if job in _in_use else ())
+
+
 def forget(job: _native.Job) -> None:
     """Notes that `job` has no tasks left."""
     _in_use.pop(job, None)

@@ -21,28 +21,29 @@ class Floats:
         """Notes variables that are being guarded and pickled."""
         self._held += [[owner, name, value] for name, value in variables if type(value) is float]
 
-    def patch(self, image: bytes) -> bytes | None:
-        """The image with their new values, or None, after which the guards are of no more use."""
+    def patch(self, *pickles: bytes) -> list[bytes] | None:
+        """The pickles with their new values, or None, after which the guards are of no more use."""
         changed = [(each, now) for each in self._held if (now := _read(*each[:2])) is not each[2]]
         if any(type(now) is not float for _, now in changed):
             return None
         if len(self._guards.take_broken()) != len(changed):
             return None
         counts = Counter((_pickled(each[2]), _pickled(now)) for each, now in changed)
-        patched = bytearray(image)
-        for (old, new), count in counts.items():
-            places = [at := image.find(old)]
-            while at >= 0 and len(places) <= count:
-                places.append(at := image.find(old, at + 1))
-            if places.pop() >= 0 or len(places) != count:
-                # Something else has the same bytes.
-                return None
-            for at in places:
-                patched[at : at + len(new)] = new
+        patched = [*map(bytearray, pickles)]
+        for image, copy in zip(pickles, patched, strict=True):
+            for (old, new), count in counts.items():
+                places = [at := image.find(old)]
+                while at >= 0 and len(places) <= count:
+                    places.append(at := image.find(old, at + 1))
+                if places.pop() >= 0 or len(places) != count:
+                    # Something else has the same bytes.
+                    return None
+                for at in places:
+                    copy[at : at + len(new)] = new
         for each, now in changed:
             owner, name, each[2] = *each[:2], now
             self._guards.cell(owner) if type(owner) is CellType else self._guards.entry(owner, name)
-        return bytes(patched)
+        return [*map(bytes, patched)]
 
 
 def _read(owner: Any, name: str) -> Any:

@@ -47,6 +47,7 @@ from stencil._capture.guards import (
     slots,
 )
 from stencil._capture.origin import is_importable, is_users, is_users_class
+from stencil._shipping.fingerprints import BEGIN, END, Fingerprint
 from stencil._shipping.floats import Floats
 
 INLINE_BYTES_MAX = 4096
@@ -65,7 +66,7 @@ _PROTOCOLS = {"shape", "dtype", "ndim", "size", "keys", "matvec", "rmatvec", "ma
 _OF_THE_DRIVER = {f"stencil.{name}" for name in ("job", "topologies", "fields", "values", "output")}
 """The modules of objects that stand for parts of a job."""
 _RANDOM_ID = re.compile("[0-9a-f]{32}")
-_CLASS_CACHES = ("__slotnames__", "__static_attributes__")
+_CLASS_CACHES = ("__slotnames__", "__static_attributes__", "__firstlineno__")
 _ATOMS = {type(None), bool, int, float, complex}
 IMMUTABLE = (
     *(np.dtype, np.number, np.bool_, np.ufunc, range, slice, re.Pattern, enum.Enum),
@@ -108,6 +109,11 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(self.out, protocol=5)
         self.guards = guards or Guards()
         self.floats = Floats(self.guards)
+        self.trace: list[Any] = []
+        """Every object that has been visited, for the kernel's fingerprint."""
+        self.fingerprint = Fingerprint(b"", b"")
+        self.sends_caches, self.has_caches = True, False
+        """Whether the results that caches hold are sent, and whether any have been."""
         self.source: dict[str, dict[int, str]] = {}
         self.codes: set[CodeType] = set()
         self.packages: set[str] = set()
@@ -135,6 +141,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._copied: set[int] = set()
         self._views: dict[int, int] = {}
         self._strings: dict[str | bytes, str | bytes] = {}
+        self._scalars: dict[bytes, Any] = {}
         self._scopes: dict[int, _Call] = {}
         self._seen: dict[int, Any] = {}
         self._arrays = 0
@@ -158,6 +165,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def persistent_id(self, obj: Any) -> Any:
         """Sees every object. It replaces those whose identity or order is an accident."""
         kind = type(obj)
+        self.trace.append(obj)
         if kind in _ATOMS:
             return None
         if kind is str and "{" in obj and obj not in self._strings and not self.is_complete:
@@ -177,6 +185,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 self.mutable[id(obj)] = obj
                 self._seen[id(obj)] = self._guard_container(obj)
             return self._seen[id(obj)]
+        if isinstance(obj, np.dtype | np.number | np.bool_):
+            # One that was restored from a restart point is a copy.
+            self.trace[-1] = self._scalars.setdefault(pickle.dumps(obj), obj)
+            return self.trace[-1]
         return None
 
     def _guard_container(self, obj: Any) -> Any:
@@ -202,7 +214,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._module(obj)
         if kind is CodeType:
             bare = _Call(self.dispatch_table[CodeType](obj.replace(co_filename="")))
-            return restoring.code, (bare, self._read(obj))
+            return restoring.code, (_no_data(bare), self._read(obj))
         if kind is CellType:
             self.guards.cell(obj)
             with suppress(ValueError):
@@ -282,6 +294,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         table, entries = caches.entries(function)
         self.guards.items(table)
         state = tuple(each for each in entries if self._is_trial or self._can_pickle(each))
+        state = state if self.sends_caches else ()
+        self.has_caches |= bool(state)
         made = (function.__wrapped__, *function.cache_parameters().values())
         return caches.restore, made, state, None, None, caches.fill
 
@@ -299,7 +313,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         digest = hashlib.blake2b(alone.out.getvalue(), digest_size=16).digest()
         self.compiled.append((obj, digest))
         # It would keep an older copy of a class, whose instances are of another type.
-        return restoring.once, (None if alone.has_classes else digest, _Call(parts))
+        return restoring.once, (None if alone.has_classes else _no_data(digest), _Call(parts))
 
     def _array(self, array: Any) -> Any:
         self.guards.layout(array)
@@ -311,7 +325,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._reach.shared_bases.add(id(base))
         if base is not array and is_flat(base) and type(base) in (np.ndarray, np.memmap):
             is_cheap = base.nbytes <= max(4 * array.nbytes, _WHOLE_BASE_BYTES)
-            if is_cheap or id(base) in self._reach.shared_bases:
+            # An array that was restored from a restart point is a view of all of its base.
+            is_whole = is_flat(array) and base.nbytes == array.nbytes
+            if (is_cheap and not is_whole) or id(base) in self._reach.shared_bases:
                 offset = _address(array) - _address(base)
                 return restoring.view, (base, offset, array.dtype, array.shape, array.strides)
             self._copied.add(id(base))
@@ -524,6 +540,11 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         for number in {number for _, _, number in code.co_lines() if number}:
             lines[number] = linecache.getline(code.co_filename, number)
         return name
+
+
+def _no_data(item: Any) -> _Call:
+    """Pickles as `item`, which is left out of the data of the kernel's fingerprint."""
+    return _Call((restoring.between, (BEGIN, item, END)))
 
 
 def _in_order(members: Any) -> list[Any]:

@@ -23,8 +23,9 @@ from stencil._capture.guards import Guards
 from stencil._capture.restoring import ARRAY_LABEL, PYTHON
 from stencil._shipping import frozen
 from stencil._shipping.driver_code import Driver
+from stencil._shipping.fingerprints import Fingerprint, fingerprint
 from stencil._shipping.floats import Floats
-from stencil._shipping.pickler import Pickler, Reach
+from stencil._shipping.pickler import Pickler, Reach, Ship
 from stencil.errors import BadInput
 
 _PIECE_BYTES = 1 << 20
@@ -53,6 +54,7 @@ class Snapshot(NamedTuple):
     arrays: frozenset[bytes]
     """Those of its pieces that hold arrays."""
     floats: Floats | None
+    fingerprint: Fingerprint
 
 
 @dataclass
@@ -87,7 +89,7 @@ class Shipper:
         self._job = job
         self._families: dict[tuple[str, int], _Family] = {}
         self._labels = Labels()
-        self._words: dict[Any, set[str]] = {}
+        self._reached: dict[Any, tuple[set[str], set[CodeType]]] = {}
         self._arrays: weakref.WeakKeyDictionary[_native.Memory, list[bytes]]
         self._arrays = weakref.WeakKeyDictionary()
         # The size of each piece that the job holds, by its hash.
@@ -99,18 +101,20 @@ class Shipper:
     def take(self, name: str, kernel: Callable[..., Any], code: CodeType | None) -> Snapshot:
         """Takes a snapshot of `kernel`, whose own code is `code` if it is a function."""
         # The last snapshot's words save the passes that would find them again.
-        reach = Reach(set(self._words[code])) if code in self._words else Reach()
+        words, codes = self._reached.get(code, (Reach().words, None))
         used: set[bytes] = set()
+        ship = functools.partial(self._ship_array, name, used)
         try:
-            image, pickler = image_of(
-                kernel, reach, functools.partial(self._ship_array, name, used), self._labels
-            )
+            image, pickler = image_of(kernel, reach := Reach(set(words)), ship, self._labels)
+            if codes not in (None, pickler.codes):
+                # What is sent must not depend on code that only an earlier snapshot reached.
+                image, pickler = image_of(kernel, reach := Reach(), ship, self._labels)
         except BadInput:
             raise
         except (pickle.PickleError, TypeError, ValueError, AttributeError, RecursionError) as error:
             raise BadInput(f"cannot ship the kernel `{name}`: {error}") from error
         if code is not None:
-            self._words[code] = reach.words
+            self._reached[code] = reach.words, pickler.codes
         # The digest of a compiled function depends on the floats that it reaches.
         floats = None if pickler.compiled else pickler.floats
         blank = Snapshot(
@@ -123,13 +127,17 @@ class Shipper:
             image,
             frozenset(used),
             floats,
+            pickler.fingerprint,
         )
         return self._send(blank)
 
     def refresh(self, stale: Snapshot) -> Snapshot | None:
         """A current snapshot, if that takes only new values of floats. `stale` is used up."""
-        image = stale.floats and stale.floats.patch(stale.image)
-        return self._send(stale._replace(image=image)) if image else None
+        patched = stale.floats and stale.floats.patch(stale.image, stale.fingerprint.data)
+        if not patched:
+            return None
+        current = Fingerprint(stale.fingerprint.code, patched[1])
+        return self._send(stale._replace(image=patched[0], fingerprint=current))
 
     def _send(self, snapshot: Snapshot) -> Snapshot:
         image = snapshot.image
@@ -216,16 +224,14 @@ def image_of(
     labels: Labels,
 ) -> tuple[bytes, Pickler]:
     """Pickles the settings, and then the kernel with what its process must know about it."""
-    while True:
-        pickler = Pickler(reach, ship)
-        pickler.dump(kernel)
-        if not pickler.is_final():
-            continue
-        driver = Driver(pickler.globals)
-        words = set(reach.words)
-        pickler.dump(settings.assignments(pickler.packages, words, driver.code, pickler.guards))
-        if pickler.is_final():
-            break
+    pickler, driver, words = _pickle_whole(kernel, reach, ship, sends_caches=True)
+    # What a cache holds depends on the steps that the driver has skipped.
+    bare = (
+        _pickle_whole(kernel, Reach(), ship, sends_caches=False)[0]
+        if pickler.has_caches
+        else pickler
+    )
+    trace = [*bare.trace]
     frozen.check(pickler.compiled, driver.code)
     reads, files = driver.reads(pickler), pickler.file_names()
     pickler.is_complete = True
@@ -239,5 +245,23 @@ def image_of(
     read = settings.read(words | reach.words, pickler.packages, pickler.guards)
     first.dump(tuple(read._replace(machine=platform.facts(uses))))
     header = first.out.getvalue()
+    pickler.fingerprint = fingerprint(trace, header)
     pickler.files = files if settings.may_use_files(read) else frozenset()
     return len(header).to_bytes(8, "little") + header + pickler.out.getvalue(), pickler
+
+
+def _pickle_whole(
+    kernel: Callable[..., Any], reach: Reach, ship: Ship, *, sends_caches: bool
+) -> tuple[Pickler, Driver, set[str]]:
+    """Pickles the kernel and the driver's assignments to libraries, until a pass misses nothing."""
+    while True:
+        pickler = Pickler(reach, ship)
+        pickler.sends_caches = sends_caches
+        pickler.dump(kernel)
+        if not pickler.is_final():
+            continue
+        driver = Driver(pickler.globals)
+        words = set(reach.words)
+        pickler.dump(settings.assignments(pickler.packages, words, driver.code, pickler.guards))
+        if pickler.is_final():
+            return pickler, driver, words

@@ -37,6 +37,7 @@ pub struct Export {
     /// The store requests that remain. Those of one stage run side by side, once the stage before is done.
     stages: VecDeque<BTreeMap<StoreRequestTarget, StoreRequest>>,
     absent_since_ms: Option<u64>,
+    is_resumable: bool,
 }
 
 impl Export {
@@ -51,15 +52,22 @@ impl Export {
         unstored_page: impl Fn(u64) -> Option<Bytes>,
     ) -> Self {
         let name = FolderName(started_ms, manifest.job().0, manifest.saved().unwrap_or_default().0);
-        let folder = Path::new(parent).join(name.to_string()).display().to_string();
-        let pieces = manifest.saved_pieces().into_iter();
+        // One that cannot be resumed must neither replace an earlier one, nor be chosen over it.
+        let is_resumable =
+            contents.description.record.is_some() || contents.description.restart_point.is_some();
+        let name = if is_resumable { name.to_string() } else { format!("fields-only/{name}") };
+        let folder = Path::new(parent).join(name).display().to_string();
+        let is_exported = |pack: &PackId| contents.description.fields[pack.field.index()].is_stored;
+        let pieces = manifest.saved_pieces().into_iter().filter(|(pack, _)| is_exported(pack));
         let mut copying: BTreeMap<_, _> = pieces
             .map(|(pack, partitions)| {
                 (StoreRequestTarget::Pack(pack), StoreRequest::ExportPieces(pack, partitions))
             })
             .collect();
         let mut packs = BTreeMap::<FieldId, usize>::new();
-        manifest.saved_packs().for_each(|pack| *packs.entry(pack.field).or_default() += 1);
+        for pack in manifest.saved_packs().filter(is_exported) {
+            *packs.entry(pack.field).or_default() += 1;
+        }
         let mut assembling = BTreeMap::new();
         for (field, packs) in packs {
             let described = &contents.description.fields[field.index()];
@@ -91,6 +99,7 @@ impl Export {
             store_requests: StoreRequests::new(manifest.job(), folder),
             stages: [drafting, copying, assembling, sealing].into(),
             absent_since_ms: None,
+            is_resumable,
         }
     }
 
@@ -122,7 +131,15 @@ impl Export {
         let absent = self.packs().any(|pack| inventory.holders(pack).next().is_none());
         self.absent_since_ms = absent.then(|| self.absent_since_ms.unwrap_or(now_ms));
         while self.stages.pop_front_if(|stage| stage.is_empty()).is_some() {}
-        let Some(stage) = self.stages.front() else { return Step::Done(Ok(())) };
+        let Some(stage) = self.stages.front() else {
+            return Step::Done(self.is_resumable.then_some(()).ok_or_else(|| {
+                format!(
+                    "a part of the job's record is lost, so no driver could continue from an export; \
+                     its fields were written to {} to be read",
+                    self.folder()
+                )
+            }));
+        };
         if let Some(failure) = &self.store_requests.failure {
             return Step::Done(Err(failure.clone()));
         } else if self.absent_since_ms.is_some_and(|since_ms| now_ms >= since_ms + ABSENCE_MAX_MS) {

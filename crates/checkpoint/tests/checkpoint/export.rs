@@ -30,6 +30,7 @@ fn contents(world: &World, name: &str) -> Contents {
         tiles: Vec::new(),
         halo: 0,
         is_stored: true,
+        is_scratch: false,
     };
     let description = Description {
         job: name.into(),

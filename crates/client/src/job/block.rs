@@ -88,7 +88,7 @@ impl OpenBlock {
             self.begin_iteration();
         }
         let (body, args) = (std::mem::take(&mut self.body), std::mem::take(&mut self.args));
-        Block { body, args, ends_iteration }
+        Block { body, args, ends_iteration, ..Block::default() }
     }
 
     /// Adds `launch` with these parameters and reductions, and returns the reduced values.

@@ -38,6 +38,7 @@ impl Job {
         for &field in &checked.outputs {
             self.scratch.on_overwritten(self.structure.schema(), field, checked.over);
         }
+        self.fingerprinter.on_launch(checked.kernel, launch.captured);
         let values = self.block.launch(checked, &params, &launch.reductions);
         Ok(values.into_iter().map(|value| Value(owner, value)).collect())
     }

@@ -36,6 +36,10 @@ impl Job {
             self.scratch.check_read(self.structure.schema(), field, None)?;
         }
         self.cut("upload")?;
+        if !is_everywhere {
+            self.make_room()?;
+            self.check_is_not_left_out(field)?;
+        }
         let mut pieces = pieces.into_iter().peekable();
         while let Some(first) = pieces.next() {
             let mut bytes = first.1.len();

@@ -61,6 +61,7 @@ impl Job {
         if known.is_none() {
             self.change(Change::Set(set), "declare a subset")?;
         }
+        self.fingerprinter.on_subset(id, &self.structure.sets()[id.index()]);
         Ok(SubsetRef(self.owner, id))
     }
 
@@ -138,8 +139,8 @@ impl Job {
         self.declare(Declaration::Discard(hashes))
     }
 
-    /// Declares a kernel from any source, unless the job has the same one. It may have it from before
-    /// the restart point that this driver skipped to.
+    /// Declares a kernel from any source, unless the job has the same one. It may have it from an
+    /// earlier driver.
     pub fn kernel(&mut self, spec: KernelSpec) -> Result<KernelRef> {
         if spec.source == KernelSource::Builtin
             && let Some(known) = self.backend()?.builtins()
@@ -150,9 +151,13 @@ impl Job {
         if let Some(change) = self.import.as_mut().and_then(|import| import.change_in(&spec)) {
             self.report_change(change);
         }
+        self.declare_kernel(spec)
+    }
+
+    pub(super) fn declare_kernel(&mut self, spec: KernelSpec) -> Result<KernelRef> {
         let known = self.structure.schema().kernels.iter().position(|known| *known == spec);
         if known.is_none() {
-            if self.inherited_kernels.remove(&spec.name) {
+            if self.inherited_kernels.remove(&spec.name) && self.has_resumable_loop {
                 let name = &spec.name;
                 self.monitor.notify(format!(
                     "the kernel `{name}` has other code, or captures other data, than under the job's \
@@ -162,8 +167,10 @@ impl Job {
             self.declare(Declaration::Kernel(spec))?;
         }
         let index = known.unwrap_or_else(|| self.structure.schema().kernels.len() - 1);
-        self.inherited_kernels.remove(&self.structure.schema().kernels[index].name);
-        Ok(KernelRef(self.owner, KernelId(index as u32)))
+        let (id, spec) = (KernelId(index as u32), &self.structure.schema().kernels[index]);
+        self.inherited_kernels.remove(&spec.name);
+        self.fingerprinter.on_kernel(id, spec);
+        Ok(KernelRef(self.owner, id))
     }
 
     fn grid_where(

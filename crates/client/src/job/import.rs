@@ -24,7 +24,7 @@ pub(super) struct Import {
     is_loaded: bool,
     /// The kernels that the user has heard about.
     reported: BTreeSet<String>,
-    /// The fields that the export left out, and that this driver has yet to overwrite.
+    /// The fields that the export left out, and that no driver has overwritten yet.
     undefined: BTreeSet<FieldId>,
 }
 
@@ -33,8 +33,9 @@ impl Import {
         Self { origin, is_loaded: false, reported: BTreeSet::new(), undefined: BTreeSet::new() }
     }
 
-    pub fn loaded(self) -> Self {
-        Self { is_loaded: true, ..self }
+    /// Notes that the job has all that the export holds, and has yet to overwrite these fields.
+    pub fn set_loaded(&mut self, undefined: &[FieldId]) {
+        (self.is_loaded, self.undefined) = (true, undefined.iter().copied().collect());
     }
 
     /// How this kernel differs from the exported job's, unless that has been said.
@@ -134,9 +135,8 @@ impl Job {
         self.import.as_ref().map(|import| &*import.origin)
     }
 
-    /// Waits until another statement may be issued, and loads the export first if that is due.
-    pub(super) fn make_room(&mut self) -> Result<()> {
-        self.backend()?.make_room()?;
+    /// Loads the export if the driver has just come to the end of its record. Call it when there is room.
+    pub(super) fn import_after_record(&mut self) -> Result<()> {
         if self.pending_import().is_some()
             && let Some(changes) = self.backend()?.pass_import()
         {
@@ -212,8 +212,7 @@ impl Job {
         }
         for launch in block.body.launches() {
             launch.inputs().try_for_each(|field| self.check_is_not_left_out(field))?;
-            let everywhere = launch.outputs.iter().filter(|_| launch.over.is_none());
-            everywhere.for_each(|&field| self.on_left_out_overwritten(field));
+            launch.overwritten().for_each(|field| self.on_left_out_overwritten(field));
         }
         Ok(())
     }
@@ -273,17 +272,21 @@ impl Job {
         compared: Comparison,
         last: Option<Statement>,
     ) -> Result<()> {
-        let Some(import) = self.import.take() else { return Ok(()) };
+        let Some(import) = &mut self.import else { return Ok(()) };
         let (origin, fields) = (import.origin.clone(), &self.structure.schema().fields);
-        let is_left_out =
-            |id: &FieldId| origin.contents.description.left_out.contains(&fields[id.index()].name);
-        let undefined = (0..fields.len() as u32).map(FieldId).filter(is_left_out).collect();
-        self.import = Some(Import { undefined, ..import.loaded() });
-        let kernel = KernelId(self.structure.schema().kernels.len() as u32);
+        // Scratch fields have a check of their own, which knows about subsets.
+        let is_left_out = |id: &FieldId| {
+            let field = &fields[id.index()];
+            let was_scratch =
+                import.exported(&field.name).is_some_and(|it| it.is_scratch && !it.is_stored);
+            !field.is_scratch
+                && (was_scratch || origin.contents.description.left_out.contains(&field.name))
+        };
+        let left_out: Vec<_> = (0..fields.len() as u32).map(FieldId).filter(is_left_out).collect();
+        import.set_loaded(&left_out);
         let (name, config) = (LOAD_KERNEL.into(), origin.folder.clone().into());
         let spec = KernelSpec { name, source: KernelSource::Builtin, config };
-        let declaration = Change::Declare(Declaration::Kernel(spec));
-        self.structure.apply(&declaration);
+        let kernel = self.declare_kernel(spec).inspect_err(|_| self.detach())?.id();
         let launch = |field| {
             Op::Launch(Launch {
                 kernel,
@@ -293,12 +296,11 @@ impl Job {
             })
         };
         let body = Body { ops: compared.stored.into_iter().map(launch).collect(), registers: 0 };
-        statements.push(Statement::Change(declaration));
         statements.push(Statement::Block(Block { body, ..Block::default() }));
         statements.extend(last);
         self.iteration = self.iteration.max(Iteration(origin.contents.description.iteration));
-        let start =
-            Statement::Import { iteration: self.iteration, statements: statements.len() as u64 };
+        let (iteration, count) = (self.iteration, statements.len() as u64);
+        let start = Statement::Import { iteration, statements: count, left_out };
         compared.changes.into_iter().for_each(|change| self.report_change(change));
         let backend = self.backend()?;
         let issue = |statement| backend.make_room().and_then(|()| backend.issue(statement));

@@ -1,12 +1,14 @@
 //! A job, as its driver sees it: calls go in, and checked statements come out.
 //!
 //! The statements depend on the calls alone, never on timing, so a driver that is run again issues
-//! the same ones. Only restart points may come at any time. Nothing here does I/O; that is the [`Backend`]'s business.
+//! the same ones. There are two exceptions. Restart points may come at any time, and code, kernels and
+//! subsets are declared only if the job lacks them. Nothing here does I/O; that is the [`Backend`]'s business.
 
 mod block;
 mod compute;
 mod data;
 mod declare;
+mod fingerprint;
 mod import;
 mod restart;
 mod scratch;
@@ -20,6 +22,7 @@ use stencil_protocol::JobId;
 use stencil_protocol::status::Traffic;
 
 use self::block::OpenBlock;
+use self::fingerprint::Fingerprinter;
 use self::import::Import;
 pub use self::restart::DriverState;
 use self::scratch::ScratchFields;
@@ -38,7 +41,10 @@ pub const STATEMENT_BYTES_MAX: usize = 40 << 20;
 pub struct Job {
     owner: Owner,
     structure: Structure,
+    /// While the driver catches up, the code, kernels and subsets that the job really has.
+    on_cluster: Option<Structure>,
     block: OpenBlock,
+    fingerprinter: Fingerprinter,
     scratch: ScratchFields,
     iteration: Iteration,
     monitor: Monitor,
@@ -51,7 +57,7 @@ pub struct Job {
     discarding: BTreeSet<CodeHash>,
     /// Whether the last block that was issued ended an iteration.
     is_between_iterations: bool,
-    /// The names of the kernels that came with a restart point, until this driver declares them.
+    /// The names of the kernels that earlier drivers declared, until this driver declares them.
     inherited_kernels: BTreeSet<String>,
     /// If the job was resumed from an export.
     import: Option<Import>,
@@ -66,18 +72,22 @@ impl Job {
 
     /// A job whose statements go to `backend`.
     pub fn over(backend: Box<dyn Backend>) -> Self {
+        let past = backend.past();
+        let kernels = past.on_demand.schema().kernels.iter();
         Self {
             owner: Owner::unique(),
-            structure: Structure::default(),
+            structure: past.on_demand.clone(),
+            on_cluster: backend.is_catching_up().then(|| past.on_demand.clone()),
             block: OpenBlock::default(),
+            fingerprinter: Fingerprinter::default(),
             scratch: ScratchFields::default(),
             iteration: Iteration(0),
             monitor: backend.monitor(),
             has_resumable_loop: false,
             discarding: BTreeSet::new(),
             is_between_iterations: false,
-            inherited_kernels: BTreeSet::new(),
-            import: backend.past().origin.clone().map(Import::new),
+            inherited_kernels: kernels.map(|kernel| kernel.name.clone()).collect(),
+            import: past.origin.clone().map(Import::new),
             backend: Some(backend),
             finishing: false,
         }
@@ -172,6 +182,22 @@ impl Job {
         }
     }
 
+    /// Waits until another statement may be issued, and issues first whatever has become due.
+    fn make_room(&mut self) -> Result<()> {
+        self.backend()?.make_room()?;
+        self.import_after_record()?;
+        // What the driver declared on demand while it caught up went nowhere.
+        if self.on_cluster.is_some()
+            && !self.is_catching_up()
+            && let Some(earlier) = self.on_cluster.take()
+        {
+            for change in self.structure.on_demand_since(&earlier) {
+                self.backend()?.issue(Statement::Change(change))?;
+            }
+        }
+        Ok(())
+    }
+
     fn outside_loops(&self, action: &'static str) -> Result<(), Misuse> {
         if self.block.is_in_loop() { Err(Misuse::InsideLoop(action)) } else { Ok(()) }
     }
@@ -184,7 +210,8 @@ impl Job {
 
     fn issue_block(&mut self, ends_iteration: bool) -> Result<()> {
         self.make_room()?;
-        let block = self.block.close(ends_iteration);
+        let mut block = self.block.close(ends_iteration);
+        block.fingerprint = self.fingerprinter.finish(&block);
         self.check_left_out_fields(&block)?;
         self.is_between_iterations = ends_iteration;
         self.backend()?.issue(Statement::Block(block))?;

@@ -6,7 +6,6 @@ use stencil_protocol::client::{LoggedPoint, Refusal};
 use stencil_protocol::record::DIVERGED;
 
 use super::check_size;
-use super::import::Import;
 use crate::{Job, Misuse, Param, Result, Value};
 
 /// All that a driver carries from one iteration to the next, besides the job's fields.
@@ -91,11 +90,11 @@ impl Job {
 
     fn skip_to(
         &mut self,
-        LoggedPoint { at, point, structure }: &LoggedPoint,
+        LoggedPoint { at, point, structure, undefined }: &LoggedPoint,
     ) -> Result<DriverState> {
         if structure.as_ref().is_some_and(|later| !leads_to(&self.structure, later)) {
             let why = format!(
-                "{DIVERGED}: it declares other fields or kernels before its resumable loop; \
+                "{DIVERGED}: it declares other fields or grids before its resumable loop; \
                  run the same program with the same inputs"
             );
             self.detach();
@@ -104,10 +103,9 @@ impl Job {
         let scalars = self.backend()?.skip_to_restart_point()?;
         match structure {
             Some(later) => {
-                let inherited = &later.schema().kernels[self.structure.schema().kernels.len()..];
-                self.inherited_kernels = inherited.iter().map(|it| it.name.clone()).collect();
-                self.structure = (**later).clone();
-                self.import = self.import.take().map(Import::loaded);
+                let earlier = std::mem::replace(&mut self.structure, (**later).clone());
+                self.structure.adopt_on_demand(&earlier);
+                self.import.iter_mut().for_each(|import| import.set_loaded(undefined));
             }
             None => self.take_exported_graph()?,
         }
@@ -125,8 +123,5 @@ impl Job {
 /// Whether further declarations can turn the first structure's into the second's.
 fn leads_to(earlier: &Structure, later: &Structure) -> bool {
     let (ours, theirs) = (earlier.schema(), later.schema());
-    theirs.fields.starts_with(&ours.fields)
-        && theirs.topologies.starts_with(&ours.topologies)
-        && theirs.kernels.starts_with(&ours.kernels)
-        && later.sets().starts_with(earlier.sets())
+    theirs.fields.starts_with(&ours.fields) && theirs.topologies.starts_with(&ours.topologies)
 }

@@ -1,6 +1,7 @@
 //! A driver's side of the protocol, free of I/O and clocks.
 
 mod fetch;
+mod record_copy;
 mod replay;
 mod stream;
 #[cfg(test)]
@@ -14,6 +15,7 @@ use stencil_protocol::client::{FromDriver, Outcome, Past, Progress, Refusal, Res
 use stencil_protocol::status::Traffic;
 
 use self::fetch::Fetcher;
+use self::record_copy::RecordCopy;
 use self::replay::{Replay, Stop};
 pub use self::stream::RUN_AHEAD_BYTES_MAX;
 use self::stream::Stream;
@@ -40,6 +42,9 @@ pub struct Session {
     stream: Stream,
     fetcher: Fetcher,
     values: Values,
+    record: RecordCopy,
+    /// The page of the record that the leader has asked for.
+    wanted_page: Option<u64>,
     /// The value for which the driver has last had to wait.
     awaited: Option<ValueId>,
     /// The first value that the leader has yet to send.
@@ -74,6 +79,7 @@ impl Session {
     pub fn on_opened(&mut self, past: Arc<Past>) {
         if self.past.is_none() {
             (self.stream, self.next_value) = (Stream::starting_at(past.logged), past.end.value);
+            self.record = RecordCopy::new(&past);
             (self.replay, self.past) = (Replay::new(&past), Some(past));
         }
         self.replay.iter_mut().for_each(Replay::restart);
@@ -98,7 +104,9 @@ impl Session {
             ToDriver::Traffic(traffic) => (self.is_counting, self.traffic) = (false, Some(traffic)),
             ToDriver::Resources(resources) => self.resources = Some(resources),
             ToDriver::Refused(refusal) => self.close(End::Refused(refusal)),
+            ToDriver::WantPage(number) => self.wanted_page = Some(number),
             ToDriver::Record(offset, bytes) => {
+                self.record.add(offset, &bytes);
                 self.replaying(|replay, _| replay.on_bytes(offset, &bytes));
             }
             ToDriver::Ended(Outcome::Finished) if self.replay.is_some() => {
@@ -124,6 +132,11 @@ impl Session {
         if let Some(reason) = &self.failure {
             return first_time(&mut sent.fail).then(|| FromDriver::Fail(reason.clone()));
         }
+        if let Some(number) = self.wanted_page.take()
+            && let Some(bytes) = self.record.page(number)
+        {
+            return Some(FromDriver::Page { number, bytes });
+        }
         if let Some(request) = self.replay.as_mut().and_then(Replay::poll) {
             return Some(request);
         }
@@ -142,9 +155,12 @@ impl Session {
         if self.stream.unsent() == 0 { self.fetcher.poll() } else { None }
     }
 
-    /// Whether the leader should hear at once that parts of a fetch or of the record have come.
+    /// Whether the leader should hear at once that parts of a fetch or of the record have come,
+    /// or has asked for a page.
     pub fn owes_receipt(&self) -> bool {
-        self.fetcher.owes_receipt() || self.replay.as_ref().is_some_and(Replay::wants_bytes)
+        self.fetcher.owes_receipt()
+            || self.wanted_page.is_some()
+            || self.replay.as_ref().is_some_and(Replay::wants_bytes)
     }
 
     /// Whether the driver may issue or fetch: it is not too far ahead, nor waiting for a fetch.
@@ -160,9 +176,8 @@ impl Session {
     }
 
     /// Adds the driver's next statement. Records of fetches are added unasked.
-    pub fn issue(&mut self, mut statement: Statement) {
+    pub fn issue(&mut self, statement: Statement) {
         if self.replay.is_some() {
-            self.values.fill_in(statement.args_mut());
             self.replaying(|replay, values| replay.check(&statement, values));
             return;
         }
@@ -308,11 +323,9 @@ impl Session {
         step: impl FnOnce(&mut Replay, &mut Values) -> Result<T, Stop>,
     ) -> Option<T> {
         let outcome = step(self.replay.as_mut().filter(|_| self.end.is_none())?, &mut self.values);
-        if let Some(replay) = self.replay.take_if(|replay| outcome.is_ok() && replay.is_over()) {
-            replay.into_declared().into_iter().for_each(|statement| self.stream.push(statement));
-            if self.has_job_finished {
-                self.close(End::Job(Outcome::Finished));
-            }
+        let caught_up = self.replay.take_if(|replay| outcome.is_ok() && replay.is_over());
+        if caught_up.is_some() && self.has_job_finished {
+            self.close(End::Job(Outcome::Finished));
         }
         let end = |stop| match stop {
             Stop::Diverged(why) => End::Refused(Refusal::Invalid(why)),
@@ -336,7 +349,8 @@ impl Session {
             self.values.extend(self.next_value, new.iter().copied());
             self.next_value.0 += new.len() as u64;
         }
-        self.stream.acknowledge(accepted, committed);
+        self.stream
+            .acknowledge(accepted, committed, |it| self.record.on_committed(it, &self.values));
         self.iterations = self.iterations.max(iterations);
         self.cores = cores;
     }

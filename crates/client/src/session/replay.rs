@@ -7,8 +7,10 @@
 //! been edited since, so that part is compared *leniently*: declarations and uploads are passed over,
 //! and a block must only make as many values as before. Differences are reported, not refused.
 //!
-//! A driver that has skipped to a restart point declares its kernels afresh, and may number and
-//! parametrise them otherwise than its predecessor. Its blocks too must only make as many values.
+//! Blocks are compared by their [fingerprints](stencil_model::Fingerprint), and declarations of code,
+//! kernels and subsets are passed over. A driver that has skipped to a restart point may have other
+//! code than its predecessor. It may not give that code other data, since its own variables would then
+//! describe steps that the workers never ran.
 
 use bytes::{Bytes, BytesMut};
 use stencil_model::{FieldId, Iteration, PartitionId, Pieces, Scalar, Statement, ValueId};
@@ -56,9 +58,7 @@ pub(super) struct Replay {
     lenient: Leniency,
     /// Whether the next entry is the restart point that the driver skips to.
     is_skipping: bool,
-    /// What it has declared on demand since, if the point is the job's own. The job gets these
-    /// statements when the driver has caught up.
-    declared: Option<Vec<Statement>>,
+    has_skipped: bool,
     /// That point's scalars, once they have been read.
     landed: Option<Vec<Scalar>>,
 }
@@ -70,8 +70,6 @@ struct Leniency {
     foreign_entries: u64,
     /// The sum of the digests of the recorded uploads, less that of the driver's.
     uploads: u64,
-    /// Whether kernels may be numbered otherwise than in the record, so that digests mean nothing.
-    is_renumbered: bool,
     first_other_launch: Option<Iteration>,
     first_other_upload: Option<Iteration>,
 }
@@ -93,7 +91,7 @@ impl Replay {
             value: ValueId(0),
             lenient: Leniency::default(),
             is_skipping: false,
-            declared: None,
+            has_skipped: false,
             landed: None,
         })
     }
@@ -156,16 +154,12 @@ impl Replay {
         Ok(launches.into_iter().chain(uploads).collect())
     }
 
-    /// Takes the driver's next statement, whose args are literals, and adds its values to `values`.
+    /// Takes the driver's next statement, and adds its values to `values`.
     pub fn check(&mut self, statement: &Statement, values: &mut Values) -> Result<(), Stop> {
         let (kind, is_lenient) = (Kind::of(statement), self.imported.is_some());
         match kind {
-            Kind::RestartPoint => return Ok(()),
-            Kind::Declaration | Kind::OnDemand if is_lenient => return Ok(()),
-            Kind::OnDemand if let Some(declared) = &mut self.declared => {
-                declared.push(statement.clone());
-                return Ok(());
-            }
+            Kind::RestartPoint | Kind::OnDemand => return Ok(()),
+            Kind::Declaration if is_lenient => return Ok(()),
             Kind::Upload if is_lenient => {
                 self.lenient.uploads = self.lenient.uploads.wrapping_sub(Entry::word_of(statement));
                 return Ok(());
@@ -173,14 +167,26 @@ impl Replay {
             _ => {}
         }
         let entry = self.take(kind)?;
-        let is_renumbered = self.declared.is_some() && matches!(statement, Statement::Block(_));
-        let is_same = is_renumbered || entry.word == Entry::word_of(statement);
-        let made = if let Statement::Block(block) = statement { block.body.registers } else { 0 };
+        let (made, is_same, is_same_code) = match statement {
+            Statement::Block(block) => {
+                let (ours, theirs) = (block.fingerprint, entry.fingerprint());
+                (block.body.registers, ours.data == theirs.data, ours.code == theirs.code)
+            }
+            _ => (0, entry.word == Entry::word_of(statement), true),
+        };
         if entry.scalars().len() != made as usize {
             return Err(self.diverged("its launches make another number of values"));
         } else if !is_same && !is_lenient {
-            return Err(self.diverged(&format!("it {} otherwise", action(kind))));
-        } else if !is_same && !self.lenient.is_renumbered && kind != Kind::Edit {
+            let how = match statement {
+                Statement::Block(_) => "its launches, their arguments or the data that their \
+                                        kernels capture differ"
+                    .into(),
+                _ => format!("it {} otherwise", action(kind)),
+            };
+            return Err(self.diverged(&how));
+        } else if !is_same_code && !is_lenient && !self.has_skipped {
+            return Err(self.diverged("its kernels have other code or settings"));
+        } else if !is_same && kind != Kind::Edit {
             self.lenient.first_other_launch.get_or_insert(self.iteration);
         }
         values.extend(self.value, entry.scalars());
@@ -215,15 +221,8 @@ impl Replay {
         (self.readable, self.next, self.is_asked, self.is_skipping) = (self.end, None, false, true);
         self.buffer.clear();
         self.imported.take_if(|end| *end <= at.record);
-        self.declared = self.imported.is_none().then(Vec::new);
-        self.lenient =
-            Leniency { is_renumbered: true, uploads: 0, foreign_entries: 0, ..self.lenient };
+        (self.has_skipped, self.lenient.uploads, self.lenient.foreign_entries) = (true, 0, 0);
         Ok(())
-    }
-
-    /// The statements that the job has yet to get, once the driver has caught up.
-    pub fn into_declared(self) -> Vec<Statement> {
-        self.declared.unwrap_or_default()
     }
 
     pub fn is_skipping(&self) -> bool {
@@ -272,11 +271,9 @@ impl Replay {
             _ if self.is_skipping => return Err(Stop::Unreadable),
             Kind::RestartPoint => return Ok(Some(entry)),
             _ if is_lenient && lenient.foreign_entries > 0 => lenient.foreign_entries -= 1,
-            Kind::Import if is_lenient => {
-                (lenient.foreign_entries, lenient.is_renumbered) = (entry.word, true)
-            }
-            Kind::Declaration | Kind::OnDemand if is_lenient => {}
-            Kind::OnDemand if self.declared.is_some() => {}
+            Kind::Import if is_lenient => lenient.foreign_entries = entry.word,
+            Kind::Declaration if is_lenient => {}
+            Kind::OnDemand => {}
             Kind::Upload if is_lenient => {
                 lenient.uploads = lenient.uploads.wrapping_add(entry.word)
             }

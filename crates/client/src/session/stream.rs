@@ -79,12 +79,19 @@ impl Stream {
         (!batch.is_empty()).then_some((first, batch))
     }
 
-    pub fn acknowledge(&mut self, accepted: StatementId, committed: StatementId) {
+    /// Gives `on_settled` each statement that is now both accepted and committed.
+    pub fn acknowledge(
+        &mut self,
+        accepted: StatementId,
+        committed: StatementId,
+        mut on_settled: impl FnMut(Statement),
+    ) {
         self.accepted = self.accepted.max(accepted.min(self.issued()).0);
         self.sent = self.sent.max(self.accepted);
         self.committed = self.committed.max(committed.0);
         let newly_settled = self.accepted.min(self.committed) - self.settled;
-        for (_, bytes) in self.unsettled.drain(..newly_settled as usize) {
+        for (statement, bytes) in self.unsettled.drain(..newly_settled as usize) {
+            on_settled(statement);
             self.unsettled_bytes -= bytes;
         }
         self.settled += newly_settled;

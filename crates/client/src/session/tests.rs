@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use stencil_model::{AnswerChunk, Arg, Block, Body, StatementId};
+use stencil_model::{AnswerChunk, Arg, Block, Body, Fingerprint, StatementId};
 use stencil_protocol::client::{Bookmark, RUN_AHEAD_MAX};
 use stencil_protocol::record::{Entry, encode_answer};
 
@@ -116,7 +116,8 @@ fn a_driver_that_diverges_is_refused_and_sends_nothing() {
     let mut session = run_again(&[block(), block()]);
     session.issue(block());
     let Statement::Block(recorded) = block() else { unreachable!() };
-    session.issue(Statement::Block(Block { args: vec![Arg::Literal(1.0.into())], ..recorded }));
+    let fingerprint = Fingerprint { data: 1, ..recorded.fingerprint };
+    session.issue(Statement::Block(Block { fingerprint, ..recorded }));
     assert!(matches!(session.end(), Some(End::Refused(Refusal::Invalid(_)))));
     assert_eq!((session.value(ValueId(1)), sent(&mut session)), (None, Vec::new()));
 }

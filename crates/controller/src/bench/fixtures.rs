@@ -109,5 +109,10 @@ pub(crate) fn iteration(number: u64) -> Statement {
     let body = Body { ops: (1..=STAGES).map(stage).map(Op::Launch).collect(), registers: 1 };
     let time = Arg::Literal(number.into());
     let steering = number.checked_sub(4).map_or(time, |earlier| Arg::Value(ValueId(earlier)));
-    Statement::Block(Block { body, args: vec![time, steering], ends_iteration: true })
+    Statement::Block(Block {
+        body,
+        args: vec![time, steering],
+        ends_iteration: true,
+        ..Block::default()
+    })
 }

@@ -234,6 +234,7 @@ impl JobCoordinator {
             self.checkpoints.schedule.iter_mut().for_each(|each| each.on_unreached(scene.now_ms));
         }
         if (is_committed || is_held)
+            && !self.page_repair.is_in_doubt(job)
             && let Some(safety) = self.checkpoints.proven_safety(scene, cut.id)
         {
             let advance = self.advance_to(scene, cut.until);

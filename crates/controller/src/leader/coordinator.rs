@@ -21,7 +21,7 @@ use super::notices::Notices;
 use super::overruns::Overruns;
 use super::pace::Pacer;
 use super::printing::Transcript;
-use super::record::Archiver;
+use super::record::{Archiver, PageRepair};
 use super::registry::Registry;
 use super::slow_eviction::SlowEviction;
 use super::status_snapshot::LoadCache;
@@ -57,6 +57,7 @@ pub(super) struct JobCoordinator {
     pub hosting: Hosting,
     pub checkpoints: Checkpoints,
     pub archiver: Archiver,
+    pub page_repair: PageRepair,
     pub ledger: Ledger,
     pub load_cache: LoadCache,
     pub balancer: Balancer,

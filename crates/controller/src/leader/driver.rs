@@ -135,6 +135,9 @@ impl JobCoordinator {
 
     pub fn reconcile_record(&mut self, scene: &mut Scene) {
         self.archiver.poll(scene);
+        if self.has_heard_all(scene) {
+            self.page_repair.poll(scene, self.driver.as_ref().map(|session| session.conn));
+        }
         let reading = self.driver.as_mut().map(|session| &mut session.reading);
         let is_stuck = reading.is_some_and(|reading| {
             reading.take_if(|reading| reading.poll(scene));
@@ -146,7 +149,8 @@ impl JobCoordinator {
             return self.dismiss_driver(scene, ToDriver::Refused(refusal));
         }
         let missing = "the driver waits for a part of the job's record that no connected machine \
-                       has; bring back the machines that are away, or resume from an export";
+                       has; bring back the machines that are away. If their disks are lost, this job \
+                       cannot be continued: resume from an export that was made before, or start again";
         let late = "the machines' disks do not take the job's record, and the driver will be held \
                     back until they do; free some space, or declare the driver's state so that old \
                     fetches need not be kept";
@@ -156,7 +160,7 @@ impl JobCoordinator {
 
     pub fn report_progress(&mut self, scene: &mut Scene) {
         let job = scene.job;
-        let unsaved = job.not_saved.as_deref().or(self.checkpoints.impossible.as_deref());
+        let unsaved = job.why_not_saved().or(self.checkpoints.impossible.as_deref());
         self.notices.set(Topic::Checkpoints, unsaved);
         // It stands from the first hold on, so that a driver hears it once.
         if let Some(hold) = self.why_held(job) {
@@ -234,6 +238,9 @@ impl JobCoordinator {
             FromDriver::Taken(parts) => session.fetch.iter_mut().for_each(|f| f.on_taken(parts)),
             FromDriver::ReadRecord(offset) => {
                 session.reading = Some(Reading::new(conn, offset, scene.now_ms));
+            }
+            FromDriver::Page { number, bytes } => {
+                self.page_repair.on_copy(scene.job, number, bytes)
             }
             FromDriver::Fail(why) => {
                 self.log_statements(scene);

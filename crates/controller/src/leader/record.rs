@@ -1,7 +1,8 @@
-//! Moves a job's record to the machines' stores, and serves it to a driver that is run again.
+//! Moves a job's record to the machines' stores, keeps it whole there, and serves it to a driver that
+//! is run again.
 
 use bytes::Bytes;
-use stencil_checkpoint::pages::{PageReader, PageWriter};
+use stencil_checkpoint::pages::{PageReader, PageWriter, missing_pages};
 use stencil_protocol::client::ToDriver;
 use stencil_protocol::node::ToNode;
 use stencil_protocol::{MachineName, PackId};
@@ -13,6 +14,9 @@ use crate::state::{Job, JobOp};
 /// While fewer than three machines are up, the controllers keep this much of the record themselves.
 /// Beyond that, they trust the machines that there are.
 const UNDER_REPLICATED_BYTES: u64 = 16 << 20;
+
+/// Looking for every stored page costs O(pages).
+const CENSUS_EVERY_MS: u64 = 1000;
 
 /// The storing of one job's full pages.
 #[derive(Default)]
@@ -46,6 +50,65 @@ impl Archiver {
     /// Whether the stores have failed to take a page in time, and have not caught up since.
     pub fn is_late(&self) -> bool {
         self.writer.is_late()
+    }
+}
+
+/// Notices when no connected machine has some page. No new driver could then continue from any of the
+/// job's checkpoints, so it stores the running driver's copy of the page, or else logs the loss.
+#[derive(Default)]
+pub(super) struct PageRepair {
+    next_census_ms: u64,
+    /// The first page that is missing, and since when it has been.
+    missing: Option<(u64, u64)>,
+    /// The driver's copy of that page.
+    copy: Option<Bytes>,
+    writer: PageWriter,
+    proposal: Proposal,
+}
+
+impl PageRepair {
+    pub fn poll(&mut self, scene: &mut Scene, driver: Option<ConnId>) {
+        let (job, now_ms) = (scene.job, scene.now_ms);
+        if let (Some((number, _)), Some(copy)) = (self.missing, &self.copy) {
+            let page = [(job.manifest.page(number), copy)].into_iter();
+            let storing = self.writer.poll(page, scene.inventory, now_ms);
+            storing.orders.into_iter().for_each(|order| tell(scene, order));
+            if storing.placed == 0 && !job.manifest.skipped_pages().contains(&number) {
+                return;
+            }
+            (self.copy, self.next_census_ms) = (None, now_ms);
+        }
+        if now_ms < self.next_census_ms || job.outcome.is_some() || job.exports.is_importing {
+            return;
+        }
+        self.next_census_ms = now_ms + CENSUS_EVERY_MS;
+        let missing =
+            missing_pages(&job.manifest, job.history.record.stored_pages(), scene.inventory);
+        let first = missing.as_ref().map(|pages| *pages.start());
+        self.missing = self.missing.filter(|it| Some(it.0) == first).or(first.zip(Some(now_ms)));
+        if let Some((conn, number)) = driver.zip(first) {
+            scene.out.tell_driver(conn, ToDriver::WantPage(number));
+        }
+        // Until then, its machines may only be reconnecting, or the driver's answer on its way.
+        let is_certain = self
+            .missing
+            .is_none_or(|(_, since_ms)| now_ms >= since_ms + 2 * scene.timeouts.failure_ms());
+        if is_certain && missing != job.lost_pages && scene.out.is_applied(self.proposal) {
+            self.proposal = scene.out.propose_for_job(job, JobOp::PagesLost(missing));
+        }
+    }
+
+    /// Takes the driver's copy of a page.
+    pub fn on_copy(&mut self, job: &Job, number: u64, bytes: Bytes) {
+        let is_whole = bytes.len() as u64 == job.history.record.page_bytes();
+        if is_whole && self.missing.is_some_and(|(missing, _)| missing == number) {
+            self.copy = Some(bytes);
+        }
+    }
+
+    /// Whether a page is missing and the log does not say so. No checkpoint is acknowledged meanwhile.
+    pub fn is_in_doubt(&self, job: &Job) -> bool {
+        self.missing.is_some() && job.lost_pages.is_none()
     }
 }
 

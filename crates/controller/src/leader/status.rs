@@ -84,7 +84,7 @@ impl Leader {
         status.sizing_advice = sizing_advice(job, coordinator.balancer.width());
         status.traffic = coordinator.traffic(job, &self.out);
         if let Some(schedule) =
-            coordinator.checkpoints.schedule.as_ref().filter(|_| job.not_saved.is_none())
+            coordinator.checkpoints.schedule.as_ref().filter(|_| job.why_not_saved().is_none())
         {
             status.checkpoint_policy = schedule.policy().reason;
         }

@@ -1,6 +1,7 @@
 //! Orders checkpoints, and records which one is saved.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Copysets;
@@ -31,6 +32,10 @@ pub(crate) struct CheckpointPosition {
 
 /// After a checkpoint has failed while it waited for later statements, this many do not rely on any.
 const SELF_CONTAINED_AFTER_FAILURE: u32 = 8;
+
+const RECORD_LOST: &str = "no checkpoint counts as saved, since neither a connected machine nor the \
+    driver has all of the job's record. The job can still finish and survive lost workers, but no new \
+    driver could continue it; keep this driver running, and bring back the machines that are away";
 
 impl Job {
     pub(super) fn checkpoint(
@@ -128,8 +133,22 @@ impl Job {
         (self.not_saved, self.policy) = (None, policy.clone());
         let saved =
             EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
-        self.events.push(cx.time_ms, cut.mark.iteration, saved);
+        if self.lost_pages.is_none() {
+            self.events.push(cx.time_ms, cut.mark.iteration, saved);
+        }
         self.saved = Some(cut);
+    }
+
+    /// Why the job's work is not being saved, if it is not.
+    pub fn why_not_saved(&self) -> Option<&str> {
+        self.lost_pages.as_ref().map(|_| RECORD_LOST).or(self.not_saved.as_deref())
+    }
+
+    pub(super) fn set_lost_pages(&mut self, pages: Option<RangeInclusive<u64>>, cx: &Applying) {
+        if self.lost_pages.is_none() && pages.is_some() {
+            self.note(EventKind::CheckpointFailed { reason: RECORD_LOST.into() }, cx);
+        }
+        self.lost_pages = pages;
     }
 
     pub(super) fn give_up_checkpoint(
@@ -156,7 +175,10 @@ impl Job {
 
     fn advance_base(&mut self, mark: Mark) {
         self.history.advance_base(mark);
-        self.manifest.skip_pages(self.history.skipped_pages());
+        let skipped = self.history.skipped_pages();
+        self.lost_pages
+            .take_if(|lost| skipped.contains(lost.start()) && skipped.contains(lost.end()));
+        self.manifest.skip_pages(skipped);
     }
 
     pub(super) fn forget(&mut self) {

@@ -185,6 +185,8 @@ pub enum JobOp {
     Imported,
     /// The pages of the record below this number are in the stores, or are skipped.
     PagesStored(u64),
+    /// The first and the last page of the record that neither a machine nor the driver has, if any.
+    PagesLost(Option<std::ops::RangeInclusive<u64>>),
 }
 
 /// A change to one attempt.

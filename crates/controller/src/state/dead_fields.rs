@@ -31,7 +31,7 @@ pub(super) fn overwritten_after(history: &History, start: Mark) -> BTreeMap<Fiel
         // Every loop runs at least once, so first uses come in the order of the launches.
         for launch in block.body.launches() {
             live.extend(launch.inputs());
-            for &field in launch.outputs.iter().filter(|_| launch.over.is_none()) {
+            for field in launch.overwritten() {
                 if !live.contains(&field) {
                     dead.entry(field).or_insert(mark.statement);
                 }

@@ -1,7 +1,7 @@
 //! Takes a driver's statements, and tells one that is run again what came before it.
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Failure, ModelError, Statement, StatementId};
+use stencil_model::{Failure, ModelError, Statement, StatementId, Structure};
 use stencil_protocol::client::{JobSpec, Past, Refusal, RetryKey};
 
 use super::{Applying, Effect, Fetch, Job};
@@ -30,7 +30,11 @@ impl Job {
             return Past::default();
         }
         let history = &self.history;
+        let mut on_demand = Structure::default();
+        on_demand.adopt_on_demand(&history.head_structure);
         Past {
+            on_demand,
+            record_page_bytes: history.record.page_bytes(),
             logged: history.head.statement,
             end: history.head.bookmark(),
             first_point: history.first_point(),

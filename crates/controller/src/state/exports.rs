@@ -85,8 +85,8 @@ impl State {
             let is_resumed = job.exports.origin.as_ref().is_some_and(beside);
             return if is_resumed { Ok(()) } else { Err(Refusal::NameTaken(spec.name)) };
         }
-        let history = history_from(&origin.contents, spec.record_page_bytes).ok_or_else(|| {
-            Refusal::Invalid(format!("cannot resume from {}: it does not add up", origin.folder))
+        let history = history_from(&origin.contents, spec.record_page_bytes).map_err(|why| {
+            Refusal::Invalid(format!("cannot resume from {}: {why}", origin.folder))
         })?;
         origin.contents.record_tail = Bytes::new();
         let id = self.create(spec, cx)?;
@@ -102,11 +102,12 @@ impl State {
 }
 
 /// The history that a resumed job begins with. Without a record to repeat, it is that of a new job.
-fn history_from(contents: &Contents, page_bytes: u32) -> Option<History> {
+fn history_from(contents: &Contents, page_bytes: u32) -> Result<History, &'static str> {
     let description = &contents.description;
     let Some(record) = &description.record else {
-        description.restart_point.as_ref()?;
-        return Some(History::starting_at(Bookmark::default(), Record::new(page_bytes, 0, &[])));
+        let why = "it holds only the fields of a job whose record was lost";
+        description.restart_point.as_ref().ok_or(why)?;
+        return Ok(History::starting_at(Bookmark::default(), Record::new(page_bytes, 0, &[])));
     };
     let held = Record::new(record.page_bytes, record.whole_pages(), &contents.record_tail);
     let is_sound = held.len() == record.bytes
@@ -125,9 +126,11 @@ fn history_from(contents: &Contents, page_bytes: u32) -> Option<History> {
             args: decode_scalars(&contents.driver_scalars).map(Arg::Literal).collect(),
             handles: point.handles.iter().map(|handle| handle.map(ValueId)).collect(),
         };
-        history.inherit_points(first, LoggedPoint { at, point, structure: None });
+        history
+            .inherit_points(first, LoggedPoint { at, point, structure: None, undefined: vec![] });
     }
-    (is_sound && history.skipped_pages() == record.skipped_pages).then_some(history)
+    let is_sound = is_sound && history.skipped_pages() == record.skipped_pages;
+    is_sound.then_some(history).ok_or("it does not add up")
 }
 
 impl Job {
@@ -176,6 +179,11 @@ impl Job {
             && self.export_needs_checkpoint()
     }
 
+    /// Whether an export of the saved checkpoint would need pages of the record that are lost.
+    pub fn is_export_unresumable(&self) -> bool {
+        self.lost_pages.is_some() && !self.history.is_at_point(self.history.base)
+    }
+
     /// What an export of the saved checkpoint holds, or why it could not be resumed.
     pub fn export_contents(&self) -> Result<Contents, &'static str> {
         let (history, mark) = (&self.history, self.history.base);
@@ -201,14 +209,12 @@ impl Job {
             }),
             ..Description::default()
         };
-        let was_left_out = |name: &String| {
-            let origin = self.exports.origin.as_ref();
-            origin.is_some_and(|origin| origin.contents.description.left_out.contains(name))
-        };
-        for (id, field) in (0..).map(FieldId).zip(&description.fields) {
-            let is_overwritten =
-                self.saved.as_ref().is_some_and(|cut| cut.overwritten.contains(&id));
-            if !field.is_stored && (is_overwritten || was_left_out(&field.name)) {
+        let undefined = history.undefined_at(mark);
+        for (id, field) in (0..).map(FieldId).zip(&mut description.fields) {
+            let is_dead = self.saved.as_ref().is_some_and(|cut| cut.overwritten.contains(&id));
+            // The checkpoint may hold what the script's set-up put in an undefined field.
+            if (is_dead && !field.is_stored) || undefined.contains(&id) {
+                field.is_stored = false;
                 description.left_out.insert(field.name.clone());
             }
         }
@@ -217,7 +223,9 @@ impl Job {
                 description.kernels.entry(kernel.name.clone()).or_default();
             hashes.insert(code_hash(kernel));
         }
-        let Some((first, saved)) = history.first_point().zip(history.saved_point()) else {
+        description.record.take_if(|_| self.is_export_unresumable());
+        let points = history.first_point().zip(history.saved_point());
+        let Some((first, saved)) = points.filter(|_| !self.is_export_unresumable()) else {
             return Ok(Contents { description, ..Contents::default() });
         };
         let inherited = || {

@@ -4,14 +4,14 @@
 //! record, which gains an entry as each statement is committed. Nothing that is held here grows with
 //! the length of the run.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Arg, Iteration, ModelError, Scalar, Statement, StatementId, Structure, ValueId,
+    Arg, FieldId, Iteration, ModelError, Scalar, Statement, StatementId, Structure, ValueId,
 };
 use stencil_protocol::client::{Bookmark, LoggedPoint, RUN_AHEAD_MAX};
 use stencil_protocol::record::Entry;
@@ -94,6 +94,8 @@ pub(crate) struct History {
     points: VecDeque<Mark>,
     /// The statements that load the job's export.
     import: Option<Range<StatementId>>,
+    /// The fields that the export left out, each with the first statement that overwrites it.
+    left_out: BTreeMap<FieldId, Option<StatementId>>,
 }
 
 impl History {
@@ -147,13 +149,19 @@ impl History {
             (self.head, Kept { bytes: bytes.into_boxed_slice().into(), entry_len, is_change });
         self.head = before.after(&statement, &kept);
         self.statements.push(kept);
+        if self.left_out.values().any(Option::is_none) {
+            for field in statement.overwritten() {
+                self.left_out.entry(field).and_modify(|at| *at = at.or(Some(before.statement)));
+            }
+        }
         match statement {
             Statement::Fetched(_) => return Ok(()),
             Statement::RestartPoint(_) => {
                 self.first_point.get_or_insert(self.head.bookmark());
                 self.points.push_back(before);
             }
-            Statement::Import { statements, .. } => {
+            Statement::Import { statements, left_out, .. } => {
+                self.left_out = left_out.into_iter().map(|field| (field, None)).collect();
                 let end = StatementId(self.head.statement.0.saturating_add(statements));
                 self.import = Some(before.statement..end);
             }
@@ -205,14 +213,10 @@ impl History {
         self.first_point
     }
 
-    /// The newest restart point that is logged, with all that was declared on demand since.
+    /// The newest restart point that is logged.
     pub fn newest_point(&self) -> Option<LoggedPoint> {
         let after_base = self.points.back().and_then(|&mark| self.point_at(mark));
-        let mut newest = after_base.or_else(|| self.saved_point().cloned())?;
-        if let Some(structure) = &mut newest.structure {
-            Arc::make_mut(structure).declare_ahead(&self.head_structure);
-        }
-        Some(newest)
+        after_base.or_else(|| self.saved_point().cloned())
     }
 
     /// The newest restart point before the base. Its args are literals.
@@ -242,6 +246,13 @@ impl History {
     /// Whether the statements before `mark` include all that load the job's export.
     pub fn has_imported_by(&self, mark: Mark) -> bool {
         self.import.as_ref().is_some_and(|import| import.end <= mark.statement)
+    }
+
+    /// The fields that the job's export left out, and that no statement before `mark` overwrites.
+    pub fn undefined_at(&self, mark: Mark) -> Vec<FieldId> {
+        let undefined =
+            self.left_out.iter().filter(|(_, at)| at.is_none_or(|at| at >= mark.statement));
+        undefined.map(|(&field, _)| field).collect()
     }
 
     /// The pages of the record that lie wholly between the first restart point and the saved one.
@@ -279,7 +290,10 @@ impl History {
         self.answers.clear();
         self.points.retain(|point| point.statement < mark.statement);
         self.first_point.take_if(|first| first.record > mark.record);
-        self.import.take_if(|import| import.start >= mark.statement);
+        if self.import.take_if(|import| import.start >= mark.statement).is_some() {
+            self.left_out.clear();
+        }
+        self.left_out.values_mut().for_each(|at| *at = at.filter(|&at| at < mark.statement));
         self.unchanged_from = self.unchanged_from.min(mark.statement);
         (self.head, self.finished) = (mark, false);
     }
@@ -295,8 +309,10 @@ impl History {
 
     fn point_at(&self, mark: Mark) -> Option<LoggedPoint> {
         let (Statement::RestartPoint(point), _) = self.read(mark)? else { return None };
-        let structure = Some(self.advanced(self.base_structure.clone(), mark));
-        Some(LoggedPoint { at: mark.bookmark(), point, structure })
+        let mut structure = self.advanced(self.base_structure.clone(), mark);
+        Arc::make_mut(&mut structure).adopt_on_demand(&Structure::default());
+        let (structure, undefined) = (Some(structure), self.undefined_at(mark));
+        Some(LoggedPoint { at: mark.bookmark(), point, structure, undefined })
     }
 
     /// The structure at `mark`, given the one at the base.

@@ -1,6 +1,7 @@
 //! One job, from its opening to its end.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Manifest;
@@ -51,6 +52,9 @@ pub(crate) struct Job {
     pub saved: Option<CheckpointPosition>,
     /// Why the last checkpoint failed, or none can begin, if none was saved since.
     pub not_saved: Option<String>,
+    /// The first and the last page of its record that are lost. Checkpoints go on while there are any,
+    /// since rollbacks need no record, but none is reported as saved.
+    pub lost_pages: Option<RangeInclusive<u64>>,
     /// When the next checkpoint is due and why, as of the last one saved.
     pub policy: String,
     pub exports: Exports,
@@ -101,6 +105,7 @@ impl Job {
             manifest: Manifest::new(id, time_ms),
             saved: None,
             not_saved: None,
+            lost_pages: None,
             policy: String::new(),
             exports: Exports::default(),
             waiting: Vec::new(),
@@ -138,6 +143,7 @@ impl Job {
             true => self.placement.partitions(id).len() as u64,
             false => 0,
         };
+        let saved = self.saved.as_ref().filter(|_| self.lost_pages.is_none());
         JobStatus {
             id: self.id,
             name: self.spec.name.clone(),
@@ -153,9 +159,9 @@ impl Job {
             spares: self.allocation.spares().len() as u32,
             attempt: self.attempt,
             epoch: self.placement.epoch(),
-            checkpoint: self.saved.as_ref().map(|cut| cut.mark.iteration),
-            unsaved_since_ms: self.saved.as_ref().map_or(self.started_ms, |cut| cut.began_ms),
-            checkpoint_policy: self.not_saved.as_ref().unwrap_or(&self.policy).clone(),
+            checkpoint: saved.map(|cut| cut.mark.iteration),
+            unsaved_since_ms: saved.map_or(self.started_ms, |cut| cut.began_ms),
+            checkpoint_policy: self.why_not_saved().unwrap_or(&self.policy).into(),
             sizing_advice: None,
             traffic: self.traffic,
             script,
@@ -191,6 +197,7 @@ impl Job {
             JobOp::ExportDue => self.want_periodic_export(cx),
             JobOp::Imported => self.end_import(cx),
             JobOp::PagesStored(end) => self.history.record.drop_pages(end),
+            JobOp::PagesLost(pages) => self.set_lost_pages(pages, cx),
         }
     }
 

@@ -76,6 +76,7 @@ impl Job {
         (job.placement, job.submitted) = (self.placement.clone(), self.submitted.clone());
         (job.manifest, job.saved) = (self.manifest.clone(), self.saved.clone());
         job.manifest.roll_back();
+        job.lost_pages.clone_from(&self.lost_pages);
         job.exports = self.exports.for_retry();
         job.events = self.events.emptied();
         job

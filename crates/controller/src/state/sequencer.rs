@@ -115,7 +115,8 @@ impl Job {
         block.args.iter().any(|arg| matches!(arg, Arg::Value(value) if is_missing(value)))
     }
 
-    fn order_block(&mut self, Block { body, mut args, ends_iteration }: Block, batch: &mut Batch) {
+    fn order_block(&mut self, block: Block, batch: &mut Batch) {
+        let Block { body, mut args, ends_iteration, .. } = block;
         let epoch = self.placement.epoch();
         let lookup = match self.spec.templates {
             true => self.run.cache.lookup(&body),

@@ -17,7 +17,12 @@ fn stuck_behind_a_checkpoint(stuck_ms: u64) -> (World, Driver) {
     let mut driver = Driver::open(&mut world, spec, 6);
     let launch = Launch { writes: vec![FIELD], outputs: vec![FIELD], ..Launch::default() };
     let body = Body { ops: vec![Op::Launch(launch)], registers: 0 };
-    let block = Statement::Block(Block { body, args: Vec::new(), ends_iteration: true });
+    let block = Statement::Block(Block {
+        body,
+        args: Vec::new(),
+        ends_iteration: true,
+        ..Block::default()
+    });
     driver.issue(&mut world, vec![block; 2000]);
     world.run(100);
     world.machines[0].worker.is_stuck = true;

@@ -53,6 +53,10 @@ pub struct Past {
     pub logged: StatementId,
     /// Where they end.
     pub end: Bookmark,
+    /// The size of the record's pages.
+    pub record_page_bytes: u64,
+    /// The code, kernels and subsets that they leave declared, and nothing else.
+    pub on_demand: Structure,
     /// Where the first restart point ends. The record may lack what lies from there to the newest.
     pub first_point: Option<Bookmark>,
     /// The newest restart point.
@@ -68,8 +72,11 @@ pub struct LoggedPoint {
     pub at: Bookmark,
     /// The driver's variables.
     pub point: RestartPoint,
-    /// The job's structure. `None` if the point came with the job's export, which describes it.
+    /// The job's structure, without what is declared on demand. `None` if the point came with the
+    /// job's export, which describes it.
     pub structure: Option<Arc<Structure>>,
+    /// The fields that the job's export left out, and that no statement had overwritten yet.
+    pub undefined: Vec<FieldId>,
 }
 
 /// The export that a job was resumed from.
@@ -115,6 +122,13 @@ pub enum FromDriver {
         /// The value.
         value: ValueId,
     },
+    /// The answer to [`ToDriver::WantPage`].
+    Page {
+        /// The page's number.
+        number: u64,
+        /// All of its bytes.
+        bytes: Bytes,
+    },
 }
 
 /// To a job's driver.
@@ -144,6 +158,8 @@ pub enum ToDriver {
     Ended(Outcome),
     /// Some of the record's bytes, from this offset on.
     Record(u64, Bytes),
+    /// No connected machine has the record's page with this number. A driver that has it answers.
+    WantPage(u64),
 }
 
 /// What a job's automatic tiles are chosen for.

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use stencil_checker::{JobFact, digest};
 use stencil_client::{End, Session};
-use stencil_model::{Change, Statement, StatementId, ValueId};
+use stencil_model::{Statement, StatementId, Structure, ValueId};
 use stencil_programs::Call;
 use stencil_protocol::JobId;
 use stencil_protocol::client::{FromDriver, JobSpec, Outcome, Refusal, Reply, Request, ToDriver};
@@ -195,6 +195,13 @@ impl Driver {
             other => return self.session.close(End::Broken(format!("it was told {other:?}"))),
         };
         let label = job_label(&self.name, opened.job);
+        if self.label.is_none() {
+            let declared = opened.past.on_demand.on_demand_since(&Structure::default()).len();
+            let calls = &world.jobs[&self.name].script.calls;
+            let is_on_demand = |call: &Call| matches!(call, Call::Issue(Statement::Change(it)) if it.is_on_demand());
+            let mut on_demand = (0..calls.len()).filter(|&at| is_on_demand(&calls[at]));
+            self.declared_until = on_demand.nth(declared).unwrap_or(calls.len());
+        }
         match self.label.replace(label.clone()) {
             None if opened.past.logged.0 > 0 => {
                 world.count("a driver is run again, and catches up")
@@ -243,7 +250,7 @@ impl Driver {
             Some(Call::Issue(Statement::RestartPoint(_)))
                 if !self.is_in_loop && session.past().newest_point.is_some() =>
             {
-                return self.skip(world, &script);
+                return self.skip(world);
             }
             Some(Call::Issue(Statement::Change(change)))
                 if change.is_on_demand() && self.next_call < self.declared_until => {}
@@ -268,7 +275,7 @@ impl Driver {
     }
 
     /// Skips to the job's newest restart point, and says whether it has got there.
-    fn skip(&mut self, world: &mut World, script: &Script) -> bool {
+    fn skip(&mut self, world: &mut World) -> bool {
         let past = self.session.past();
         let newest = past.newest_point.as_ref().expect("the caller has checked");
         if self.session.skip_to_restart_point().is_none() {
@@ -276,12 +283,6 @@ impl Driver {
         }
         world.count("a driver skips to a restart point");
         let next: usize = String::from_utf8_lossy(&newest.point.data).parse().expect("an index");
-        let structure = newest.structure.as_ref().expect("the point is the job's own");
-        let declared = structure.changes().filter(Change::is_on_demand).count();
-        let is_on_demand =
-            |call: &Call| matches!(call, Call::Issue(Statement::Change(it)) if it.is_on_demand());
-        let mut on_demand = (0..script.calls.len()).filter(|&at| is_on_demand(&script.calls[at]));
-        self.declared_until = on_demand.nth(declared).unwrap_or(script.calls.len());
         (self.is_in_loop, self.next_call) = (true, next - 1);
         true
     }

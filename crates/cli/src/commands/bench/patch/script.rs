@@ -38,5 +38,5 @@ pub fn step() -> Statement {
     let halos = vec![Channel { field, topology }];
     let stage = Op::Launch(Launch { writes: vec![field], halos, ..Launch::default() });
     let body = Body { ops: vec![stage; STAGES], registers: 0 };
-    Statement::Block(Block { body, args: Vec::new(), ends_iteration: true })
+    Statement::Block(Block { body, args: Vec::new(), ends_iteration: true, ..Block::default() })
 }

@@ -1,0 +1,84 @@
+//! Computes the [`Fingerprint`] of each block.
+//!
+//! Two drivers that make the same calls may still issue different blocks. One that skips to a restart
+//! point numbers its kernels and subsets in another order, and encodes their captured data in other
+//! parameters. A fingerprint therefore covers what each of those stands for, and not its encoding.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
+
+use stencil_model::*;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::Captured;
+
+/// The digests of what a driver has declared, and of the launches in its open block.
+#[derive(Default)]
+pub(super) struct Fingerprinter {
+    kernels: BTreeMap<KernelId, Captured>,
+    subsets: BTreeMap<SetId, u64>,
+    launches: Vec<Captured>,
+}
+
+impl Fingerprinter {
+    pub fn on_kernel(&mut self, id: KernelId, KernelSpec { name, source, config }: &KernelSpec) {
+        let (code, data) = match source {
+            KernelSource::Builtin => (0, digest((name, config))),
+            KernelSource::Native(hash) | KernelSource::Python(hash) => {
+                (digest((hash, config)), digest(name))
+            }
+        };
+        self.kernels.insert(id, Captured { code, data, params: 0 });
+    }
+
+    pub fn on_subset(&mut self, id: SetId, partitions: &BTreeSet<PartitionId>) {
+        self.subsets.insert(id, digest(partitions));
+    }
+
+    /// Call it for each launch that is added to the open block.
+    pub fn on_launch(&mut self, kernel: KernelId, captured: Option<Captured>) {
+        self.launches.push(captured.unwrap_or_else(|| self.kernels[&kernel]));
+    }
+
+    /// The fingerprint of the block that has just been closed.
+    pub fn finish(&mut self, block: &Block) -> Fingerprint {
+        let (mut code, mut data) = (Xxh3Default::new(), Xxh3Default::new());
+        let mut kernels = self.launches.drain(..);
+        for op in &block.body.ops {
+            std::mem::discriminant(op).hash(&mut data);
+            let operands = match op {
+                Op::Launch(launch) => {
+                    let kernel = kernels.next().expect("every launch was noted");
+                    kernel.code.hash(&mut code);
+                    let Launch { reads, writes, halos, outputs, params, reductions, .. } = launch;
+                    let subset = launch.over.map(|id| self.subsets[&id]);
+                    (kernel.data, subset, reads, writes, halos, outputs, reductions)
+                        .hash(&mut data);
+                    &params[..params.len().saturating_sub(kernel.params)]
+                }
+                Op::Compute(Compute { arithmetic, operands, out }) => {
+                    (arithmetic, out).hash(&mut data);
+                    operands
+                }
+                Op::Until(Until { done, rounds_max }) => {
+                    rounds_max.hash(&mut data);
+                    std::slice::from_ref(done)
+                }
+                Op::Repeat => &[],
+            };
+            for operand in operands {
+                match *operand {
+                    Operand::Arg(index) => block.args[index as usize].hash(&mut data),
+                    register => register.hash(&mut data),
+                }
+            }
+        }
+        Fingerprint { code: code.finish() as u32, data: data.finish() as u32 }
+    }
+}
+
+fn digest(item: impl Hash) -> u64 {
+    let mut hasher = Xxh3Default::new();
+    item.hash(&mut hasher);
+    hasher.finish()
+}

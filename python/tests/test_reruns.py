@@ -1,0 +1,362 @@
+"""What a driver that is run again must remember, what it may change, and what it is refused for."""
+
+import functools
+import json
+import os
+from contextlib import nullcontext
+from time import sleep
+
+import numpy as np
+import pytest
+import xarray
+from support import Cluster, finish, run, start, wait_for
+from test_restart import abandon
+
+import stencil
+from stencil import out, write
+
+
+def add(u, amount):
+    u += amount
+
+
+def slow_successor(to, source):
+    sleep(0.005)
+    to[...] = source + 1
+
+
+@pytest.fixture(autouse=True)
+def free_the_workers(cluster):
+    """Jobs that a test has abandoned would hold up the next."""
+    yield
+    for name in {job["name"] for job in cluster.status()["jobs"]}:
+        start("cancel", name, "--cluster", cluster.folder).communicate()
+
+
+def export(cluster, name, folder):
+    return json.loads(cluster.run("export", name, folder, "--json")[0])["folder"]
+
+
+@pytest.fixture(scope="module")
+def export_without_b(cluster, tmp_path_factory):
+    """The export of a suspended job, whose checkpoint lacks `b` since each step overwrites that."""
+    job = stencil.Job("lacking", cluster=cluster.folder, driver_grace=0.1)
+    grid = job.grid((4,), (2,))
+    a, b = grid.field("a"), grid.field("b")
+    for _ in job.steps(6000, stencil.State(more=0)):
+        job.launch(slow_successor, out(b), a)
+    wait_for(lambda: job.committed > 10)
+    abandon(job)
+    wait_for(lambda: cluster.events("lacking", "suspended"))
+    folder = export(cluster, "lacking", tmp_path_factory.mktemp("lacking"))
+    cluster.run("cancel", "lacking")
+    assert xarray.open_zarr(folder).attrs["left_out"] == ["b"]
+    return folder
+
+
+@pytest.mark.parametrize("overwrites", [False, True])
+def test_what_an_export_left_out_stays_undefined_until_it_is_overwritten(
+    cluster, export_without_b, tmp_path, overwrites
+):
+    def drive(more):
+        job = stencil.Job(name, cluster=cluster.folder)
+        grid = job.grid((4,), (2,))
+        a, b = grid.field("a"), grid.field("b", 7.0)
+        try:
+            for step in job.steps(first + more, stencil.State(more=0)):
+                if overwrites and step == first + 1:
+                    job.launch(slow_successor, out(b), a)
+                elif step - first in (35, 45):
+                    assert b.max() == 1
+                else:
+                    job.launch(add, write(a), 0)
+                sleep(0.02 * (step > first))
+            job.wait()
+        finally:
+            abandon(job)
+
+    def reading():
+        refusal = pytest.raises(stencil.BadInput, match="it leaves out `b`")
+        return nullcontext() if overwrites else refusal
+
+    name, first = f"lacks{overwrites}", xarray.open_zarr(export_without_b).attrs["iteration"]
+    cluster.run("resume", export_without_b, "--name", name)
+    drive(30)
+    with reading():
+        drive(40)
+    # The second export must not pass off what the set-up put in the field as its contents.
+    second = export(cluster, name, tmp_path)
+    cluster.run("cancel", name)
+    assert xarray.open_zarr(second).attrs["left_out"] == ["b"] * (not overwrites)
+    cluster.run("resume", second)
+    with reading():
+        drive(50)
+
+
+def test_a_field_that_was_scratch_in_the_export_is_undefined(cluster, tmp_path):
+    def drive(steps, scratch):
+        job = stencil.Job("was scratch", cluster=cluster.folder)
+        grid = job.grid((4,), (2,))
+        a, work = grid.field("a"), grid.field("work", scratch=scratch)
+        for _ in job.steps(steps, stencil.State()):
+            job.launch(slow_successor, write(work), a)
+        job.wait()
+        return job, work
+
+    abandon(drive(3, True)[0])
+    folder = export(cluster, "was scratch", tmp_path)
+    cluster.run("cancel", "was scratch")
+    cluster.run("resume", folder)
+    job, work = drive(3, False)
+    with pytest.raises(stencil.BadInput, match="it leaves out `work`"):
+        work.fetch()
+    abandon(job)
+
+
+def as_an_argument(job, u, amount):
+    job.launch(add, write(u), amount)
+
+
+def as_a_captured_number(job, u, amount):
+    job.launch(lambda u: add(u, amount), write(u))
+
+
+def as_a_captured_array(job, u, amount):
+    job.launch(functools.partial(add_first, np.full(2000, amount)), write(u))
+
+
+def add_first(table, u):
+    u += table[0]
+
+
+def in_arithmetic(job, u, amount):
+    job.launch(add, write(u), u.min() * 0 + amount)
+
+
+def as_a_subset(job, u, amount):
+    job.launch(add, write(u), amount, over=job.subset([0, 1]))
+    job.launch(add, write(u), 0, over=job.subset([int(amount) % 2]))
+
+
+def as_a_choice_of_kernel(job, u, amount):
+    def one(u):
+        u += 1
+
+    def two(u):
+        u += 2
+
+    job.launch(one if amount == 1 else two, write(u))
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        as_an_argument,
+        as_a_captured_number,
+        as_a_captured_array,
+        in_arithmetic,
+        as_a_subset,
+        as_a_choice_of_kernel,
+    ],
+)
+@pytest.mark.filterwarnings("ignore:the loop changes")
+def test_a_driver_that_skips_steps_is_refused_if_it_then_strays(cluster, tmp_path, use):
+    def drive(steps, amount):
+        (tmp_path / "amount").write_text(str(amount))
+        job = stencil.Job(use.__name__, cluster=cluster.folder)
+        u, state, undeclared = job.grid((4,), (2,)).field("u"), stencil.State(total=0), []
+        try:
+            for step in job.steps(steps, state):
+                amount = float((tmp_path / "amount").read_text())
+                use(job, u, amount)
+                state.total += amount
+                if step >= 10:
+                    undeclared.append(step)
+                sleep(0.01)
+            return (state.total, u.fetch()[0]) if steps == 30 else job.wait()
+        finally:
+            abandon(job)
+
+    drive(20, 1)
+    with pytest.raises(stencil.Error, match="diverged"):
+        drive(30, 2)
+    assert drive(30, 1) == (30, 30)
+
+
+@functools.cache
+def daily(day):
+    return np.full(3, day / 4)
+
+
+class Forcing:
+    def __init__(self):
+        self.bias, self.rate, self.extra = np.zeros(700), np.float64(1), 5.0
+
+
+def early(forcing):
+    return forcing.extra
+
+
+def late(forcing):
+    return forcing.rate
+
+
+@pytest.mark.filterwarnings("error:the loop changes", "ignore:the loop changes `undeclared`;")
+def test_a_driver_that_skips_steps_is_not_refused_for_shipping_the_same_data_otherwise(
+    cluster, tmp_path
+):
+    """Kernels are numbered, and captured data is encoded, by what the driver has shipped before."""
+
+    def drive(steps, **venue):
+        job = stencil.Job("faithful", **venue)
+        u, weights, undeclared = job.grid((4,), (2,)).field("u"), np.arange(3.0), []
+        state = stencil.State(forcing=Forcing(), time=0.0, recent=np.zeros(3), term=early)
+
+        def from_file(u):
+            u += np.load(path)
+
+        def force(u):
+            u += state.time + state.term(state.forcing) + state.forcing.bias[0] + daily(1)[0]
+            u += state.recent @ weights
+
+        path = str(tmp_path / "input.npy")
+        for step in job.steps(steps, state):
+            job.launch(add, write(u), daily(step // 3)[0], over=job.subset([step % 2]))
+            np.load(path)
+            job.launch(force, write(u))
+            job.launch(from_file, write(u))
+            state.time += 0.5
+            state.term = late if step > 4 else early
+            state.recent = state.recent + 1
+            state.forcing.bias[0] += step % 2
+            state.forcing.rate += np.float64(1)
+            if step >= 25:
+                undeclared.append(step)
+            sleep(0.02)
+        return job, u
+
+    np.save(tmp_path / "input.npy", 1.0)
+    first, _ = drive(35, cluster=cluster.folder)
+    first.wait()
+    first._launcher.close()
+    abandon(first)
+    daily.cache_clear()
+    results = []
+    for venue in {"cluster": cluster.folder}, {"reference": True}:
+        job, u = drive(40, **venue)
+        with job:
+            results.append(u.fetch().tolist())
+    assert results[0] == results[1]
+
+
+RETRIED = """
+import sys
+import numba
+import stencil
+{new_kernel}
+class Model:
+    gain = 1
+
+@numba.njit
+def twice(x):
+    return 2 * x
+
+def step(u):
+    u += twice(Model.gain) / {divisor}
+
+with stencil.Job(checkpoint_every=0.05) as job:
+    u = job.grid((4,), (2,)).field("u")
+    job.launch(step, stencil.write(u))
+    for _ in job.steps(20, {state}):
+        job.launch(step, stencil.write(u))
+    job.wait()
+    {ending}
+"""
+FAILING = "import time; time.sleep(1); u.misspelt()"
+NEW_KERNEL = "\n# It lies above the others.\ndef double(u):\n    u *= 2\n"
+FIXED = "job.launch(double, stencil.write(u)); print(u.fetch()[0])"
+
+
+@pytest.mark.parametrize("state", ["None", "stencil.State()"])
+def test_a_retried_script_may_gain_a_kernel_anywhere_but_not_change_its_past(
+    cluster, tmp_path, state
+):
+    def attempt(code, new_kernel=NEW_KERNEL, ending=FIXED, divisor=2):
+        text = RETRIED.format(new_kernel=new_kernel, state=state, ending=ending, divisor=divisor)
+        (tmp_path / "model.py").write_text(text)
+        where = "--cluster", cluster.folder, "--name", "retried"
+        return run("run", tmp_path / "model.py", *where, code=code)
+
+    attempt(1, "", FAILING)
+    cluster.run("retry", "retried")
+    assert "have other code" in attempt(3, divisor=4)[1]
+    assert attempt(0)[0].strip() == "42.0"
+
+
+FETCHER = """
+import os, sys, time
+import stencil
+
+def add(u, amount):
+    u += amount
+
+with stencil.Job(checkpoint_every=0.2) as job:
+    u = job.grid((512, 1024), (2, 2)).field("u", 1.0)
+    amount = u.fetch()[0, 0]
+    while job.is_catching_up or not os.path.exists(sys.argv[1]):
+        job.launch(add, stencil.write(u), amount)
+        job.end_iteration()
+        time.sleep(0.01 * (not job.is_catching_up))
+    print(u.fetch()[0, 0] - job.iteration)
+"""
+
+
+def pages(cluster):
+    """The copies of pages in the stores. Their checkpoint's number is 2^63 or more."""
+    packs = cluster.folder.glob("**/j*-c*.pack")
+    return [it for it in packs if int(it.name.split("-")[1][1:]) >= 2**63]
+
+
+def start_fetcher(cluster, folder):
+    (folder / "model.py").write_text(FETCHER)
+    where = "--cluster", cluster.folder, "--name", "job"
+    return start("run", folder / "model.py", *where, "--", folder / "stop")
+
+
+def test_pages_that_every_machine_has_lost_are_stored_again_from_the_driver(tmp_path):
+    with Cluster(tmp_path / "cluster", machines=3, cores=1) as cluster:
+        # The second driver has only read the pages that the first one wrote.
+        for _ in range(2):
+            driver, since = start_fetcher(cluster, tmp_path), cluster.job("job").get("iteration", 0)
+            wait_for(lambda: len(pages(cluster)) == 12)
+            wait_for(lambda: (cluster.job("job")["checkpoint"] or 0) > since + 100)  # noqa: B023
+            for page in pages(cluster):
+                os.remove(page)
+            wait_for(lambda: len(pages(cluster)) == 12)
+            driver.kill()
+        export(cluster, "job", tmp_path / "exports")
+        (tmp_path / "stop").touch()
+        assert finish(start_fetcher(cluster, tmp_path))[0].strip() == "1.0"
+        assert not cluster.events("job", "checkpoint_failed")
+
+
+def test_no_checkpoint_counts_as_saved_while_the_record_is_lost(tmp_path):
+    with Cluster(tmp_path / "cluster", machines=3, cores=1) as cluster:
+        driver = start_fetcher(cluster, tmp_path)
+        wait_for(lambda: len(pages(cluster)) == 12 and cluster.job("job")["checkpoint"])
+        driver.kill()
+        for page in pages(cluster):
+            os.remove(page)
+        assert (
+            "no new driver"
+            in wait_for(lambda: cluster.events("job", "checkpoint_failed"))[0]["reason"]
+        )
+        assert cluster.job("job")["checkpoint"] is None
+        saves = len(cluster.events("job", "checkpoint_saved"))
+        # Its fields can still be read, from a folder that no resume will choose.
+        errors = cluster.run("export", "job", tmp_path / "exports", code=1)[1]
+        (folder,) = (tmp_path / "exports").glob("fields-only/export-*")
+        fields = xarray.open_zarr(folder)
+        assert str(folder) in errors and (fields["u"] == fields.attrs["iteration"] + 1).all()
+        assert len(cluster.events("job", "checkpoint_saved")) == saves
+        assert "only the fields" in cluster.run("resume", folder, "--name", "other", code=3)[1]
