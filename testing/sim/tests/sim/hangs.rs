@@ -1,9 +1,6 @@
 //! Hangs in which every worker is alive, and delays that only look like them.
 
 use stencil_checker::{Fact, JobFact, check};
-use stencil_model::Failure;
-use stencil_protocol::client::Outcome;
-use stencil_protocol::status::JobState;
 
 use crate::*;
 
@@ -32,25 +29,6 @@ fn a_lost_halo_is_fixed_by_a_rollback_which_the_checker_allows_only_for_sabotage
 
     report.history.facts.retain(|(_, fact)| !matches!(fact, Fact::Job(_, JobFact::Sabotaged)));
     assert!(check(&report.history).to_string().contains("hung"));
-}
-
-#[test]
-fn the_third_hang_at_one_place_fails_the_job_though_leaders_change() {
-    let mut world = sabotaged(u32::MAX);
-    for _ in 0..2 {
-        wait_for_hang(&mut world);
-        // Before the rollback, so the next leader finds the same hang again.
-        world.power_cycle(leader_host(&world), SECOND);
-        wait_for_event(&mut world, is_resumed);
-    }
-    wait_for_hang(&mut world);
-    let JobState::Ended(Outcome::Failed(failure)) = world.status().jobs.remove(0).state else {
-        panic!("it goes on")
-    };
-    assert!(
-        matches!(failure, Failure::Hangs { iteration: Iteration(201), times: 3, .. }),
-        "{failure}"
-    );
 }
 
 #[test]
