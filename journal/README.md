@@ -51,6 +51,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [recovery.md](recovery.md): a clock that stops with the leader, no stored verdicts, and whom to quarantine.
 - [local-recovery.md](local-recovery.md): replaying only the lost partitions saves a quarter to a half of the loss; its log does not fit at real size, so it was deleted.
 - [hangs.md](hangs.md): a watchdog for jobs whose workers are all alive and idle, which tests count as a failure.
+- [suspicion.md](suspicion.md): why no detector can end a job any more, and the provisional checkpoints that let every job roll back.
 - [stragglers.md](stragglers.md): stuck tasks, machines that keep stalling, broken links and kills for memory; liveness as a check, and what it found.
 - [reconnecting-links.md](reconnecting-links.md): a link resends what its socket says is unacknowledged, so a lost connection costs no rollback.
 - [old-disks.md](old-disks.md): why every restarted controller is treated as an old copy, and how it is admitted again.

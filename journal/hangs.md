@@ -24,7 +24,7 @@ If all answer, none is busy and nothing differs for twelve rounds, the job has h
 timeout of a connection, and about 70 s after the last progress.
 
 The hang is logged as an event that names the hindmost partition and what it waits for, and the job rolls
-back. The third in one iteration fails it. The count is in the replicated state, once for each attempt.
+back. At first the third hang in one iteration failed the job. Now [the wait doubles instead](suspicion.md), since a very slow link looks the same.
 
 A rollback would hide the bug from every test that compares answers. So the checker counts a `hung` event as a
 broken promise, in the simulator and on real processes, unless the test itself lost the message.
@@ -34,5 +34,5 @@ broken promise, in the simulator and on real processes, unless the test itself l
 - A member that does not answer is not counted as idle, since a large grant may be ahead of the probe. A worker
   that is deadlocked inside is therefore found only if its links time out.
 - A kernel that never returns is no hang. The same probes [find it](stragglers.md#stuck-tasks).
-- A link that is wedged for good, yet answers heartbeats, fails the job. Its machine is not left out.
+- A link that is wedged for good, yet answers heartbeats, makes the job roll back at ever longer intervals. Its machine is not left out.
 - A failover starts the 70 s afresh.

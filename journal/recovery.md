@@ -48,6 +48,6 @@ all of these. Times are from just before the signal to the event in the log.
 ## What is left
 
 - Strikes against machines are the leader's own, so a failover forgives them.
-- A job that cannot checkpoint keeps 512 MiB of statements, and then drops them and cannot recover.
+- A job that cannot checkpoint keeps 512 MiB of statements, and then takes a [provisional checkpoint](suspicion.md).
   One that has a checkpoint but cannot save another is held back at 1 GiB.
 - A hash of each statement and every value are kept from the job's start: 8 bytes each, for good.

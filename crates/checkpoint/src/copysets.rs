@@ -27,13 +27,25 @@ pub struct Copysets {
 impl Copysets {
     /// The sets over these machines and their stores, if there are enough distinct ones.
     pub fn new(stores: impl IntoIterator<Item = (MachineName, SocketAddr)>) -> Option<Self> {
+        Self::over_any(stores).filter(Self::are_full)
+    }
+
+    /// The same for any number of machines but none. With fewer than three, each set has them all.
+    pub(crate) fn over_any(
+        stores: impl IntoIterator<Item = (MachineName, SocketAddr)>,
+    ) -> Option<Self> {
         let mut ring: Vec<_> = stores.into_iter().collect();
         ring.sort_by(|a, b| place(&a.0).cmp(&place(&b.0)));
         ring.dedup_by(|a, b| a.0 == b.0);
-        (ring.len() >= COPIES).then(|| {
+        (!ring.is_empty()).then(|| {
             let next = (1..ring.len() as u32).chain([0]).collect();
             Self { machines: ring, next }
         })
+    }
+
+    /// Whether each set has three machines.
+    pub fn are_full(&self) -> bool {
+        self.machines.len() >= COPIES
     }
 
     /// Reorders the ring so that any three neighbours hold about as much state as any other three.

@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, getpid, kill_process};
 use stencil_cli::{Program, Registry, Shape, TemporaryCluster};
 use stencil_client::{Cluster, Error, Job, Launch, job_spec};
 use stencil_forensics::family;
-use stencil_model::{Dtype, Failure, Grid, Task};
+use stencil_model::{Dtype, Failure, Grid, PartitionId, Task};
 use support::*;
 
 const AS_STENCIL: &str = "as-stencil";
@@ -59,6 +59,10 @@ fn main() -> ExitCode {
         }),
         trial("a_stuck_task_is_restarted".into(), Box::new(stuck_task_is_restarted)),
         trial("a_frozen_process_is_restarted".into(), Box::new(frozen_process_is_restarted)),
+        trial(
+            "a_job_with_a_long_history_and_no_saved_checkpoint_survives_restarts".into(),
+            Box::new(long_history_survives_restarts),
+        ),
         trial("a_memory_watchdog_fails_a_hog_and_a_leak".into(), Box::new(watchdog_fails_jobs)),
         trial("what_a_kernel_prints_is_kept".into(), Box::new(printing_is_kept)),
     ];
@@ -294,6 +298,41 @@ fn stuck_task_is_restarted() {
 fn frozen_process_is_restarted() {
     let reason = recover_from("freeze");
     assert!(reason.contains("was frozen for"), "{reason}");
+}
+
+/// Two machines save no checkpoint, and the uploads are more than the controllers keep. The job must
+/// still survive a worker that is restarted on suspicion, and then the loss of a whole machine.
+fn long_history_survives_restarts() {
+    const WORDS: u64 = 1 << 17;
+    const UPLOADS: u8 = 54;
+    let shape = Shape { controllers: Some(1), ..Shape::new(2, 1, 4) };
+    let cluster = TemporaryCluster::start(&this_program(), &shape).unwrap();
+    let (lab, marker) = (Lab(cluster.folder()), cluster.folder().join("freeze"));
+    std::fs::write(&marker, "").unwrap();
+    let mut job = Cluster::connect(lab.0).unwrap().open(job_spec("once")).unwrap();
+    job.grid(Grid::new(&[12])).unwrap();
+    let field = job.array("x", Dtype::F64, &[1]).unwrap();
+    let bulk = job.array("bulk", Dtype::F64, &[WORDS]).unwrap();
+    let piece = |upload| vec![upload; 8 * WORDS as usize];
+    for upload in 1..=UPLOADS {
+        job.upload(bulk, (0..12).map(|id| (PartitionId(id), piece(upload)))).unwrap();
+    }
+    let kernel = job.builtin_with("once", marker.display().to_string()).unwrap();
+    for expected in [10_f64, 20.0] {
+        for _ in 0..10 {
+            job.launch(&Launch::new(kernel).writes(field)).unwrap();
+            job.end_iteration().unwrap();
+        }
+        assert!(job.fetch(field).unwrap().iter().all(|it| *it.1 == expected.to_le_bytes()));
+        assert!(lab.count_events("once", "resumed") > 0);
+        for pid in lab.pids_where(|process| process["machine"] == "m1") {
+            _ = kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL);
+        }
+    }
+    assert!(job.fetch(bulk).unwrap().iter().all(|it| it.1 == piece(UPLOADS)));
+    assert_eq!(lab.ask("status")[0]["jobs"][0]["checkpoint"], serde_json::Value::Null);
+    job.finish().unwrap();
+    assert_eq!(lab.count_events("once", "checkpoint_saved"), 0);
 }
 
 /// This test stands in for `earlyoom`, which leaves no trace in the system's counters.

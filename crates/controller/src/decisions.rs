@@ -139,9 +139,6 @@ fn log_command(state: &State, op: &Op) {
         Op::Job(id, JobOp::Repaired(copies)) => {
             (id, "repair", format!("rebuilt {} lost copies of its checkpoint", copies.len()))
         }
-        Op::Job(id, JobOp::Forget) => {
-            (id, "checkpoint", "its history is dropped, since it cannot save a checkpoint".into())
-        }
         Op::Attempt { job: id, op: AttemptOp::Checkpoint(..), .. } => {
             (id, "checkpoint", "a checkpoint is due, and begins".into())
         }

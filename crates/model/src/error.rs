@@ -117,11 +117,6 @@ pub enum Failure {
     )]
     CrashesAmong { places: Vec<Place>, times: u32, how: String },
     #[error(
-        "the job hung {times} times in iteration {iteration}: {reason}; if the network between \
-         its workers is sound, this is a bug in Stencil"
-    )]
-    Hangs { iteration: Iteration, times: u32, reason: String },
-    #[error(
         "{place} would give other bits than on the driver's machine, because every machine of the \
          cluster differs from that one; for example in {difference}. Install the same versions \
          everywhere, run the driver on a worker's machine with `stencil submit`, or set \

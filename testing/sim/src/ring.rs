@@ -30,24 +30,31 @@ pub(crate) fn register(registry: &mut Registry) {
 
 /// The calls of a ring of this many partitions, with a sum in every sixteenth iteration.
 pub fn ring(partitions: u32, iterations: u64) -> Vec<Call> {
-    ring_of(KERNEL, partitions, iterations)
+    ring_of(&[KERNEL], partitions, iterations)
+}
+
+/// The same, with this many copies of the kernel that take turns, an iteration each.
+pub fn ring_of_several_kernels(kernels: usize, partitions: u32, iterations: u64) -> Vec<Call> {
+    ring_of(&vec![KERNEL; kernels], partitions, iterations)
 }
 
 /// The same, with a kernel called `count calls` that is not deterministic.
 pub fn fickle_ring(partitions: u32, iterations: u64) -> Vec<Call> {
-    ring_of(FICKLE, partitions, iterations)
+    ring_of(&[FICKLE], partitions, iterations)
 }
 
-fn ring_of(kernel: &str, partitions: u32, iterations: u64) -> Vec<Call> {
+fn ring_of(names: &[&str], partitions: u32, iterations: u64) -> Vec<Call> {
     let mut kernels = Registry::default();
     register(&mut kernels);
     let calls = stencil_programs::record(Arc::new(kernels), |mut job| {
         let ring = job.grid(Grid { periodic: vec![true], ..Grid::new(&[partitions]) })?;
         let state = job.array("state", Dtype::U64, &[1])?;
-        let step = Launch::new(job.builtin(kernel)?).writes(state).halos(state, ring);
-        let summed = step.clone().reduce(Reduce::Sum);
-        for iteration in 0..iterations {
-            job.launch(if iteration % 16 == 0 { &summed } else { &step })?;
+        // Kernels with the same name and settings would be one kernel.
+        let declare = |(index, name): (usize, &&str)| job.builtin_with(name, vec![0; index]);
+        let kernels: Result<Vec<_>, _> = names.iter().enumerate().map(declare).collect();
+        for (iteration, &kernel) in (0..iterations).zip(kernels?.iter().cycle()) {
+            let step = Launch::new(kernel).writes(state).halos(state, ring);
+            job.launch(&if iteration % 16 == 0 { step.reduce(Reduce::Sum) } else { step })?;
             job.end_iteration()?;
         }
         job.fetch(state)?;

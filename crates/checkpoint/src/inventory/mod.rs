@@ -158,6 +158,21 @@ impl Inventory {
         Copysets::new(chosen.map(|(name, machine)| (name.clone(), machine.store)))
     }
 
+    /// The sets over all connected machines, however few.
+    pub fn ring(&self) -> Option<Copysets> {
+        Copysets::over_any(self.machines.iter().map(|(name, it)| (name.clone(), it.store)))
+    }
+
+    /// The evidence for a provisional checkpoint: every pack is synced on each connected machine,
+    /// or on three if there are more. It costs O(packs).
+    pub fn provisional_safety(&self, manifest: &Manifest) -> Option<Safety> {
+        let (copies, sources) = (self.machines.len().min(COPIES), manifest.pending_sources()?);
+        let packs = sources.into_iter().flat_map(|(field, id)| manifest.packs(field, id));
+        let stored = |pack| self.copies.get(pack).filter(|entry| entry.holders.len() >= copies);
+        let bytes = packs.map(|pack| Some(stored(pack)?.bytes)).sum::<Option<u64>>()?;
+        Some(Safety { machines_min: copies as u32, bytes })
+    }
+
     /// Whether every pack that the pending checkpoint writes or inherits is synced on enough
     /// connected machines. It costs O(fields) while they are not.
     pub fn safety(&self, manifest: &Manifest) -> Option<Safety> {

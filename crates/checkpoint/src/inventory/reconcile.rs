@@ -122,8 +122,7 @@ impl Inventory {
         if due.is_empty() {
             return Vec::new();
         }
-        let stores = self.machines.iter().map(|(name, machine)| (name.clone(), machine.store));
-        let Some(ring) = Copysets::new(stores) else { return Vec::new() };
+        let Some(ring) = self.ring() else { return Vec::new() };
         due.sort_by_key(|&(pack, _)| self.copies.get(pack).map(|entry| entry.holders.len()));
         let mut orders = Vec::new();
         for (pack, manifest) in due {

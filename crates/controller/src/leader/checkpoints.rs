@@ -13,6 +13,8 @@ use crate::state::{Acknowledgement, Advance, AttemptOp, CheckpointPosition, Job,
 
 /// A history this large is worth a checkpoint before one is due.
 const HISTORY_BYTES_EARLY: u64 = 256 << 20;
+/// A history this large is worth even a provisional checkpoint, if there are too few machines.
+const HISTORY_BYTES_PROVISIONAL: u64 = 2 * HISTORY_BYTES_EARLY;
 const EARLY_GAP_MS: u64 = 2000;
 /// After this many failures in a row, the job no longer waits for checkpoints. One may be chance.
 const FAILURES_MAX: u32 = 2;
@@ -58,6 +60,11 @@ impl Checkpoints {
                 self.failures = job.not_saved.is_some().into();
             }
         }
+    }
+
+    /// Whether there are too few machines to save one, and provisional ones keep failing.
+    pub fn are_hopeless(&self) -> bool {
+        self.impossible.is_some() && self.failures >= FAILURES_MAX
     }
 
     /// Whether this was the last answer to this job's replica confirmation.
@@ -204,7 +211,10 @@ impl JobCoordinator {
         if !(due && has_news && is_well) || self.view.fault_set.is_raised() {
             return;
         }
-        if let Some(mut copysets) = scene.inventory.copysets(now) {
+        let wants_provisional = job.replicated_checkpoint().is_none()
+            && (job.history.bytes() > HISTORY_BYTES_PROVISIONAL || checkpoints.is_lost);
+        let provisional = || scene.inventory.ring().filter(|_| wants_provisional);
+        if let Some(mut copysets) = scene.inventory.copysets(now).or_else(provisional) {
             let bytes = bytes_by_machine(job, &self.view);
             copysets.balance(|machine| bytes.get(machine).copied().unwrap_or(0));
             let is_whole = std::mem::take(&mut checkpoints.is_lost);
@@ -213,12 +223,9 @@ impl JobCoordinator {
             let deadline_ms = schedule.begin(now).min(room_ms.try_into().unwrap_or(u32::MAX));
             let begin = AttemptOp::Checkpoint(Box::new(copysets), deadline_ms, is_whole);
             checkpoints.proposal = scene.out.propose_for_attempt(job, begin);
-        } else if job.saved.is_none() && job.history.bytes() > 2 * HISTORY_BYTES_EARLY {
-            checkpoints.proposal = scene.out.propose_for_job(job, JobOp::Forget);
-        } else {
-            return self.check_machines(scene);
+            checkpoints.began_ms = now;
         }
-        (checkpoints.began_ms, checkpoints.impossible) = (now, None);
+        self.check_machines(scene);
     }
 
     fn finish_checkpoint(&mut self, scene: &mut Scene, cut: &CheckpointPosition) {
@@ -235,7 +242,10 @@ impl JobCoordinator {
         }
         if (is_committed || is_held)
             && !self.page_repair.is_in_doubt(job)
-            && let Some(safety) = self.checkpoints.proven_safety(scene, cut.id)
+            && let Some(safety) = match cut.is_provisional {
+                true => scene.inventory.provisional_safety(&job.manifest),
+                false => self.checkpoints.proven_safety(scene, cut.id),
+            }
         {
             let advance = self.advance_to(scene, cut.until);
             if is_committed || advance.is_some() {

@@ -44,6 +44,14 @@ pub(super) struct Scene<'a> {
     pub allocator: &'a mut Allocator,
 }
 
+impl Scene<'_> {
+    /// Whether every part of the job's checkpoint is within reach. If not, a rollback would wait,
+    /// perhaps for ever, so no mere suspicion may cause one. It costs O(packs).
+    pub fn can_roll_back(&self) -> bool {
+        self.inventory.needed(&self.job.manifest).is_empty()
+    }
+}
+
 /// Leads one job. Its methods are spread over this module's siblings, by topic.
 #[derive(Default)]
 pub(super) struct JobCoordinator {

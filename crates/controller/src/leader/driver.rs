@@ -11,7 +11,7 @@ use super::fetch::Fetching;
 use super::notices::Topic;
 use super::record::Reading;
 use super::{JobCoordinator, Leader, Proposal, Scene};
-use crate::state::{Fetch, JobOp};
+use crate::state::{Fetch, Job, JobOp};
 use crate::{Action, ConnId, State, TICK_MS};
 use stencil_protocol::encoded_len;
 
@@ -97,6 +97,13 @@ impl JobCoordinator {
         }
     }
 
+    /// Whether the driver must wait for a checkpoint to shorten the history. A job that has never
+    /// saved one, and whose few machines cannot even store a provisional one, would wait for ever.
+    fn is_history_full(&self, job: &Job) -> bool {
+        job.history.bytes() > HISTORY_BYTES_MAX
+            && (job.replicated_checkpoint().is_some() || !self.checkpoints.are_hopeless())
+    }
+
     /// What it sent before it hung up is still logged.
     pub fn on_driver_closed(&mut self, scene: &mut Scene, conn: ConnId) {
         if self.driver.as_ref().is_some_and(|session| session.conn == conn) {
@@ -105,6 +112,7 @@ impl JobCoordinator {
     }
 
     pub fn log_statements(&mut self, scene: &mut Scene) {
+        let is_history_full = self.is_history_full(scene.job);
         self.dismiss_replaced_driver(scene);
         let (Some(session), job) = (&mut self.driver, scene.job) else { return };
         while session.unlogged.pop_front_if(|issue| scene.out.is_applied(issue.0)).is_some() {}
@@ -118,7 +126,7 @@ impl JobCoordinator {
         let record = &job.history.record;
         let unstored = head.record.saturating_sub(record.stored_pages() * record.page_bytes());
         let full = session.unlogged.iter().map(|issue| issue.1).sum::<usize>() > UNLOGGED_BYTES_MAX
-            || job.history.bytes() > HISTORY_BYTES_MAX
+            || is_history_full
             // A driver that is catching up adds nothing, and must be heard asking for the record.
             || (unstored > UNSTORED_RECORD_BYTES_MAX && !job.is_driver_catching_up())
             || head.bytes - job.committed.bytes > UNCOMMITTED_BYTES_MAX
@@ -168,8 +176,7 @@ impl JobCoordinator {
         }
         let overfull = "the driver is held back until a checkpoint is saved, since the controllers \
                         hold 1 GiB of its statements";
-        self.notices
-            .set(Topic::History, (job.history.bytes() > HISTORY_BYTES_MAX).then_some(overfull));
+        self.notices.set(Topic::History, self.is_history_full(job).then_some(overfull));
         let Some(session) = &mut self.driver else { return };
         let Some(next_value) = &mut session.watch else { return };
         for text in self.notices.take_unheard() {

@@ -29,16 +29,10 @@ impl DriverAbsence {
 
     /// Why a job keeps its workers although its driver's grace period is over.
     pub fn explain(&self, job: &Job) -> Option<&'static str> {
-        self.goal.filter(|_| job.started).map(|_| match job.can_replay() {
-            true => {
-                "the job's driver is gone, and the job keeps its workers until a checkpoint is \
-                 saved or another job needs them; run the driver again under the same name"
-            }
-            false => {
-                "the job's driver is gone, and the job keeps its workers because they hold its only \
-                 state; run the driver again under the same name, or cancel the job"
-            }
-        })
+        (self.goal.is_some() && job.started).then_some(
+            "the job's driver is gone, and the job keeps its workers until a checkpoint is saved or \
+             another job needs them; run the driver again under the same name",
+        )
     }
 
     /// `is_connected` is about the driver, and `can_save` says whether a checkpoint can be expected.
@@ -73,14 +67,13 @@ impl DriverAbsence {
     fn state_at_suspension(&self, scene: &Scene, can_save: bool) -> Option<String> {
         let (job, iteration) = (scene.job, scene.job.history.base.iteration);
         if !job.started || !job.run.placed {
-            return job.can_replay().then(|| "it had nothing on workers".into());
+            return Some("it had nothing on workers".into());
         }
         // Workers that hold the only copy of a partition are never released.
-        let is_readable = scene.inventory.needed(&job.manifest).is_empty();
-        if !job.can_replay() || (!is_readable && job.waiting.is_empty()) {
+        if !scene.can_roll_back() && job.waiting.is_empty() {
             return None;
         }
-        if !self.wants_checkpoint(job) {
+        if !self.wants_checkpoint(job) && job.saved.as_ref().is_none_or(|it| !it.is_provisional) {
             return Some(format!("iteration {iteration} is saved"));
         }
         // Unsaved work can be done again, but that is worth it only if the workers are wanted.

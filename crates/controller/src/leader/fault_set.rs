@@ -23,6 +23,9 @@ pub(super) struct FaultSet {
     pub accused: BTreeSet<RankId>,
     /// Ranks that failed at their part, though they are alive.
     pub failed: BTreeSet<RankId>,
+    /// Ranks that the leader had restarted for a task that seemed stuck. That is not held against
+    /// their machines.
+    pub restarted: BTreeSet<RankId>,
     /// How ranks ended, and whether a kernel is known to be the cause.
     pub ends: BTreeMap<WorkerName, (String, bool)>,
     pub waiting: Proposal,

@@ -44,13 +44,10 @@ impl MemoryAdmission {
             JobOp::Fail(refusal(declared, &best))
         } else if !job.started {
             return;
-        } else if job.can_replay() {
+        } else {
             let reason =
                 format!("its workers cannot hold the {} that it declares", size(declared.bytes));
             JobOp::Suspend { reason }
-        } else {
-            let held: Vec<_> = job.allocation.staying().map(|(_, worker)| worker.clone()).collect();
-            JobOp::Fail(refusal(declared, &held))
         };
         self.proposal = scene.out.propose_for_job(job, op);
     }

@@ -67,14 +67,20 @@ impl Overruns {
         self.running.insert(rank, tasks.collect());
     }
 
-    /// A reason to restart this rank's worker, if one of its tasks has passed its limit.
-    pub fn judge(&mut self, rank: RankId, tolerances: Tolerances) -> Option<String> {
+    /// A reason to restart this rank's worker, if one of its tasks has passed its limit and
+    /// `may_restart` agrees.
+    pub fn judge(
+        &mut self,
+        rank: RankId,
+        tolerances: Tolerances,
+        may_restart: impl FnOnce() -> bool,
+    ) -> Option<String> {
         let is_overdue = |task: &&Running| {
             // Probes are answered after varying delays, which must not cost a whole round.
             let age_ms = task.age_ms() + tolerances.probe_every_ms / 2;
-            self.limit_ms(rank, task, age_ms, tolerances).is_some_and(|limit| age_ms >= limit)
+            self.limit_ms(task, age_ms, tolerances).is_some_and(|limit| age_ms >= limit)
         };
-        let task = self.running.get(&rank)?.iter().find(is_overdue)?;
+        let task = self.running.get(&rank)?.iter().find(is_overdue).filter(|_| may_restart())?;
         let (place, kernel, seconds) = (task.place.clone(), task.kernel, task.age_ms() / 1000);
         let longest_ms = self.longest_ms[&kernel];
         self.running.remove(&rank);
@@ -86,23 +92,21 @@ impl Overruns {
     }
 
     /// `None` if the kernel has no history, or the task is too young for the limit to matter.
-    fn limit_ms(
-        &self,
-        rank: RankId,
-        task: &Running,
-        age_ms: u64,
-        tolerances: Tolerances,
-    ) -> Option<u64> {
+    fn limit_ms(&self, task: &Running, age_ms: u64, tolerances: Tolerances) -> Option<u64> {
         let (kernel, iteration) = (&task.kernel, &task.place.iteration);
         if task.is_cold && iteration <= self.known_after.get(kernel)? {
             return None;
         }
-        let usual = self.longest_ms.get(kernel)?.saturating_mul(tolerances.task_factor);
+        // A kernel that was restarted and then proved to be long shows that this job has long tasks.
+        let restarted = self.restarts.keys().filter_map(|(other, _)| self.longest_ms.get(other));
+        let longest_ms = restarted.fold(self.longest_ms.get(kernel)?, Ord::max);
+        let usual = longest_ms.saturating_mul(tolerances.task_factor);
         let limit = Some(usual.max(tolerances.task_min_ms)).filter(|&limit| age_ms >= limit)?;
-        let elsewhere = self.running.iter().filter(|(other, _)| **other != rank);
-        let has_company = elsewhere
-            .flat_map(|(_, tasks)| tasks)
-            .any(|other| other.kernel == *kernel && other.age_ms() > 0);
+        let has_company = self.running.values().flatten().any(|other| {
+            other.kernel == *kernel
+                && other.place.partition != task.place.partition
+                && other.age_ms() > 0
+        });
         let restarts = self.restarts.get(&(*kernel, *iteration)).copied().unwrap_or(0);
         let signs = restarts + u32::from(has_company || task.is_cold);
         Some(limit.saturating_mul(tolerances.task_leniency.saturating_pow(signs)))

@@ -151,8 +151,10 @@ impl JobCoordinator {
         }
         let Some(rollback) = rollback else {
             let unlike = &scene.job.unlike;
+            // A new leader has not heard of a machine that is down, but that one may return.
+            let held = scene.job.allocation.iter().map(|(_, rank)| &rank.info.name.machine);
             if let Some(failure) = unlike.values().next()
-                && scene.registry.nodes.keys().all(|machine| unlike.contains_key(machine))
+                && scene.registry.nodes.keys().chain(held).all(|it| unlike.contains_key(it))
                 && self.has_heard_all(scene)
             {
                 self.rearranging =
@@ -177,7 +179,8 @@ impl JobCoordinator {
     fn incident(&self, scene: &Scene, lost: &BTreeMap<RankId, String>) -> Incident {
         let fault_set = &self.view.fault_set;
         let name = |id: &RankId| scene.job.allocation.get(*id).map(|rank| &rank.info.name);
-        let culprits = lost.keys().chain(&fault_set.failed).filter_map(name);
+        let culprits = lost.keys().filter(|id| !fault_set.restarted.contains(id));
+        let culprits = culprits.chain(&fault_set.failed).filter_map(name);
         let culprits = culprits.filter(|name| !fault_set.ends.get(name).is_some_and(|end| end.1));
         let live = |id| name(id).filter(|_| !lost.contains_key(id)).map(|w| w.machine.clone());
         Incident {

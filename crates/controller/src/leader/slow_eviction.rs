@@ -65,7 +65,7 @@ impl SlowEviction {
         let move_ms = bytes * 1000.0 / MOVE_BYTES_PER_SECOND;
         let is_too_slow = wait.lost_ms >= rollback_ms as f64
             || wait.stalled_ms >= tolerances.eviction_stall_ms as f64 + move_ms;
-        (is_too_slow && job.can_replay()).then(|| {
+        (is_too_slow && scene.can_roll_back()).then(|| {
             format!("{machine} keeps stalling, and was too slow to hand over its partitions")
         })
     }

@@ -1,5 +1,8 @@
-//! Ends a hang in which every rank is alive (`journal/hangs.md`). No fault should ever need it.
-//! The same probes find tasks that are stuck, which `overruns` judges.
+//! Probes the ranks of a job that is not advancing, to find two things: a hang in which every rank
+//! is alive (`journal/hangs.md`), and tasks that are stuck, which `overruns` judges.
+//!
+//! Neither can be told for certain from a long wait. So the watchdog only ever causes a rollback,
+//! only when that can be carried out, and it waits longer after each one that did not help.
 
 use std::collections::BTreeMap;
 
@@ -14,8 +17,9 @@ use super::{JobCoordinator, Scene, list};
 use crate::state::AttemptOp;
 
 /// This many rounds in a row with nothing done make a hang. Together they take twice as long as
-/// the slowest timeout of a connection, which explains a stall better.
-const STILL_ROUNDS_MAX: u32 = 12;
+/// the slowest timeout of a connection, which explains a stall better. The number doubles with each
+/// hang in a row, so a message on a link that is merely very slow gets through in the end.
+const STILL_ROUNDS_FIRST: u64 = 12;
 
 /// What the job waits for its ranks to do.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -32,7 +36,7 @@ pub(super) struct Watchdog {
     /// The answers in this round, and in the one before.
     probe_replies: BTreeMap<RankId, ProbeReply>,
     earlier: BTreeMap<RankId, ProbeReply>,
-    still_rounds: u32,
+    still_rounds: u64,
 }
 
 impl Watchdog {
@@ -50,11 +54,13 @@ impl JobCoordinator {
     pub fn on_probe_reply(&mut self, scene: &mut Scene, rank: RankId, probe_reply: ProbeReply) {
         self.overruns.on_probe_reply(rank, &probe_reply, scene.now_ms);
         self.view.watchdog.probe_replies.insert(rank, probe_reply);
-        if let Some(reason) = self.overruns.judge(rank, Tolerances::new(scene.timeouts))
+        let tolerances = Tolerances::new(scene.timeouts);
+        if let Some(reason) = self.overruns.judge(rank, tolerances, || scene.can_roll_back())
             && let Some(worker) = scene.job.allocation.get(rank).map(|rank| &rank.info)
             && let Some(conn) = scene.registry.node_conn(&worker.name.machine)
         {
             let incarnation = worker.incarnation;
+            self.view.fault_set.restarted.insert(rank);
             scene.out.tell_node(conn, ToNode::KillWorker { incarnation, reason });
         }
     }
@@ -72,7 +78,8 @@ impl JobCoordinator {
         }
         watchdog.next_round_ms = next_round_ms;
         watchdog.count_round(self.view.assignments.all.len());
-        if watchdog.still_rounds == STILL_ROUNDS_MAX {
+        let rounds_max = STILL_ROUNDS_FIRST << scene.job.hangs_in_a_row().min(32);
+        if watchdog.still_rounds >= rounds_max && scene.can_roll_back() {
             let (iteration, reason) = self.diagnose(scene);
             scene.out.propose_for_attempt(scene.job, AttemptOp::Hung(iteration, reason));
             return self.view.fault_set.raise(format!("the job hung in iteration {iteration}"));
@@ -109,7 +116,7 @@ impl JobCoordinator {
             _ => (job.run.committed_mark.iteration, format!("{unassigned} never joined")),
         };
         let seconds =
-            u64::from(STILL_ROUNDS_MAX) * Tolerances::new(scene.timeouts).probe_every_ms / 1000;
+            self.view.watchdog.still_rounds * Tolerances::new(scene.timeouts).probe_every_ms / 1000;
         (iteration, format!("no worker had anything to do for {seconds} s, and {cause}"))
     }
 }

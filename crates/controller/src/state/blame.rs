@@ -1,11 +1,10 @@
-//! Fails a job that crashes or hangs at one place again and again, instead of looping.
+//! Fails a job that crashes at one place again and again, instead of looping.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Failure, Iteration, Place, StatementId};
+use stencil_model::{Failure, Place, StatementId};
 use stencil_protocol::Attempt;
-use stencil_protocol::status::EventKind;
 
 use super::{Applying, Job};
 
@@ -19,9 +18,6 @@ const PLACES_MAX: usize = 4096;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Blame {
     crashes: BTreeMap<Place, u32>,
-    hangs: BTreeMap<Iteration, u32>,
-    /// Two leaders may find the same hang.
-    last_hung: Option<Attempt>,
     memory_kills: Option<MemoryKills>,
 }
 
@@ -34,7 +30,7 @@ struct MemoryKills {
 }
 
 /// Counts one more time at `place`, and says whether that is too many.
-fn strike<P: Ord>(counts: &mut BTreeMap<P, u32>, place: P) -> bool {
+fn strike(counts: &mut BTreeMap<Place, u32>, place: Place) -> bool {
     if counts.len() >= PLACES_MAX && !counts.contains_key(&place) {
         counts.pop_last();
     }
@@ -79,18 +75,6 @@ impl Job {
                  last time, {reason}. Look for a leak in its kernels, or use more machines"
             );
             self.fail(Failure::Unrecoverable(why), cx);
-        }
-    }
-
-    /// Unlike a crash, it counts in a replay too: it says nothing of any task.
-    pub(super) fn count_hang(&mut self, iteration: Iteration, reason: String, cx: &Applying) {
-        if self.blame.last_hung.replace(self.attempt) == Some(self.attempt) {
-            return;
-        }
-        self.events.push(cx.time_ms, iteration, EventKind::Hung { reason: reason.clone() });
-        self.blame.hangs.retain(|&at, _| at >= self.history.base.iteration);
-        if strike(&mut self.blame.hangs, iteration) {
-            self.fail(Failure::Hangs { iteration, times: TIMES_MAX, reason }, cx);
         }
     }
 }

@@ -28,6 +28,10 @@ pub(crate) struct CheckpointPosition {
     pub needs_history_until: Option<StatementId>,
     /// Those fields.
     pub overwritten: BTreeSet<FieldId>,
+    /// Whether it was written to fewer than three machines. A job that has saved no checkpoint takes
+    /// such a one when its history grows too large to keep, so that it can still roll back. It is
+    /// never reported as saved, and never replaces a checkpoint that was.
+    pub is_provisional: bool,
 }
 
 /// After a checkpoint has failed while it waited for later statements, this many do not rely on any.
@@ -45,7 +49,9 @@ impl Job {
         is_whole: bool,
         cx: &Applying,
     ) {
-        if !self.run.placed || self.run.pending.is_some() {
+        let is_provisional = !copysets.are_full();
+        let would_weaken = is_provisional && self.replicated_checkpoint().is_some();
+        if !self.run.placed || self.run.pending.is_some() || would_weaken {
             return;
         }
         if is_whole {
@@ -71,8 +77,14 @@ impl Job {
             began_ms: cx.time_ms,
             needs_history_until,
             overwritten,
+            is_provisional,
         });
         self.close_batch(batch);
+    }
+
+    /// The saved checkpoint, unless it is provisional.
+    pub fn replicated_checkpoint(&self) -> Option<&CheckpointPosition> {
+        self.saved.as_ref().filter(|saved| !saved.is_provisional)
     }
 
     /// Whether `cut` relies on statements that are not committed, and so cannot be acknowledged yet.
@@ -130,10 +142,12 @@ impl Job {
             return;
         }
         self.advance_base(cut.mark);
-        (self.not_saved, self.policy) = (None, policy.clone());
-        let saved =
-            EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
-        if self.lost_pages.is_none() {
+        if !cut.is_provisional {
+            (self.not_saved, self.policy) = (None, policy.clone());
+        }
+        if !cut.is_provisional && self.lost_pages.is_none() {
+            let saved =
+                EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
             self.events.push(cx.time_ms, cut.mark.iteration, saved);
         }
         self.saved = Some(cut);
@@ -179,11 +193,5 @@ impl Job {
         self.lost_pages
             .take_if(|lost| skipped.contains(lost.start()) && skipped.contains(lost.end()));
         self.manifest.skip_pages(skipped);
-    }
-
-    pub(super) fn forget(&mut self) {
-        if self.saved.is_none() && self.run.pending.is_none() {
-            self.advance_base(self.run.committed_mark);
-        }
     }
 }

@@ -173,8 +173,6 @@ pub enum JobOp {
     NotSaved(Option<CheckpointId>, String),
     /// These packs have gained these holders.
     Repaired(Vec<(PackId, MachineName)>),
-    /// Drop the committed history of a job that cannot checkpoint, and with it the means to recover.
-    Forget,
     /// This is where the job's core-time has gone so far.
     Account(Box<CoreTime>),
     /// An export has ended.

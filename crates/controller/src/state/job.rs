@@ -48,7 +48,7 @@ pub(crate) struct Job {
     pub attempt: Attempt,
     pub run: Run,
     pub manifest: Manifest,
-    /// The newest saved checkpoint.
+    /// The checkpoint to which the job rolls back. The history begins there, or else at the start.
     pub saved: Option<CheckpointPosition>,
     /// Why the last checkpoint failed, or none can begin, if none was saved since.
     pub not_saved: Option<String>,
@@ -143,7 +143,7 @@ impl Job {
             true => self.placement.partitions(id).len() as u64,
             false => 0,
         };
-        let saved = self.saved.as_ref().filter(|_| self.lost_pages.is_none());
+        let saved = self.replicated_checkpoint().filter(|_| self.lost_pages.is_none());
         JobStatus {
             id: self.id,
             name: self.spec.name.clone(),
@@ -192,7 +192,6 @@ impl Job {
             JobOp::Account(time) => {
                 (self.traffic.core_time, self.accounted_ms) = (*time, cx.time_ms)
             }
-            JobOp::Forget => self.forget(),
             JobOp::Exported(exported) => self.end_export(exported, cx),
             JobOp::ExportDue => self.want_periodic_export(cx),
             JobOp::Imported => self.end_import(cx),
@@ -213,7 +212,9 @@ impl Job {
             }
             AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, cx),
             AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
-            AttemptOp::Hung(iteration, reason) => self.count_hang(iteration, reason, cx),
+            AttemptOp::Hung(iteration, reason) => {
+                self.events.push(cx.time_ms, iteration, EventKind::Hung { reason })
+            }
             AttemptOp::OutOfMemory { reason } => self.count_memory_kill(&reason, cx),
         }
     }

@@ -56,13 +56,6 @@ impl Job {
             return;
         }
         let base = self.history.base;
-        if !self.can_replay() {
-            let why = format!(
-                "{reason}, no checkpoint was saved, and the job has run too long to be replayed \
-                 from its start; run it on three machines or more"
-            );
-            return self.fail(Failure::Unrecoverable(why), cx);
-        }
         for rank in gone {
             let assignment = self.assignment(rank);
             cx.effects.extend(self.allocation.remove(rank).map(|w| self.release(w, assignment)));

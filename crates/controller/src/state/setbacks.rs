@@ -10,17 +10,24 @@ use super::Job;
 const ROLLBACKS_MIN: usize = 3;
 
 impl Job {
+    /// The events since the job last got further or saved a checkpoint, newest first.
+    fn events_since_progress(&self) -> impl Iterator<Item = &EventKind> {
+        self.events.newest_first().map(|event| &event.kind).take_while(|kind| {
+            !matches!(kind, EventKind::Committed | EventKind::CheckpointSaved { .. })
+        })
+    }
+
+    /// How often the job has hung since it last made progress.
+    pub fn hangs_in_a_row(&self) -> usize {
+        self.events_since_progress().filter(|kind| matches!(kind, EventKind::Hung { .. })).count()
+    }
+
     /// What to tell the user, if it has neither got further nor saved since several rollbacks ago.
     pub fn setbacks(&self) -> Option<String> {
-        let kinds = self.events.newest_first().map(|event| &event.kind);
-        let is_progress = |kind: &EventKind| {
-            matches!(kind, EventKind::Committed | EventKind::CheckpointSaved { .. })
-        };
-        let mut reasons =
-            kinds.take_while(|kind| !is_progress(kind)).filter_map(|kind| match kind {
-                EventKind::Resumed { reason, .. } => Some(reason),
-                _ => None,
-            });
+        let mut reasons = self.events_since_progress().filter_map(|kind| match kind {
+            EventKind::Resumed { reason, .. } => Some(reason),
+            _ => None,
+        });
         let (latest, times) = (reasons.next()?, 1 + reasons.count());
         (times >= ROLLBACKS_MIN && self.is_running()).then(|| {
             format!(

@@ -9,14 +9,8 @@ use super::orders::Run;
 use super::{Applying, Job};
 
 impl Job {
-    /// Whether the history reaches back to the saved checkpoint, or else to the job's start.
-    pub fn can_replay(&self) -> bool {
-        let saved = self.saved.as_ref().map(|cut| cut.mark.statement);
-        self.history.base.statement == saved.unwrap_or_default()
-    }
-
     pub(super) fn suspend(&mut self, reason: String, cx: &mut Applying) {
-        if self.is_suspended || !self.can_replay() {
+        if self.is_suspended {
             return;
         }
         self.is_suspended = true;

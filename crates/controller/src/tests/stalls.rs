@@ -1,7 +1,9 @@
 //! Jobs that make no progress for a long time, though nothing fails them.
 
+use stencil_model::{Failure, Iteration, Place};
 use stencil_protocol::client::{Exporting, Reply, Request, RetryKey};
 use stencil_protocol::status::EventKind;
+use stencil_protocol::worker::{FromWorker, WorkerFault};
 
 use super::*;
 use crate::TICK_MS;
@@ -118,5 +120,22 @@ fn rollbacks_without_progress_are_explained_once_and_fail_nothing() {
     world.machines[0].worker.is_stuck = false;
     driver.run(&mut world, 10_000);
     assert!(!why(&mut world).contains("rolled back"));
+    driver.finish(&mut world);
+}
+
+#[test]
+fn a_job_waits_for_its_only_suitable_machine_although_a_new_leader_has_not_heard_of_it() {
+    let (mut world, mut driver) = running(2, |_| ());
+    world.machines[0].is_up = false;
+    world.fail_over();
+    world.run(200);
+    let place = Place { kernel: "step".into(), partition: None, iteration: Iteration(0) };
+    let failure = Failure::UnlikeMachines { place, difference: "its processor".into() };
+    let assignment = world.machines[1].worker.logic.assignment.unwrap();
+    world.worker_says(1, FromWorker::WorkerFault(assignment, WorkerFault::Failed(failure)));
+    world.run(20_000);
+    assert!(why(&mut world).contains("waits for workers"), "{}", why(&mut world));
+    world.machines[0].is_up = true;
+    driver.run(&mut world, 5000);
     driver.finish(&mut world);
 }

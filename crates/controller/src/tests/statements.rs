@@ -177,3 +177,18 @@ fn the_replicated_state_does_not_grow_with_the_iterations() {
     // Each of the later iterations has a value, which alone takes 9 bytes.
     assert!(late < early + 40_000, "it grew from {early} to {late} bytes");
 }
+
+#[test]
+fn two_machines_with_full_disks_do_not_hold_a_driver_back_for_ever() {
+    let (mut world, mut driver) = running(2, |_| ());
+    world.machines.iter_mut().for_each(|machine| machine.is_full = true);
+    let piece = (PartitionId(5), Bytes::from(vec![7; 8 << 20]));
+    for _ in 0..130 {
+        driver.issue(&mut world, vec![Statement::Upload(FieldId(0), vec![piece.clone()])]);
+        world.run(100);
+    }
+    world.run(10_000);
+    assert!(!world.throttled);
+    world.kill_worker(0, Vec::new());
+    driver.finish(&mut world);
+}

@@ -31,6 +31,23 @@ fn a_lost_halo_is_fixed_by_a_rollback_which_the_checker_allows_only_for_sabotage
     assert!(check(&report.history).to_string().contains("hung"));
 }
 
+/// A link that is slow enough looks like a hang, so no number of hangs proves that a job is lost.
+#[test]
+fn a_job_that_hangs_again_and_again_waits_longer_each_time_and_finishes() {
+    let mut world = sabotaged(4);
+    wait_for_hang(&mut world);
+    world.run_for(30 * SECOND);
+    // The count of hangs outlasts the leader.
+    world.power_cycle(leader_host(&world), SECOND);
+    assert!(world.run_until(3000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+    let waited = world.events(JOB).into_iter().filter_map(|event| match event.kind {
+        EventKind::Hung { reason } => reason.split(' ').find_map(|word| word.parse::<u32>().ok()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(waited), [60, 120, 240, 480]);
+    assert_eq!(conclude(world)["a job finishes"], 1);
+}
+
 #[test]
 fn a_long_kernel_is_no_hang_though_most_workers_wait_for_it() {
     let mut world = World::new(Setup { task_time: 300 * SECOND, ..setup(0, 4) });

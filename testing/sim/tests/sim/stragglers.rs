@@ -1,7 +1,7 @@
 //! Tasks, machines and links that hold a job up without failing, and others that only seem to.
 
 use stencil_protocol::client::Request;
-use stencil_sim::{Micros, Mishap};
+use stencil_sim::{Micros, Mishap, ring_of_several_kernels};
 
 use crate::*;
 
@@ -65,6 +65,62 @@ fn a_kernel_that_is_sometimes_long_is_restarted_at_most_once_for_each_twentyfold
         assert_eq!(rollbacks(&world), expected, "{partitions} partitions take {seconds} s");
         assert_eq!(conclude(world)["a job finishes"], 1);
     }
+}
+
+#[test]
+fn a_step_that_is_long_in_every_partition_of_one_worker_is_left_alone() {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 16, ..setup(0, 1) });
+    world.run_for(2 * SECOND);
+    world.add_job(spec(NAME), ring(4, 30), false);
+    wait_for_task(&mut world, 10);
+    world.afflict_tasks(Mishap::Long { partitions: 4, every: Iteration(20), time: 30 * SECOND });
+    assert!(world.run_until(1000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+    assert_eq!(rollbacks(&world), 0);
+    conclude(world);
+}
+
+#[test]
+fn one_false_alarm_makes_the_job_patient_with_all_its_kernels() {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 5) });
+    world.run_for(2 * SECOND);
+    world.add_job(spec(NAME), ring_of_several_kernels(4, 20, 200), false);
+    wait_for_task(&mut world, 20);
+    // The kernels take turns, so each is long in one of the iterations 41, 82, 123 and 164.
+    world.afflict_tasks(Mishap::Long { partitions: 1, every: Iteration(41), time: 25 * SECOND });
+    assert!(world.run_until(10_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+    assert_eq!(rollbacks(&world), 1);
+    conclude(world);
+}
+
+#[test]
+fn tasks_that_are_restarted_are_not_held_against_their_machine() {
+    let mut world = running(0, 0);
+    let (time, spared) = (FOR_EVER, Mishap::Long { partitions: 0, every: Iteration(1), time: 0 });
+    for iteration in [50, 100, 150, 200] {
+        // The same partition is stuck each time, and so the same machine.
+        world.afflict_tasks(Mishap::Long { partitions: 1, every: Iteration(iteration), time });
+        wait_for_task(&mut world, iteration);
+        world.run_for(5 * SECOND);
+        world.afflict_tasks(spared);
+        wait_for_event(&mut world, is_resumed);
+        assert_eq!(world.status().excluded, []);
+    }
+    conclude(world);
+}
+
+/// The rollback would wait for the checkpoint for ever, whereas the job can save another.
+#[test]
+fn no_task_is_restarted_while_the_saved_checkpoint_cannot_be_read() {
+    let mut world = running(0, 0);
+    world.afflict_tasks(Mishap::Long { partitions: 1, every: Iteration(100), time: 100 * SECOND });
+    wait_for_task(&mut world, 100);
+    world.run_for(3 * SECOND);
+    for (pack, hosts) in world.holders(JOB) {
+        let name = stencil_checkpoint::pack::file_name(pack);
+        hosts.into_iter().for_each(|host| world.corrupt(host, &name));
+    }
+    assert!(world.run_until(10_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+    assert_eq!(conclude(world)["a job finishes"], 1);
 }
 
 #[test]
