@@ -21,7 +21,7 @@ ahead of time, since B and C would then wait for an entry that may never have le
 The leader hides each vote and acknowledgement from Raft until it is *certified* (`consensus/src/certify`). To Raft, one that
 never is looks like a lost message, so Raft's own argument is untouched. There are two certificates.
 
-1. **Unanimous.** Every voter has made the promise. This is the healthy case, and it adds no message and no write. A commit waits for the
+1. **Unanimous.** Every voter has made the promise. This is the healthy case, and it waits for no other message or write. A commit waits for the
    slowest of the three syncs, which run in parallel, instead of the second.
 2. **Witnessed.** If the last voter is 10 ms late, the leader has a quorum of *witnesses* sync the term and log position that a
    majority holds. It then asks the follower whether it is still the same process. While the last voter stays behind, the 10 ms are skipped.
@@ -57,6 +57,26 @@ member's floor bounds every promise of its that Raft has counted or ever will.
   knows, so it finds a mark beyond that log, and waits. A candidate or leader that is two steps behind lacks a committed entry, and gets no quorum.
 - *Votes need this too.* Otherwise B forgets that it elected A, and elects C in the same term or an earlier one.
 
+## A majority on old disks
+
+The argument above assumes that only a minority forgets. A review went beyond that: it copied both followers' folders, let a job save two more checkpoints, killed all
+three controllers, and started the two on the copies. Every commit had been unanimous, so the witnesses knew nothing. The two went on, and overwrote the third's intact log
+when it came 6 s later. The job then waited for ever for a deleted checkpoint. The first version had survived this, since it always waited for everyone.
+
+| Option | Verdict |
+|---|---|
+| Wait some seconds for the absent controller | It may come a second later than that |
+| Have witnesses record every commit before anyone is told | The only rule with no gap, since two disks that lack a commit which no witness has heard of look like a power cut. But every commit would wait for a second sync, on disks that checkpoints keep busy. Not built |
+| **Have witnesses record commits in the background** | Chosen. We had rejected this as the only record, but it adds to the certificates at no cost to a commit |
+| **Have a member refuse a leader that lacks its commits** | Chosen too, for what the witnesses miss |
+
+The leader's pings now carry the committed position every 400 ms, and whenever the list changes. Two controllers whose copies are older than that find a mark beyond their logs,
+and wait for the third. A reader also asks nodes that its old log does not list. Each witness syncs 512 bytes about twice a second while the log grows.
+
+The witnesses miss copies from the last 400 ms, and a restore of all the witnesses as well. So each member also writes its committed position with its next entry, in the
+same sync. If a leader's log has a later term at or before that position, the member takes no more messages, and `status` says why. The operator can then
+recover from its log, or give it up. This can still be missed, if the new leader has the very term of the lost entries, or has already compacted its log beyond them.
+
 ## Two machines that vouch for each other
 
 Three machines that each run a controller and a node are the smallest real deployment. Once one is lost, a restarted controller has only
@@ -77,6 +97,10 @@ an operator who then stopped the next controller halted the cluster. The test of
 is a remark until the excuse has ended, and the leader probes once more just before it excuses anyone.
 
 We did not take the vote away through Raft's own membership. One wiped disk of the remaining two would then stop the cluster for good.
+
+A review proposed to delete excusing, about 200 lines, since it serves only clusters that have too few nodes left to save a checkpoint. We kept it, because promise 9 does not
+depend on saving. With one of three machines dead, a majority of controllers, enough workers and a copy of each partition are up. Without the excuse, the next restart of either
+controller would stop every job until an operator came. Nor can the two remaining nodes be the witnesses, with a write quorum of two: the loss of one node process would then stop all commits.
 
 ## What must wait
 
@@ -149,6 +173,6 @@ have no tight deadlines; only timing it showed the stall. The two ways to a floo
 
 `consensus/src/tests/model.rs` runs a small Raft on the production rules, over messages that are lost, repeated and delayed without bound. Members
 and a witness get old disks, and the list changes all the time. In 40,000 runs of 4,000 steps, with over 200,000 commits and 700,000 restarts admitted by witnesses, it found no violation. Nor did 2,000 runs in which voters are excused now and then. It finds a violation when any one of six rules is taken out: certifying votes, certifying
-acknowledgements, asking whether the follower has restarted, the limit on old witnesses, changing lists in two steps, and leaving out only voters that are excused. It does not model wiped members or changes of voters.
+acknowledgements, asking whether the follower has restarted, the limit on old witnesses, changing lists in two steps, and leaving out only voters that are excused. In 20,000 further runs, all members but one came back on old disks 48,797 times, from copies that the witnesses had been told were out of date. There was no violation, and there is one within 14 runs without the background marks. It does not model wiped members or changes of voters.
 
 Those are in the random test of real members on loopback (`chaos.rs`) and the named scenarios of `witnesses.rs`. `testing/faults` has the same faults on real processes under load.

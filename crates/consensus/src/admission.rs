@@ -41,10 +41,12 @@ pub(crate) struct CatchUpPoint {
 }
 
 impl CatchUpPoint {
-    /// The catch-up point given by an entry that was appended after this member started and committed
-    /// without it. No candidate that the member voted for earlier can win any more.
-    pub fn at_fence(fence: LogId) -> Self {
-        Self { raft_term: fence.leader_id.term, last_log_id: Some(fence) }
+    /// The point that includes this committed entry.
+    ///
+    /// It is a sound catch-up point if the entry is a fence: one that was appended after this member
+    /// started, and committed without it. No candidate that the member voted for can win any more.
+    pub fn at_commit(entry: LogId) -> Self {
+        Self { raft_term: entry.leader_id.term, last_log_id: Some(entry) }
     }
 
     /// The least catch-up point that bounds both.

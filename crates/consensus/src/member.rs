@@ -15,7 +15,7 @@ use crate::compaction::Compactor;
 use crate::leadership::{Leadership, Proposal, Sighting};
 use crate::leadership_transfer::LeadershipTransfer;
 use crate::machine::Machine;
-use crate::rpc::{Dialer, Network};
+use crate::rpc::{Dialer, Message, Network};
 use crate::store::{self, Identity, LogStore, Snapshots};
 use crate::types::{GroupId, LogId, Membership, Metrics, Raft, RunId};
 use crate::witness::{self, WitnessLists, WitnessPool, WitnessQuery};
@@ -210,6 +210,16 @@ impl Member {
         Some(WitnessQuery { group_id: self.group_id()?, mark, controllers, silence_max_ms })
     }
 
+    /// Whether this message or an earlier one has shown that the leader lacks a committed entry.
+    /// This member then takes no more messages, which keeps its log for `stencil recover`.
+    pub fn has_diverged_from(&self, message: &Message) -> bool {
+        let raft_term = self.store.raft_term();
+        if self.store.committed().is_some_and(|it| message.contradicts(it, raft_term)) {
+            self.set_waiting(Some(Waiting::Diverged));
+        }
+        *self.waiting.lock() == Some(Waiting::Diverged)
+    }
+
     /// Whether the last election may still be waiting for a disk, and should not be disturbed.
     pub fn election_unsettled(&self) -> bool {
         self.store.election_unsettled() || self.certifier.is_recording_election()
@@ -236,7 +246,8 @@ impl Member {
 
     pub fn set_waiting(&self, waiting: Option<Waiting>) {
         let mut current = self.waiting.lock();
-        if *current != waiting {
+        // Only an operator can end a divergence.
+        if *current != waiting && *current != Some(Waiting::Diverged) {
             match &waiting {
                 Some(reason @ (Waiting::ToForm(_) | Waiting::ToCatchUp)) => {
                     tracing::info!("{reason}")

@@ -15,7 +15,7 @@ use crate::admission::{CatchUpPoint, PeerReports};
 use crate::member::{Fault, Member};
 use crate::rpc::{Joined, Request};
 use crate::types::{GroupId, Raft, Vote};
-use crate::witness::WitnessReplies;
+use crate::witness::{WitnessList, WitnessReplies};
 use crate::{Address, MemberId, Waiting};
 
 /// Waits until a restarted member may run Raft, and prepares its vote and catch-up point.
@@ -58,7 +58,7 @@ async fn catch_up_point_from_fence(
     while leader.changed().await.is_ok() {
         let Some(address) = leader.borrow_and_update().clone() else { continue };
         if let Ok(fence) = member.dialer.link(&address).call(&Request::Fence).await {
-            return CatchUpPoint::at_fence(fence);
+            return CatchUpPoint::at_commit(fence);
         }
     }
     std::future::pending().await
@@ -75,8 +75,10 @@ async fn sound_catch_up_point(
     let mut witness_replies = WitnessReplies::new();
     if let Some(query) = member.witness_query(CatchUpPoint::default()) {
         // Each witness that answers beyond the quorum makes up for one more old disk, so all are awaited.
-        let (ids, timeout) =
-            (peer_reports.newest().witnesses.ids(), member.config.timing.failure / 3);
+        // Other nodes may have become witnesses since an old log was copied.
+        let mut ids = peer_reports.newest().witnesses.ids();
+        ids.extend(member.witnesses.candidates(&ids, WitnessList::SIZE_MAX));
+        let timeout = member.config.timing.failure / 3;
         witness_replies = member.witnesses.gather(&ids, query, timeout, |_| false).await;
     }
     peer_reports.witnessed_catch_up_point(&witness_replies, &member.config.machine)

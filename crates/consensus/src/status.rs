@@ -73,6 +73,8 @@ pub enum Waiting {
     },
     /// The witnesses know of entries that only these absent controllers can have.
     ForLostEntries(Vec<Address>),
+    /// It holds commits that the leader lacks, so most disks were old. It keeps its log as it is.
+    Diverged,
     /// A quorum follows it, but too few witnesses can record that the others were left out.
     ToRecord {
         /// The controllers that do not answer.
@@ -127,6 +129,12 @@ impl fmt::Display for Waiting {
                 "waiting for {}: the witnesses know of commits that no controller within reach has, \
                  so a disk is an old copy; if those commits are gone for good, run `stencil recover`",
                 absent.join(", ")
+            ),
+            Self::Diverged => write!(
+                f,
+                "this log has commits that the leader's lacks, so the other controllers were started \
+                 on old copies; to go back to this log, run `stencil recover` on it; to give it up, \
+                 start this controller on an empty folder"
             ),
             Self::ToRecord { controllers, machines } => write!(
                 f,

@@ -13,7 +13,7 @@ pub(crate) use network::Network;
 pub(crate) use server::serve;
 
 use crate::leadership_transfer::Complaint;
-use crate::types::{GroupId, RunId, SnapshotMeta, Types, Vote};
+use crate::types::{GroupId, LogId, RunId, SnapshotMeta, Types, Vote};
 use crate::witness::WitnessLists;
 use crate::{Address, MemberId, Term};
 
@@ -45,6 +45,23 @@ pub(crate) enum Message {
         term: Term,
         witnesses: WitnessLists,
     },
+}
+
+impl Message {
+    /// Whether this shows that the leader of `raft_term` or a later one lacks the entry `committed`:
+    /// its log has an entry of a later term at or before that index. Raft rules this out, unless
+    /// a majority of disks has forgotten the entry.
+    pub fn contradicts(&self, committed: LogId, raft_term: u64) -> bool {
+        let replaces = |id: LogId| id > committed && id.index() <= committed.index();
+        match self {
+            Self::Append(request) if request.vote.leader_id.term >= raft_term => {
+                let ids = request.entries.iter().map(|entry| entry.log_id);
+                ids.chain(request.prev_log_id).any(replaces)
+            }
+            Self::Snapshot { meta, .. } => meta.last_log_id.is_some_and(replaces),
+            _ => false,
+        }
+    }
 }
 
 /// The envelope of the reply to a [`Message`].

@@ -46,6 +46,9 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
                 if !member.adopt(group_id) {
                     return Err("the message is from a cluster with another history".into());
                 }
+                if member.has_diverged_from(&message) {
+                    return Err("the leader lacks commits that this member holds".into());
+                }
                 answer(member, raft, *message, &mut connection).await?;
             }
         }

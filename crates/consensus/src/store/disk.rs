@@ -37,6 +37,8 @@ pub(super) struct Contents {
     pub identity: Option<Identity>,
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
+    /// The last entry known to be committed. It reaches the disk with the next entry.
+    pub committed: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
     /// The indices of the entries that change members or witnesses.
     pub reconfigurations: BTreeSet<u64>,
@@ -61,7 +63,7 @@ impl Contents {
 pub(super) enum Change {
     Identity(Identity),
     Vote(Vote),
-    Append(Vec<Entry>),
+    Append { entries: Vec<Entry>, committed: Option<LogId> },
     TruncateFrom(u64),
     Purge(LogId),
 }
@@ -119,6 +121,7 @@ impl Disk {
             identity: get(&state, "identity")?,
             vote: get(&state, "vote")?,
             purged: get(&state, "purged")?,
+            committed: get(&state, "committed")?.flatten(),
             ..Contents::default()
         };
         for row in transaction.open_table(ENTRIES)?.iter()? {
@@ -145,7 +148,7 @@ impl Disk {
             }
             if outcome.is_ok() && !changes.is_empty() {
                 let last = changes.iter().rev().find_map(|change| match change {
-                    Change::Append(batch) => batch.last().map(|entry| entry.log_id),
+                    Change::Append { entries, .. } => entries.last().map(|entry| entry.log_id),
                     _ => None,
                 });
                 outcome = self.commit(changes).map_err(|e| format!("cannot write the log: {e}"));
@@ -172,7 +175,8 @@ impl Disk {
             match change {
                 Change::Identity(identity) => put(&mut state, "identity", &identity)?,
                 Change::Vote(vote) => put(&mut state, "vote", &vote)?,
-                Change::Append(batch) => {
+                Change::Append { entries: batch, committed } => {
+                    put(&mut state, "committed", &committed)?;
                     for entry in batch {
                         entries.insert(entry.log_id.index(), &*postcard::to_stdvec(&entry)?)?;
                     }

@@ -68,6 +68,11 @@ impl LogStore {
         contents.entries.last_key_value().map(|(_, entry)| entry.log_id).or(contents.purged)
     }
 
+    /// The last entry that this member knows to be committed, from this run or an earlier one.
+    pub fn committed(&self) -> Option<LogId> {
+        self.0.contents.lock().committed
+    }
+
     /// The last entry that has been appended and synced since the log was opened.
     pub fn durable(&self) -> watch::Receiver<Option<LogId>> {
         self.0.durable.clone()
@@ -179,6 +184,13 @@ impl RaftLogStorage<Types> for LogStore {
         Ok(())
     }
 
+    /// Raft is not given this back at a restart. It would then trust any leader to agree with it.
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        let mut contents = self.0.contents.lock();
+        contents.committed = contents.committed.max(committed);
+        Ok(())
+    }
+
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
     where
         I: IntoIterator<Item = Entry> + Send,
@@ -186,7 +198,7 @@ impl RaftLogStorage<Types> for LogStore {
         let batch: Vec<Entry> = entries.into_iter().collect();
         let mut contents = self.0.contents.lock();
         batch.iter().for_each(|entry| contents.insert(entry.clone()));
-        self.queue(Work::Write(Change::Append(batch)));
+        self.queue(Work::Write(Change::Append { entries: batch, committed: contents.committed }));
         self.queue(Work::Notify(flushed));
         Ok(())
     }

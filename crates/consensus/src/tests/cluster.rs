@@ -143,6 +143,11 @@ impl Cluster {
     /// Stops a member and copies its folder.
     pub async fn back_up(&mut self, i: usize) -> PathBuf {
         self.stop(i).await;
+        self.copy_folder_of(i)
+    }
+
+    /// Copies the folder of a member that is stopped, or that runs but is not writing.
+    pub fn copy_folder_of(&self, i: usize) -> PathBuf {
         let copy = TempDir::new_in(self.root.path()).unwrap().keep();
         copy_folder(&self.slots[i].config.dir, &copy);
         copy

@@ -21,6 +21,8 @@ const WITNESSES: usize = 9;
 const STEPS: usize = 4000;
 /// From this seed on, voters are sometimes excused.
 const EXCUSING_SEEDS: u64 = 1_000_000;
+/// From this seed on, all members but one come back on old disks together, and no voter is excused.
+const OLD_MAJORITY_SEEDS: u64 = 2_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
@@ -30,6 +32,7 @@ enum Flaw {
     EveryWitnessMayBeOld,
     ListsChangeInOneStep,
     AnyVoterMayBeLeftOut,
+    UnanimousCommitsAreNotMarked,
 }
 
 #[derive(Clone, PartialEq)]
@@ -125,6 +128,11 @@ struct Model {
     shares_machine: bool,
     /// Whether some lists excuse voters instead of naming nodes.
     excuses_voters: bool,
+    /// Whether a majority forgets at once, instead of a minority at any time.
+    majority_forgets: bool,
+    /// The witnesses that the leader has reached, in the background, since a commit that no backup has.
+    told_since_backup: BTreeSet<WitnessId>,
+    old_majorities: usize,
     /// The members, and then the witnesses, that are out of reach for now.
     is_cut_off: Vec<bool>,
     network: Vec<Envelope>,
@@ -146,8 +154,11 @@ impl Model {
             memories: (0..size).map(|_| Memory::default()).collect(),
             witnesses: Default::default(),
             witness_backups: Default::default(),
-            shares_machine: seed.is_multiple_of(2),
-            excuses_voters: seed >= EXCUSING_SEEDS,
+            shares_machine: seed.is_multiple_of(2) && seed < OLD_MAJORITY_SEEDS,
+            excuses_voters: (EXCUSING_SEEDS..OLD_MAJORITY_SEEDS).contains(&seed),
+            majority_forgets: seed >= OLD_MAJORITY_SEEDS,
+            told_since_backup: BTreeSet::new(),
+            old_majorities: 0,
             is_cut_off: vec![false; size + WITNESSES],
             network: Vec::new(),
             leaders: BTreeMap::new(),
@@ -184,6 +195,11 @@ impl Model {
         let frail = i % (size / 2);
         let frail_witness = if self.flaw == Some(Flaw::EveryWitnessMayBeOld) { w } else { 0 };
         match self.random.random_range(0..200) {
+            0 if self.majority_forgets && w < 3 => {
+                (self.backups, self.told_since_backup) = (self.disks.clone(), BTreeSet::new());
+            }
+            0..=3 if self.majority_forgets => self.cut_power_and_keep_only(i),
+            72..=91 if self.majority_forgets => self.mark_in_background(i),
             0 => self.backups[frail] = self.disks[frail].clone(),
             1..=3 => {
                 self.disks[frail] = self.backups[frail].clone();
@@ -205,6 +221,39 @@ impl Model {
 
     fn restart(&mut self, i: usize) {
         self.memories[i] = Memory { run: self.memories[i].run + 1, ..Memory::default() };
+    }
+
+    /// The leader tells its witnesses how far the log is committed. Nothing waits for that.
+    fn mark_in_background(&mut self, i: usize) {
+        let (disk, memory, size) = (&self.disks[i], &self.memories[i], self.disks.len());
+        let Some(committed) = last_id(&disk.log[..memory.committed]) else { return };
+        let is_news = self.backups.iter().all(|backup| backup.last() < Some(committed));
+        for id in disk.lists().ids().into_iter().filter(|it| !self.is_cut_off[size + it.0 as usize])
+        {
+            if self.flaw != Some(Flaw::UnanimousCommitsAreNotMarked) {
+                let record = &mut self.witnesses[id.0 as usize];
+                *record = record.merge(CatchUpPoint::at_commit(committed));
+            }
+            self.told_since_backup.extend(Some(id).filter(|_| is_news));
+        }
+    }
+
+    /// Restarts every member, and all but `intact` on their backups. This is done only if `intact`
+    /// has everything, and the backups are not so recent that their witnesses have heard nothing.
+    fn cut_power_and_keep_only(&mut self, intact: usize) {
+        let kept = self.disks[intact].clone();
+        let has_everything =
+            self.disks.iter().all(|it| it.raft_term <= kept.raft_term && it.last() <= kept.last());
+        let were_told = |backup: &Disk| {
+            backup.lists().is_write_quorum(|it| self.told_since_backup.contains(&it))
+        };
+        if has_everything && self.backups.iter().all(were_told) {
+            self.disks = self.backups.clone();
+            self.disks[intact] = kept;
+            (0..self.disks.len()).for_each(|i| self.restart(i));
+            (0..self.disks.len()).for_each(|i| self.is_cut_off[i] = i == intact);
+            self.old_majorities += 1;
+        }
     }
 
     fn report(&self, i: usize) -> Report {
@@ -467,17 +516,26 @@ fn nor_does_one_while_voters_are_excused() {
     check_seeds_from(EXCUSING_SEEDS);
 }
 
-fn check_seeds_from(first: u64) {
-    let (mut commits, mut terms, mut restarts) = (0, 0, 0);
+#[test]
+fn nor_does_a_majority_of_old_disks_while_one_is_intact() {
+    assert!(check_seeds_from(OLD_MAJORITY_SEEDS) as u64 > runs() / 2);
+}
+
+/// Returns how often a majority came back on old disks.
+fn check_seeds_from(first: u64) -> usize {
+    let (mut commits, mut terms, mut restarts, mut old_majorities) = (0, 0, 0, 0);
     for seed in first..first + runs() {
         let mut model = Model::new(seed, None);
         assert_eq!((0..STEPS).try_for_each(|_| model.step()), Ok(()), "seed {seed}");
         commits += model.committed.len();
         terms += model.leaders.len();
         restarts += model.witnessed_restarts;
+        old_majorities += model.old_majorities;
     }
     println!("{commits} commits, {terms} leaders, {restarts} restarts admitted by witnesses");
     assert!([commits, terms, restarts].iter().all(|&count| count as u64 > runs()));
+    println!("{old_majorities} majorities on old disks");
+    old_majorities
 }
 
 #[test]
@@ -491,6 +549,7 @@ fn the_check_fails_without_any_one_rule() {
         (EveryWitnessMayBeOld, 1425),
         (ListsChangeInOneStep, 3452),
         (AnyVoterMayBeLeftOut, EXCUSING_SEEDS + 809),
+        (UnanimousCommitsAreNotMarked, OLD_MAJORITY_SEEDS + 13),
     ] {
         let violation = (first_seed..first_seed + 100_000).find_map(|seed| {
             let mut model = Model::new(seed, Some(flaw));

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use super::cluster::Cluster;
+use super::cluster::{A_WHILE, Cluster};
 use super::disks::{forget_a_commit, wait_until_waiting};
+use super::owner::Command;
 use crate::{Compaction, Waiting};
 
 async fn witnessed(members: usize, witnesses: usize) -> Cluster {
@@ -218,4 +219,56 @@ async fn a_disk_from_before_the_excuse_does_not_undo_a_commit_made_under_it() {
     cluster.start(0).await;
     cluster.converge().await;
     assert!((0..3).all(|i| cluster.has(i, x)));
+}
+
+/// Commits a command that all three members hold, stops them, and gives both followers copies of
+/// their folders from before it. Returns the leader, the followers and the command.
+async fn forget_on_two_disks(cluster: &mut Cluster) -> (usize, Vec<usize>, Command) {
+    tokio::time::sleep(A_WHILE / 3).await;
+    let a = cluster.leader().await;
+    let copies: Vec<_> = cluster.others(a).iter().map(|&i| cluster.copy_folder_of(i)).collect();
+    let x = cluster.commit(1, 0).await;
+    cluster.converge().await;
+    tokio::time::sleep(A_WHILE).await;
+    cluster.stop_all().await;
+    for (i, copy) in cluster.others(a).into_iter().zip(&copies) {
+        cluster.restore(i, copy).await;
+    }
+    (a, cluster.others(a), x)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_old_disks_wait_for_the_intact_third() {
+    let mut cluster = witnessed(3, 4).await;
+    let (a, old, x) = forget_on_two_disks(&mut cluster).await;
+    cluster.start(old[0]).await;
+    cluster.start(old[1]).await;
+    cluster.assert_no_leader_among(&old).await;
+    wait_until_waiting(&cluster, old[0], Waiting::ForLostEntries(vec![cluster.address(a)])).await;
+    cluster.start(a).await;
+    cluster.converge().await;
+    assert!((0..3).all(|i| cluster.has(i, x)));
+}
+
+/// Nothing that is up can tell this from a power cut, so the two go on.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_intact_log_is_kept_even_if_all_the_witnesses_are_old_too() {
+    let mut cluster = witnessed(3, 4).await;
+    let copies: Vec<_> = cluster.witnesses.iter().map(|witness| witness.back_up()).collect();
+    let (a, old, _) = forget_on_two_disks(&mut cluster).await;
+    cluster.witnesses.iter_mut().zip(&copies).for_each(|(it, copy)| it.restore(Some(copy)));
+    cluster.start(a).await;
+    let intact = cluster.log(a).member.last_log_id();
+    cluster.stop(a).await;
+    *cluster.history.lock() = Default::default();
+    cluster.start(old[0]).await;
+    cluster.start(old[1]).await;
+    // The new history is longer than the old, so the leader first probes beyond the intact log.
+    cluster.commit(50, 0).await;
+    cluster.start(a).await;
+    let is_overwritten = || cluster.log(a).member.last_log_id() > intact;
+    let objects = || cluster.status(a).waiting.is_some_and(|it| it.to_string().contains("lacks"));
+    cluster.until("the leader to reach it", || is_overwritten() || objects()).await;
+    cluster.commit(1, 0).await;
+    assert!(objects() && !is_overwritten());
 }

@@ -1,4 +1,4 @@
-//! Witnesses: a few nodes that remember how far the log had come when a controller was left out.
+//! Witnesses: a few nodes that remember how far the log has come.
 //!
 //! A witness stores no entries, only the highest Raft term and log position that it has been told.
 //! That is enough for a restarted controller to find out whether the logs within its reach are

@@ -1,4 +1,8 @@
-//! Keeps the connections to witnesses alive, and on the leader, replaces witnesses that have failed.
+//! Keeps the connections to witnesses alive. On the leader, it also replaces witnesses that have
+//! failed, and tells the witnesses from time to time how far the log is committed.
+//!
+//! No commit waits for those marks. They are there for the case that a majority of controllers
+//! comes back on old disks, which the witnesses could otherwise not notice (`journal/witnesses.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -25,16 +29,23 @@ pub(crate) async fn run(member: &Member) -> Infallible {
 
 async fn keep_listed(member: &Member, peer_liveness: &PeerLiveness) -> Infallible {
     let mut leading: Option<Selection> = None;
+    let mut marked_at = Instant::now();
     loop {
-        let mut pinged = member.witness_lists().ids();
+        let lists = member.witness_lists();
+        let (mut pinged, mut mark) = (lists.ids(), CatchUpPoint::default());
         let raft_term = member.leadership.raft_term(member.leadership.last_begun());
         // A lone voter's quorum is always unanimous.
         if let Some(raft_term) = raft_term.filter(|_| member.membership().voter_ids().count() > 1) {
             let kept = leading.take().filter(|selection| selection.raft_term == raft_term);
             let selection = leading.insert(kept.unwrap_or_else(|| Selection::new(raft_term)));
             pinged.extend(selection.review(member, peer_liveness).await);
+            // Each mark costs the witnesses a sync. Those that leave must learn of the change.
+            if marked_at.elapsed() >= member.config.timing.lease || lists.next.is_some() {
+                mark = member.store.committed().map_or(mark, CatchUpPoint::at_commit);
+                marked_at = Instant::now();
+            }
         }
-        if let Some(query) = member.witness_query(CatchUpPoint::default()) {
+        if let Some(query) = member.witness_query(mark) {
             member.witnesses.ask(&pinged, query);
         }
         tokio::time::sleep(member.config.timing.lease / 4).await;

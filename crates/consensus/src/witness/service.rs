@@ -45,8 +45,8 @@ pub struct WitnessConfig {
 
 /// Offers this node as a witness to every controller, until the future is dropped.
 ///
-/// It writes to its disk only while some controller lags or is down, and only if the leader has
-/// chosen it as one of a few witnesses.
+/// It writes to its disk only if the leader has chosen it as one of a few witnesses: about twice a
+/// second while the log grows, and for every commit while some controller lags or is down.
 pub async fn serve_witness(config: WitnessConfig) -> Infallible {
     loop {
         let Err(error) = serve_until_disk_fault(&config).await;
