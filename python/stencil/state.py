@@ -17,8 +17,8 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 import numpy as np
 
-from stencil._checks import edits
-from stencil._checks.carried import Surroundings
+from stencil._lints import edits
+from stencil._lints.carried import Surroundings
 from stencil._shipping import files
 from stencil.errors import BadInput
 from stencil.fields import Field, TiledField

@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 import numpy as np
 
 from stencil import _native
-from stencil._checks.rebinding import Bindings, alias
+from stencil._lints.rebinding import Bindings, alias
 from stencil.errors import BadInput, Error
 
 

@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from stencil._checks.carried import globals_read, is_users
+from stencil._lints.carried import globals_read, is_users
 from stencil._shipping.fingerprints import without_lines
 
 _ITEMS_MAX = 2000

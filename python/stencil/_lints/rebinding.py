@@ -36,7 +36,7 @@ import numpy as np
 
 from stencil._capture.guards import Guards, is_flat, root
 from stencil._capture.origin import PACKAGE_FOLDER
-from stencil._checks import bytecode
+from stencil._lints import bytecode
 from stencil.errors import BadInput
 from stencil.fields import Field
 
