@@ -464,7 +464,7 @@ def test_settings_in_an_installed_package(folder, monkeypatch):
     with stencil.Job(reference=True) as job:
         job.graph(1)
         assert_like_plain_python(job, kernels())
-    refusal = pytest.raises(stencil.JobFailed, match="called again")
+    refusal = pytest.raises(stencil.JobFailed, match="`calls` of the package `seamodel`")
     with refusal, stencil.Job(reference=True) as job:
         job.graph(1)
         job.launch(seamodel.count, reduce="max")
@@ -589,28 +589,23 @@ def stateful_kernels():
         large[50_000] += 1
         u += large[50_000]
 
-    @functools.cache
-    def generator():
-        return np.random.default_rng(1)
-
     def extends(u, task):
         table["total"] = u.sum()
 
     table = pd.DataFrame({"rate": [1.0]})
-    yield extends, "`table`, which other code reads"
-    yield counts, "changed `count` from 0 to 1"
-    yield tracks, "changed `peak`"
+    yield extends, "`table`"
+    yield counts, "assigned to `count`"
+    yield tracks, "assigned to `peak`"
     yield tallies, "`ticks`"
     yield remembers, "`before`"
     yield accumulates, "`large`"
     yield (lambda u, task: u.__iadd__(first.setdefault(0, u.copy())).sum() and None), "`first`"
-    yield (lambda u, task: log.append(u.sum())), "`log`, which other code reads"
-    yield (lambda u, task: found.update({task.partition: 1})), "`found`, which other code reads"
+    yield (lambda u, task: log.append(u.sum())), "`log`"
+    yield (lambda u, task: found.update({task.partition: 1})), "`found`"
     yield (lambda u, task: u.fill(chance.random())), "`chance`.*stencil.random"
     yield (lambda u, task: u.fill(legacy.random())), "`legacy`.*stencil.random"
     yield (lambda u, task: u.fill(np.random.rand())), "stencil.random"
     yield (lambda u, task: u.fill(random.random())), "stencil.random"
-    yield (lambda u, task: u.fill(generator().random())), "stencil.random"
     assert not log and not found and len(table.columns) == 1
 
 
@@ -629,7 +624,7 @@ def test_a_result_left_under_another_name_is_refused():
         return lambda: results.update(total=1)
 
     totals = {}
-    refusal = pytest.raises(stencil.JobFailed, match="`totals`, which other code reads")
+    refusal = pytest.raises(stencil.JobFailed, match="changed `results`")
     with refusal, stencil.Job(reference=True) as job:
         job.graph(1)
         job.launch(writing_to(totals))
@@ -639,6 +634,7 @@ def test_a_result_left_under_another_name_is_refused():
 def test_scratch_buffers_and_caches_keep_working(job):
     scratch, memo, lazy = np.zeros((2, 200, 200)), {}, SimpleNamespace(weights=None, last=None)
     upper = scratch[1]
+    stencil.scratch(scratch, memo, lazy, np.random)
 
     @functools.cache
     def gain(n):

@@ -3,7 +3,9 @@
 import decimal
 import os
 import subprocess
+import sys
 import time
+import warnings
 from functools import partial
 
 import numpy as np
@@ -16,7 +18,7 @@ from stencil import write
 
 
 def test_kernels_may_share_scratch_space(job):
-    work = np.zeros(2)
+    work = stencil.scratch(np.zeros(2))
 
     def triple(u):
         np.multiply(u, 2, out=work)
@@ -43,7 +45,7 @@ def test_but_not_pass_results_through_it():
     def consume(u):
         np.add(u, passed, out=u)
 
-    refusal = pytest.raises(stencil.JobFailed, match="`produce` has put in `passed`")
+    refusal = pytest.raises(stencil.JobFailed, match=r"`produce`.* changed `passed`")
     with refusal, stencil.Job(reference=True) as job:
         u = job.grid((4,), (2,)).field("u")
         job.launch(produce, u)
@@ -54,7 +56,7 @@ def test_not_even_under_other_names():
     def kernels(passed):
         return partial(np.copyto, passed), partial(np.add, passed)
 
-    refusal = pytest.raises(stencil.JobFailed, match="`copyto` has put in")
+    refusal = pytest.raises(stencil.JobFailed, match=r"`copyto`.* changed a captured `array`")
     with refusal, stencil.Job(reference=True) as job:
         u = job.grid((2,), (1,)).field("u", 1.0)
         for kernel, reduce in zip(kernels(np.zeros(2)), (None, "sum"), strict=True):
@@ -76,23 +78,41 @@ def is_division_an_error():
         return 1.0
 
 
-@pytest.mark.parametrize(
-    ("change", "use", "reason"),
-    [
-        (lambda: np.seterr(divide="raise"), is_division_an_error, "settings of `numpy`"),
-        (lambda: os.environ.update(GAIN="3"), lambda: float(os.getenv("GAIN", 1)), "`GAIN`"),
-        (
-            lambda: setattr(decimal.getcontext(), "prec", 2),
-            lambda: float(decimal.Decimal(1) / 3),
-            "settings of `decimal`",
-        ),
-    ],
-)
-def test_no_result_may_depend_on_a_setting_that_a_kernel_made(change, use, reason):
-    with pytest.raises(stencil.JobFailed, match=reason), stencil.Job(reference=True) as job:
-        job.graph(1)
-        job.launch(lambda: change() and None)
-        job.launch(use, reduce="max")
+SETTINGS = {
+    "numpy": (lambda: np.seterr(divide="raise"), is_division_an_error),
+    "environment": (lambda: os.environ.update(GAIN="3"), lambda: float(os.getenv("GAIN", 1))),
+    "decimal": (
+        lambda: setattr(decimal.getcontext(), "prec", 2),
+        lambda: float(decimal.Decimal(1) / 3),
+    ),
+    "folder": (lambda: os.chdir("/"), lambda: len(os.getcwd())),
+    "warnings": (
+        lambda: warnings.simplefilter("error"),
+        lambda: warnings.warn("harmless", stacklevel=1) or 1,
+    ),
+    "recursion": (lambda: sys.setrecursionlimit(321), sys.getrecursionlimit),
+    "xarray": (
+        lambda: xr.set_options(arithmetic_join="outer"),
+        lambda: xr.get_options()["arithmetic_join"] == "outer",
+    ),
+}
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("setting", SETTINGS)
+def test_a_setting_that_a_task_changes_ends_with_it(job, setting):
+    change, use = SETTINGS[setting]
+
+    def kernel():
+        found = use()
+        change()
+        return found
+
+    job.graph(8)
+    for _ in job.steps(3):
+        for each in (kernel, use):
+            ends = job.launch(lambda each=each: (each(),) * 2, reduce=("min", "max"))
+            assert [*map(float, ends)] == [use()] * 2
 
 
 def test_a_kernel_may_make_settings_for_itself(job):
@@ -108,8 +128,8 @@ def test_a_kernel_may_make_settings_for_itself(job):
     assert u.fetch().tolist() == [1 / 9, 1, 2, 3]
 
 
-def test_checks_do_not_repeat_what_a_kernel_writes(job, tmp_path):
-    squares = np.zeros(2)
+def test_a_kernel_with_scratch_is_called_once_for_each_task(job, tmp_path):
+    squares = stencil.scratch(np.zeros(2))
 
     def report(u):
         squares[:] = u * u
@@ -158,6 +178,7 @@ def test_a_count_that_nothing_reads(job):
         calls += 1
         u += 1
 
+    stencil.scratch("calls")
     u = job.grid((4,), (2,)).field("u")
     for _ in job.steps(3):
         job.launch(step, write(u))
@@ -255,7 +276,7 @@ def test_partials_may_share_scratch_space(job):
         np.multiply(u, factor, out=work)
         u[...] = work
 
-    buffer, u = np.zeros(2), job.grid((4,), (2,)).field("u", 1.0)
+    buffer, u = stencil.scratch(np.zeros(2)), job.grid((4,), (2,)).field("u", 1.0)
     for _ in job.steps(2):
         job.launch(partial(scale, buffer, 2), write(u))
         job.launch(partial(scale, buffer, 3), write(u))

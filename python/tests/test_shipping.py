@@ -23,7 +23,7 @@ def is_sea(name):
 """
 
 SCRIPT = """
-import hashlib, numba, numpy as np, helper, stencil
+import hashlib, pickle, numba, numpy as np, helper, stencil
 from helper import Physics
 from stencil._shipping import pickler, snapshots
 TABLE, physics = np.arange(3.0), Physics()
@@ -36,8 +36,9 @@ with stencil.Job(reference=True) as job:
     job.graph(1)
     assert job.launch(kernel, reduce="sum") == 3.5
 library = stencil.build("kernels.c", "kernels.f90")
-image, _ = snapshots.image_of(kernel, pickler.Reach(), lambda m: m.copy, snapshots.Labels())
-print(hashlib.sha256(image + library.any.code).hexdigest())
+image, _ = snapshots.image_of(kernel, pickler.Reach(), lambda m: m.copy)
+_folder, settings, objects = pickle.loads(image)
+print(hashlib.sha256(settings + objects + library.any.code).hexdigest())
 """
 
 
