@@ -1,7 +1,7 @@
 STENCIL := target/release/stencil
 PYTHON_SOURCES := python testing/faults/src crates/dashboard/tests examples bench
 
-.PHONY: demo formats test debug-build lint test-rust test-planted test-slurm toolchain test-python test-dashboard chromium fuzz python gfortran network-tools
+.PHONY: demo formats test debug-build lint test-rust test-planted test-slurm toolchain test-python test-python-under test-dashboard chromium fuzz python gfortran network-tools
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
@@ -28,6 +28,17 @@ test-python: python
 	.venv/bin/pytest -q --maxfail 3 --numprocesses auto --maxprocesses 6 --dist worksteal
 	STENCIL_PYTHON="$(CURDIR)/.venv/bin/python" STENCIL_FAULT_LOAD='--python-workers 2 --long-workers 3' \
 		cargo test --workspace --locked --test faults -- machines::workers_are_killed
+
+# Runs the package's tests under another interpreter, as in `make test-python-under PYTHON=python3.13`.
+# The native half has a stable ABI, so all interpreters share the one that `python` builds.
+test-python-under: OTHER = target/venv-$(shell $(PYTHON) -c 'import sys; print(sys.implementation.cache_tag)')
+test-python-under: python
+	@test -n "$(PYTHON)" || { echo "Name the interpreter: make $@ PYTHON=python3.13"; exit 1; }
+	$(PYTHON) -m venv $(OTHER)
+	$(OTHER)/bin/pip install -q "pip>=25.1"
+	$(OTHER)/bin/pip install -q --group dev "cloudpickle>=3,<4"
+	echo "$(CURDIR)/python" > "$$($(OTHER)/bin/python -c 'import site; print(site.getsitepackages()[0])')/stencil.pth"
+	$(OTHER)/bin/pytest -q --numprocesses auto --maxprocesses 6 --dist worksteal
 
 test-dashboard: debug-build chromium .venv/ready
 	.venv/bin/pytest -q crates/dashboard/tests

@@ -15,6 +15,7 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from stencil._capture.scratch import scratch as scratch
     from stencil.draws import noise as noise
     from stencil.draws import random as random
     from stencil.errors import BadInput as BadInput
@@ -49,6 +50,7 @@ else:
     # Names are imported on first use: every process of a cluster starts through this package, and
     # must not pay for NumPy.
     _EXPORTS = {
+        "_capture.scratch": ["scratch"],
         "draws": ["noise", "random"],
         "errors": ["BadInput", "Error", "JobFailed", "OutcomeUnknown", "Refused"],
         "fields": ["Field", "LocalField", "Messages", "TiledField"],

@@ -7,7 +7,7 @@ import itertools
 import os
 import sys
 import traceback
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, Literal, TypeAlias, overload
 
@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
+from stencil._capture import log_records
 from stencil._driver import unfinished, venue
 from stencil._io.axes import Axes
 from stencil._io.tiling import Tiling
@@ -76,6 +77,7 @@ class Job:
         self.name = venue.job_name(name)
         """What the cluster calls it."""
         every_ms = None if checkpoint_every is None else round(checkpoint_every * 1000)
+        self._log_records = log_records.receiver()
         self._cluster = venue.cluster(cluster, reference)
         if self._cluster is None:
             self._native = _native.Job.reference(self.name)
@@ -254,6 +256,17 @@ class Job:
         values = self._launcher.launch(kernel, arguments, tuple(reduce), over)
         return tuple(Value(self._native, value) for value in values)
 
+    def setup(self, function: Callable[[], object]) -> None:
+        """Calls `function` now, and in every process before it runs a Python kernel launched later.
+
+        Use it for state that does not travel with a kernel: that in compiled code, or in a
+        library's registry. A process may call it more than once, so it must not count its calls.
+        It cannot be undone, so call this before any launch that its effects could matter to.
+        """
+        self.wait()
+        function()
+        self._launcher.add_setup(function)
+
     def repeat(self, max_rounds: int = 10_000) -> Loop:
         """A loop that the workers run by themselves, with no word from the driver::
 
@@ -386,6 +399,7 @@ class Job:
             if interrupted and self._cluster is not None:
                 self._cancel(self._cluster)
         finally:
+            self._log_records.drain()
             for output in self._outputs:
                 with suppress(Error):
                     output._close(finished=error is None)

@@ -174,13 +174,18 @@ class Launcher:
 
     @property
     def setup_count(self) -> int:
-        """How many set-up calls the job has made to its libraries."""
-        return sum(map(len, self._setups.values()))
+        """How many set-up calls the job has made, in Python or to its libraries."""
+        return len(self._shipper.setups) + sum(map(len, self._setups.values()))
+
+    def add_setup(self, function: Callable[[], object]) -> None:
+        """Has `function` called wherever a Python kernel that is launched from now on is loaded."""
+        self._shipper.add_setup(function)
+        self._known.clear()
 
     def after_skipping(self) -> Launcher:
         """One that presumes nothing about what the job holds, for use after skipped steps."""
         launcher = Launcher(self._job)
-        launcher._setups = self._setups
+        launcher._setups, launcher._shipper.setups = self._setups, self._shipper.setups
         return launcher
 
     def _is_setup(

@@ -4,10 +4,16 @@ import pytest
 from support import HERE, Cluster
 
 import stencil
+from stencil._capture import scratch
 
 for name in [name for name in os.environ if name.startswith("STENCIL_")]:
     del os.environ[name]
 os.environ["STENCIL_CONFIG"] = ""
+
+
+@pytest.fixture(autouse=True)
+def no_scratch_from_other_tests():
+    scratch.variables.clear()
 
 
 @pytest.fixture(scope="session")

@@ -9,6 +9,7 @@ from time import sleep
 import numpy as np
 import pytest
 import xarray
+import xarray as xr
 from support import Cluster, finish, run, start, wait_for
 from test_restart import abandon
 
@@ -212,12 +213,15 @@ def test_a_driver_that_skips_steps_is_not_refused_for_shipping_the_same_data_oth
         u, weights, undeclared = job.grid((4,), (2,)).field("u"), np.arange(3.0), []
         state = stencil.State(forcing=Forcing(), time=0.0, recent=np.zeros(3), term=early)
 
+        work, tides = stencil.scratch(np.zeros(2)), xr.open_dataset(tmp_path / "tides.nc")
+
         def from_file(u):
             u += np.load(path)
 
         def force(u):
             u += state.time + state.term(state.forcing) + state.forcing.bias[0] + daily(1)[0]
             u += state.recent @ weights
+            u += np.add(u, tides.height.values[1], out=work)
 
         path = str(tmp_path / "input.npy")
         for step in job.steps(steps, state):
@@ -230,12 +234,15 @@ def test_a_driver_that_skips_steps_is_not_refused_for_shipping_the_same_data_oth
             state.recent = state.recent + 1
             state.forcing.bias[0] += step % 2
             state.forcing.rate += np.float64(1)
+            if step == 3:
+                work[:] = tides.height.values
             if step >= 25:
                 undeclared.append(step)
             sleep(0.02)
         return job, u
 
     np.save(tmp_path / "input.npy", 1.0)
+    xr.Dataset({"height": ("x", [1.0, 2.0])}).to_netcdf(tmp_path / "tides.nc")
     first, _ = drive(35, cluster=cluster.folder)
     first.wait()
     first._launcher.close()

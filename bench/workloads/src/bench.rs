@@ -118,7 +118,7 @@ impl<W: Workload> Bench<W> {
     }
 
     fn observe(&self, mut job: Job, name: &str, pace: Pace, submitted: Instant) -> Result<Run> {
-        let _bar = self.shows_progress.then(|| bar::follow(name, job.monitor()));
+        let _bar = self.shows_progress.then(|| bar::follow(name, job.monitor(), None));
         let timeline = Timeline::record(job.monitor());
         let (mut warm, mut done) = (None, None);
         let digest = self.workload.drive(&mut job, pace, self.steps, &mut |job| {

@@ -1,11 +1,13 @@
 //! A progress bar with rate and time left. It draws on stderr, and only if that is a terminal.
 
+use std::fs::File;
 use std::io::Write;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
+use stencil_protocol::status::LOG_RECORD_MARK;
 
 use crate::Monitor;
 
@@ -64,15 +66,23 @@ pub struct Following {
     thread: Option<JoinHandle<()>>,
 }
 
-/// Shows the progress and notices of the job `name`, from a thread of its own.
-pub fn follow(name: &str, monitor: Monitor) -> Following {
+/// Shows the progress and notices of the job `name`, from a thread of its own. The log records
+/// of kernels go to `records` instead, if that is given.
+pub fn follow(name: &str, monitor: Monitor, records: Option<File>) -> Following {
     let bar = Bar::new(name, None);
     let (stop, stopped) = mpsc::sync_channel(1);
     let thread = std::thread::spawn(move || {
         loop {
             let is_stopped = stopped.recv_timeout(REFRESH) != Err(RecvTimeoutError::Timeout);
             let progress = monitor.progress();
-            monitor.take_notices().iter().for_each(|notice| bar.note(notice));
+            for line in monitor.take_notices().iter().flat_map(|notice| notice.lines()) {
+                match (records.as_ref(), line.split_once(LOG_RECORD_MARK)) {
+                    (Some(mut file), Some((_worker, record))) if record.starts_with('{') => {
+                        _ = file.write_all(format!("{record}\n").as_bytes());
+                    }
+                    _ => bar.note(line),
+                }
+            }
             if is_stopped || progress.ended {
                 return;
             }

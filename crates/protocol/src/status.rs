@@ -207,6 +207,9 @@ pub enum EventKind {
     Suspended { reason: String },
 }
 
+/// Begins a printed line that is a Python kernel's log record, in JSON, for its driver's loggers.
+pub const LOG_RECORD_MARK: &str = "log record: ";
+
 /// Lines that a job's kernels or submitted driver printed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Printed {

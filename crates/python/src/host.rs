@@ -114,12 +114,6 @@ impl Host {
         self.mailbox.post(&Reply::Unlike { difference, variables }).map_err(broken)
     }
 
-    /// The current task's arguments, made anew.
-    fn arguments<'py>(&mut self, py: Python<'py>) -> PyResult<Vec<Object<'py>>> {
-        let request: Request<'_> = self.mailbox.read().map_err(broken)?;
-        request.arguments.iter().map(|given| self.views.of(py, given, &request)).collect()
-    }
-
     /// Gets a piece of the job's code from the worker, in the middle of a task.
     fn piece<'py>(&mut self, py: Python<'py>, hash: [u8; 32]) -> PyResult<Bound<'py, PyBytes>> {
         self.mailbox.post(&Reply::NeedsCode(CodeHash(hash))).map_err(broken)?;

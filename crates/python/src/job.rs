@@ -43,7 +43,10 @@ impl Job {
     pub fn new(name: &str, mut job: client::Job) -> Self {
         job.set_interrupt(on_signal());
         let monitor = job.monitor();
-        let bar = Some(deaf_to_interrupt(|| bar::follow(name, monitor.clone())));
+        // `_capture/log_records.py` reads the other end.
+        let pipe = std::env::var_os("STENCIL_LOG_PIPE");
+        let records = pipe.and_then(|path| std::fs::File::options().write(true).open(path).ok());
+        let bar = Some(deaf_to_interrupt(|| bar::follow(name, monitor.clone(), records)));
         Self {
             driver: Mutex::new(Driver { job, kernels: BTreeMap::new(), checksum: None, bar }),
             monitor,

@@ -40,6 +40,12 @@ impl Memory {
         Ok(Self { pages, live, copy, has_changed: AtomicBool::new(false) })
     }
 
+    /// Whether Linux reports the pages that are written, so that only those are compared.
+    #[getter]
+    fn is_tracked(&self) -> bool {
+        self.pages.is_some()
+    }
+
     /// Whether the bytes equal the copy. Once they have differed, this stays false.
     pub fn is_unchanged(&self, py: Python<'_>) -> bool {
         if self.has_changed.load(Relaxed) {

@@ -5,10 +5,16 @@ of their own. An object of a type that is not known here is asked for its pickle
 """
 
 import copyreg
+import enum
+import functools
 import gc
 import pickle
+import re
+import sys
+import types
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from types import CellType, FunctionType, MemberDescriptorType, SimpleNamespace
 from typing import Any
 
@@ -16,6 +22,13 @@ import numpy as np
 
 from stencil import _native
 
+IMMUTABLE = (
+    *(np.dtype, np.number, np.bool_, np.ufunc, range, slice, re.Pattern, enum.Enum),
+    *(types.BuiltinFunctionType, types.EllipsisType, types.NotImplementedType, types.GenericAlias),
+    *(types.MethodDescriptorType, types.WrapperDescriptorType, types.MemberDescriptorType),
+    type(np.sum),
+)
+CACHED_FUNCTION: Any = type(functools.cache(print))
 _ATOMS = (str, bytes, int, bool)
 _PICKLING = {"__reduce__", "__reduce_ex__", "__getstate__", "__getnewargs__", "__getnewargs_ex__"}
 _memories: weakref.WeakValueDictionary[tuple[int, int], _native.Memory]
@@ -39,6 +52,8 @@ class Guards:
         """Guards which objects a dictionary, list or set holds, and their order."""
         self.returns = native.returns
         """Guards a subject by a function, which must go on returning an equal value."""
+        self.memory = native.memory
+        """Guards an array's bytes by their copy, from `copy_of`."""
         self.inline_state = native.inline_state
         """Guards an object, such as a random generator, whose state lies in its C struct."""
 
@@ -64,17 +79,6 @@ class Guards:
         for name in ("shape", "strides"):
             self._native.attribute(array, name, by_value=True)
 
-    def memory(self, array: np.ndarray[Any, Any]) -> _native.Memory:
-        """Guards the bytes of a contiguous array. Kernels that share an array share one copy."""
-        flat = array.ravel("K").view(np.uint8)
-        place = (flat.__array_interface__["data"][0], flat.size)
-        memory = _memories.get(place)
-        if memory is None or not memory.is_unchanged():
-            is_private = root(array).flags.owndata
-            memory = _memories[place] = _native.Memory(flat, is_private)
-        self._native.memory(array, memory)
-        return memory
-
     def instance(self, thing: object, names: Iterable[str] | None = None) -> None:
         """Guards the attributes of a plain object: all of them, or only the values of `names`."""
         self.attributes(thing, "__class__", *slots(type(thing)))
@@ -86,10 +90,10 @@ class Guards:
             for name in names:
                 self.entry(vars(thing), name)
 
-    def reduced(self, thing: object, reducer: Any = None, *, may_fill_caches: bool = False) -> Any:
+    def reduced(self, thing: object, reducer: Any = None) -> Any:
         """Guards what `thing` pickles as, and returns that."""
         before = _reduce(thing, reducer)
-        self.returns(thing, lambda: _same(before, _reduce(thing, reducer), may_fill_caches), True)
+        self.returns(thing, lambda: are_equal(before, _reduce(thing, reducer)), True)
         if isinstance(before, str):
             return before
         return (
@@ -97,6 +101,23 @@ class Guards:
             *(None if items is None else iter(items) for items in before[3:5]),
             *before[5:],
         )
+
+    def contents(self, thing: object) -> None:
+        """Guards a library's object, but lets it fill its caches, as many do when they are read."""
+        form = attributes if is_plain(type(thing)) else _reduce
+        before = form(thing)
+        self.returns(thing, lambda: _same(before, form(thing), lenient=True), True)
+
+
+def copy_of(array: np.ndarray[Any, Any]) -> _native.Memory:
+    """A copy of the bytes of a contiguous array. Kernels that share an array share one copy."""
+    flat = array.ravel("K").view(np.uint8)
+    place = (flat.__array_interface__["data"][0], flat.size)
+    memory = _memories.get(place)
+    if memory is None or not memory.is_unchanged():
+        is_private = root(array).flags.owndata
+        memory = _memories[place] = _native.Memory(flat, is_private)
+    return memory
 
 
 def root(array: np.ndarray[Any, Any]) -> np.ndarray[Any, Any]:
@@ -112,6 +133,16 @@ def is_flat(array: np.ndarray[Any, Any]) -> bool:
     return is_contiguous and array.nbytes > 0 and not array.dtype.hasobject
 
 
+def is_compiled(obj: object) -> bool:
+    """Whether `obj` is a function that Numba or JAX compiles."""
+    return is_numba(obj) or type(obj).__name__ == "PjitFunction"
+
+
+def is_numba(obj: object) -> bool:
+    """Whether `obj` is a function that Numba compiles."""
+    return isinstance(obj, getattr(sys.modules.get("numba.core.registry"), "CPUDispatcher", ()))
+
+
 def is_cache(attribute: object) -> bool:
     """Whether a library's attribute of this name holds only what it can compute again."""
     return isinstance(attribute, str) and attribute.startswith("_") and "cache" in attribute
@@ -122,11 +153,14 @@ def class_scope(kind: type) -> dict[str, Any]:
     return gc.get_referents(vars(kind))[0]  # type: ignore[no-any-return]
 
 
-def slots(kind: type) -> list[str]:
-    """The names of the slots of a class that is written in Python."""
+def _slots(kind: type) -> list[str]:
     scopes = (vars(base) for base in kind.__mro__ if "__slots__" in vars(base))
     members = (each for scope in scopes for each in scope.items())
     return [name for name, member in members if type(member) is MemberDescriptorType]
+
+
+slots: Callable[[type], list[str]] = functools.lru_cache(maxsize=256)(_slots)
+"""The names of the slots of a class that is written in Python."""
 
 
 def is_plain(kind: type) -> bool:
@@ -145,6 +179,15 @@ def has_only_attributes(kind: type) -> bool:
     return kind is not object and kind.__basicsize__ == object.__basicsize__ + 8 * pointers
 
 
+def attributes(thing: Any) -> dict[str, Any]:
+    """The attributes of a plain object, from its dictionary and its slots."""
+    found = dict(vars(thing)) if type(thing).__dictoffset__ else {}
+    for name in slots(type(thing)):
+        with suppress(AttributeError):
+            found[name] = object.__getattribute__(thing, name)
+    return found
+
+
 def are_equal(first: Any, second: Any) -> bool:
     """Whether two objects would pickle alike."""
     return _same(first, second, lenient=False)
@@ -159,7 +202,10 @@ def _reduce(thing: Any, reducer: Any = None) -> Any:
 
 
 def _same(old: Any, new: Any, lenient: bool) -> bool:
-    """Whether two pickled forms are equal, given that what they share has not changed."""
+    """Whether two pickled forms are equal, given that what they share has not changed.
+
+    If it is `lenient`, attributes that are caches, or were absent or None, may differ.
+    """
     if old is new:
         return True
     kind = type(old)
@@ -171,10 +217,14 @@ def _same(old: Any, new: Any, lenient: bool) -> bool:
         return repr(old) == repr(new)
     if kind is tuple or kind is list:
         return len(old) == len(new) and all(map(_same, old, new, [lenient] * len(old)))
+    if kind is dict and lenient:
+        # These are attributes, but the items of a dictionary that one of them holds are not.
+        return all(
+            _same(value, new.get(key), lenient=type(value) is not dict)
+            for key, value in old.items()
+            if value is not new.get(key) and value is not None and not is_cache(key)
+        )
     if kind is dict:
-        if lenient:
-            old = {key: old[key] for key in old if old[key] is not None and not is_cache(key)}
-            new = {key: new.get(key) for key in old}
         return _same([*old.items()], [*new.items()], lenient)
     if kind is np.ndarray and not old.dtype.hasobject:
         if old.__array_interface__ == new.__array_interface__:

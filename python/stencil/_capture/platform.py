@@ -23,6 +23,7 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 
 from stencil import _native
+from stencil._capture.origin import is_users
 
 Facts: TypeAlias = tuple[tuple[str, str, Any], ...]
 """The kind, the subject and the value of each fact."""
@@ -111,6 +112,8 @@ def facts(uses: Uses) -> Facts:
         subjects += [("maths", name) for name in (*_BASIC_MATHS, *sorted(named))]
         packages = others | compilers | {"numpy"}
         packages |= {_COMPANIONS[name] for name in packages & _COMPANIONS.keys()}
+        # The user's own package counts only for a compiled module in it, which is shipped.
+        packages = {name for name in packages if not is_users(sys.modules.get(name))}
         # A package that only the kernel imports is not imported here to be asked.
         subjects += [
             ("version" if name in sys.modules else "release", name) for name in sorted(packages)

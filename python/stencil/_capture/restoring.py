@@ -4,12 +4,14 @@ import builtins
 import functools
 import importlib
 import io
+import os
 import pickle
 import sys
+import zlib
 from collections.abc import Callable, MutableMapping
 from contextlib import suppress
 from types import CellType, CodeType, FunctionType, ModuleType
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
@@ -22,12 +24,22 @@ TUPLE, SET, FROZENSET, MEMORY = range(4)
 """The first item of a persistent id."""
 ANY_VARIABLE = "<any environment variable>"
 """Counts among the words of a kernel that computes the names of environment variables."""
-ARRAY_LABEL = "#"
-"""Begins the label of an array, which stands beside the names of variables."""
 
 _COMPILED_MAX = 1024
 _compiled: dict[bytes, Any] = {}
 _Members = tuple[tuple[str, Any], ...]
+
+
+class Manifest(NamedTuple):
+    """Says how to make a kernel's image from the extra parameters of a launch."""
+
+    python: str
+    code: int
+    pieces: bytes
+    """The hashes of the pieces of a base image. If there are none, the first four parameters are
+    the hash of another manifest, which takes the rest."""
+    offsets: tuple[int, ...]
+    """For each parameter, which 8-byte word of that image it replaces."""
 
 
 class Unpickler(pickle.Unpickler):
@@ -158,10 +170,29 @@ def array(data: bytes | Array, dtype: Any, shape: Any, strides: Any) -> Array:
     return np.ndarray(shape, dtype, memory, strides=strides)
 
 
+def mapped(path: str, offset: int, size: int, wanted: int) -> Array:
+    """Maps `size` bytes of a file that the driver has mapped too."""
+    with suppress(OSError, ValueError):
+        memory = np.memmap(path, np.uint8, "r", offset, size)
+        if sampled_checksum(memory) == wanted:
+            return memory
+    raise BadInput(
+        f"it reads an array that is mapped from {path}, but {os.uname().nodename} does not have "
+        "that file as it was at the launch; keep it on shared storage and change it only after "
+        "job.wait(), or capture a copy that np.array has made"
+    )
+
+
+def sampled_checksum(memory: Array) -> int:
+    """A checksum of some hundred pages of `memory`, which may be too large to read in full."""
+    starts = np.linspace(0, max(len(memory) - 4096, 0), 256).astype(int)
+    return zlib.crc32(b"".join(memory[start : start + 4096].tobytes() for start in starts))
+
+
 def view(base: Array, offset: int, dtype: Any, shape: Any, strides: Any) -> Array:
     memory = base.ravel("K").view(np.uint8)
     # A view may be writable although its base no longer is.
-    memory.flags.writeable = True
+    memory.flags.writeable = type(base) is not np.memmap
     return np.ndarray(shape, dtype, memory, offset, strides)
 
 

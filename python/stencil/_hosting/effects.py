@@ -1,310 +1,357 @@
-"""Decides whether a kernel may change what it has captured.
+"""Refuses a kernel that changes what it has captured, unless that is declared to be scratch.
 
-Plain Python would carry such a change from tile to tile, and back to the driver. A cluster cannot,
-so the change is allowed only if it is a scratch buffer or a cache. That means that no other code
-reads it, that it is no counter or flag, and that a task gives the same results with it as without.
+Plain Python would carry such a change from tile to tile and back to the driver, and a cluster
+cannot (`docs/kernel-contract.md`, rule 2). The objects of a loaded snapshot get the same guards as
+they have in the driver, and those are tested after each task.
 """
 
-import copy
 import functools
 import gc
+import inspect
 import random
 import sys
-import time
-from collections.abc import Iterable, Iterator, Sized
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from types import CellType, CodeType, FunctionType, ModuleType
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 from numpy.random import SeedSequence
 
-from stencil._capture.guards import Guards, class_scope, is_cache, is_flat, is_plain, root, slots
+from stencil._capture.datasets import is_read_on_demand
+from stencil._capture.guards import (
+    CACHED_FUNCTION,
+    IMMUTABLE,
+    Guards,
+    are_equal,
+    attributes,
+    class_scope,
+    copy_of,
+    is_cache,
+    is_compiled,
+    is_flat,
+    is_plain,
+    root,
+    slots,
+)
 from stencil._capture.origin import SHIPPED, is_users_class
-from stencil._capture.restoring import ARRAY_LABEL, Withheld
-from stencil._hosting.reruns import Budget
-from stencil._shipping.pickler import IMMUTABLE, is_compiled
+from stencil._capture.restoring import Withheld
+from stencil._capture.scratch import EVERY_VARIABLE
 from stencil.errors import BadInput
 
 _UNSET = object()
-_NUMBERS = (int, float, complex, np.number, np.bool_)
+_SCALARS = (int, float, complex, str, bytes, np.generic)
 _STATELESS = (
-    *(str, bytes, tuple, frozenset, CodeType, Withheld, functools.partial, property),
+    *(str, bytes, tuple, frozenset, CodeType, CellType, Withheld, functools.partial, property),
     *(classmethod, staticmethod, functools.cached_property, *IMMUTABLE),
 )
+_IMMUTABLE_MODULES = (
+    "pathlib.",
+    "logging.",
+    "jaxlib.",
+    "pandas.core.indexes.",
+    "pandas.core.arrays.",
+)
+"""The objects of these modules need no guards: they are values, or only wrap arrays."""
 _GENERATORS = (np.random.BitGenerator, SeedSequence, random.Random)
-_READ_ON_DEMAND = ("xarray.backends", "xarray.core.indexing", "xarray.coding")
-"""The modules of objects that open files and keep what they have read."""
-_QUICK_BYTES = 64 << 10
-
-_KEEP_STATE = "keep state in a field, return results with reduce=, or make the variable local"
-_DRAW_NUMBERS = (
-    "to draw random numbers, launch with the argument `stencil.random(seed)`, which gives each "
+_COMPARED_BYTES_MAX = 1 << 20
+"""A larger array is compared after each task only if Linux can tell which pages were written."""
+_KEEP_STATE = "Keep state in a field, and return results with reduce="
+_DRAW = (
+    "To draw random numbers, launch with the argument `stencil.random(seed)`, which gives each "
     "task a generator of its own"
 )
 
 
+class _Variable(NamedTuple):
+    """A global variable, a variable of a closure, a default or an attribute, as it was loaded."""
+
+    name: str
+    owner: Any
+    """The dictionary, cell or object in which it lies."""
+    value: Any
+    holder: Any
+    """The object whose attribute it is, if it is one."""
+    is_scratch: bool
+
+    def now(self) -> Any:
+        if type(self.owner) is dict:
+            return self.owner.get(self.name, _UNSET)
+        with suppress(ValueError, AttributeError):
+            is_cell = type(self.owner) is CellType
+            return object.__getattribute__(self.owner, "cell_contents" if is_cell else self.name)
+        return _UNSET
+
+
+class Change(NamedTuple):
+    """A change that a task has made."""
+
+    what: str
+    """Completes a sentence whose subject is the kernel."""
+    declaration: str
+    """The argument of `stencil.scratch` that would allow it."""
+    fix: str = _KEEP_STATE
+
+
 class Watch:
-    """Notices changes to the objects of a loaded kernel."""
+    """Guards the objects of one loaded snapshot.
+
+    `declared` are those of `objects` that are scratch, and `names` the variables that are, each
+    with the name of its module. Large arrays that would have to be compared byte for byte are
+    compared only after the 1st, 2nd, 4th, 8th... task.
+    """
 
     def __init__(
-        self,
-        objects: list[Any],
-        exposed: tuple[str, ...],
-        shared: Any,
-        arrays: dict[str, Any],
-        tallies: tuple[str, ...],
+        self, objects: list[Any], declared: Iterable[Any], names: Collection[tuple[str, str]]
     ) -> None:
-        self._tallies = tallies
-        self._objects, self._exposed, self._shared = objects, set(exposed), shared
-        self._quick, self._slow = Guards(), Guards()
-        self._slow_budget: Budget | None = None
-        # Each variable's name, its dictionary or cell or object, and its first value.
-        self._variables: list[tuple[str, Any, Any]] = []
-        self._variables += [(label, arrays, array) for label, array in arrays.items()]
-        self._containers: list[tuple[Any, Any]] = []
-        self._labels: dict[int, Any] = {}
-        self.changed: list[Any] = []
-        """The objects that have been seen to change."""
-        # Reading a library's object, such as a DataFrame, may fill its caches.
-        library = (each for each in objects if not _has_variables(type(each)))
-        states = [
-            each if type(each) is dict else vars(each)
-            for each in library
-            if type(each) is dict or (is_plain(type(each)) and type(each).__dictoffset__)
-        ]
-        caches = {id(state[key]) for state in states for key in state if is_cache(key)}
-        lazy = (each for each in objects if type(each).__module__.startswith(_READ_ON_DEMAND))
-        caches |= {id(p) for each in lazy for p in _parts(each) if type(p) is not np.ndarray}
-        objects = [each for each in objects if id(each) not in caches]
-        for thing in (*objects, vars(np.random)["get_bit_generator"](), vars(random)["_inst"]):
-            self._watch(thing)
-        self.holds = self._quick.hold
-        """Whether nothing has changed that can be checked quickly."""
-        self.is_quick = self._slow_budget is None
-        """Whether that is everything."""
+        self._guards, self._large_arrays, self._names = Guards(), Guards(), names
+        self._variables: list[_Variable] = []
+        self._tasks = 0
+        # By its id, each dictionary of variables with its holder, and the names that it may have.
+        self._scopes: dict[int, tuple[Any, Collection[str]]] = {}
+        objects = [each for each in objects if type(each) is not str]
+        self._scratch = _ids_of_parts((*declared, *_caches(objects)))
+        code = [each for each in objects if isinstance(each, FunctionType | ModuleType | type)]
+        for thing in code:
+            self._watch_code(thing)
+        self._scratch |= _ids_of_parts(it.value for it in self._variables if it.is_scratch)
+        data = {id(it): it for it in map(_whole, objects)}
+        for key in [key for key in data if key not in self._scratch]:
+            self._watch_data(data[key])
 
-    def sees_new_change(self, task_s: float) -> bool:
-        """Whether an object has changed that had not before, after a task that took so long."""
-        holds, budget = self._quick.hold(), self._slow_budget
-        if holds and budget and budget.allows(task_s):
-            started = time.monotonic()
-            holds = self._slow.hold()
-            budget.spend(started)
-        if not holds:
-            self.changed += self._quick.take_broken() + self._slow.take_broken()
-        return not holds
+    def check(self) -> None:
+        """Refuses the kernel if its last task has made a change."""
+        self._tasks += 1
+        if not self._guards.hold() or self._tasks.bit_count() == 1:
+            for change in self.changes():
+                refuse(*change)
 
-    def extent(self) -> list[Any]:
-        """The sizes of the changed containers, and the contents of the changed arrays."""
-        sized = [each for each in self.changed if isinstance(each, Sized)]
-        return [each.tobytes() if type(each) is np.ndarray else len(each) for each in sized]
+    def changes(self) -> Iterator[Change]:
+        """What has changed, but for what Python itself does to objects that are in use."""
+        broken = self._large_arrays.take_broken()
+        if not self._guards.hold():
+            for variable in self._variables:
+                if variable.is_scratch or (now := variable.now()) is variable.value:
+                    continue
+                if issubclass(type(now), _SCALARS) and are_equal(now, variable.value):
+                    # The guard knows the old object, which can take the place of an equal one.
+                    _put_back(variable)
+                else:
+                    yield self._assignment(variable.name, variable.holder)
+            broken += self._guards.take_broken()
+        for subject in broken:
+            if id(subject) in self._scopes:
+                holder, known = self._scopes[id(subject)]
+                added = (it for it in subject.keys() - known if not _is_lazy(holder, it))
+                yield from (self._assignment(name, holder) for name in sorted(added))
+                self._guards.keys(subject)
+            elif isinstance(subject, _GENERATORS):
+                described, declaration = self._describe(subject)
+                yield Change(f"drew from the shared generator {described}", declaration, _DRAW)
+            elif type(subject) is not CellType:
+                described, declaration = self._describe(subject)
+                yield Change(f"changed {described}", declaration)
 
-    def leftovers(self, names: Iterable[str]) -> dict[str, Any]:
-        """What is now in those of the variables `names` that the kernel has changed."""
-        changed = {name for thing in self.changed for name in self._names(thing)}
-        found = {}
-        for name, owner, before in self._variables:
-            if name in names and ((now := _value(owner, name)) is not before or name in changed):
-                found[name] = now
-        return found
-
-    def overwrite(self, leftovers: dict[str, Any]) -> None:
-        """Gives the kernel what another has left in variables of the same names."""
-        for name, owner, own in self._variables:
-            if name not in leftovers:
-                continue
-            left = copy.deepcopy(leftovers[name])
-            if type(own) is type(left) is np.ndarray and own.shape == left.shape:
-                own[...] = left
-            elif type(owner) is dict:
-                owner[name] = left
-            else:
-                object.__setattr__(
-                    owner, "cell_contents" if type(owner) is CellType else name, left
-                )
-
-    def _slow_guards(self) -> Guards:
-        self._slow_budget = self._slow_budget or Budget()
-        return self._slow
-
-    def _watch(self, thing: Any) -> None:
-        kind = type(thing)
-        if kind is dict or kind is list or kind is set:
-            self._quick.items(thing)
-            self._containers.append((thing, thing.copy()))
-        elif kind is np.ndarray and is_flat(thing):
-            (self._quick if thing.nbytes <= _QUICK_BYTES else self._slow_guards()).memory(thing)
-        elif isinstance(thing, np.random.BitGenerator | random.Random):
-            self._quick.inline_state(thing)
-        elif isinstance(thing, SeedSequence):
-            self._quick.returns(thing, lambda: thing.n_children_spawned, thing.n_children_spawned)
-        elif kind is FunctionType:
-            if SHIPPED in thing.__globals__:
-                self._scope(vars(thing))
-                cells = thing.__closure__ or ()
-                for name, cell in zip(thing.__code__.co_freevars, cells, strict=True):
-                    self._quick.cell(cell)
-                    self._variables.append((name, cell, _value(cell, name)))
-        elif isinstance(thing, ModuleType):
+    def _watch_code(self, thing: Any) -> None:
+        if isinstance(thing, ModuleType):
             if SHIPPED in vars(thing):
-                self._scope(vars(thing))
+                self._watch_scope(vars(thing), thing, thing.__name__)
         elif isinstance(thing, type):
             if is_users_class(thing):
-                self._scope(class_scope(thing))
-        elif kind is CellType or kind is Withheld or isinstance(thing, _STATELESS):
+                self._watch_scope(class_scope(thing), thing)
+        elif SHIPPED in thing.__globals__:
+            self._watch_scope(vars(thing), thing)
+            module = thing.__globals__["__name__"]
+            for name, cell in zip(thing.__code__.co_freevars, thing.__closure__ or (), strict=True):
+                if not self._note(name, cell, None, (module, name) in self._names).is_scratch:
+                    self._guards.cell(cell)
+            parameters = thing.__code__.co_varnames[: thing.__code__.co_argcount]
+            defaults = dict(zip(parameters[::-1], (thing.__defaults__ or ())[::-1], strict=False))
+            for name in (defaults := defaults | (thing.__kwdefaults__ or {})):
+                self._note(name, defaults, None, id(thing) in self._scratch)
+
+    def _watch_data(self, thing: Any) -> None:
+        kind = type(thing)
+        if kind is dict or kind is list or kind is set:
+            self._guards.items(thing)
+        elif isinstance(thing, np.ndarray) and not thing.dtype.hasobject:
+            self._watch_array(thing)
+        elif isinstance(thing, np.random.BitGenerator | random.Random):
+            self._guards.inline_state(thing)
+        elif isinstance(thing, SeedSequence):
+            self._guards.returns(thing, lambda: thing.n_children_spawned, thing.n_children_spawned)
+        elif _needs_no_guard(thing):
             pass
-        elif is_plain(kind):
-            self._instance(thing)
-        elif not is_compiled(thing) and (kind is not np.ndarray or thing.dtype.hasobject):
-            self._opaque(thing)
+        elif _has_variables(kind):
+            for name in slots(kind):
+                if not self._note(name, thing, thing, False).is_scratch:
+                    self._guards.attributes(thing, name)
+            if kind.__dictoffset__:
+                self._watch_scope(vars(thing), thing)
+            if not is_plain(kind) and isinstance(thing, Collection):
+                self._watch_contents(thing)
+        else:
+            self._watch_contents(thing)
 
-    def _scope(self, scope: dict[str, Any]) -> None:
-        self._quick.keys(scope)
-        for name, value in scope.items():
-            self._quick.entry(scope, name)
-            self._variables.append((name, scope, value))
+    def _watch_array(self, thing: Any) -> None:
+        if type(thing) is np.memmap:
+            return
+        arrays = [np.asarray(thing)]
+        if hasattr(thing, "_mask"):
+            self._guards.attributes(thing, "_mask")
+            arrays.append(np.asarray(thing._mask))
+        for array in filter(is_flat, arrays):
+            copy = copy_of(array)
+            is_cheap = copy.is_tracked or array.nbytes <= _COMPARED_BYTES_MAX
+            (self._guards if is_cheap else self._large_arrays).memory(thing, copy)
 
-    def _instance(self, thing: Any) -> None:
-        if not _has_variables(type(thing)):
-            return self._quick.instance(thing)
-        self._quick.attributes(thing, *slots(type(thing)))
-        self._variables += [(name, thing, _value(thing, name)) for name in slots(type(thing))]
-        if type(thing).__dictoffset__:
-            self._scope(vars(thing))
+    def _watch_contents(self, thing: Any) -> None:
+        with suppress(TypeError):
+            self._guards.contents(thing)
 
-    def _opaque(self, thing: Any) -> None:
-        # A NumPy generator's state is in its bit generator, which is watched by itself.
-        if not isinstance(thing, np.random.Generator | np.random.RandomState):
-            with suppress(TypeError):
-                self._slow_guards().reduced(thing, may_fill_caches=True)
-        if is_users_class(type(thing)):
-            if type(thing).__dictoffset__:
-                self._scope(vars(thing))
-        elif type(thing).__module__.partition(".")[0] not in {"numpy", *sys.stdlib_module_names}:
-            self._labels[id(thing)] = _labels(thing)
+    def _watch_scope(self, scope: dict[str, Any], holder: Any, module: str = "") -> None:
+        if id(holder) in self._scratch or (module, EVERY_VARIABLE) in self._names:
+            for name in scope:
+                self._note(name, scope, holder, True)
+            return
+        holder = None if module else holder
+        known = dict.fromkeys((*scope, *(name for home, name in self._names if home == module)))
+        self._scopes[id(scope)] = holder, known.keys()
+        self._guards.keys(scope)
+        for name in known:
+            if not self._note(name, scope, holder, (module, name) in self._names).is_scratch:
+                self._guards.entry(scope, name)
 
-    def refuse_state(self) -> None:
-        """Refuses a change that is state whatever a second run would show."""
-        for name, owner, before in self._variables:
-            now = _value(owner, name)
-            if now is not before and _differs(before, now):
-                if name in self._exposed:
-                    _refuse(f"assigned to `{name}`, which other code reads too")
-                if isinstance(before, _NUMBERS) and name not in self._tallies:
-                    _refuse(f"changed `{name}` from {before} to {now}")
-        for container, before in self._containers:
-            keys = (
-                before
-                if type(before) is dict
-                else range(len(before))
-                if type(before) is list
-                else ()
-            )
-            if len(container) >= len(before):
-                for key in keys:
-                    now = container.get(key) if type(before) is dict else container[key]
-                    if isinstance(before[key], _NUMBERS) and _differs(before[key], now):
-                        _refuse(f"changed an item of {self._describe([container])}")
-        for thing in self.changed:
-            if not self._is_attributes(thing) and not self._is_rearranged(thing):
-                read = self._names(thing) & self._exposed
-                read |= {name for name, given in self._shared if _holds(given, thing)}
-                if read and isinstance(thing, _GENERATORS):
-                    self.refuse_carrying()
-                if read:
-                    _refuse(f"changed `{min(read)}`, which other code reads too")
-
-    def refuse_reading(self, name: str, writer: str) -> NoReturn:
-        """Refuses a kernel whose results depend on what the kernel `writer` left in a variable."""
-        values = [value for each, _, value in self._variables if each == name]
-        where = self._describe(values) if name.startswith(ARRAY_LABEL) else f"`{name}`"
-        _refuse(f"reads what the kernel `{writer}` has put in {where}")
-
-    def refuse_carrying(self) -> NoReturn:
-        """Refuses a kernel whose results depend on its earlier tasks."""
-        if drawn := [thing for thing in self.changed if isinstance(thing, _GENERATORS)]:
-            name = self._describe(drawn, "of `np.random` or `random`")
-            _refuse(f"draws from the shared generator {name}", _DRAW_NUMBERS)
-        if not self.changed:
-            what = "gives other results when it is called again, through a generator or a cache"
-            _refuse(what, f"{_KEEP_STATE}; {_DRAW_NUMBERS}")
-        _refuse(f"carries state from task to task in {self._describe(self.changed)}")
-
-    def _describe(self, changed: list[Any], nameless: str = "something that it captured") -> str:
-        names = {name for thing in changed for name in self._names(thing)}
-        names |= {name for name, owner, was in self._variables if _value(owner, name) is not was}
-        names = {name for name in names if not str(name).startswith(ARRAY_LABEL)}
-        return ", ".join(f"`{name}`" for name in sorted(names)[:3]) or nameless
-
-    def _is_rearranged(self, thing: Any) -> bool:
-        """Whether `thing` is a library's object with the same labels as before.
-
-        Such objects rearrange themselves as they are read. Their arrays are watched apart.
-        """
-        return id(thing) in self._labels and self._labels[id(thing)] == _labels(thing)
-
-    def _is_attributes(self, thing: Any) -> bool:
-        """Whether `thing` holds attributes, which are judged by their own names."""
-        return any(thing is owner for _, owner, _ in self._variables) or any(
-            type(each).__dictoffset__ and is_plain(type(each)) and vars(each) is thing
-            for each in self._objects
+    def _note(self, name: str, owner: Any, holder: Any, is_declared: bool) -> _Variable:
+        """Notes a variable. One that holds a scratch object may be given another."""
+        value = _Variable(name, owner, None, holder, False).now()
+        is_data = not isinstance(
+            value, (FunctionType, ModuleType, type, CACHED_FUNCTION, *_STATELESS)
         )
+        is_scratch = is_declared or (is_data and id(_whole(value)) in self._scratch)
+        self._variables.append(variable := _Variable(name, owner, value, holder, is_scratch))
+        return variable
 
-    def _names(self, thing: Any) -> set[str]:
-        return {name for name, _, value in self._variables if _holds(value, thing)}
+    def _assignment(self, name: str, holder: Any) -> Change:
+        if holder is None:
+            return Change(f"assigned to `{name}`", f'"{name}"')
+        described, declaration = self._describe(holder)
+        return Change(f"assigned to the attribute `{name}` of {described}", declaration)
+
+    def _describe(self, thing: Any, inner: tuple[int, ...] = ()) -> tuple[str, str]:
+        """What to call `thing`, and what to give to `stencil.scratch` to declare it."""
+        if isinstance(thing, type | FunctionType):
+            return f"`{thing.__name__}`", thing.__name__
+        inner = (*inner, id(_whole(thing)))
+        outer = (it for it in self._variables if id(it.holder) not in inner)
+        reaches = [(parts, it) for it in outer if inner[-1] in (parts := _ids_of_parts([it.value]))]
+        if not reaches:
+            kind = "array" if isinstance(thing, np.ndarray) else type(thing).__name__
+            return f"a captured `{kind}`", f"the_{kind.lower()}"
+        # The variable that leads to the fewest objects is the closest.
+        closest = min(reaches, key=lambda it: (len(it[0]), it[1].name))[1]
+        if closest.holder is None:
+            return f"`{closest.name}`", closest.name
+        holder, path = self._describe(closest.holder, inner)
+        return f"the attribute `{closest.name}` of {holder}", f"{path}.{closest.name}"
 
 
-def _labels(thing: Any) -> Any:
-    """The shape and the column names of an array or table, as far as it has them."""
-    with suppress(Exception):
-        return getattr(thing, "shape", None), [*getattr(thing, "columns", ())]
-    return None
+class GlobalGenerators:
+    """Guards the generators behind `np.random.rand` and `random.random`, which kernels share."""
+
+    def __init__(self) -> None:
+        self.watch_again()
+
+    def watch_again(self) -> None:
+        """Takes their present state as the one to keep."""
+        self._guards = Guards()
+        self._guards.inline_state(vars(np.random)["get_bit_generator"]())
+        self._guards.inline_state(vars(random)["_inst"])
+
+    def check(self, declared: Collection[tuple[str, str]]) -> None:
+        """Refuses a task that has used one, unless its module is among the `declared` variables."""
+        if self._guards.hold():
+            return
+        used = self._guards.take_broken()
+        self.watch_again()
+        for generator in used:
+            module = "random" if isinstance(generator, random.Random) else "numpy.random"
+            if (module, EVERY_VARIABLE) not in declared:
+                refuse(f"drew from the shared generator of `{module}`", module, _DRAW)
+
+
+def refuse(what: str, declaration: str, fix: str = _KEEP_STATE) -> NoReturn:
+    """Fails the task, whose kernel did `what`."""
+    raise BadInput(
+        f"it {what}. Each process has its own copy of what a kernel captures, so that change would "
+        f"reach neither the other tiles nor the driver. {fix}. If no result depends on what an "
+        f"earlier task left there, call stencil.scratch({declaration}) before the launch"
+    )
+
+
+def _caches(objects: list[Any]) -> Iterator[Any]:
+    """What counts as scratch without a declaration, because merely reading an object fills it."""
+    for thing in objects:
+        kind = type(thing)
+        if kind is CACHED_FUNCTION or is_read_on_demand(thing):
+            yield thing
+        elif kind is not np.ndarray and _is_librarys(kind) and not isinstance(thing, type):
+            for name, value in attributes(thing).items():
+                if is_cache(name) or (name.startswith("_") and type(value) is dict and not value):
+                    yield value
+
+
+def _ids_of_parts(things: Iterable[Any]) -> set[int]:
+    """The ids of `things`, and of all the data that they hold. An array stands for its memory."""
+    pending = [*things]
+    found = {id(each) for each in pending if isinstance(each, type | ModuleType | FunctionType)}
+    while pending:
+        part = pending.pop()
+        if id(part) in found or issubclass(type(part), (type, ModuleType, FunctionType, *_SCALARS)):
+            continue
+        if part is not None and part is not _UNSET:
+            found |= {id(part), id(_whole(part))}
+            pending += gc.get_referents(part)
+    return found
+
+
+def _whole(thing: Any) -> Any:
+    return root(thing) if type(thing) is np.ndarray else thing
+
+
+def _needs_no_guard(thing: Any) -> bool:
+    """Whether `thing` cannot change, or is only made of objects that have their own guards."""
+    if isinstance(thing, (type, ModuleType, FunctionType, *_STATELESS)) or is_compiled(thing):
+        return True
+    is_generator = isinstance(thing, np.random.Generator | np.random.RandomState)
+    is_value = any(
+        f"{base.__module__}.".startswith(_IMMUTABLE_MODULES) for base in type(thing).__mro__
+    )
+    return is_generator or is_value
+
+
+def _is_lazy(holder: Any, name: str) -> bool:
+    """Whether Python adds a variable of this name to `holder` as that is used."""
+    member = inspect.getattr_static(type(holder), name, None)
+    return type(member) is functools.cached_property or (
+        name.startswith("__") and name.endswith("__")
+    )
 
 
 def _has_variables(kind: type) -> bool:
     """Whether the attributes of its instances are the user's own variables."""
-    return is_users_class(kind) or kind.__module__ in ("types", "argparse")
+    return is_users_class(kind) or kind.__name__ in ("SimpleNamespace", "Namespace", "State")
 
 
-def _value(owner: Any, name: str) -> Any:
-    if type(owner) is dict:
-        return owner.get(name, _UNSET)
-    try:
-        return owner.cell_contents if type(owner) is CellType else getattr(owner, name, _UNSET)
-    except ValueError:
-        return _UNSET
-
-
-def _differs(before: Any, now: Any) -> bool:
-    return not (isinstance(before, _NUMBERS) and isinstance(now, _NUMBERS) and before == now)
-
-
-def _holds(holder: Any, thing: Any) -> bool:
-    """Whether `thing` is `holder` or part of it, with no variable of the user's in between."""
-    wanted = root(thing) if type(thing) is np.ndarray else thing
-    return any(part is wanted for part in _parts(holder))
-
-
-def _parts(holder: Any) -> Iterator[Any]:
-    pending, seen = [holder], set()
-    while pending:
-        part = pending.pop()
-        kind = type(part)
-        if (
-            id(part) in seen
-            or kind is Withheld
-            or issubclass(kind, type | ModuleType | FunctionType)
-        ):
-            continue
-        seen.add(id(part))
-        yield root(part) if issubclass(kind, np.ndarray) else part
-        if not (is_plain(kind) and _has_variables(kind)):
-            pending += gc.get_referents(part)
-
-
-def _refuse(what: str, fix: str = _KEEP_STATE) -> NoReturn:
-    raise BadInput(
-        f"it {what}. Each process has its own copy of what a kernel captures, so no change reaches "
-        f"other tiles or the driver; {fix}"
+def _is_librarys(kind: type) -> bool:
+    return kind.__module__.partition(".")[0] not in sys.stdlib_module_names and not is_users_class(
+        kind
     )
+
+
+def _put_back(variable: _Variable) -> None:
+    if type(variable.owner) is dict:
+        variable.owner[variable.name] = variable.value
+    else:
+        name = "cell_contents" if type(variable.owner) is CellType else variable.name
+        object.__setattr__(variable.owner, name, variable.value)

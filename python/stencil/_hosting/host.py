@@ -2,6 +2,7 @@
 
 import faulthandler
 import io
+import logging
 import mmap
 import os
 import signal
@@ -12,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from stencil import _native
+from stencil._capture.log_records import Sender
 from stencil._capture.origin import PACKAGE_FOLDER
 from stencil._capture.platform import UnlikeMachine
 from stencil._hosting.land import at_sea
@@ -48,7 +50,7 @@ def serve(host: _native.Host, printer: Labelled) -> None:
         key, printer.place, arguments, reductions, sized = host.next()
         try:
             try:
-                result = kernels.call(key, printer.place[0], arguments)
+                result = kernels.run(*kernels.load(key, arguments))
             finally:
                 _native.reset_float_modes()
                 if printer.unfinished:
@@ -130,6 +132,7 @@ def main() -> None:
     host = _native.Host(mailbox, map_arena(arena))
     sys.stdin = io.StringIO()
     sys.stdout = sys.stderr = printer = Labelled()
+    logging.root.addHandler(Sender(lambda: printer.place))
     serve(host, printer)
 
 

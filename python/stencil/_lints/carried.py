@@ -7,6 +7,10 @@ point is made only where that has been checked.
 
 Which variables may still be read follows from the bytecode of the script's running functions. Their
 values are compared by a hash of all that can be reached from them.
+
+Progress bars are left out, and so is what xarray reads on demand or the script has declared to be
+scratch. But scratch that a kernel captures is compared, unless it is an array: a solver that is
+declared for its buffers may hold the model's clock too.
 """
 
 from __future__ import annotations
@@ -30,7 +34,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from stencil._capture import settings
+from stencil._capture import datasets, scratch, settings
 from stencil._capture.origin import PACKAGE_FOLDER
 from stencil.fields import Field
 from stencil.values import Value, Variable
@@ -139,19 +143,42 @@ def _live_after(code: CodeType, offset: int) -> frozenset[str]:
 class _Hasher(pickle.Pickler):
     """Hashes an object, and all that can be reached from it."""
 
-    def __init__(self, declared: set[int], ignored_globals: set[tuple[int, str]]) -> None:
+    def __init__(
+        self, declared: set[int], ignored_globals: set[tuple[int, str]], on_demand: dict[int, Any]
+    ) -> None:
         self.hash = hashlib.sha256()
         super().__init__(types.SimpleNamespace(write=self.hash.update), 5)
         self._declared, self._ignored_globals = declared, ignored_globals
+        self._on_demand = on_demand
         self.reached: set[int] | None = None
         """If it is a set, the ids of all that is hashed, and of the arrays that are viewed."""
+        self.skipped: set[int | str] | None = None
+        """If it is a set, scratch is left out, and this has the ids and names of what was."""
+
+    def skips(self, key: int | str, scope: Any = None) -> bool:
+        """Whether to leave out the object with this id, or the variable of this name in `scope`."""
+        is_scratch = key in scratch.objects or (
+            scope and (scope.get("__name__"), key) in scratch.variables
+        )
+        if is_scratch and self.skipped is not None:
+            self.skipped.add(key)
+            return True
+        return False
 
     def persistent_id(self, item: Any) -> Any:
         if self.reached is not None:
             self.reached.add(id(item))
             if isinstance(item, np.ndarray):
                 self.reached.add(id(item.base))
-        return id(item) if id(item) in self._declared else None
+        if datasets.is_read_on_demand(item):
+            # It stays exempt once it has been read, and alive so that no other object gets its id.
+            self._on_demand[id(item)] = item
+        if id(item) in self._declared or id(item) in self._on_demand:
+            return id(item)
+        # The loop may put another scratch object in its place.
+        is_work_array = isinstance(item, np.ndarray) and scratch.is_declared(item)
+        is_bar = isinstance(item, getattr(sys.modules.get("tqdm.std"), "tqdm", ()))
+        return "scratch" if is_work_array or is_bar or self.skips(id(item)) else None
 
     def reducer_override(self, item: Any) -> Any:
         if item is object:
@@ -186,7 +213,7 @@ class _Hasher(pickle.Pickler):
             if not is_users(getattr(home, "__file__", None)):
                 return id(item)
             # Dunder names are caches and bookkeeping, but for a class's methods.
-            members = vars(item).items()
+            members = (each for each in vars(item).items() if not self.skips(each[0], vars(item)))
             own = {name: it for name, it in members if name[:2] != "__" or inspect.isfunction(it)}
             return own, getattr(item, "__bases__", None)
         if isinstance(item, types.MethodType):
@@ -206,6 +233,8 @@ class _Hasher(pickle.Pickler):
         if isinstance(item, _CACHE) and self._reads_what_changes(item.__wrapped__):
             # What it returns then depends on when it was first called.
             return item.__wrapped__, item.cache_info().currsize
+        if (contents := datasets.contents(item)) is not None:
+            return contents
         if kind.__module__.startswith("numba."):
             return getattr(item, "py_func", id(item))
         return NotImplemented
@@ -221,10 +250,12 @@ class _Hasher(pickle.Pickler):
     def _function(self, function: types.FunctionType) -> Any:
         space = function.__globals__
         names = sorted(globals_read(function.__code__) & space.keys())
+        names = [name for name in names if not self.skips(name, space)]
         read = [
             (name, space[name]) for name in names if (id(space), name) not in self._ignored_globals
         ]
-        cells = [_content(cell) for cell in function.__closure__ or ()]
+        closure = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+        cells = [_content(cell) for name, cell in closure if not self.skips(name, space)]
         defaults = function.__defaults__, function.__kwdefaults__
         imported = _users_modules(_imports(function.__code__))
         return id(function.__code__), read, cells, defaults, vars(function), imported
@@ -253,25 +284,34 @@ class Surroundings:
     def __init__(self, caller: FrameType) -> None:
         self._caller = caller
         following = [it for it in _instructions(caller.f_code) if it.offset > caller.f_lasti]
-        self._is_direct = [it.opname for it in following[:2]] == ["GET_ITER", "FOR_ITER"]
-        targets = _uses(following[2])[:1] if self._is_direct else []
+        verbs = [it.opname for it in following]
+        loop = verbs.index("FOR_ITER") if "FOR_ITER" in verbs else 0
+        self._is_direct = verbs[:loop] == ["GET_ITER"]
+        self._loop = following[loop].offset
+        # As in `for step in tqdm(job.steps(...))`, which `obstacle` confirms.
+        self._is_wrapped_once = loop > 0 and sum(it.startswith("CALL") for it in verbs[:loop]) == 1
+        targets = _uses(following[loop + 1])[:1] if self._is_direct or self._is_wrapped_once else []
         is_global = caller.f_locals is caller.f_globals
         # Kernels may read the loop's own variable as a global, which each step assigns first.
         self._ignored_globals = {(id(caller.f_globals), name) for _, name in targets if is_global}
         self._declared: set[int] = set()
-        self._before: dict[tuple[int, str], bytes] = {}
+        self._on_demand: dict[int, Any] = {}
+        self._before: dict[tuple[int, str], tuple[bytes, ...]] = {}
 
     def remember(self, job: Job, declared: list[Any]) -> None:
         """Notes the variables as the loop begins. Restart points save the `declared` objects."""
         self._job, self._declared = job, {id(item) for item in declared}
         self._libraries = settings.libraries_with_settings()
-        self._before = dict(self._hashes())
+        self._before = {
+            key: (self._hash(name, value, None), self._hash(name, value, set()))
+            for key, name, value in self._carried()
+        }
 
     def reachable(self, declared: list[Any]) -> set[int]:
         """The ids of the objects that the script can reach without going through `declared`."""
         reached: set[int] = set()
         for _, _, value in self._variables():
-            hasher = _Hasher({id(item) for item in declared}, self._ignored_globals)
+            hasher = _Hasher({id(item) for item in declared}, self._ignored_globals, {})
             hasher.reached = reached
             with suppress(Exception):
                 hasher.dump(value)
@@ -287,17 +327,25 @@ class Surroundings:
 
     def obstacle(self) -> str | None:
         """Why a driver could not skip to here, and the fix; or None if it could."""
-        if not self._is_direct or any(
-            it.f_code.co_flags & inspect.CO_GENERATOR for it in self._frames()
-        ):
+        is_in_generator = any(it.f_code.co_flags & inspect.CO_GENERATOR for it in self._frames())
+        if is_in_generator or not (self._is_direct or self._is_in_progress_bar()):
             return (
                 "the loop's steps pass through another iterator, whose position cannot be saved; "
                 "write `for step in job.steps(count, state):` in an ordinary function"
             )
-        changed = sorted({key[1] for key, now in self._hashes() if now != self._before.get(key)})
+        changed = sorted({it[0][1] for it in self._carried() if self._has_changed(*it)})
         if changed:
             return f"the loop changes {', '.join(changed)}; keep what changes in its stencil.State"
         return None
+
+    def _is_in_progress_bar(self) -> bool:
+        """Whether nothing but a bar of `tqdm` lies between the steps and the loop over them."""
+        frame, between = sys._getframe(), set()
+        while frame is not self._caller and frame.f_back:
+            between.add(frame.f_globals["__name__"].partition(".")[0])
+            frame = frame.f_back
+        is_that_loop = self._is_wrapped_once and self._caller.f_lasti == self._loop
+        return is_that_loop and between == {"stencil", "tqdm"}
 
     def _frames(self) -> Iterator[FrameType]:
         frame: FrameType | None = self._caller
@@ -320,18 +368,29 @@ class Surroundings:
             for name, module in _users_modules(_imports(code, frame.f_lasti)).items():
                 yield -1, name, module
 
-    def _hashes(self) -> Iterator[tuple[tuple[int, str], bytes]]:
+    def _carried(self) -> Iterator[tuple[tuple[int, str], str, Any]]:
+        """For all that the loop could carry: its depth and description, its name, and its value."""
         for depth, name, value in self._variables():
-            yield (depth, f"`{name}`"), b"" if value is _UNBOUND else self._hash(value)
-        for name, read in self._libraries.items():
-            yield (0, f"the settings of {name}"), self._hash(read())
-        yield (0, "the working directory"), self._hash(os.getcwd())
-        yield (0, "the environment"), self._hash(dict(os.environ))
-        yield (0, "the set of the job's fields"), self._hash(len(self._job._fields))
-        yield (0, "a library's set-up"), self._hash(self._job._launcher.setup_count)
+            yield (depth, f"`{name}`"), name, value
+        others = {f"the settings of {name}": read() for name, read in self._libraries.items()}
+        others["the working directory"] = os.getcwd()
+        others["the environment"] = dict(os.environ)
+        others["the set of the job's fields"] = len(self._job._fields)
+        others["a library's set-up"] = self._job._launcher.setup_count
+        yield from (((0, description), "", value) for description, value in others.items())
 
-    def _hash(self, value: Any) -> bytes:
-        hasher = _Hasher(self._declared, self._ignored_globals)
+    def _has_changed(self, key: tuple[int, str], name: str, value: Any) -> bool:
+        skipped: set[int | str] = set()
+        with_scratch, without = self._before.get(key, (b"?", b"?"))
+        return self._hash(name, value, skipped) != without or (
+            bool(skipped & scratch.captured) and self._hash(name, value, None) != with_scratch
+        )
+
+    def _hash(self, name: str, value: Any, skipped: set[int | str] | None) -> bytes:
+        hasher = _Hasher(self._declared, self._ignored_globals, self._on_demand)
+        hasher.skipped = skipped
+        if hasher.skips(name, self._caller.f_globals) or value is _UNBOUND:
+            return b""
         try:
             hasher.dump(value)
         except Exception:

@@ -34,7 +34,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil._capture.guards import Guards, is_flat, root
+from stencil._capture.guards import Guards, copy_of, is_flat, root
 from stencil._capture.origin import PACKAGE_FOLDER
 from stencil._lints import bytecode
 from stencil.errors import BadInput
@@ -173,7 +173,7 @@ class Bindings:
         if not root(array).flags.writeable:
             return
         if is_flat(array):
-            self.copies.append(memory := Guards().memory(array))
+            self.copies.append(memory := copy_of(array))
             self._add_place(label, None, memory.is_unchanged)
         else:
             self._add_place(label, None, array.tobytes)

@@ -2,7 +2,7 @@
 
 The user's functions, classes and modules travel by value, wherever they lie on the path, and
 installed ones by name. Of the user's own modules, classes and objects, only the attributes that
-some reachable code names are sent, unless that code uses reflection. The others are `Withheld`.
+`Reach` names are sent, unless the code uses reflection. The others are `Withheld`.
 
 A driver that is run again must issue the same statements, although it is another process and may
 be in another folder. So the bytes hold no paths or random ids, and do not depend on the order of
@@ -35,18 +35,24 @@ import cloudpickle
 import numpy as np
 
 from stencil import _native
-from stencil._capture import caches, code_names, restoring
-from stencil._capture.code_names import Kind
+from stencil._capture import caches, code_names, datasets, restoring, scratch
 from stencil._capture.guards import (
+    CACHED_FUNCTION,
+    IMMUTABLE,
     Guards,
+    attributes,
     class_scope,
+    copy_of,
     has_only_attributes,
+    is_compiled,
     is_flat,
+    is_numba,
     is_plain,
     root,
-    slots,
 )
 from stencil._capture.origin import is_importable, is_users, is_users_class
+from stencil._capture.settings import is_fortran
+from stencil._shipping import mapped
 from stencil._shipping.fingerprints import BEGIN, END, Fingerprint
 from stencil._shipping.floats import Floats
 
@@ -61,25 +67,19 @@ _REFLECTION = {
 }
 _ANY_GLOBAL = {"globals", "eval", "exec"}
 _ANY_MODULE = {"import_module", "__import__", "modules"}
-_PROTOCOLS = {"shape", "dtype", "ndim", "size", "keys", "matvec", "rmatvec", "matmat", "rmatmat"}
+_PROTOCOLS = {"shape", "dtype", "ndim", "size", "keys", "read", "write", "flush"}
+_PROTOCOLS |= {"matvec", "rmatvec", "matmat", "rmatmat"}
 """Attributes that libraries commonly read from the objects that they are given."""
 _OF_THE_DRIVER = {f"stencil.{name}" for name in ("job", "topologies", "fields", "values", "output")}
 """The modules of objects that stand for parts of a job."""
 _RANDOM_ID = re.compile("[0-9a-f]{32}")
 _CLASS_CACHES = ("__slotnames__", "__static_attributes__", "__firstlineno__")
 _ATOMS = {type(None), bool, int, float, complex}
-IMMUTABLE = (
-    *(np.dtype, np.number, np.bool_, np.ufunc, range, slice, re.Pattern, enum.Enum),
-    *(types.BuiltinFunctionType, types.EllipsisType, types.NotImplementedType, types.GenericAlias),
-    *(types.MethodDescriptorType, types.WrapperDescriptorType, types.MemberDescriptorType),
-    type(np.sum),
-)
 _VIEWS = {types.MappingProxyType, memoryview, weakref.WeakSet} | {
     type(getattr(kind(), view)())
     for kind in (dict, OrderedDict)
     for view in ("keys", "values", "items")
 }
-_CACHED = type(functools.cache(print))
 
 Ship = Callable[[_native.Memory], bytes]
 """Keeps an array's bytes with the job, and returns the hashes of their pieces."""
@@ -92,6 +92,8 @@ class Reach:
     words: set[str] = field(default_factory=lambda: set(_PROTOCOLS))
     shared_bases: set[int] = field(default_factory=set)
     """The ids of arrays that are reached through several views, which must stay aliases."""
+    sends_caches: bool = True
+    """Whether what caches hold is included."""
 
 
 @dataclass(eq=False)
@@ -112,21 +114,20 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.trace: list[Any] = []
         """Every object that has been visited, for the kernel's fingerprint."""
         self.fingerprint = Fingerprint(b"", b"")
-        self.sends_caches, self.has_caches = True, False
-        """Whether the results that caches hold are sent, and whether any have been."""
+        self.has_caches = False
+        """Whether it has met a cache that holds anything."""
         self.source: dict[str, dict[int, str]] = {}
         self.codes: set[CodeType] = set()
         self.packages: set[str] = set()
         """The installed packages that the kernel refers to."""
         self.numerics: set[str] = set()
         """The real names of the installed functions that it holds, and how it is compiled."""
-        self.bound: set[tuple[Kind, str]] = set()
-        """The variables and attributes that the kernel has."""
-        self.mutable: dict[int, Any] = {}
-        """The containers and arrays that were sent, by the id of each or of the array's base."""
-        self.arrays: list[Any] = []
-        """The arrays that were sent whole, and not as views or copies."""
-        self.partials: list[functools.partial[Any]] = []
+        self.scratch: dict[int, Any] = {}
+        """The objects that it reaches and that are declared to be scratch, by id."""
+        self.variables: list[tuple[str, Any]] = []
+        """The variables and attributes that were sent, with their values."""
+        self.withheld_members: dict[str, Any] = {}
+        """The members of the user's classes that were not sent, by name."""
         self.compiled: list[tuple[Any, bytes]] = []
         """Each function that Numba or JAX compiles, with a digest of all that it reaches."""
         self.modules: dict[str, ModuleType] = {}
@@ -134,8 +135,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.files: frozenset[str] = frozenset()
         self.is_complete = False
         """Whether the kernel has been pickled, and only facts about it follow."""
-        self.has_classes = self.has_hidden_state = False
-        self._reach, self._ship, self._is_nested = reach, ship, guards is not None
+        self.has_classes = False
+        self.reach, self._ship, self._is_nested = reach, ship, guards is not None
         self._left_out: set[str] = set()
         self._is_sliced = self._is_trial = self._is_for_digest = False
         self._copied: set[int] = set()
@@ -148,9 +149,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def is_final(self) -> bool:
         """Whether nothing was left out that code which was found later can reach."""
-        words = self._reach.words
+        words = self.reach.words
         missed = words & self._left_out or (self._is_sliced and words & _REFLECTION)
-        return not missed and not self._copied & self._reach.shared_bases
+        return not missed and not self._copied & self.reach.shared_bases
 
     def file_names(self) -> frozenset[str]:
         """The strings that the user's code can reach and that may name files, without folders.
@@ -162,15 +163,34 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         known = (re.sub(r"^(.*[{%*].*|[_-].*)(?=\.\w+$)", "", name) for name in names)
         return frozenset(name for name in known if not name.endswith((".py", ".pyc")))
 
+    def digest(self, obj: Any) -> tuple[bytes, bool]:
+        """A digest of all that `obj` reaches, and whether any class of the user's is among that."""
+        reach = Reach()
+        while True:
+            alone = Pickler(reach, self._ship, Guards())
+            alone._is_for_digest = True
+            alone.dump(obj)
+            if alone.is_final():
+                digest = hashlib.blake2b(alone.out.getvalue(), digest_size=16).digest()
+                return digest, alone.has_classes
+
+    def unpicklable_variable(self) -> str | None:
+        """After a failure, the name of the innermost variable whose value cannot be pickled."""
+        code = FunctionType | types.MethodType | type
+        data = (each for each in reversed(self.variables) if not isinstance(each[1], code))
+        return next((name for name, value in data if not self.can_pickle(value)), None)
+
     def persistent_id(self, obj: Any) -> Any:
         """Sees every object. It replaces those whose identity or order is an accident."""
         kind = type(obj)
         self.trace.append(obj)
         if kind in _ATOMS:
             return None
+        if scratch.objects and scratch.is_declared(obj):
+            self.scratch[id(obj)] = obj
         if kind is str and "{" in obj and obj not in self._strings and not self.is_complete:
             # A format string may name attributes.
-            self._reach.words.update(re.findall(r"(?<=\w\.)\w+", obj))
+            self.reach.words.update(re.findall(r"(?<=\w\.)\w+", obj))
         if kind is str or kind is bytes:
             return self._strings.setdefault(obj, obj)
         if kind is tuple:
@@ -182,7 +202,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return (restoring.MEMORY, self._arrays, self._ship(obj))
         if kind is dict or kind is list or kind is set or kind is bytearray:
             if id(obj) not in self._seen:
-                self.mutable[id(obj)] = obj
                 self._seen[id(obj)] = self._guard_container(obj)
             return self._seen[id(obj)]
         if isinstance(obj, np.dtype | np.number | np.bool_):
@@ -225,7 +244,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             parts = self._array(obj)
             return parts if obj.flags.writeable else (*parts, True, None, None, restoring.protect)
         if kind is functools.partial:
-            self.partials.append(obj)
             return obj.__reduce__()
         if isinstance(obj, IMMUTABLE):
             return self._immutable(obj)
@@ -248,14 +266,20 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _object(self, obj: Any) -> Any:
         kind = type(obj)
         if obj is os.environ:
-            self._reach.words.add(restoring.ANY_VARIABLE)
+            self.reach.words.add(restoring.ANY_VARIABLE)
             return restoring.installed, ("os", "environ")
-        if kind is _CACHED:
-            self.has_hidden_state = True
+        if kind is CACHED_FUNCTION:
             return self._cached(obj)
+        if is_fortran(obj) and (home := _fortran_home(obj)):
+            self.packages.add(home[0].partition(".")[0])
+            return restoring.installed, home
+        if (stored := datasets.stored_form(obj)) is not None:
+            self.has_caches = True
+            if not self.reach.sends_caches:
+                return restoring.itself, (stored,)
         if kind is functools.cached_property:
             return restoring.cached_property, (obj.func, obj.attrname)
-        if _is_numba(obj):
+        if is_numba(obj):
             self.numerics.add("numba")
             if obj.targetoptions.get("fastmath"):
                 self.numerics.add("fastmath")
@@ -271,7 +295,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return NotImplemented
         if is_plain(kind) or self._needs_no_own_pickling(obj):
             return self._instance(obj)
-        self.mutable[id(obj)] = obj
         if isinstance(obj, np.ndarray) and is_users_class(kind) and kind.__dictoffset__:
             # NumPy would drop the attributes of a subclass.
             self.guards.items(vars(obj))
@@ -287,14 +310,14 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         kind = type(obj)
         if self._is_trial or not (_is_all_users(kind) and has_only_attributes(kind)):
             return False
-        return bool(kind.__dictoffset__) and all(map(self._can_pickle, vars(obj).values()))
+        return bool(kind.__dictoffset__) and all(map(self.can_pickle, vars(obj).values()))
 
     def _cached(self, function: Any) -> Any:
         """A function of `functools.lru_cache` travels with the results that it holds."""
         table, entries = caches.entries(function)
         self.guards.items(table)
-        state = tuple(each for each in entries if self._is_trial or self._can_pickle(each))
-        state = state if self.sends_caches else ()
+        state = tuple(each for each in entries if self._is_trial or self.can_pickle(each))
+        state = state if self.reach.sends_caches else ()
         self.has_caches |= bool(state)
         made = (function.__wrapped__, *function.cache_parameters().values())
         return caches.restore, made, state, None, None, caches.fill
@@ -303,42 +326,41 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """A kernel's process keeps compiled functions by digest, so it compiles each only once."""
         if self._is_nested:
             return parts
-        reach = Reach()
-        while True:
-            alone = Pickler(reach, self._ship, Guards())
-            alone._is_for_digest = True
-            alone.dump(obj)
-            if alone.is_final():
-                break
-        digest = hashlib.blake2b(alone.out.getvalue(), digest_size=16).digest()
+        digest, has_classes = self.digest(obj)
         self.compiled.append((obj, digest))
         # It would keep an older copy of a class, whose instances are of another type.
-        return restoring.once, (None if alone.has_classes else _no_data(digest), _Call(parts))
+        return restoring.once, (None if has_classes else _no_data(digest), _Call(parts))
 
     def _array(self, array: Any) -> Any:
         self.guards.layout(array)
         if array.dtype.kind == "c":
             self.numerics.add("complex")
         base = root(array)
-        self.mutable[id(base)] = array
+        if path := mapped.file_of(base, self.guards):
+            checksum = restoring.sampled_checksum(base.ravel("K").view(np.uint8))
+            file = _Call((restoring.mapped, (path, vars(base)["offset"], base.nbytes, checksum)))
+            offset = _address(array) - _address(base)
+            return restoring.view, (file, offset, array.dtype, array.shape, array.strides)
         if self._views.setdefault(id(base), id(array)) != id(array):
-            self._reach.shared_bases.add(id(base))
+            self.reach.shared_bases.add(id(base))
         if base is not array and is_flat(base) and type(base) in (np.ndarray, np.memmap):
             is_cheap = base.nbytes <= max(4 * array.nbytes, _WHOLE_BASE_BYTES)
             # An array that was restored from a restart point is a view of all of its base.
             is_whole = is_flat(array) and base.nbytes == array.nbytes
-            if (is_cheap and not is_whole) or id(base) in self._reach.shared_bases:
+            if (is_cheap and not is_whole) or id(base) in self.reach.shared_bases:
                 offset = _address(array) - _address(base)
                 return restoring.view, (base, offset, array.dtype, array.shape, array.strides)
             self._copied.add(id(base))
         if is_flat(array):
-            memory, strides = self.guards.memory(array), array.strides
-            self.arrays.append(array)
+            memory, strides = copy_of(array), array.strides
+            self.guards.memory(array, memory)
         else:
             copy = np.array(array, order="K")
             memory, strides = _native.Memory(copy.ravel("K").view(np.uint8), False), copy.strides
             self.guards.returns(array, array.tobytes, copy.tobytes())
-        data = memory if array.nbytes > INLINE_BYTES_MAX else memory.copy
+        data: Any = memory if array.nbytes > INLINE_BYTES_MAX else memory.copy
+        # What scratch happens to hold, such as the leavings of `np.empty`, may differ in a rerun.
+        data = _no_data(data) if scratch.is_declared(array) else data
         return restoring.array, (data, array.dtype, array.shape, strides)
 
     def _function(self, function: FunctionType) -> Any:
@@ -348,10 +370,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return restoring.single_dispatch, (vars(function)["registry"],)
         _refuse_numbered_sets(function)
         names = code_names.names(code)
-        self._reach.words |= names.words
+        self.reach.words |= names.words
         if names.reads_any_variable:
-            self._reach.words.add(restoring.ANY_VARIABLE)
-        self.bound.update(("cell", name) for name in code.co_freevars)
+            self.reach.words.add(restoring.ANY_VARIABLE)
+        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+            with suppress(ValueError):
+                self.variables.append((name, cell.cell_contents))
         home = sys.modules.get(scope.get("__name__", ""))
         variables: tuple[tuple[str, Any], ...] = ()
         if home is None or vars(home) is not scope or is_users(home):
@@ -359,20 +383,20 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 self.guards.entry(scope, name)
             variables = tuple((n, scope[n]) for n in names.globals if n in scope)
             self.floats.add(scope, variables)
-            self.bound.update(("global", name) for name in names.globals)
+            self.variables += variables
             if names.words & _ANY_GLOBAL:
                 variables += self._attributes(scope)
             home = self._scope(scope)  # type: ignore[assignment]
         imported = self._imports(names, scope)
-        attributes = [*vars(function).items()]
+        own = [*vars(function).items()]
         for name in ("__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__"):
-            attributes.append((name, getattr(function, name)))
+            own.append((name, getattr(function, name)))
         cells = function.__closure__
         if self._is_for_digest:
             variables = tuple((name, _as_read(code, name, value)) for name, value in variables)
             named = zip(code.co_freevars, cells or (), strict=True)
             cells = tuple(_as_read(code, name, cell) for name, cell in named)
-        state = (variables, tuple(attributes), imported)
+        state = (variables, tuple(own), imported)
         made = (code, home, cells)
         return restoring.function, made, state, None, None, restoring.fill_function
 
@@ -427,7 +451,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         found = []
         for word, member in [*vars(module).items()]:
             if isinstance(member, ModuleType) and member.__name__ == f"{module.__name__}.{word}":
-                if word in self._reach.words:
+                if word in self.reach.words:
                     found += [member.__name__, *self._submodules(member)]
                 else:
                     self._left_out.add(word)
@@ -460,10 +484,13 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         children: list[type] = type.__subclasses__(kind)
         is_jitted = any(type(each).__name__ == "JitClassType" for each in children)
         named = dict(self._select(members, is_whole=is_jitted or not _is_all_users(kind)))
-        for name in (name for name in named if type(named[name]) is not _Call):
-            self.guards.entry(scope, name)
-        self._left_out.update({"__subclasses__"} - self._reach.words)
-        if "__subclasses__" in self._reach.words:
+        for name, sent in named.items():
+            if type(sent) is _Call:
+                self.withheld_members[name] = members[name]
+            else:
+                self.guards.entry(scope, name)
+        self._left_out.update({"__subclasses__"} - self.reach.words)
+        if "__subclasses__" in self.reach.words:
             subclasses = functools.partial(type.__subclasses__, kind)
             self.guards.returns(kind, subclasses, subclasses())
             extra = {"subclasses": subclasses()}
@@ -471,11 +498,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _instance(self, thing: Any) -> Any:
         kind = type(thing)
-        members = dict(vars(thing)) if kind.__dictoffset__ else {}
-        for name in slots(kind):
-            with suppress(AttributeError):
-                members[name] = object.__getattribute__(thing, name)
-        state = self._select(members, is_whole=not _is_all_users(kind), of_instance=True)
+        state = self._select(attributes(thing), is_whole=not _is_all_users(kind), of_instance=True)
         self.guards.instance(thing, [name for name, value in state if type(value) is not _Call])
         if kind.__dictoffset__:
             self.floats.add(vars(thing), (each for each in state if each[0] in vars(thing)))
@@ -486,13 +509,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.guards.keys(scope)
         members = {name: scope[name] for name in sorted(scope) if not _is_special(name)}
         members |= {name: scope[name] for name in ("__all__", "__version__") if name in scope}
-        if "__file__" in scope and "__file__" in self._reach.words:
+        if "__file__" in scope and "__file__" in self.reach.words:
             members["__file__"] = scope["__file__"]
         elif "__file__" in scope:
             self._left_out.add("__file__")
         chosen = [each for each in self._select(members, False) if type(each[1]) is not _Call]
         for name, _ in chosen:
-            self.bound.add(("global", name))
             self.guards.entry(scope, name)
         self.floats.add(scope, chosen)
         if "__getattr__" in scope:
@@ -502,16 +524,16 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _select(
         self, members: dict[str, Any], is_whole: bool, of_instance: bool = False
     ) -> tuple[tuple[str, Any], ...]:
-        words, chosen = self._reach.words, []
+        words, chosen = self.reach.words, []
         is_reflected = not words.isdisjoint(_REFLECTION)
         for name, value in members.items():
             is_named = is_whole or name in words or _is_special(name)
             # A model's `__init__` names its job and its fields, which its kernels never use.
             if of_instance and not is_whole and type(value).__module__ in _OF_THE_DRIVER:
                 is_named = False
-            if is_named or (is_reflected and self._can_pickle(value)):
+            if is_named or (is_reflected and self.can_pickle(value)):
                 chosen.append((name, value))
-                self.bound.add(("attribute", name))
+                self.variables.append((name, value))
             else:
                 if not is_reflected and name not in words:
                     self._left_out.add(name)
@@ -519,7 +541,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 chosen.append((name, _Call((restoring.Withheld, (name,)))))
         return tuple(chosen)
 
-    def _can_pickle(self, value: Any) -> bool:
+    def can_pickle(self, value: Any) -> bool:
+        """Whether `value` could be sent."""
         if type(value) in _ATOMS or isinstance(value, str | ModuleType | np.ndarray):
             return True
         if self._is_trial:
@@ -584,6 +607,17 @@ def _refuse_numbered_sets(function: FunctionType) -> None:
             )
 
 
+def _fortran_home(wrapped: Any) -> tuple[str, str] | None:
+    """The compiled module that f2py has put `wrapped` in, and its dotted name there."""
+    for module, scope in [(name, getattr(it, "__dict__", {})) for name, it in sys.modules.items()]:
+        for name, block in scope.items() if "__f2py_numpy_version__" in scope else ():
+            members = vars(block).items() if is_fortran(block) else ()
+            for path, member in ((name, block), *((f"{name}.{n}", it) for n, it in members)):
+                if member is wrapped:
+                    return module, path
+    return None
+
+
 def _is_special(name: object) -> bool:
     return not isinstance(name, str) or name == "_abc_impl" or name[:2] == name[-2:] == "__"
 
@@ -605,15 +639,6 @@ def _is_users_package(name: str) -> bool:
     if spec is None or not (spec.origin or ".py").endswith(".py"):
         return False
     return is_users(importlib.util.module_from_spec(spec))
-
-
-def is_compiled(obj: object) -> bool:
-    """Whether `obj` is a function that Numba or JAX compiles."""
-    return _is_numba(obj) or type(obj).__name__ == "PjitFunction"
-
-
-def _is_numba(obj: object) -> bool:
-    return isinstance(obj, getattr(sys.modules.get("numba.core.registry"), "CPUDispatcher", ()))
 
 
 def _address(array: np.ndarray[Any, Any]) -> int:

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use stencil_protocol::client::ToDriver;
 use stencil_protocol::node::Printer;
-use stencil_protocol::status::Printed;
+use stencil_protocol::status::{LOG_RECORD_MARK, Printed};
 use stencil_protocol::{MachineName, WorkerName};
 
 use super::{JobCoordinator, Leader, Scene};
@@ -72,11 +72,15 @@ impl Leader {
 impl JobCoordinator {
     fn on_printed(&mut self, scene: &mut Scene, worker: Option<WorkerName>, text: String) {
         let transcript = &mut self.transcript;
-        // A submitted driver would only print it back.
-        if let (Some(worker), Some(driver), None) = (&worker, &self.driver, &scene.job.submitted)
+        // A submitted driver would only print the text back, but it has loggers for the records.
+        let is_wanted =
+            |line: &&str| scene.job.submitted.is_none() || line.starts_with(LOG_RECORD_MARK);
+        if let (Some(worker), Some(driver)) = (&worker, &self.driver)
+            && text.lines().any(|line| is_wanted(&line))
             && transcript.may_forward(text.len(), scene.now_ms)
         {
-            let lines: Vec<_> = text.lines().map(|line| format!("[{worker}] {line}")).collect();
+            let lines: Vec<_> =
+                text.lines().filter(is_wanted).map(|line| format!("[{worker}] {line}")).collect();
             scene.out.tell_driver(driver.conn, ToDriver::Notice(lines.join("\n")));
         }
         transcript.count += 1;

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Role;
 
+const WORKER: &str = "STENCIL_WORKER";
+
 /// The driver's process, as of one launch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DriverContext {
@@ -43,7 +45,9 @@ thread_local! {
 impl Environment {
     pub(crate) fn new(DriverContext { variables, folder }: DriverContext, role: Role) -> Self {
         let in_c = |(name, value)| Some((name, CString::new(value).ok()?));
-        let variables = variables.into_iter().filter_map(in_c).collect();
+        // Each worker has a value of its own for this one.
+        let worker = std::env::var(WORKER).map(|name| (WORKER.into(), name.into_bytes()));
+        let variables = variables.into_iter().chain(worker).filter_map(in_c).collect();
         let new = Interned { variables, folder, is_in_driver: role == Role::Reference };
         let mut interned = INTERNED.lock();
         let known = interned.get(&new).copied().unwrap_or_else(|| Box::leak(Box::new(new)));

@@ -1,0 +1,27 @@
+"""The objects of xarray, which change as they are read: they load data, and fill their indexes."""
+
+from typing import Any
+
+
+def is_read_on_demand(thing: Any) -> bool:
+    """Whether `thing` is a variable of xarray that will keep what it reads from its file."""
+    return type(thing).__module__ == "xarray.core.variable" and not thing._in_memory
+
+
+def contents(thing: Any) -> Any:
+    """What a dataset, a data array or a variable holds, without its caches; or else None."""
+    match type(thing).__module__:
+        case "xarray.core.dataset":
+            return dict(thing.variables), thing.attrs
+        case "xarray.core.dataarray":
+            return thing.name, thing.variable, dict(thing.coords.variables)
+        case "xarray.core.variable":
+            return thing.dims, thing.attrs, None if is_read_on_demand(thing) else thing.data
+    return None
+
+
+def stored_form(thing: Any) -> Any:
+    """Like `contents`, but a variable from a file is the same before and after it is read."""
+    if type(thing).__module__ == "xarray.core.variable" and "source" in thing.encoding:
+        return thing.dims, thing.attrs, thing.shape
+    return contents(thing)

@@ -1,0 +1,200 @@
+"""Gives a host the settings of each kernel's driver, and undoes what a task does to them."""
+
+import copy
+import functools
+import importlib
+import importlib.machinery
+import importlib.util
+import os
+import sys
+import time
+from collections.abc import Collection
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+
+from stencil._capture import platform
+from stencil._capture.guards import Guards, are_equal, attributes
+from stencil._capture.restoring import fill_instance
+from stencil._capture.scratch import EVERY_VARIABLE
+from stencil._capture.settings import (
+    ALWAYS_SENT,
+    LIBRARIES,
+    Assignment,
+    Settings,
+    guard_those_always_sent,
+    is_fortran,
+    is_record,
+    is_sent_unasked,
+    module_of,
+)
+from stencil._hosting.effects import refuse
+from stencil._hosting.folder import WorkingDirectory
+
+
+class Process:
+    """The settings of this process. Between tasks they are exactly those that were last adopted."""
+
+    def __init__(self) -> None:
+        self.folder = WorkingDirectory()
+        self._settings = Settings((), False, ())
+        self._inherited = dict(os.environ)
+        self._variables = self._inherited
+        # For each library, the settings that it was given, and those that it then reported.
+        self._given: dict[str, Any] = {}
+        self._reported: dict[str, Any] = {}
+        self._checked: set[platform.Facts] = set()
+        self._guards = Guards()
+
+    def adopt(self, settings: Settings) -> None:
+        """Writes only what differs, since a process changes kernels at nearly every task."""
+        if settings is self._settings:
+            return
+        has_written = settings[:2] != self._settings[:2]
+        if has_written:
+            kept = self._inherited.items()
+            if settings.is_whole_environment:
+                kept = {name: it for name, it in kept if not is_sent_unasked(name)}.items()
+            wanted = dict((*kept, *settings.environment))
+            self._variables = {name: it for name, it in wanted.items() if it is not None}
+            self._write_variables()
+        self._settings = Settings(*settings[:2], ())
+        for name, code in settings.extensions:
+            _load_extension(name, code)
+        for name, value in settings.libraries:
+            if name not in self._given or self._given[name] != value:
+                self._write_library(name, value)
+                has_written = True
+        if has_written:
+            self._guard()
+        if settings.machine not in self._checked:
+            platform.check(settings.machine)
+            self._checked.add(settings.machine)
+        self._settings = settings
+
+    def restore(self) -> list[str]:
+        """Undoes what a task or an import has changed, and describes the settings concerned."""
+        changed = self.folder.restore()
+        if not self._guards.hold():
+            changed += [f"the environment variable `{name}`" for name in self._write_variables()]
+            for name, value in self._given.items():
+                if not are_equal(self._read_library(name), self._reported[name]):
+                    changed.append(f"the settings of `{name}`")
+                    self._write_library(name, value)
+            self._guard()
+        return changed
+
+    def _write_variables(self) -> list[str]:
+        differing = sorted({name for name, _ in os.environ.items() ^ self._variables.items()})
+        for name in differing:
+            if name in self._variables:
+                os.environ[name] = self._variables[name]
+            else:
+                del os.environ[name]
+        if "TZ" in differing:
+            time.tzset()
+        return differing
+
+    def _read_library(self, name: str) -> Any:
+        return LIBRARIES[name].read(sys.modules[module_of(name)])
+
+    def _write_library(self, name: str, value: Any) -> None:
+        LIBRARIES[name].write(importlib.import_module(module_of(name)), value)
+        self._given[name], self._reported[name] = value, self._read_library(name)
+
+    def _guard(self) -> None:
+        guards = self._guards = Guards()
+        guard_those_always_sent(guards)
+        for name in self._given.keys() - ALWAYS_SENT:
+            LIBRARIES[name].guard(sys.modules[module_of(name)], guards)
+
+
+class PackageVariables:
+    """The variables of installed packages that have been set as the driver had them."""
+
+    def __init__(self) -> None:
+        self._undo: list[tuple[Any, str, Any]] = []
+        self._guards = Guards()
+
+    def assign(self, assignments: tuple[Assignment, ...], scratch: Collection[Any]) -> None:
+        """Sets these variables, and restores those that were set for the last kernel."""
+        if not (assignments or self._undo):
+            return
+        while self._undo:
+            _set(*self._undo.pop())
+        self._guards = Guards()
+        for assignment in assignments:
+            module, (*path, name), value = assignment
+            owner: Any = importlib.import_module(module)
+            for step in path:
+                owner = getattr(owner, step, None)
+            if is_fortran(owner):
+                # A Fortran parameter cannot be written, but it never differs either.
+                if not np.array_equal(getattr(owner, name), value):
+                    setattr(owner, name, value)
+            # A package may make the owner on demand, and not have done so here.
+            elif hasattr(owner, "__dict__"):
+                self._assign(owner, name, value)
+                if not is_scratch(assignment, scratch):
+                    is_same = functools.partial(_is_same, owner, name, vars(owner).get(name))
+                    self._guards.returns((module, name), is_same, True)
+
+    def check(self) -> None:
+        """Refuses a task that has assigned to one of them."""
+        if not self._guards.hold():
+            module, name = self._guards.take_broken()[0]
+            refuse(f"assigned to `{name}` of the package `{module}`", module)
+
+    def _assign(self, owner: Any, name: str, value: Any) -> None:
+        present: Any = vars(owner).get(name)
+        is_mutable = type(value) in (dict, list, set) or is_record(value)
+        if type(present) is type(value) and is_mutable:
+            # Other modules may have imported this very object.
+            if not are_equal(present, value):
+                self._undo.append((present, "", copy.copy(present)))
+                _set(present, "", value)
+        else:
+            self._undo.append((owner, name, present))
+            if not are_equal(present, value) or name not in vars(owner):
+                _set(owner, name, value)
+
+
+def is_scratch(assignment: Assignment, declared: Collection[Any]) -> bool:
+    """Whether a task may change this variable. A package's private ones are its own business."""
+    module, path, _ = assignment
+    return (module, EVERY_VARIABLE) in declared or any(name.startswith("_") for name in path)
+
+
+def _is_same(owner: Any, name: str, value: Any) -> bool:
+    return are_equal(vars(owner).get(name), value)
+
+
+def _set(owner: Any, name: str, value: Any) -> None:
+    """Sets an attribute of `owner`, or with no name, all its contents."""
+    if not name and is_record(owner):
+        fill_instance(owner, tuple(attributes(value).items()))
+    elif not name:
+        contents = value.copy()
+        owner.clear()
+        (owner.extend if type(owner) is list else owner.update)(contents)
+    elif isinstance(owner, type):
+        with suppress(TypeError, AttributeError):
+            setattr(owner, name, value)
+    else:
+        vars(owner)[name] = value
+
+
+def _load_extension(name: str, code: Any) -> None:
+    """Loads a compiled module of the user's from its bytes, once for the life of this process."""
+    if name in sys.modules:
+        return
+    # The file stays open, since the dynamic linker knows libraries by their paths.
+    with open(os.memfd_create(name), "wb", closefd=False) as file:
+        file.write(code)
+        loader = importlib.machinery.ExtensionFileLoader(name, f"/proc/self/fd/{file.fileno()}")
+    # One that needs files from beside itself is left to be imported from this machine's path.
+    with suppress(ImportError):
+        module = importlib.util.module_from_spec(importlib.util.spec_from_loader(name, loader))  # type: ignore[arg-type]
+        loader.exec_module(module)
+        sys.modules[name] = module

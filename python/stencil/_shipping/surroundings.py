@@ -1,0 +1,94 @@
+"""Reads the settings of the driver's process that travel with a kernel."""
+
+import functools
+import importlib.util
+import os
+import pathlib
+import sys
+import time
+from typing import Any
+
+import numpy as np
+
+from stencil._capture.guards import Guards
+from stencil._capture.origin import is_users_file
+from stencil._capture.restoring import ANY_VARIABLE
+from stencil._capture.settings import (
+    ALWAYS_SENT,
+    KNOWN_PACKAGES,
+    LIBRARIES,
+    Settings,
+    guard_those_always_sent,
+    is_sent_unasked,
+    module_of,
+)
+
+
+def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
+    """The settings for a kernel whose code has these words and uses these installed packages."""
+    guard_those_always_sent(guards)
+    guards.attributes(time, "tzname")
+    may_use_any = bool(packages - KNOWN_PACKAGES)
+    libraries = []
+    for name, library in LIBRARIES.items():
+        if name == "sys.argv":
+            is_used = not words.isdisjoint(("argv", "parse_args", "parse_known_args"))
+        else:
+            is_used = name in ALWAYS_SENT or may_use_any or name.partition(".")[0] in packages
+        if is_used:
+            guards.entry(sys.modules, module_of(name))
+        if is_used and (module := sys.modules.get(module_of(name))):
+            libraries.append((name, library.read(module)))
+            if name not in ALWAYS_SENT:
+                library.guard(module, guards)
+    variables = tuple(vars(os.environ)["_data"].items())
+    environment = _environment(frozenset(words), frozenset(packages), variables)
+    return Settings(environment, ANY_VARIABLE in words, tuple(libraries), _extensions(packages))
+
+
+@functools.cache
+def _inherited() -> dict[str, str]:
+    with open("/proc/self/environ", "rb") as file:
+        pairs = (os.fsdecode(each).partition("=") for each in file.read().split(b"\0"))
+        return {name: value for name, _, value in pairs if name}
+
+
+@functools.lru_cache(maxsize=256)
+def _environment(
+    words: frozenset[str], packages: frozenset[str], _present: object
+) -> tuple[tuple[str, str | None], ...]:
+    """The variables that the kernel names, that the script has changed, or that a package owns."""
+    prefixes = tuple(
+        f"{name.upper()}_" for name in packages | ({"xla"} if "jax" in packages else set())
+    )
+    names = {
+        word for word in words if word in os.environ or (word.isupper() and "environ" in words)
+    }
+    names |= {word for word in words if word.isupper() and "getenv" in words}
+    inherited = _inherited()
+    for name in os.environ.keys() | inherited.keys():
+        is_changed = os.environ.get(name) != inherited.get(name)
+        is_wanted = is_changed or ANY_VARIABLE in words or name.startswith(prefixes) or name == "TZ"
+        if is_wanted and is_sent_unasked(name):
+            names.add(name)
+    # Each worker sets this one for itself.
+    return tuple((name, os.environ.get(name)) for name in sorted(names - {"STENCIL_WORKER"}))
+
+
+def _extensions(packages: set[str]) -> tuple[tuple[str, Any], ...]:
+    """The compiled modules in these packages that are not installed, with their bytes."""
+    paths = {}
+    for package in packages - KNOWN_PACKAGES - {""}:
+        if package not in sys.modules:
+            paths[package] = getattr(importlib.util.find_spec(package), "origin", None)
+        for name, module in [*sys.modules.items()]:
+            if name.partition(".")[0] == package:
+                paths[name] = getattr(module, "__dict__", {}).get("__file__")
+    own = (each for each in sorted(paths.items()) if str(each[1]).endswith(".so"))
+    return tuple((name, _contents(path)) for name, path in own if is_users_file(path))
+
+
+@functools.cache
+def _contents(path: str) -> Any:
+    """As an array, which travels in pieces of its own. Python loads a compiled module only once."""
+    return np.frombuffer(pathlib.Path(path).read_bytes(), np.uint8)
