@@ -38,7 +38,7 @@ class Case:
     block: int
     """The cells on each side of one MPI rank's block."""
     steps: int
-    tiles: tuple[int, int] = RANKS
+    tiles: tuple[int, int] | str = RANKS
     has_land: bool = False
     reads_each_round: bool = False
 
@@ -54,6 +54,8 @@ CASES = {
     "0.4ms": Case("advection", 38, 5_000),
     "7ms": Case("advection", 140, 300),
     "land": Case("advection", 140, 300, tiles=(7, 14), has_land=True),
+    "stages": Case("stages", 280, 60, tiles="auto"),
+    "stages-fine": Case("stages", 280, 60, tiles=(23, 47)),
     "solver": Case("solver", 256, 1_200),
     "solver-read": Case("solver", 256, 400, reads_each_round=True),
 }
@@ -75,6 +77,10 @@ def advection(job, kernels, case):
         for _ in job.steps(steps):
             job.launch(kernels.advect_tracers, sea, u, v, *map(write, later), *map(halo, now))
             now, later = later, now
+            if case.problem == "stages":
+                job.launch(kernels.mix_tracers, sea, *map(write, now))
+                job.launch(kernels.react_tracers, sea, *map(write, now))
+                job.launch(kernels.accelerate_flow, sea, write(u), write(v), *now)
 
     def digest():
         sums = [job.launch(kernels.digest_field, f, sea, LEVELS, reduce="sum") for f in now]
@@ -149,7 +155,7 @@ def under_stencil(shape, kernels, case, warm_up, steps):
             used = sum(map(cpu_seconds, controllers))
             return np.array([time.perf_counter(), used, time.process_time()])
 
-        run, digest = {"advection": advection, "solver": solver}[case.problem](job, kernels, case)
+        run, digest = (solver if case.problem == "solver" else advection)(job, kernels, case)
         run(warm_up)
         before = clocks()
         run(steps)

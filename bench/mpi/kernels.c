@@ -25,13 +25,36 @@ int fill_field(stencil_task *task) {
 
 int digest_field(stencil_task *task) {
   int levels = stencil_integer(task, 2);
-  return reduce(task, digest(cells(task, 1), READ(0, levels > 1 ? 3 : 2), levels, READ(1, 2)));
+  int64_t sum = digest(cells(task, 1), READ(0, levels > 1 ? 3 : 2), levels, READ(1, 2));
+  stencil_contribute_i64(task, 0, &sum, 1);
+  return STENCIL_OK;
 }
 
 int advect_tracers(stencil_task *task) {
   double *next[TRACERS], *tracers[TRACERS];
   for (int t = 0; t < TRACERS; t++) next[t] = WRITE(3 + t, 3), tracers[t] = READ(3 + TRACERS + t, 3);
   advect(cells(task, 0), next, tracers, READ(1, 3), READ(2, 3), READ(0, 2));
+  return STENCIL_OK;
+}
+
+int mix_tracers(stencil_task *task) {
+  double *tracers[TRACERS];
+  for (int t = 0; t < TRACERS; t++) tracers[t] = WRITE(1 + t, 3);
+  mix(cells(task, 0), tracers, READ(0, 2));
+  return STENCIL_OK;
+}
+
+int react_tracers(stencil_task *task) {
+  double *tracers[TRACERS];
+  for (int t = 0; t < TRACERS; t++) tracers[t] = WRITE(1 + t, 3);
+  react(cells(task, 0), tracers, READ(0, 2));
+  return STENCIL_OK;
+}
+
+int accelerate_flow(stencil_task *task) {
+  double *tracers[TRACERS];
+  for (int t = 0; t < TRACERS; t++) tracers[t] = READ(3 + t, 3);
+  accelerate(cells(task, 0), WRITE(1, 3), WRITE(2, 3), tracers, READ(0, 2));
   return STENCIL_OK;
 }
 

@@ -1,6 +1,6 @@
 /* physics.h under MPI: one block for each rank, and one message to each neighbour in a step.
  *
- *     rival advection|solver ROWS COLUMNS RANK_ROWS RANK_COLUMNS WARM_UP STEPS SEA_FILE
+ *     rival advection|stages|solver ROWS COLUMNS RANK_ROWS RANK_COLUMNS WARM_UP STEPS SEA_FILE
  *
  * SEA_FILE has a byte for each cell. It prints the seconds that STEPS took, and the digest. */
 #include <mpi.h>
@@ -17,12 +17,25 @@ static rectangle own;
 static int neighbours[4], warm_up, steps; /* Below and above on the first axis, then the second. */
 static double *sea, *outgoing[4], *incoming[4], began, seconds;
 
-/* Large fields get huge pages, as they do from Stencil's allocator. */
+/* Zeros that begin on a cache line and lie in huge pages, as Stencil's fields do. They follow each
+ * other in one mapping, since arrays that each began a page would compete for the same cache sets. */
+static double *allocate(size_t items) {
+  enum { LINE = 64, HUGE_PAGE = 2 << 20 };
+  static uintptr_t next;
+  if (!next) {
+    size_t room = (size_t)16 << 30;
+    void *mapped = mmap(0, room, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (mapped == MAP_FAILED) MPI_Abort(MPI_COMM_WORLD, 2);
+    madvise(mapped, room, MADV_HUGEPAGE);
+    next = ((uintptr_t)mapped + HUGE_PAGE - 1) / HUGE_PAGE * HUGE_PAGE;
+  }
+  double *start = (double *)next;
+  next += (items * sizeof(double) + LINE - 1) / LINE * LINE;
+  return start;
+}
+
 static double *field(int levels) {
-  size_t bytes = (own.rows + 2) * (own.columns + 2) * levels * sizeof(double);
-  double *stored = calloc(bytes, 1);
-  madvise((void *)((uintptr_t)stored & ~(uintptr_t)4095), bytes, MADV_HUGEPAGE);
-  return stored + (own.columns + 3) * levels;
+  return allocate((own.rows + 2) * (own.columns + 2) * levels) + (own.columns + 3) * levels;
 }
 
 /* Copies the edges on one side into `packed`, or else `packed` into the margins there. */
@@ -79,7 +92,8 @@ static int goes_on(int step) {
   return step < warm_up + steps;
 }
 
-static double advection(void) {
+/* With `has_stages`, each step also runs the three stages that need no exchange. */
+static double advection(int has_stages) {
   double *tracers[2][TRACERS], *u = field(LEVELS), *v = field(LEVELS), sum = 0;
   fill(own, u, LEVELS, sea, TRACERS, -0.5), fill(own, v, LEVELS, sea, TRACERS + 1, -0.5);
   for (int t = 0; t < TRACERS; t++) {
@@ -89,7 +103,9 @@ static double advection(void) {
   int step = 0;
   for (; goes_on(step); step++) {
     exchange(tracers[step % 2], TRACERS, LEVELS);
-    advect(own, tracers[1 - step % 2], tracers[step % 2], u, v, sea);
+    double **next = tracers[1 - step % 2];
+    advect(own, next, tracers[step % 2], u, v, sea);
+    if (has_stages) mix(own, next, sea), react(own, next, sea), accelerate(own, u, v, next, sea);
   }
   for (int t = 0; t < TRACERS; t++) sum += total(digest(own, tracers[step % 2][t], LEVELS, sea));
   return sum;
@@ -112,7 +128,7 @@ static double solver(void) {
 int main(int count, char **args) {
   MPI_Init(&count, &args);
   if (count != 9) MPI_Abort(MPI_COMM_WORLD, 2);
-  int is_advection = !strcmp(args[1], "advection"), periodic[] = {is_advection, is_advection};
+  int is_advection = strcmp(args[1], "solver") != 0, periodic[] = {is_advection, is_advection};
   int rows = atoi(args[2]), columns = atoi(args[3]), ranks[] = {atoi(args[4]), atoi(args[5])};
   int rank, place[2];
   warm_up = atoi(args[6]), steps = atoi(args[7]);
@@ -127,7 +143,7 @@ int main(int count, char **args) {
   own.first_row = place[0] * own.rows, own.first_column = place[1] * own.columns;
   for (int side = 0; side < 4; side++) {
     size_t items = TRACERS * LEVELS * (own.rows + own.columns);
-    outgoing[side] = calloc(items, sizeof(double)), incoming[side] = calloc(items, sizeof(double));
+    outgoing[side] = allocate(items), incoming[side] = allocate(items);
   }
   char *map = malloc((size_t)rows * columns);
   FILE *file = fopen(args[8], "rb");
@@ -135,7 +151,7 @@ int main(int count, char **args) {
   sea = field(1);
   EACH_CELL(own) sea[at] = map[(own.first_row + i) * columns + own.first_column + j];
 
-  double answer = is_advection ? advection() : solver();
+  double answer = is_advection ? advection(!strcmp(args[1], "stages")) : solver();
   if (rank == 0) printf("%.9f %.0f\n", seconds, answer);
   return MPI_Finalize();
 }
