@@ -17,8 +17,7 @@ static rectangle own;
 static int neighbours[4], warm_up, steps; /* Below and above on the first axis, then the second. */
 static double *sea, *outgoing[4], *incoming[4], began, seconds;
 
-/* Zeros that begin on a cache line and lie in huge pages, as Stencil's fields do. They follow each
- * other in one mapping, since arrays that each began a page would compete for the same cache sets. */
+/* Zeros that begin on a cache line and lie in huge pages, as Stencil's fields do. */
 static double *allocate(size_t items) {
   enum { LINE = 64, HUGE_PAGE = 2 << 20 };
   static uintptr_t next;

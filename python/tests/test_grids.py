@@ -55,6 +55,37 @@ def test_land_is_the_same_in_any_tiling(job, library, tiles, tmp_path):
         np.testing.assert_array_equal(got, np.where(SEA, moved, np.nan))
 
 
+@pytest.mark.parametrize("tiles", [(1, 1), (2, 2)])
+def test_land_is_zero_through_halos_and_otherwise_as_kernels_left_it(job, tiles):
+    """A field alternates between being zero on land and not, and is read both ways in between."""
+    sea = np.indices((8, 8)).sum(0) % 3 > 0
+    grid = job.grid((8, 8), tiles, periodic=True, mask=sea)
+    u, seen = grid.field("u"), grid.field("seen")
+    is_sea = grid.field("sea", sea)
+
+    def set_to(u, is_sea, at_sea, on_land):
+        u[...] = np.where(is_sea, at_sea, on_land)
+
+    def add_neighbours(seen, u):
+        seen += u[:-2, 1:-1] + u[1:-1, 2:]
+
+    def add_largest(seen, u):
+        seen += u.max()
+
+    wanted = np.zeros((8, 8))
+    for step, on_land in enumerate([0.0, 100.0, 100.0, 0.0, 300.0]):
+        job.launch(set_to, write(u), is_sea, step + 1.0, on_land)
+        for _ in range(2):
+            job.launch(add_neighbours, write(seen), halo(u))
+            job.launch(add_largest, write(seen), u)
+            add_neighbours(wanted, np.pad(sea * (step + 1.0), 1, "wrap"))
+            wanted += max(step + 1, on_land)
+    # A task that changes a field through its halos finds the land zero, and leaves it so.
+    job.launch(lambda u: None, write(halo(u)))
+    job.launch(add_largest, write(seen), u)
+    np.testing.assert_array_equal(seen.fetch(), np.where(sea, wanted + 5, np.nan))
+
+
 @pytest.mark.parametrize("is_native", [False, True])
 def test_a_subtotal_that_must_include_land_is_refused(library, is_native):
     with (

@@ -2,12 +2,18 @@
 
 use std::sync::OnceLock;
 
-use bytemuck::Pod;
+use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-const WORD: usize = size_of::<u64>();
+/// A cache line, which is also the widest vector. Kernels whose arrays straddled lines have taken up
+/// to 1.4 times as long (`journal/real-kernels.md`).
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Line([u8; 64]);
 
-/// Memory, aligned to eight, that another process can see too.
+const LINE: usize = size_of::<Line>();
+
+/// Memory, aligned to 64 bytes, that another process can see too.
 pub trait SharedMemory: Send + Sync {
     /// All of it.
     fn bytes(&self) -> &[u8];
@@ -17,30 +23,30 @@ pub trait SharedMemory: Send + Sync {
     fn another(&self, len: usize) -> Option<Box<dyn SharedMemory>>;
 }
 
-/// A growable run of bytes, aligned to eight. It holds one partition's field, or one halo.
+/// A growable run of bytes, aligned to 64 bytes. It holds one partition's field, or one halo.
 #[derive(Default)]
 pub struct Buffer {
     /// At least `len` bytes. Never shortened, so that refilling does not allocate or zero.
-    words: Vec<u64>,
+    lines: Vec<Line>,
     len: usize,
-    /// Once set, this holds the contents, and `words` is freed at the next change.
+    /// Once set, this holds the contents, and `lines` is freed at the next change.
     shared: OnceLock<Box<dyn SharedMemory>>,
 }
 
 impl Buffer {
     /// `len` zero bytes.
     pub fn zeroed(len: usize) -> Self {
-        Self { words: vec![0; len.div_ceil(WORD)], len, shared: OnceLock::new() }
+        Self { lines: bytemuck::zeroed_vec(len.div_ceil(LINE)), len, shared: OnceLock::new() }
     }
 
     /// No bytes, but memory for this many, which is not touched until it is filled.
     pub fn reserved(len: usize) -> Self {
-        Self { words: Vec::with_capacity(len.div_ceil(WORD)), ..Self::default() }
+        Self { lines: Vec::with_capacity(len.div_ceil(LINE)), ..Self::default() }
     }
 
     /// How long it can grow without allocating.
     pub fn capacity(&self) -> usize {
-        self.words.len() * WORD
+        self.lines.len() * LINE
     }
 
     /// Empties the buffer and keeps its memory.
@@ -92,7 +98,9 @@ impl Buffer {
 
     fn set_len(&mut self, len: usize) {
         match self.shared.get() {
-            None if len > self.words.len() * WORD => self.words.resize(len.div_ceil(WORD), 0),
+            None if len > self.lines.len() * LINE => {
+                self.lines.resize(len.div_ceil(LINE), Line::zeroed())
+            }
             Some(memory) if len > memory.bytes().len() => {
                 let mut grown = Self::zeroed(len);
                 grown[..self.len].copy_from_slice(self);
@@ -108,7 +116,7 @@ impl Clone for Buffer {
     fn clone(&self) -> Self {
         let mut copy = Self { len: self.len, ..Self::default() };
         match self.shared.get() {
-            None => copy.words.clone_from(&self.words),
+            None => copy.lines.clone_from(&self.lines),
             Some(memory) => {
                 let Some(other) = memory.another(self.len) else { return Self::from(&self[..]) };
                 copy.shared = other.into();
@@ -125,7 +133,7 @@ impl std::ops::Deref for Buffer {
     #[inline]
     fn deref(&self) -> &[u8] {
         match self.shared.get() {
-            None => &bytemuck::cast_slice(&self.words)[..self.len],
+            None => &bytemuck::cast_slice(&self.lines)[..self.len],
             Some(memory) => &memory.bytes()[..self.len],
         }
     }
@@ -135,9 +143,9 @@ impl std::ops::DerefMut for Buffer {
     #[inline]
     fn deref_mut(&mut self) -> &mut [u8] {
         match self.shared.get_mut() {
-            None => &mut bytemuck::cast_slice_mut(&mut self.words)[..self.len],
+            None => &mut bytemuck::cast_slice_mut(&mut self.lines)[..self.len],
             Some(memory) => {
-                self.words = Vec::new();
+                self.lines = Vec::new();
                 &mut memory.bytes_mut()[..self.len]
             }
         }
@@ -175,5 +183,21 @@ impl Serialize for Buffer {
 impl<'de> Deserialize<'de> for Buffer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         <&[u8]>::deserialize(deserializer).map(Self::from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_buffer_begins_on_a_cache_line_however_it_was_made() {
+        let mut grown = Buffer::default();
+        for len in [0, 1, 100, 5000, 1 << 20] {
+            grown.resize(len);
+            for buffer in [&grown, &grown.clone(), &Buffer::zeroed(len), &Buffer::reserved(len)] {
+                assert_eq!(buffer.as_ptr().addr() % 64, 0);
+            }
+        }
     }
 }

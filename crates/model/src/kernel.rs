@@ -1,14 +1,12 @@
 //! What a kernel is, and what one of its tasks sees.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use crate::{
-    Accumulator, Buffer, Channel, Coast, Failure, FieldId, Halo, Iteration, KernelSource,
-    KernelSpec, Launch, Layout, Link, PartitionId, Place, RandomStream, Rectangle, Scalar, Schema,
-    Tile, land,
+    Accumulator, Buffer, Coast, Failure, FieldId, Halo, Iteration, KernelSource, KernelSpec,
+    Launch, Layout, Link, PartitionId, Place, RandomStream, Rectangle, Scalar, Schema, Tile, land,
 };
 
 /// The name of the built-in kernel that hashes a field before it leaves the job, so that a replay
@@ -67,6 +65,7 @@ impl From<&str> for KernelError {
 }
 
 /// One launch in one partition. The lists follow the order of the same lists in the [`Launch`].
+/// In a tiled field with halos, the margins have been filled and [land](crate::StoredLand) is zero.
 pub struct Task<'a> {
     /// Where it runs.
     pub partition: PartitionId,
@@ -115,11 +114,7 @@ impl Task<'_> {
                 .into());
         }
         self.clear_outputs();
-        let copies = self.hide_land();
-        let reads = copies.as_deref().unwrap_or(self.reads);
-        let mut task = Task { reads, writes: self.writes, reductions: self.reductions, ..*self };
-        let outcome =
-            catch_unwind(AssertUnwindSafe(|| kernel.run(&mut task))).map_err(panic_message);
+        let outcome = catch_unwind(AssertUnwindSafe(|| kernel.run(self))).map_err(panic_message);
         outcome.flatten().map_err(KernelError::shortened)?;
         for (&field, buffer) in self.launch.writes.iter().zip(&*self.writes) {
             let bytes = match self.part {
@@ -152,7 +147,11 @@ impl Task<'_> {
     /// The land in the tile of the task's first field that has any, written fields first.
     pub fn coast(&self) -> Option<Coast> {
         let fields = || self.launch.writes.iter().chain(&self.launch.reads);
-        let land_of = |&field: &FieldId| self.land(field, false);
+        let land_of = |&field: &FieldId| {
+            let tile = self.schema.masked_grid(field).and_then(|_| self.tile(field))?;
+            let cells = self.schema.land(field, &tile, 0);
+            (!cells.is_empty()).then_some((tile, cells))
+        };
         let (tile, land) = fields().find_map(land_of)?;
         let buffers = self.writes.iter().chain(self.reads.iter().map(|read| &**read));
         let shows_land = |(&field, stored): (&FieldId, &Buffer)| {
@@ -166,13 +165,6 @@ impl Task<'_> {
         Some(Coast { extent: tile.extent[..tile.axes].to_vec(), land, is_visible })
     }
 
-    /// The tile of `field` and its land cells, with or without its margins, if it has any.
-    fn land(&self, field: FieldId, with_margins: bool) -> Option<(Tile, Vec<Range<usize>>)> {
-        let tile = self.schema.masked_grid(field).and_then(|_| self.tile(field))?;
-        let cells = self.schema.land(field, &tile, if with_margins { tile.width } else { 0 });
-        (!cells.is_empty()).then_some((tile, cells))
-    }
-
     fn clear_outputs(&mut self) {
         for (&field, buffer) in self.launch.writes.iter().zip(&mut *self.writes) {
             match self.schema.field(field).layout {
@@ -181,25 +173,6 @@ impl Task<'_> {
                 Layout::Array { .. } | Layout::Tiled { .. } => buffer.fill(0),
             }
         }
-    }
-
-    /// Makes land zero in the fields that have halos. A field that is only read must not change, so
-    /// if one needs to, this returns the reads with a copy in its place.
-    fn hide_land(&mut self) -> Option<Vec<Arc<Buffer>>> {
-        let mut copies: Option<Vec<_>> = None;
-        for &Channel { field, .. } in &self.launch.halos {
-            let Some((tile, cells)) = self.land(field, true) else { continue };
-            let position = |fields: &[FieldId]| fields.iter().position(|&other| other == field);
-            if let Some(index) = position(&self.launch.writes) {
-                land::set_zero(&mut self.writes[index], &cells, tile.cell_bytes);
-            } else if let Some(index) = position(&self.launch.reads)
-                && !land::is_zero(&self.reads[index], &cells, tile.cell_bytes)
-            {
-                let copy = &mut copies.get_or_insert_with(|| self.reads.to_vec())[index];
-                land::set_zero(Arc::<Buffer>::make_mut(copy), &cells, tile.cell_bytes);
-            }
-        }
-        copies
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Grid, Tile};
+use crate::{FieldId, Grid, PartitionId, Schema, Tile};
 
 /// The land cells of a grid. Its size is in proportion to the length of the coast.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,13 +115,50 @@ impl Coast {
     }
 }
 
+/// The land cells in one partition's piece of a field, margins included. A task that reads the
+/// field's halos must find them zero.
+pub struct StoredLand {
+    /// Byte offsets into the stored piece.
+    runs: Vec<Range<usize>>,
+}
+
+impl StoredLand {
+    /// Finds them, at the cost of a few searches of the mask for each row.
+    pub fn new(schema: &Schema, field: FieldId, partition: PartitionId) -> Self {
+        let runs = schema.tile(field, partition).map(|tile| {
+            let cells = schema.land(field, &tile, tile.width).into_iter();
+            cells.map(|run| run.start * tile.cell_bytes..run.end * tile.cell_bytes).collect()
+        });
+        Self { runs: runs.unwrap_or_default() }
+    }
+
+    /// Whether the piece is all sea.
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Makes the land in `stored` zero. Each run of bytes that is not zero yet is first given to
+    /// `keep`, with its offset.
+    pub fn hide(&self, stored: &mut [u8], mut keep: impl FnMut(usize, &[u8])) {
+        for run in &self.runs {
+            let bytes = &mut stored[run.clone()];
+            if !all_zero(bytes) {
+                keep(run.start, bytes);
+                bytes.fill(0);
+            }
+        }
+    }
+}
+
 /// Whether `cells` of `bytes` are all zero.
 pub(crate) fn is_zero(bytes: &[u8], cells: &[Range<usize>], cell_bytes: usize) -> bool {
-    let run_is_zero = |run: &Range<usize>| {
-        bytes[run.start * cell_bytes..run.end * cell_bytes].iter().fold(0, |any, byte| any | byte)
-            == 0
-    };
-    cells.iter().all(run_is_zero)
+    cells.iter().all(|run| all_zero(&bytes[run.start * cell_bytes..run.end * cell_bytes]))
+}
+
+/// A comparison of slices uses the processor's widest instructions, and stops at a difference.
+fn all_zero(bytes: &[u8]) -> bool {
+    static ZEROS: [u8; 4096] = [0; _];
+    bytes.chunks(ZEROS.len()).all(|chunk| *chunk == ZEROS[..chunk.len()])
 }
 
 /// Sets `cells` of `bytes` to zero.

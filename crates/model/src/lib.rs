@@ -31,7 +31,7 @@ pub use grid::{Grid, Side};
 pub use halo::{Halo, Link};
 pub use ids::*;
 pub use kernel::{CHECKSUM_KERNEL, Kernel, KernelError, KernelLoader, Registry, Task};
-pub use land::{Coast, Land};
+pub use land::{Coast, Land, StoredLand};
 pub use part::{Part, RectangleChecks, depends_on_tiles};
 pub use random::{Distribution, RandomStream};
 pub use reduction::{Accumulator, Reduce};

@@ -96,7 +96,18 @@ fn run_task(
     }
     let take = |field: &FieldId| Arc::unwrap_or_clone(std::mem::take(&mut fields[field.index()]));
     let mut writes: Vec<Buffer> = launch.writes.iter().map(take).collect();
-    let reads: Vec<_> = launch.reads.iter().map(|field| fields[field.index()].clone()).collect();
+    let mut reads: Vec<_> =
+        launch.reads.iter().map(|field| fields[field.index()].clone()).collect();
+    for &Channel { field, .. } in &launch.halos {
+        let land = StoredLand::new(schema, field, partition);
+        let position = |fields: &[FieldId]| fields.iter().position(|&other| other == field);
+        if let Some(index) = position(&launch.writes) {
+            land.hide(&mut writes[index], |_, _| {});
+        } else if let Some(index) = position(&launch.reads).filter(|_| !land.is_empty()) {
+            // This makes a copy, so the field keeps what it has on land.
+            land.hide(Arc::<Buffer>::make_mut(&mut reads[index]), |_, _| {});
+        }
+    }
     let mut reductions = accumulators(launch);
     let mut task = Task {
         partition,

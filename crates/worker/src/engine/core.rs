@@ -14,6 +14,7 @@ use stencil_protocol::worker::WorkerFault;
 use stencil_protocol::{Assignment, RankId, Tick};
 
 use super::context::Context;
+use super::land::HiddenLand;
 use super::load::TIGHT_SLACK;
 use super::partition::Partition;
 use super::splitting::TaskKind;
@@ -28,7 +29,7 @@ const HALO_BYTES_MAX: usize = 1000 << 20;
 ///
 /// A task is a launch in one partition together with the sends that follow it; or sends alone; or
 /// a partition's departure. The core owns the partition meanwhile. On automatic tiles a task may
-/// also compute only the [edges](Task kind::Edges) of a launch.
+/// also compute only the [edges](TaskKind::Edges) of a launch.
 #[derive(Default)]
 pub struct Core {
     pub(super) context: Option<Arc<Context>>,
@@ -55,6 +56,7 @@ pub struct Core {
     writes: Vec<Buffer>,
     halos: Vec<Vec<Halo>>,
     held: Vec<usize>,
+    hidden_land: HiddenLand,
     header: Vec<u8>,
 }
 
@@ -211,6 +213,7 @@ impl Core {
         }
         (partition.checks, partition.splitting) = (checks, splitting);
         self.reads.clear();
+        self.hidden_land.restore(partition, schema);
         for (&field, buffer) in launch.writes.iter().zip(self.writes.drain(..)) {
             *partition.field_mut(field, schema) = buffer;
         }
@@ -233,7 +236,7 @@ impl Core {
             let index = partition.current_halos(channel, context.assignment.attempt)?;
             let is_tiled = schema.tile(channel.field, self.id).is_some();
             if is_tiled {
-                partition.fill_margins(index, schema);
+                partition.prepare_halos(index, launch, schema, &mut self.hidden_land);
             }
             let mut halos = take(&mut partition.carried_state.held[index].halos);
             if !is_tiled && launch.receives.contains(&channel.field) {

@@ -6,6 +6,7 @@ mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod inbox;
+mod land;
 mod load;
 mod partition;
 mod partition_transfer;

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Buffer, Channel, FieldId, Halo, Launch, Link, PartitionId, RectangleChecks, Schema, TopologyId,
-    halo, messages,
+    Buffer, Channel, FieldId, Halo, Launch, Link, PartitionId, RectangleChecks, Schema, StoredLand,
+    TopologyId, halo, messages,
 };
 use stencil_placement::{Reroute, Routes};
 use stencil_protocol::worker::PartitionLoad;
 use stencil_protocol::{Attempt, RankId, Tick};
 
 use super::inbox::Pool;
+use super::land::HiddenLand;
 use super::load::Load;
 use super::splitting::TaskSplit;
 use super::stages::StageCosts;
@@ -25,7 +26,7 @@ pub struct Partition {
     /// Its last task has already made the sends before this.
     pub sent_until: Cursor,
     /// By [`FieldId`]; `None`, or missing, while a field is as declared. Shared only with
-    /// checkpoints, fetches and snapshots.
+    /// checkpoints and fetches.
     pub fields: Vec<Option<Arc<Buffer>>>,
     /// By [`FieldId`], the buffer that was last lent to a checkpoint or a fetch.
     lent: Vec<Option<Arc<Buffer>>>,
@@ -58,9 +59,23 @@ pub struct Held {
     pub channel: Channel,
     pub stamp: Stamp,
     pub halos: Vec<Halo>,
-    /// Whether this copy of the field has them in its margins already.
     #[serde(skip)]
-    are_in_margins: bool,
+    preparation: Preparation,
+    /// The land in the channel's field, once a task has needed it.
+    #[serde(skip)]
+    land: Option<StoredLand>,
+}
+
+/// How far a tiled field has been made ready for tasks that read its halos. Only a write can undo
+/// that, and after one the halos are stale.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Preparation {
+    #[default]
+    None,
+    /// The halos are in the margins.
+    MarginsFilled,
+    /// The halos are in the margins, and the land is zero.
+    Complete,
 }
 
 impl Partition {
@@ -100,23 +115,42 @@ impl Partition {
         self.forget_margins(field);
     }
 
-    /// Copies the halos at `index` in `carried_state.held` into their tiled field's margins, unless an
-    /// earlier task did. Only a write can change margins, and after one the halos are stale.
-    pub fn fill_margins(&mut self, index: usize, schema: &Schema) {
-        let Held { channel, are_in_margins: false, .. } = self.carried_state.held[index] else {
+    /// Readies a tiled field for a task of `launch`, which reads the halos at `index` in
+    /// `carried_state.held`: fills the margins and hides the land, unless an earlier task has.
+    pub fn prepare_halos(
+        &mut self,
+        index: usize,
+        launch: &Launch,
+        schema: &Schema,
+        hidden: &mut HiddenLand,
+    ) {
+        let Held { channel, preparation, .. } = self.carried_state.held[index];
+        if preparation == Preparation::Complete {
             return;
-        };
-        let (id, halos) = (self.id, std::mem::take(&mut self.carried_state.held[index].halos));
-        halo::fill_margins(schema, channel, id, self.field_mut(channel.field, schema), &halos);
-        self.forget_margins(channel.field);
+        }
+        let (id, field) = (self.id, channel.field);
+        let mut stored = std::mem::take(self.field_mut(field, schema));
+        if preparation == Preparation::None {
+            self.forget_margins(field);
+            let halos = &self.carried_state.held[index].halos;
+            halo::fill_margins(schema, channel, id, &mut stored, halos);
+        }
         let held = &mut self.carried_state.held[index];
-        (held.halos, held.are_in_margins) = (halos, true);
+        held.preparation = Preparation::Complete;
+        let land = held.land.get_or_insert_with(|| StoredLand::new(schema, field, id));
+        land.hide(&mut stored, |offset, bytes| {
+            if !launch.writes.contains(&field) {
+                hidden.keep(field, offset, bytes);
+                held.preparation = Preparation::MarginsFilled;
+            }
+        });
+        *self.field_mut(field, schema) = stored;
     }
 
     fn forget_margins(&mut self, field: FieldId) {
         let of_field =
             self.carried_state.held.iter_mut().filter(|held| held.channel.field == field);
-        of_field.for_each(|held| held.are_in_margins = false);
+        of_field.for_each(|held| held.preparation = Preparation::None);
     }
 
     fn bytes(&self) -> u64 {
@@ -236,10 +270,11 @@ impl Partition {
         let channel = exchange.channel;
         let Some(held) = self.carried_state.held.iter_mut().find(|held| held.channel == channel)
         else {
-            self.carried_state.held.push(Held { channel, stamp, halos, are_in_margins: false });
+            let preparation = Preparation::None;
+            self.carried_state.held.push(Held { channel, stamp, halos, preparation, land: None });
             return true;
         };
-        held.are_in_margins = false;
+        held.preparation = Preparation::None;
         if exchange.new_links_only {
             let has =
                 |routes, key| find_link(in_topology(routes, channel.topology).0, key).is_some();
