@@ -2,11 +2,14 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Once;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::ThreadId;
 
+use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use stencil_model::{KernelError, Task};
+use thread_local::ThreadLocal;
 
 use super::NativeConfig;
 use super::audit::{self, Auditors};
@@ -31,6 +34,7 @@ pub struct Callable {
     /// The greatest n for which some instance's nth task of this kernel has been audited. Only the
     /// first instance to reach each n is audited, so a worker's cores do not queue for the auditor.
     audited: AtomicU64,
+    first_task: Once,
 }
 
 impl Callable {
@@ -76,7 +80,10 @@ impl Pooled {
 pub struct Library {
     image: Image,
     role: Role,
-    /// An instance is added whenever none of these can run a task.
+    /// The instance that each thread used last. Other threads seldom touch it, so a core's usual
+    /// task shares no lock or cache line with another core.
+    kept: ThreadLocal<CachePadded<Mutex<Option<Pooled>>>>,
+    /// The other instances. One is added whenever none of these can run a task.
     idle: Mutex<Vec<Pooled>>,
     auditors: Auditors,
 }
@@ -89,8 +96,8 @@ impl Library {
         role: Role,
     ) -> Result<Self, KernelError> {
         let bundle = Bundle::decode(code)?;
-        let (idle, auditors) = Default::default();
-        let library = Self { image: Image::new(&bundle)?, role, idle, auditors };
+        let (kept, idle, auditors) = Default::default();
+        let library = Self { image: Image::new(&bundle)?, role, kept, idle, auditors };
         let first = library.another(environment)?;
         if let Some(drivers) = &bundle.platform {
             library.image.platform().check_against(drivers)?;
@@ -106,13 +113,15 @@ impl Library {
         NativeConfig { signature, setups, is_setup, .. }: NativeConfig,
         environment: Environment,
     ) -> Result<Callable, KernelError> {
+        self.release_kept();
         let idle = self.idle.lock().pop();
         let pooled = idle.map_or_else(|| self.another(environment), Ok)?;
         let function = pooled.instance.find(name);
         let setups = Setups::find(setups, &pooled.instance, environment, self.role);
         self.idle.lock().push(pooled);
         let (function, setups) = (function?, setups?);
-        Ok(Callable { function, signature, environment, setups, is_setup, audited: 0.into() })
+        let (audited, first_task) = (0.into(), Once::new());
+        Ok(Callable { function, signature, environment, setups, is_setup, audited, first_task })
     }
 
     /// Runs one task.
@@ -131,7 +140,7 @@ impl Library {
             }
             false => self.run_and_audit(kernel, &mut pooled, task),
         };
-        self.idle.lock().push(pooled);
+        *self.kept.get_or_default().lock() = Some(pooled);
         outcome
     }
 
@@ -156,10 +165,26 @@ impl Library {
         }
     }
 
-    /// An instance that has run only other kernels comes first, so that whatever they left for
-    /// this kernel is found wherever the tasks run.
+    fn release_kept(&self) {
+        let kept = Vec::from_iter(self.kept.iter().filter_map(|kept| kept.lock().take()));
+        self.idle.lock().extend(kept);
+    }
+
+    /// Takes the thread's own instance if that has run the kernel before. Otherwise an instance that
+    /// has run only other kernels comes first, so that an audit finds whatever they left for this one.
     fn take(&self, kernel: &Callable) -> Result<Pooled, KernelError> {
-        let (thread, mut idle) = (std::thread::current().id(), self.idle.lock());
+        kernel.first_task.call_once(|| self.release_kept());
+        let (thread, mut own) =
+            (std::thread::current().id(), self.kept.get_or_default().lock().take());
+        if let Some(own) = own.take_if(|own| {
+            own.thread == thread
+                && own.tasks.contains_key(&kernel.function)
+                && kernel.setups.missed_by(&own.progress) == Some(0)
+        }) {
+            return Ok(own);
+        }
+        let mut idle = self.idle.lock();
+        idle.extend(own);
         let is_bound = self.image.has_thread_locals();
         let merit = |(index, p): (usize, &Pooled)| {
             let missed =
