@@ -36,7 +36,7 @@ core ran what. Scratch space and carried state look alike from outside, since bo
 - *Run some tasks again in a freshly loaded copy, and compare.* **Chosen.** It has no false alarms, and sees state on the
   heap and in thread-local variables as well.
 
-Which tasks matters. A library whose variables never change is never audited, unless it opens files or has allocated something as it was loaded. Otherwise a kernel's 1st, 2nd, 4th
+Which tasks matters. (The schedule below has since [lost its clocks](checking-scripts.md#audits-that-stay-on).) A library whose variables never change is never audited, unless it opens files or has allocated something as it was loaded. Otherwise a kernel's 1st, 2nd, 4th
 task and so on are audited in each copy, the count starts again whenever a variable is written for the first time, and
 further tasks are audited with 0.4% of the time. A task prefers a copy that has run only other kernels. So what a setup
 kernel left is found at once, however tasks are placed.

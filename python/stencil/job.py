@@ -79,7 +79,10 @@ class Job:
         every_ms = None if checkpoint_every is None else round(checkpoint_every * 1000)
         self._log_records = log_records.receiver()
         self._cluster = venue.cluster(cluster, reference)
-        if self._cluster is None:
+        self._recorder = venue.recorder(self) if venue.recorder else None
+        if self._recorder:
+            self._native = self._recorder.native
+        elif self._cluster is None:
             self._native = _native.Job.reference(self.name)
         else:
             lost_ms = None if work_lost_max is None else round(work_lost_max * 1000)
@@ -88,7 +91,7 @@ class Job:
                 self.name, workers, spares, iterations, every_ms, lost_ms, grace_ms, balance
             )
             self._native = self._cluster.open(spec)
-        self._launcher = Launcher(self._native)
+        self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
         self._outputs: builtins.list[Output] = []
         self._grids: builtins.list[Grid] = []
         self._fields: dict[str, Field] = {}
@@ -154,6 +157,8 @@ class Job:
             tiling = Tiling.auto(self._native, cells, halo, mask)
         else:
             tiling = Tiling(cells, tuple(map(int, tiles)))
+        if self._recorder:
+            tiling = self._recorder.on_grid(tiling, halo, mask is not None)
         axes = self._axes.setdefault(tiling.shape, Axes(len(tiling.shape)))
         if dims or coords:
             shared = axes

@@ -226,13 +226,7 @@ class Launcher:
         elif stale and stale.snapshot and (snapshot := self._shipper.refresh(stale.snapshot)):
             known = _Known(kernel, stale.name, snapshot)
         else:
-            function = kernel
-            while isinstance(function, Adapted):
-                function = function.function
-            if not callable(function):
-                raise BadInput(f"a kernel must be a function, not {type(function).__name__}")
-            named = function.func if isinstance(function, partial) else function
-            name = str(getattr(named, "__name__", type(named).__name__))
+            name, named = name_of(kernel), _users_function(kernel)
             snapshot = self._shipper.take(name, kernel, getattr(named, "__code__", None))
             known = _Known(kernel, name, snapshot)
         self._known[identity] = known
@@ -274,6 +268,20 @@ class Launcher:
             launch.captured(code, data + repr(typed).encode(), len(known.snapshot.words))
             self._job.declare(launch, known.name, known.snapshot.manifest + pickle.dumps(typed, 5))
         return launch
+
+
+def name_of(kernel: Callable[..., Any]) -> str:
+    """What messages call a Python kernel."""
+    function = _users_function(kernel)
+    return str(getattr(function, "__name__", type(function).__name__))
+
+
+def _users_function(kernel: Any) -> Any:
+    while isinstance(kernel, Adapted):
+        kernel = kernel.function
+    if not callable(kernel):
+        raise BadInput(f"a kernel must be a function, not {type(kernel).__name__}")
+    return kernel.func if isinstance(kernel, partial) else kernel
 
 
 def _check_grids(kernel: str, kinds: tuple[Any, ...], does_reduce: bool) -> None:

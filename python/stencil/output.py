@@ -67,6 +67,7 @@ class Output:
         self._grid._axes.check_output(labels)
         cluster = job._cluster
         identity = f"{cluster.id()}-{job._native.id()}" if cluster else secrets.token_hex(8)
+        identity = job._recorder.identity if job._recorder else identity
         arrays = store.describe(self._grid._tiling, fields, dims, coords, attrs)
         if job.is_catching_up:
             # It may have been resumed from an export, under a new id.

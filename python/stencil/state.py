@@ -329,7 +329,8 @@ class _Pacer:
         self._next_step, self._next_s = 0, 0.0
 
     def is_due(self, step: int) -> bool:
-        return step >= self._next_step or time.monotonic() >= self._next_s
+        is_checked = self._job._recorder is not None
+        return is_checked or step >= self._next_step or time.monotonic() >= self._next_s
 
     def on_point(self, step: int, began_s: float) -> None:
         now_s = time.monotonic()

@@ -27,7 +27,7 @@ def finish(process, code=0):
         out, errors = process.communicate(timeout=PATIENCE_S)
     finally:
         process.kill()
-    assert process.returncode == code, errors
+    assert process.returncode == code, errors + out[-4000:]
     return out, errors
 
 

@@ -1,9 +1,11 @@
 //! The reference run as a job's backend.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use stencil_model::*;
-use stencil_reference::Reference;
+use stencil_protocol::client::{Bookmark, LoggedPoint, Past};
+use stencil_reference::{Reference, Saved};
 
 use crate::backend::Interrupter;
 use crate::{Backend, Interrupt, Monitor, Result};
@@ -11,22 +13,45 @@ use crate::{Backend, Interrupt, Monitor, Result};
 /// Runs each statement in this process as it is issued.
 pub struct ReferenceBackend {
     reference: Reference,
-    builtins: Vec<String>,
     failure: Option<Failure>,
     monitor: Monitor,
     interrupter: Interrupter,
+    /// Statements that are issued and have not run. Unless the driver waits, there are up to `lag`.
+    held: VecDeque<Statement>,
+    lag: usize,
+    /// Where an earlier driver stopped, until this one has skipped there.
+    saved: Option<(Saved, RestartPoint)>,
 }
 
 impl ReferenceBackend {
     /// A job that finds its kernels with `loader`.
     pub fn new(loader: Arc<dyn KernelLoader>) -> Self {
-        Self {
-            builtins: loader.builtins(),
-            reference: Reference::new(loader),
-            failure: None,
-            monitor: Monitor::default(),
-            interrupter: Interrupter::default(),
+        Self::for_check(Reference::new(loader), 0, None)
+    }
+
+    /// A job that runs as late as it may, up to `lag` statements behind its driver. With `saved`, its
+    /// resumable loop skips to that restart point.
+    pub fn for_check(
+        reference: Reference,
+        lag: usize,
+        saved: Option<(Saved, RestartPoint)>,
+    ) -> Self {
+        let (monitor, interrupter, held) = Default::default();
+        Self { reference, failure: None, monitor, interrupter, held, lag, saved }
+    }
+
+    /// Runs held statements until the job is `far_enough`, or has failed.
+    fn run_until(&mut self, far_enough: impl Fn(&Self) -> bool) -> Result<()> {
+        while !far_enough(self) {
+            self.alive()?;
+            let Some(statement) = self.held.pop_front() else { break };
+            self.failure = self.reference.run(&statement).err();
+            self.monitor.update(|progress| {
+                progress.iterations = self.reference.iteration();
+                progress.ended = self.failure.is_some() || statement == Statement::Finish;
+            });
         }
+        Ok(())
     }
 
     fn alive(&self) -> Result<()> {
@@ -42,28 +67,23 @@ impl Backend for ReferenceBackend {
 
     fn issue(&mut self, statement: Statement) -> Result<()> {
         self.alive()?;
-        self.failure = self.reference.run(&statement).err();
-        self.monitor.update(|progress| {
-            progress.iterations = self.reference.iteration();
-            progress.ended = self.failure.is_some() || statement == Statement::Finish;
-        });
+        self.held.push_back(statement);
+        self.run_until(|job| job.held.len() <= job.lag)?;
         self.alive()
     }
 
     fn read(&mut self, value: ValueId) -> Result<Scalar> {
-        if value.index() >= self.reference.values().len() {
-            self.alive()?;
-        }
+        self.run_until(|job| value.index() < job.reference.values().len())?;
         Ok(self.reference.values()[value.index()])
     }
 
     fn fetch(&mut self, field: FieldId, partitions: Option<Vec<PartitionId>>) -> Result<Pieces> {
-        self.alive()?;
+        self.wait()?;
         Ok(self.reference.fetch(field, partitions.as_deref())?)
     }
 
     fn wait(&mut self) -> Result<()> {
-        self.alive()
+        self.run_until(|_| false)
     }
 
     fn fail(&mut self, reason: String) {
@@ -75,10 +95,30 @@ impl Backend for ReferenceBackend {
     }
 
     fn builtins(&self) -> Option<Vec<String>> {
-        Some(self.builtins.clone())
+        Some(self.reference.builtins())
     }
 
     fn set_interrupt(&mut self, interrupt: Interrupt) {
         self.interrupter = Interrupter::new(interrupt);
+    }
+
+    fn past(&self) -> Arc<Past> {
+        let newest_point = self.saved.as_ref().map(|(saved, point)| {
+            let value = ValueId(saved.values.len() as u64);
+            let at = Bookmark { iteration: saved.iteration, value, ..Bookmark::default() };
+            LoggedPoint {
+                at,
+                point: point.clone(),
+                structure: Some(saved.structure.clone().into()),
+                undefined: Vec::new(),
+            }
+        });
+        Arc::new(Past { newest_point, ..Past::default() })
+    }
+
+    fn skip_to_restart_point(&mut self) -> Result<Vec<Scalar>> {
+        let (saved, point) = self.saved.take().expect("`past` has shown a restart point");
+        self.reference.restore(saved);
+        Ok(point.args.iter().map(|arg| self.reference.scalar(arg)).collect())
     }
 }

@@ -31,6 +31,10 @@ enum Role {
     Worker,
     /// It is the driver's own process. Finding mistakes matters.
     Reference,
+    /// As `Reference`, but all tasks share the driver's own objects and one copy of each library.
+    Serial,
+    /// As `Reference`, but no task shares a Python process or a used copy of a library with another.
+    Isolated,
 }
 
 /// Loads built-in, native and Python kernels.
@@ -53,6 +57,25 @@ impl Loader {
         Self::new(builtins, Role::Reference)
     }
 
+    /// For the runs of `stencil run --check` whose tasks share the driver's process. `serve` runs
+    /// the Python kernels that have no code.
+    pub fn for_serial_run(builtins: Registry, serve: python::Serve) -> Self {
+        Self {
+            hosts: python::Hosts::with_driver(serve).into(),
+            ..Self::new(builtins, Role::Serial)
+        }
+    }
+
+    /// For the isolated run of `stencil run --check`.
+    pub fn for_isolated_run(builtins: Registry) -> Self {
+        Self::new(builtins, Role::Isolated)
+    }
+
+    /// The static variables that kernels have changed, as a message should name them.
+    pub fn changed_variables(&self) -> Vec<String> {
+        self.libraries.changed_variables()
+    }
+
     fn new(mut builtins: Registry, role: Role) -> Self {
         builtins.add(CHECKSUM_KERNEL, checksum::run);
         Self { builtins, libraries: Default::default(), role, hosts: Arc::default() }
@@ -68,8 +91,8 @@ impl KernelLoader for Loader {
                 Arc::new(self.libraries.kernel(spec, *hash, code(hash)?, self.role)?)
             }
             KernelSource::Python(hash) => {
-                code(hash)?;
-                Arc::new(python::PythonKernel::new(spec, *hash, self.role, self.hosts.clone())?)
+                let hash = (!code(hash)?.is_empty()).then_some(*hash);
+                Arc::new(python::PythonKernel::new(spec, hash, self.role, self.hosts.clone())?)
             }
         })
     }

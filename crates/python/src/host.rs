@@ -39,14 +39,6 @@ struct Views {
 impl Host {
     #[new]
     fn new(py: Python<'_>, mailbox: &str, memory: [Py<PyAny>; 2]) -> PyResult<Self> {
-        // A thread that needs no interpreter lock, so that no kernel can outlive its worker.
-        let mut lifeline = std::fs::File::open("/dev/stdin")?;
-        std::thread::spawn(move || {
-            _ = lifeline.read_to_end(&mut Vec::new());
-            std::process::exit(0);
-        });
-        // Where this is refused, the worker has said so already.
-        _ = stencil_forensics::tripwire::arm();
         let numpy = py.import("numpy")?;
         let dtype = |&dtype| numpy.call_method1("dtype", (stencil_kernels::dtype_name(dtype),));
         let views = Views {
@@ -56,6 +48,24 @@ impl Host {
             classes: py.import("stencil.task")?.unbind(),
         };
         Ok(Self { mailbox: Mailbox::open(mailbox)?, views, reductions: Vec::new(), coast: None })
+    }
+
+    /// Makes this process end when its worker does.
+    fn follow_worker(&self) -> PyResult<()> {
+        // A thread that needs no interpreter lock, so that no kernel can outlive its worker.
+        let mut lifeline = std::fs::File::open("/dev/stdin")?;
+        std::thread::spawn(move || {
+            _ = lifeline.read_to_end(&mut Vec::new());
+            std::process::exit(0);
+        });
+        // Where this is refused, the worker has said so already.
+        _ = stencil_forensics::tripwire::arm();
+        Ok(())
+    }
+
+    /// Takes the mailbox back from a forked child, which has replied and ended.
+    fn follow_child(&mut self) {
+        self.mailbox.skip_to_next_request();
     }
 
     /// Waits for a task: its kernel's hash, its place, its arguments, how many results it

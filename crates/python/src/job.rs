@@ -78,11 +78,14 @@ impl Job {
 impl Job {
     #[staticmethod]
     fn reference(name: &str) -> Self {
-        // As much stack as a worker's threads have, since Fortran puts whole arrays there. This
-        // fails only if an earlier job has done it.
-        _ = rayon::ThreadPoolBuilder::new().stack_size(64 << 20).build_global();
+        start_threads(0);
         let loader = Arc::new(Loader::for_reference(Registry::default()));
         Self::new(name, client::Job::reference(loader))
+    }
+
+    #[staticmethod]
+    fn checked(name: &str, run: &str, recorder: Py<PyAny>, saved: Option<&[u8]>) -> PyResult<Self> {
+        Ok(Self::new(name, crate::check::job(run, recorder, saved)?))
     }
 
     fn id(&self) -> PyResult<Option<u64>> {
@@ -414,6 +417,12 @@ impl Job {
         });
         Ok(())
     }
+}
+
+/// Starts the threads of reference runs, unless an earlier job has: `count`, or for 0 one for each core.
+pub fn start_threads(count: usize) {
+    // As much stack as a worker's threads have, since Fortran puts whole arrays there.
+    _ = rayon::ThreadPoolBuilder::new().num_threads(count).stack_size(64 << 20).build_global();
 }
 
 fn driver_state(data: &[u8], scalars: &[Object<'_>]) -> PyResult<client::DriverState> {

@@ -1,11 +1,13 @@
 //! One launch: every halo is cut from the state before it, and only then does any task run.
 
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use rayon::prelude::*;
 use stencil_model::*;
 
-use crate::{Partition, Reference, failure};
+use crate::{Partition, Reference, Schedule, failure};
 
 /// Fewer tasks than this are not worth waking another thread for.
 const TASKS_PER_THREAD_MIN: usize = 16;
@@ -17,6 +19,7 @@ struct Shared<'a> {
     params: &'a [Scalar],
     iteration: Iteration,
     schema: &'a Schema,
+    schedule: Schedule,
 }
 
 impl Reference {
@@ -33,7 +36,11 @@ impl Reference {
         let is_chosen = |id: &PartitionId| set.is_none_or(|set| set.contains(id));
         // Each thread that runs a Python function starts a host process, so one runs them all.
         let is_python = matches!(spec.source, KernelSource::Python(_));
-        let grain = if is_python { usize::MAX } else { TASKS_PER_THREAD_MIN };
+        let grain = match self.schedule {
+            Schedule::Sampled if !is_python => TASKS_PER_THREAD_MIN,
+            Schedule::Concurrent => 1,
+            _ => usize::MAX,
+        };
 
         let chosen: Vec<_> = self.partitions.keys().copied().filter(is_chosen).collect();
         let halos_of = |&id| launch.halos.iter().map(|&channel| self.halos(id, channel)).collect();
@@ -49,16 +56,24 @@ impl Reference {
         }
 
         let kernel = &*self.kernels[launch.kernel.index()];
-        let shared = Shared { kernel, launch, params, iteration, schema };
+        let shared = Shared { kernel, launch, params, iteration, schema, schedule: self.schedule };
         let partitions = self.partitions.iter_mut().filter(|(id, _)| is_chosen(id));
-        let tasks: Vec<_> = partitions.zip(halos).collect();
-        let run = |((&id, partition), halos): (_, Vec<_>)| run_task(&shared, id, partition, halos);
-        let outcomes: Vec<_> = tasks.into_par_iter().with_min_len(grain).map(run).collect();
+        let mut tasks: Vec<_> = partitions.zip(halos).collect();
+        if self.schedule == Schedule::Shuffled {
+            let hasher = BuildHasherDefault::<DefaultHasher>::default();
+            tasks.sort_by_key(|((id, _), _)| hasher.hash_one((**id, iteration, launch.kernel)));
+        }
+        let run = |((&id, partition), halos)| (id, run_task(&shared, id, partition, halos));
+        let outcomes: BTreeMap<_, _> = tasks.into_par_iter().with_min_len(grain).map(run).collect();
 
-        let mut totals = accumulators(launch);
-        for (id, outcome) in chosen.into_iter().zip(outcomes) {
+        let (mut totals, mut by_task) = (accumulators(launch), Vec::new());
+        for (id, outcome) in outcomes {
             let terms = outcome.map_err(|error| failure(spec, Some(id), iteration, error))?;
             totals.iter_mut().zip(&terms).for_each(|(total, terms)| total.merge(terms));
+            by_task.push((id, terms));
+        }
+        if let Some(observer) = &self.observer {
+            observer.on_launch(self, launch, &by_task, &totals)?;
         }
         let results: Result<_, _> = totals.iter().map(Accumulator::finish).collect();
         results.map_err(|error| failure(spec, None, iteration, error))
@@ -82,7 +97,7 @@ impl Reference {
 }
 
 fn run_task(
-    &Shared { kernel, launch, params, iteration, schema }: &Shared<'_>,
+    &Shared { kernel, launch, params, iteration, schema, schedule }: &Shared<'_>,
     partition: PartitionId,
     Partition { fields, links, checks }: &mut Partition,
     mut halos: Vec<Vec<Halo>>,
@@ -122,7 +137,14 @@ fn run_task(
         launch,
         schema,
     };
-    let outcome = checks.run(&mut task, kernel);
+    let outcome = match schedule {
+        Schedule::Sampled | Schedule::Concurrent => checks.run(&mut task, kernel),
+        Schedule::InOrder | Schedule::Shuffled => task.run(kernel),
+        Schedule::Repeated => {
+            let (writes, reductions) = (&mut task.writes.to_vec(), &mut accumulators(launch));
+            Task { writes, reductions, ..task }.run(kernel).and_then(|()| task.run(kernel))
+        }
+    };
     for (field, written) in launch.writes.iter().zip(writes) {
         fields[field.index()] = Arc::new(written);
     }

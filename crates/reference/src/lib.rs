@@ -5,11 +5,14 @@
 //! cannot see each other, run on several threads.
 
 mod launch;
+mod observe;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stencil_model::*;
+
+pub use self::observe::{Observer, Saved, Schedule};
 
 /// A job's whole state, in one process.
 pub struct Reference {
@@ -21,6 +24,8 @@ pub struct Reference {
     /// By [`ValueId`].
     values: Vec<Scalar>,
     iteration: Iteration,
+    schedule: Schedule,
+    observer: Option<Box<dyn Observer>>,
 }
 
 #[derive(Default)]
@@ -42,6 +47,8 @@ impl Reference {
             partitions: BTreeMap::new(),
             values: Vec::new(),
             iteration: Iteration(0),
+            schedule: Schedule::default(),
+            observer: None,
         }
     }
 
@@ -56,7 +63,12 @@ impl Reference {
             Statement::Import { iteration, .. } => self.iteration = *iteration,
             Statement::Fetched(_) | Statement::RestartPoint(_) | Statement::Finish => {}
         }
-        Ok(())
+        self.observer.as_ref().map_or(Ok(()), |observer| observer.on_statement(self, statement))
+    }
+
+    /// What has been declared.
+    pub fn structure(&self) -> &Structure {
+        &self.structure
     }
 
     /// `field` as it is now, in `partitions` or else in all.
@@ -78,6 +90,19 @@ impl Reference {
     /// Every value made so far, by [`ValueId`].
     pub fn values(&self) -> &[Scalar] {
         &self.values
+    }
+
+    /// The number that `arg` stands for.
+    pub fn scalar(&self, arg: &Arg) -> Scalar {
+        match *arg {
+            Arg::Literal(scalar) => scalar,
+            Arg::Value(value) => self.values[value.index()],
+        }
+    }
+
+    /// The names of the built-in kernels.
+    pub fn builtins(&self) -> Vec<String> {
+        self.loader.builtins()
     }
 
     /// How many iterations have ended.
@@ -113,11 +138,7 @@ impl Reference {
     }
 
     fn run_block(&mut self, block: &Block) -> Result<(), Failure> {
-        let arg = |arg: &Arg| match *arg {
-            Arg::Literal(scalar) => scalar,
-            Arg::Value(value) => self.values[value.index()],
-        };
-        let args: Vec<Scalar> = block.args.iter().map(arg).collect();
+        let args: Vec<Scalar> = block.args.iter().map(|arg| self.scalar(arg)).collect();
         let mut registers = vec![Scalar::default(); block.body.registers as usize];
         // For each open loop, where its body starts and how many rounds it has run.
         let mut loops: Vec<(usize, u32)> = Vec::new();

@@ -5,12 +5,20 @@ import os
 import re
 import secrets
 import sys
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from stencil import _native
 
+if TYPE_CHECKING:
+    from stencil._check.driver import Recorder
+    from stencil.job import Job
+
 _named = itertools.count(1)
+recorder: "Callable[[Job], Recorder] | None" = None
+"""Makes the recorder of each job, in a run of `stencil run --check`."""
 
 
 @dataclass(frozen=True)

@@ -8,6 +8,7 @@ import os
 import signal
 import sys
 import traceback
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -47,22 +48,27 @@ class Labelled(io.TextIOBase):
 def serve(host: _native.Host, printer: Labelled) -> None:
     kernels = Kernels(host)
     while True:
-        key, printer.place, arguments, reductions, sized = host.next()
+        answer(host, host.next(), kernels, printer)
+
+
+def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer: Labelled) -> None:
+    """Runs the task that `host.next` gave, and replies."""
+    key, printer.place, arguments, reductions, sized = task
+    try:
         try:
-            try:
-                result = kernels.run(*kernels.load(key, arguments))
-            finally:
-                _native.reset_float_modes()
-                if printer.unfinished:
-                    printer.write("\n")
-            outputs = [(at, to, data) for at in sized for to, data in arguments[at]._outputs()]
-            host.done(terms(result, arguments, reductions, host), outputs)
-        except UnlikeMachine as unlike:
-            host.unlike(unlike.difference, unlike.variables)
-        except BadInput as mistake:
-            host.failed(str(mistake))
-        except BaseException as error:
-            host.failed(describe(error, kernels.active))
+            result = kernels.run(*kernels.load(key, arguments))
+        finally:
+            _native.reset_float_modes()
+            if printer.unfinished:
+                printer.write("\n")
+        outputs = [(at, to, data) for at in sized for to, data in arguments[at]._outputs()]
+        host.done(terms(result, arguments, reductions, host), outputs)
+    except UnlikeMachine as unlike:
+        host.unlike(unlike.difference, unlike.variables)
+    except BadInput as mistake:
+        host.failed(str(mistake))
+    except BaseException as error:
+        host.failed(describe(error, kernels.active))
 
 
 def missing(error: ModuleNotFoundError) -> str:
@@ -123,13 +129,14 @@ def map_arena(path: str) -> list[mmap.mmap]:
     return memory
 
 
-def main() -> None:
+def main(serve: Callable[[_native.Host, Labelled], None] = serve) -> None:
     version, mailbox, arena = sys.argv[1:]
     if int(version) != _native.WIRE_VERSION:
         sys.exit(f"the stencil package in {sys.executable} is from another release than the worker")
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     faulthandler.enable(2)
     host = _native.Host(mailbox, map_arena(arena))
+    host.follow_worker()
     sys.stdin = io.StringIO()
     sys.stdout = sys.stderr = printer = Labelled()
     logging.root.addHandler(Sender(lambda: printer.place))

@@ -117,7 +117,7 @@ impl Command {
             Self::Up(args) => up::up(args, context),
             Self::Down(cluster) => up::down(cluster, context),
             Self::Status(cluster) => status::run(cluster, context),
-            Self::Run(args) => run::run(args),
+            Self::Run(args) => run::run(args, context),
             Self::Submit(args) => submit::run(args, context),
             Self::Jobs(cluster) => jobs::run(cluster, context),
             Self::Wait(job) => wait::run(&job.cluster.connect()?, &job.name, context),

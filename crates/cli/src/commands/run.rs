@@ -10,7 +10,7 @@ use stencil_kernels::python::interpreter;
 
 use super::options::DriverGraceArg;
 use super::resume::{ResumeArg, resume_from};
-use crate::{Error, Result, Shape, Target};
+use crate::{Context, Error, Result, Shape, Target};
 
 const HAS_PACKAGE: &str = "import importlib.util as u; exit(not u.find_spec('stencil._driver'))";
 
@@ -22,6 +22,9 @@ pub(crate) struct Args {
     /// The job's name. If the driver dies, run it again under the same one
     #[arg(long)]
     name: Option<String>,
+    /// Run a small case several times, with no cluster, and report a breach of the kernel contract
+    #[arg(long, conflicts_with_all = ["cluster", "reference", "Shape", "resume_from"])]
+    check: bool,
     /// Where the relative paths of input and output start
     #[arg(long, hide = true)]
     submitted_from: Option<PathBuf>,
@@ -37,7 +40,7 @@ pub(crate) struct Args {
 }
 
 /// Replaces this process, so that signals and the exit code need no passing on.
-pub(crate) fn run(mut args: Args) -> Result<()> {
+pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
     if let Err(error) = std::fs::read(&args.script) {
         return Err(Error::bad_input(format!("cannot read {}: {error}", args.script.display())));
     }
@@ -51,7 +54,13 @@ pub(crate) fn run(mut args: Args) -> Result<()> {
         args.name = Some(resume_from(&cluster, from, args.name.as_deref())?.0);
     }
     let mut python = Command::new(interpreter());
-    python.args(["-P", "-m", "stencil._driver.run"]).arg(&args.script).args(&args.args);
+    match args.check {
+        true => {
+            python.args(["-P", "-m", "stencil._check", if context.json { "json" } else { "text" }])
+        }
+        false => python.args(["-P", "-m", "stencil._driver.run"]),
+    };
+    python.arg(&args.script).args(&args.args);
     python.envs(args.name.map(|name| ("STENCIL_JOB", name)));
     python.envs(args.submitted_from.map(|folder| ("STENCIL_SUBMITTED_FROM", folder)));
     python

@@ -48,7 +48,7 @@ impl Environment {
         // Each worker has a value of its own for this one.
         let worker = std::env::var(WORKER).map(|name| (WORKER.into(), name.into_bytes()));
         let variables = variables.into_iter().chain(worker).filter_map(in_c).collect();
-        let new = Interned { variables, folder, is_in_driver: role == Role::Reference };
+        let new = Interned { variables, folder, is_in_driver: role != Role::Worker };
         let mut interned = INTERNED.lock();
         let known = interned.get(&new).copied().unwrap_or_else(|| Box::leak(Box::new(new)));
         interned.insert(known);

@@ -134,6 +134,11 @@ impl Elf {
         Some(Self { variables, ..elf })
     }
 
+    /// The file, as it was given.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// The names of the libraries that it links to. Some come twice.
     pub fn needed(&self) -> impl Iterator<Item = &str> {
         self.needed.iter().map(|reference| &*reference.name)

@@ -43,10 +43,12 @@ pub struct Image {
     imports: BTreeSet<String>,
     /// The other libraries that they link to, which all instances share.
     compared: Vec<String>,
+    /// Whether a file that this process has loaded itself, as with `ctypes`, is used and not copied.
+    uses_loaded_files: bool,
 }
 
 impl Image {
-    pub fn new(bundle: &Bundle) -> Result<Self, KernelError> {
+    pub fn new(bundle: &Bundle, uses_loaded_files: bool) -> Result<Self, KernelError> {
         print_by_line();
         let mut files = bundle.parse()?;
         let imports = bundle::imports(&files);
@@ -60,7 +62,7 @@ impl Image {
             Some((name.to_owned(), Elf::parse(std::fs::read(path).ok()?)?))
         });
         files.extend(runtime);
-        Ok(Self { files, imports, compared: bundle.compared.clone() })
+        Ok(Self { files, imports, compared: bundle.compared.clone(), uses_loaded_files })
     }
 
     /// Whether its kernels can keep state that is not in static variables, where it would be seen.
@@ -99,10 +101,18 @@ impl Image {
 
     fn write_files(&self, voice: Voice) -> Result<Vec<File>, Box<dyn Error>> {
         let create = |_| memfd_create("stencil-kernels", MemfdFlags::CLOEXEC).map(File::from);
-        let files: Vec<File> = self.files.iter().map(create).collect::<Result<_, _>>()?;
+        let mut files: Vec<File> = self.files.iter().map(create).collect::<Result<_, _>>()?;
+        let mut is_copied = vec![true; files.len()];
+        for (index, elf) in self.user_files().filter(|_| self.uses_loaded_files) {
+            if let Some(original) = mapped_file(elf.bytes()) {
+                (files[index], is_copied[index]) = (original, false);
+            }
+        }
         let names = self.files.iter().map(|(name, _)| &**name);
         let paths: BTreeMap<&str, String> = names.zip(files.iter().map(path)).collect();
-        for ((_, elf), mut file) in self.files.iter().zip(&files) {
+        for (((_, elf), mut file), _) in
+            self.files.iter().zip(&files).zip(is_copied).filter(|it| it.1)
+        {
             let own_path = path(file);
             let path_of = |name: &str| paths.get(name).map(String::as_str);
             let address_of = |name: &str| match voice {
@@ -364,6 +374,16 @@ impl Drop for Instance {
 
 fn path(file: &File) -> String {
     format!("/proc/self/fd/{}", file.as_raw_fd())
+}
+
+/// A file with these contents that this process has mapped.
+fn mapped_file(contents: &[u8]) -> Option<File> {
+    let maps = std::fs::read_to_string("/proc/self/maps").ok()?;
+    let mut paths = maps.lines().filter_map(|line| line.get(line.find('/')?..));
+    let is_as_long =
+        |path| std::fs::metadata(path).is_ok_and(|it| it.len() == contents.len() as u64);
+    let is_same = |path| is_as_long(path) && std::fs::read(path).is_ok_and(|it| it == contents);
+    File::open(paths.find(|&path| is_same(path))?).ok()
 }
 
 fn cannot_load(error: &dyn Error) -> KernelError {

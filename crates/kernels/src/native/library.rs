@@ -97,7 +97,8 @@ impl Library {
     ) -> Result<Self, KernelError> {
         let bundle = Bundle::decode(code)?;
         let (kept, idle, auditors) = Default::default();
-        let library = Self { image: Image::new(&bundle)?, role, kept, idle, auditors };
+        let image = Image::new(&bundle, role == Role::Serial)?;
+        let library = Self { image, role, kept, idle, auditors };
         let first = library.another(environment)?;
         if let Some(drivers) = &bundle.platform {
             library.image.platform().check_against(drivers)?;
@@ -130,6 +131,8 @@ impl Library {
         let has_caught_up = kernel.setups.missed_by(&pooled.progress) == Some(0);
         kernel.setups.catch_up(&mut pooled.instance, &mut pooled.progress, task)?;
         let has_no_data = task.stored().next().is_none() && task.halos.is_empty();
+        // `stencil run --check` compares every task, and so needs no audits.
+        let is_checked = matches!(self.role, Role::Serial | Role::Isolated);
         let outcome = match kernel.is_setup {
             true if !has_caught_up || pooled.progress.has_set_variables() => Ok(()),
             true => kernel.run(&mut pooled.instance, task),
@@ -138,10 +141,21 @@ impl Library {
                 kernel.run(&mut pooled.instance, task)?;
                 if statics.has_changed() { Err(NOT_A_SETUP_CALL.into()) } else { Ok(()) }
             }
+            false if is_checked => kernel.run(&mut pooled.instance, task),
             false => self.run_and_audit(kernel, &mut pooled, task),
         };
+        if self.role == Role::Isolated && pooled.may_have_state() {
+            let fresh = pooled.instance.reload(&self.image, kernel.environment)?;
+            pooled = Pooled::new(&self.image, fresh);
+        }
         *self.kept.get_or_default().lock() = Some(pooled);
         outcome
+    }
+
+    /// The variables that have changed in the instances that are not running a task.
+    pub fn changed_variables(&self) -> Vec<String> {
+        self.release_kept();
+        self.idle.lock().iter().flat_map(|pooled| pooled.statics.changed_variables()).collect()
     }
 
     fn run_and_audit(

@@ -61,6 +61,10 @@ impl NativeConfig {
 pub(crate) struct Libraries(Mutex<BTreeMap<CodeHash, Arc<Library>>>);
 
 impl Libraries {
+    pub fn changed_variables(&self) -> Vec<String> {
+        self.0.lock().values().flat_map(|library| library.changed_variables()).collect()
+    }
+
     pub fn kernel(
         &self,
         spec: &KernelSpec,
@@ -104,7 +108,7 @@ impl NativeKernel {
 
 impl Kernel for NativeKernel {
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
-        if self.role == Role::Reference {
+        if self.role != Role::Worker {
             let _running = last_words::Running::begin(&self.name, task);
             return self.run_checked(task);
         }

@@ -23,11 +23,16 @@ const ADJUSTMENTS_MAX: usize = 3;
 
 type Variables = Vec<(String, String)>;
 
+/// Answers one request in the calling thread. It is given the paths of a mailbox and of the arena.
+pub type Serve = Box<dyn Fn(&str, &str) -> Result<(), KernelError> + Send + Sync>;
+
 /// One job's idle hosts, by the thread that each serves. They end with the job.
 #[derive(Default)]
 pub(crate) struct Hosts {
     idle: Mutex<Vec<(ThreadId, Host)>>,
     is_closed: AtomicBool,
+    /// The driver, if it acts as a host itself, and its mailbox once it has one.
+    driver: Option<(Serve, Mutex<Option<Mailbox>>)>,
 }
 
 struct Host {
@@ -47,6 +52,25 @@ pub fn interpreter() -> OsString {
 }
 
 impl Hosts {
+    pub fn with_driver(serve: Serve) -> Self {
+        Self { driver: Some((serve, Mutex::default())), ..Self::default() }
+    }
+
+    /// Has the driver answer `request`, in this thread.
+    pub fn ask_driver<T>(
+        &self,
+        request: &Request<'_>,
+        accept: impl FnOnce(Reply<'_>) -> Result<T, KernelError>,
+    ) -> Result<T, KernelError> {
+        let (serve, slot) = self.driver.as_ref().ok_or("its code was not shipped")?;
+        let mut slot = slot.lock();
+        let mailbox = slot.take().map_or_else(Mailbox::create, Ok).map_err(cannot_start)?;
+        let mailbox = slot.insert(mailbox);
+        mailbox.post(request).map_err(broken)?;
+        serve(&mailbox.path(), &arena::path()?)?;
+        accept(mailbox.read().map_err(broken)?)
+    }
+
     /// Has this thread's host answer `request`.
     pub fn ask<T>(
         &self,
@@ -85,9 +109,8 @@ fn ask<T>(
         let is_new = slot.is_none();
         let host = match slot {
             Some(host) => host,
-            None => slot.insert(Host::start(std::mem::take(&mut adjustments))?),
+            None => slot.insert(Host::start(std::mem::take(&mut adjustments), role)?),
         };
-        let broken = |error| format!("cannot talk to its Python process: {error}");
         host.mailbox.post(request).map_err(broken)?;
         let Err(status) = host.wait() else {
             match host.mailbox.read().map_err(broken)? {
@@ -135,6 +158,10 @@ fn died_in_task(status: Option<ExitStatus>, memory_ran_out: bool, role: Role) ->
     format!("its Python process crashed ({how})").into()
 }
 
+fn broken(error: postcard::Error) -> KernelError {
+    format!("cannot talk to its Python process: {error}").into()
+}
+
 fn cannot_start(why: impl std::fmt::Display) -> KernelError {
     format!(
         "`{}` cannot run Python kernels on this machine ({why}); install this release of \
@@ -145,10 +172,12 @@ fn cannot_start(why: impl std::fmt::Display) -> KernelError {
 }
 
 impl Host {
-    fn start(adjustments: Vec<Variables>) -> Result<Self, KernelError> {
+    fn start(adjustments: Vec<Variables>, role: Role) -> Result<Self, KernelError> {
         let mailbox = Mailbox::create().map_err(cannot_start)?;
         let mut command = Command::new(interpreter());
-        command.args(["-P", "-m", "stencil._hosting.host", &WIRE_VERSION.to_string()]);
+        let module =
+            if role == Role::Isolated { "stencil._check.host" } else { "stencil._hosting.host" };
+        command.args(["-P", "-m", module, &WIRE_VERSION.to_string()]);
         command.args([mailbox.path(), arena::path()?]);
         command.envs(THREAD_COUNTS.map(|name| (name, "1"))).env("PYTHONHASHSEED", "0");
         for (name, value) in adjustments.iter().flatten() {

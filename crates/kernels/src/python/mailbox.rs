@@ -87,6 +87,11 @@ impl Mailbox {
         postcard::from_bytes(self.body())
     }
 
+    /// For a host whose last reply was posted by another process. The next request may have come.
+    pub fn skip_to_next_request(&mut self) {
+        self.turn = self.header().posted.load(SeqCst) | 1;
+    }
+
     /// Whether the other side has read the last message posted from here.
     pub(super) fn was_read(&self) -> bool {
         self.header().opened.load(SeqCst) == self.turn.wrapping_sub(1)

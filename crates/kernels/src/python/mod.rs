@@ -16,7 +16,7 @@ use std::sync::Arc;
 use stencil_model::{CodeHash, Kernel, KernelError, KernelSpec, Task, messages};
 
 pub(crate) use host::Hosts;
-pub use host::interpreter;
+pub use host::{Serve, interpreter};
 pub use mailbox::Mailbox;
 pub use wire::*;
 
@@ -25,7 +25,8 @@ use crate::{Argument, Role, Signature};
 
 pub(crate) struct PythonKernel {
     name: String,
-    hash: CodeHash,
+    /// `None` for a function that was not shipped, and that the driver calls itself.
+    hash: Option<CodeHash>,
     signature: Signature,
     role: Role,
     hosts: Arc<Hosts>,
@@ -34,7 +35,7 @@ pub(crate) struct PythonKernel {
 impl PythonKernel {
     pub(crate) fn new(
         spec: &KernelSpec,
-        hash: CodeHash,
+        hash: Option<CodeHash>,
         role: Role,
         hosts: Arc<Hosts>,
     ) -> Result<Self, KernelError> {
@@ -77,7 +78,7 @@ impl Kernel for PythonKernel {
         let mut noise = Vec::new();
         let wants_coast = !task.reductions.is_empty() || self.signature.0.contains(&Argument::Task);
         let mut request = Request {
-            kernel: self.hash,
+            kernel: self.hash.unwrap_or(CodeHash([0; 32])),
             name: &self.name,
             code: &[],
             partition: task.partition,
@@ -86,6 +87,9 @@ impl Kernel for PythonKernel {
             coast: wants_coast.then(|| task.coast()).flatten(),
             reductions: task.launch.reductions.iter().map(|&(reduce, _)| reduce).collect(),
         };
+        if self.hash.is_none() {
+            return self.hosts.ask_driver(&request, |reply| self.accept(task, reply)).map(drop);
+        }
         while let Some(hash) =
             self.hosts.ask(&request, self.role, |reply| self.accept(task, reply))?
         {

@@ -1,0 +1,6 @@
+"""`stencil run --check`, which runs a script in several ways and compares every launch's outputs.
+
+`__main__` starts the runs and `verdict` compares their traces. Each run is a process that `driver`
+begins, in a copy of the working directory that `folder` makes. The isolated run's Python kernels
+run in `host`. `docs/kernel-contract.md` says what each run is for.
+"""

@@ -1,0 +1,196 @@
+"""One run of the check: the script itself, with jobs that put their outputs in a trace."""
+
+from __future__ import annotations
+
+import json
+import os
+import signal
+import sys
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from numbers import Number
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from stencil import _native
+from stencil._check import trace
+from stencil._driver import run, venue
+from stencil._hosting import host
+from stencil._io.tiling import Tiling
+from stencil.fields import TiledField
+from stencil.launches import Kernel, Launcher, name_of
+from stencil.library import NativeKernel
+
+if TYPE_CHECKING:
+    from stencil.job import Job
+
+Pieces = list[tuple[int, bytes]]
+
+
+@dataclass(frozen=True)
+class Plan:
+    """What a run is to do."""
+
+    run: str
+    """`serial`, `isolated`, `repeated`, `shuffled`, `retiled` or `restarted`."""
+    token: str
+    """The same in all runs of one check. It lets each take over the output of the last."""
+    outputs_max: int | None = None
+    """A job that has more launches and uploads than this differs already, and may never end."""
+    tiles: dict[str, list[int]] | None = None
+    """Other tile counts, by job."""
+    restart: tuple[str, int, str] | None = None
+    """A job, an iteration and a file. The first process saves the job there, and ends. The second
+    finds the file, and resumes."""
+
+
+class Recorder:
+    """Makes the native half of one job, which calls the `on_` methods as it runs statements."""
+
+    def __init__(self, plan: Plan, job: Job) -> None:
+        self._plan, self._job, self._outputs = plan, job, 0
+        self._tiles: dict[tuple[int, ...], Tiling] = {}
+        self._changed: set[str] = set()
+        self.identity = f"{plan.token}-{job.name}"
+        """What the job's outputs know it by."""
+        name, self._restart_at, path = plan.restart or (None, 0, "")
+        self._saved = Path(path) if name == job.name else None
+        saved = self._saved.read_bytes() if self._saved and self._saved.exists() else None
+        self.native = _native.Job.checked(job.name, plan.run, self, saved)
+        is_in_driver = plan.run in ("serial", "repeated", "shuffled")
+        self.launcher = (SerialLauncher if is_in_driver else Launcher)(self.native)
+
+    def on_grid(self, tiling: Tiling, halo: int, has_mask: bool) -> Tiling:
+        """Returns the tiling to use in place of the one that the script asks for."""
+        self._add("grid", **vars(tiling), halo=halo, has_mask=has_mask)
+        if not (tiles := (self._plan.tiles or {}).get(self._job.name)):
+            return tiling
+        # An automatic grid takes its counts from the job's first, which has been changed already.
+        first = next(iter(self._tiles.values()), tiling)
+        self._tiles[tiling.shape] = replace(tiling, tiles=first.tiles)
+        return replace(tiling, tiles=tuple(tiles))
+
+    def on_outputs(
+        self,
+        kernel: str,
+        iteration: int,
+        fields: list[tuple[str, Pieces]],
+        reduced: tuple[Sequence[Any], Sequence[float]] = ((), ()),
+    ) -> None:
+        """Takes what a launch or an upload wrote, and a launch's terms by partition and totals."""
+        digests = {
+            name: {at: _native.checksum(data, 0) for at, data in self._as_serial(name, pieces)}
+            for name, pieces in fields
+        }
+        terms, totals = dict(reduced[0]), reduced[1]
+        self._add(
+            "outputs",
+            kernel=kernel,
+            iteration=iteration,
+            fields=digests,
+            terms=terms,
+            totals=totals,
+        )
+        self._outputs += 1
+        if self._plan.outputs_max is not None and self._outputs > self._plan.outputs_max:
+            os._exit(0)
+
+    def on_changes(self, kernel: str, iteration: int, variables: list[str]) -> None:
+        """Takes the variables of native libraries that differ from what they were at first."""
+        for variable in sorted(set(variables) - self._changed):
+            trace.add("changed", variable=variable, kernel=kernel, iteration=iteration)
+        self._changed.update(variables)
+
+    def on_restart_point(self, iteration: int) -> bool:
+        """Returns whether the run is to stop here."""
+        self._add("point", iteration=iteration)
+        return bool(self._saved and not self._saved.exists() and iteration >= self._restart_at)
+
+    def stop(self, saved: bytes) -> None:
+        """Ends the process as a crash would, leaving `saved` for the next."""
+        assert self._saved
+        self._saved.write_bytes(saved)
+        self._add("stopped")
+        os._exit(0)
+
+    def serve(self, mailbox: str, arena: str) -> None:
+        """Runs one task of the serial run."""
+        assert isinstance(self.launcher, SerialLauncher)
+        self.launcher.serve(mailbox, arena)
+
+    def _add(self, event: str, **details: Any) -> None:
+        trace.add(event, job=self._job.name, **details)
+
+    def _as_serial(self, name: str, pieces: Pieces) -> Pieces:
+        """The pieces of a field, as they would be on the serial run's tiles."""
+        field = self._job._fields[name]
+        if not self._tiles:
+            return pieces
+        if not isinstance(field, TiledField):
+            return []
+        whole, serial = np.zeros(field.shape, field.dtype), self._tiles[field.grid.shape]
+        for partition, data in pieces:
+            tile = whole[field.grid._tiling.index(partition)]
+            tile[...] = np.frombuffer(data, field.dtype).reshape(tile.shape)
+        return [(at, whole[serial.index(at)].tobytes()) for at in range(np.prod(serial.tiles))]
+
+
+class _InDriver(NativeKernel):
+    """Stands for a Python kernel that is not shipped. Its code is empty."""
+
+    def _declare(
+        self, job: _native.Job, launch: _native.Launch, *_: Any, **__: Any
+    ) -> Callable[[], bool]:
+        job.declare(launch, self.name, self.code)
+        return lambda: True
+
+
+class SerialLauncher(Launcher):
+    """Calls each Python kernel as it is launched, on the driver's own objects.
+
+    The launches of a `repeat` loop run after the driver has left its block, and may have changed
+    what they capture. So those are shipped as usual, to one process.
+    """
+
+    active = None
+
+    def __init__(self, job: _native.Job) -> None:
+        super().__init__(job)
+        self._host: _native.Host | None = None
+
+    def launch(self, kernel: Kernel, arguments: tuple[Any, ...], *options: Any) -> Any:
+        if self._job.is_in_loop():
+            return super().launch(kernel, arguments, *options)
+        if not isinstance(kernel, NativeKernel):
+            self._kernel, self._arguments = kernel, arguments
+            kernel = _InDriver(name_of(kernel), b"")
+            arguments = tuple(0 if _is_number(each) else each for each in arguments)
+        values = super().launch(kernel, arguments, *options)
+        self._job.wait()
+        return values
+
+    def serve(self, mailbox: str, arena: str) -> None:
+        """Answers the request in `mailbox` as a host would, but with the two methods below."""
+        self._host = self._host or _native.Host(mailbox, host.map_arena(arena))
+        host.answer(self._host, self._host.next(), self, host.Labelled())  # type: ignore[arg-type]
+
+    def load(self, _: bytes, given: Sequence[Any]) -> tuple[Any, list[Any]]:
+        pairs = zip(self._arguments, given, strict=True)
+        return self._kernel, [own if _is_number(own) else it for own, it in pairs]
+
+    def run(self, kernel: Callable[..., Any], arguments: list[Any]) -> Any:
+        return kernel(*arguments)
+
+
+def _is_number(argument: Any) -> bool:
+    return isinstance(argument, Number | np.bool_)
+
+
+if __name__ == "__main__":
+    # A kernel's process would take the exception for a failure of its own.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    planned = Plan(**json.loads(sys.argv.pop(1)))
+    venue.recorder = lambda job: Recorder(planned, job)
+    sys.exit(run.main())

@@ -1,0 +1,427 @@
+"""`stencil run --check` names each kind of breach, and passes scripts that keep the contract."""
+
+import json
+import os
+import textwrap
+
+import numpy as np
+import pytest
+from support import HERE, run
+
+HEADER = """
+import ctypes, functools, mimetypes, os, subprocess, sys, threading, time
+from pathlib import Path
+import numpy as np
+import stencil
+from stencil import TASK, halo, write
+
+START = np.random.default_rng(1).random((8, 8))
+SEA = np.ones((8, 8), bool)
+SEA[:2, 4:6] = False
+
+def field(job, tiles=(2, 2), initial=START, **options):
+    return job.grid((8, 8), tiles, **options).field("u", initial)
+
+def c_source(top, **kernels):
+    '''Kernels that run a statement for the first item `x` of their tile.'''
+    functions = (
+        f"int {name}(stencil_task *task) {{"
+        f"double *x = stencil_write(task, 0, STENCIL_F64, 2).data; {body}; return STENCIL_OK; }}"
+        for name, body in kernels.items()
+    )
+    includes = ["#include <stdio.h>", "#include <stencil.h>"]
+    Path("k.c").write_text("\\n".join([*includes, top, *functions]))
+    return "k.c"
+
+def steps(kernel, count, *arguments, **options):
+    with stencil.Job() as job:
+        u = field(job, **options)
+        for _ in job.steps(count):
+            job.launch(kernel, write(u), *arguments)
+"""
+
+
+@pytest.fixture
+def check(tmp_path):
+    """Checks a script, and returns the events that are printed."""
+
+    def check(script, *arguments, code):
+        (tmp_path / "script.py").write_text(HEADER + textwrap.dedent(script))
+        words = ("run", "script.py", "--check", "--json", "--", *arguments)
+        return [*map(json.loads, run(*words, code=code, cwd=tmp_path)[0].splitlines())]
+
+    return check
+
+
+@pytest.fixture
+def breach(check):
+    """Checks a script, and asserts that its breach has these details."""
+
+    def breach(script, **wanted):
+        found = check(script, code=1)[-1]
+        assert {key: found.get(key) for key in ("event", *wanted)} == {"event": "breach", **wanted}
+        return found["message"]
+
+    return breach
+
+
+def runs(events):
+    return [each["run"] for each in events if each["event"] == "run"]
+
+
+def changes(events):
+    return {each["variable"] for each in events if each["event"] == "changed"}
+
+
+def test_a_work_array_that_only_one_edge_reads_before_writing(breach):
+    """Serial order and a fresh copy agree here. A core that runs two eastern tiles does not."""
+    script = '''
+        Path("model.f90").write_text("""module model
+          use stencil
+          real(c_double), allocatable :: flux(:, :)
+        contains
+          integer(c_int) function step(task) bind(C)
+            type(stencil_task) :: task
+            real(c_double), pointer :: t(:, :)
+            integer :: n, last
+            call stencil_write(task, 1, t)
+            n = size(t, 1)
+            last = merge(n, n + 1, stencil_origin(task, 1, 1) + n == 8)
+            if (allocated(flux)) then
+              if (size(flux, 1) /= last) deallocate(flux)
+            end if
+            if (.not. allocated(flux)) allocate(flux(last, size(t, 2)), source=0d0)
+            flux(1:last - 1, :) = t(1:last - 1, :)
+            t = t + flux(1:n, :)
+            flux(last, :) = t(n, :)
+            step = STENCIL_OK
+          end function
+        end module""")
+        steps(stencil.build("model.f90").step, 2)
+    '''
+    variables = ["`flux` of module `model`"]
+    breach(script, kernel="step", tile=[0, 1], iteration=0, field="u", variables=variables)
+
+
+def test_state_that_passes_between_tiles_that_never_meet_in_serial_order(breach):
+    script = """
+        body = "if (task->partition == 0 && last == 2) *x = 0; last = task->partition"
+        steps(stencil.build(c_source("static int last;", step=body)).step, 12)
+    """
+    breach(script, run="shuffled", kernel="step", partition=0, variables=["`last`"])
+
+
+def test_a_switch_that_is_set_late_in_a_run(breach):
+    script = """
+        body = "*x += kept; if (task->iteration >= 30) kept = 1"
+        steps(stencil.build(c_source("static double kept;", late=body)).late, 33)
+    """
+    breach(script, run="isolated", kernel="late", iteration=30, partition=1, variables=["`kept`"])
+
+
+def test_a_native_counter_is_listed_and_is_a_breach_once_it_matters(check, breach):
+    script = """
+        body = "static int calls; if (++calls > 21) *x = 0"
+        steps(stencil.build(c_source("", count=body)).count, {})
+    """
+    assert changes(check(script.format(2), code=0)) == {"`calls`"}
+    breach(script.format(6), kernel="count", iteration=5, partition=1, variables=["`calls`"])
+
+
+@pytest.mark.parametrize("has_threads", [False, True])
+def test_state_in_scratch(breach, has_threads):
+    script = f"""
+        peak = stencil.scratch({{}})
+
+        def start_thread():
+            threading.Thread(target=time.sleep, args=[999], daemon=True).start()
+
+        def grow(u, task):
+            peak[task.partition] = np.maximum(peak.get(task.partition, u), u)
+            u[...] = peak[task.partition] if task.iteration == 1 else u / 2
+
+        with stencil.Job() as job:
+            if {has_threads}:
+                job.setup(start_thread)
+            u = field(job, (2, 1))
+            for _ in job.steps(2):
+                job.launch(grow, write(u), TASK)
+    """
+    breach(script, run="isolated", kernel="grow", iteration=1, tile=[0, 0], variables=["`peak`"])
+
+
+def test_state_in_scratch_within_a_repeat_loop(breach):
+    script = """
+        last = stencil.scratch([0.0])
+
+        def relax(u):
+            u += last[0]
+            last[0] = 1.0
+            return 0
+
+        with stencil.Job() as job:
+            u = field(job)
+            with job.repeat(1) as loop:
+                loop.until(job.launch(relax, write(u), reduce="sum") == 0)
+    """
+    breach(script, run="isolated", kernel="relax", partition=1, variables=["`last`"])
+
+
+def test_state_in_a_library_of_python(breach):
+    script = """
+        def mark(u):
+            u += mimetypes.guess_type("a.tile")[0] is None
+            mimetypes.add_type("text/tile", ".tile")
+
+        steps(mark, 1)
+    """
+    breach(script, run="isolated", kernel="mark", partition=1, field="u")
+
+
+def test_a_change_that_is_not_declared(breach):
+    assert "`seen`" in breach("seen = []\nsteps(lambda u: seen.append(1), 1)", run="isolated")
+
+
+def test_a_cache_that_a_kernel_filled_before_the_driver_changed_its_source(breach):
+    script = """
+        @functools.cache
+        def factor():
+            return rate
+
+        def scale(u):
+            u *= factor()
+
+        with stencil.Job() as job:
+            u = field(job)
+            for rate in (2.0, 3.0):
+                job.launch(scale, write(u))
+                job.end_iteration()
+    """
+    breach(script, kernel="scale", iteration=1, partition=0, variables=["the cache of `factor`"])
+
+
+def test_a_driver_that_reads_a_kernels_setting(breach):
+    script = """
+        def choose(u):
+            os.environ["GAIN"] = "2"
+
+        with stencil.Job() as job:
+            u = field(job)
+            job.launch(choose, u)
+            job.wait()
+            u.upload(float(os.environ.get("GAIN", 1)))
+    """
+    breach(script, kernel="upload", field="u", variables=["the environment variable `GAIN`"])
+
+
+def test_the_order_of_a_set_of_strings(breach):
+    script = """
+        def digits(u):
+            for name in {"salt", "heat", "age", "oxygen", "iron", "nitrate"}:
+                u[...] = u * 10 + len(name)
+
+        steps(digits, 1)
+    """
+    assert "order of a set" in breach(script, run="isolated", kernel="digits", partition=0)
+
+
+def test_an_input_file_that_changes_before_the_driver_waits(check, breach):
+    script = """
+        body = 'FILE *file = fopen("forcing", "r"); fscanf(file, "%lf", x); fclose(file)'
+        force = stencil.build(c_source("", force=body)).force
+        with stencil.Job() as job:
+            u = field(job)
+            for step in job.steps(2):
+                Path("forcing").write_text(str(step))
+                job.launch(force, write(u))
+                {}
+    """
+    assert "job.wait()" in breach(script.format(""), kernel="force", iteration=0, partition=0)
+    check(script.format("job.wait()"), code=0)
+
+
+@pytest.mark.parametrize("kernel", ["scale", "stencil.Library('k.so').scale"])
+def test_a_library_that_the_driver_configures_through_ctypes(breach, kernel):
+    script = f"""
+        source = c_source("int gain = 1;", scale="*x *= gain")
+        build = ["cc", "-shared", "-fPIC", f"-I{{stencil.include_folder()}}", source, "-o", "k.so"]
+        subprocess.run(build, check=True)
+
+        def gain():
+            return ctypes.c_int.in_dll(ctypes.CDLL("./k.so"), "gain")
+
+        def scale(u):
+            u *= gain().value
+
+        gain().value = 2
+        steps({kernel}, 1)
+    """
+    breach(script, run="isolated", kernel="scale", partition=0, field="u")
+
+
+def test_a_kernel_that_depends_on_its_automatic_tile_at_a_rare_step(breach):
+    script = """
+        def centre(u, task):
+            u -= u.mean() if task.iteration == 7 else 1
+
+        with stencil.Job() as job:
+            u = job.grid((32, 32), "auto").field("u", np.arange(1024.0).reshape(32, 32))
+            for _ in job.steps(9):
+                job.launch(centre, write(u), TASK)
+    """
+    breach(script, run="retiled", kernel="centre", iteration=7, partition=0, field="u")
+
+
+@pytest.mark.parametrize("kernel", ["lambda u, task: u.size", "library.count"])
+def test_land_in_a_count(breach, kernel):
+    script = f"""
+        u = "stencil_array u = stencil_write(task, 0, STENCIL_F64, 2);"
+        body = u + "stencil_contribute(task, 0, u.shape[0] * u.shape[1])"
+        library = stencil.build(c_source("", count=body))
+        with stencil.Job() as job:
+            u = field(job, initial=START * SEA, mask=SEA)
+            job.launch({kernel}, write(u), TASK, reduce="sum")
+    """
+    assert "not 64" in breach(script, run="retiled", iteration=0)
+
+
+@pytest.mark.parametrize(
+    ("subtotal", "reduce"),
+    [("u.min()", "min"), ("u[u < 0.5]", "min"), ("((u + 1) * START[task.index]).sum()", "sum")],
+)
+def test_land_in_a_subtotal_of_a_kernel_that_takes_its_task(breach, subtotal, reduce):
+    script = f"""
+        def total(u, task):
+            return {subtotal}
+
+        with stencil.Job() as job:
+            job.launch(total, field(job, initial=START * SEA, mask=SEA), TASK, reduce="{reduce}")
+    """
+    message = breach(script, run="isolated")
+    assert "`total` in partition 1" in message and "includes land" in message
+
+
+def test_subtotals_that_leave_land_out_may_round_differently_on_other_tiles(check):
+    script = """
+        def totals(u, sea, task):
+            chosen = u[task.sea].sum(), u[SEA[task.index]].sum(), (u * sea).sum()
+            return *chosen, abs(u).max(), np.where(u > 0, u, np.inf).min()
+
+        def shift(u, by):
+            u -= by
+
+        with stencil.Job() as job:
+            u = field(job, initial=(START * SEA).astype("float32"), mask=SEA)
+            sea = u.grid.field("sea", SEA * 1.0)
+            total, *_ = job.launch(totals, u, sea, TASK, reduce=("sum",) * 3 + ("max", "min"))
+            job.launch(shift, write(u), total)
+            u.sum()
+    """
+    assert "retiled" in runs(check(script, code=0))
+
+
+def test_an_object_that_loses_its_identity_in_a_restart(breach):
+    script = """
+        def add(u, amount):
+            u += amount
+
+        @functools.cache
+        def scheme(name):
+            return [name]
+
+        state = stencil.State(scheme=None)
+        with stencil.Job() as job:
+            u = field(job)
+            for step in job.steps(6, state):
+                state.scheme = state.scheme or scheme("upwind")
+                job.launch(add, write(u), float(state.scheme is scheme("upwind")))
+    """
+    breach(script, run="restarted", kernel="add", iteration=3, partition=0, field="u")
+
+
+@pytest.mark.parametrize(
+    ("script", "kernel"),
+    [
+        ("steps(lambda u: None, 1, initial=np.random.rand(8, 8))", "upload"),
+        ("def stamp(u):\n    u += time.time()\nsteps(stamp, 1)", "stamp"),
+    ],
+)
+def test_a_script_that_is_not_deterministic(breach, script, kernel):
+    assert "not deterministic" in breach(script, run="serial", kernel=kernel, field="u")
+
+
+def test_a_script_with_files_output_arguments_and_state_passes_and_leaves_no_trace(
+    check, tmp_path, tmp_path_factory
+):
+    script = """
+        import xarray as xr
+
+        work = stencil.scratch(np.empty((8, 8)))
+
+        def advance(u, task, rate):
+            assert type(rate) is np.float32
+            part = work[: u.shape[0], : u.shape[1]]
+            u += np.multiply(u, rate, out=part)
+            print("tile", task.partition)
+            with open("results/log", "a") as log:
+                log.write("ran")
+
+        os.makedirs("results", exist_ok=True)
+        state = stencil.State(total=0.0)
+        with stencil.Job() as job:
+            u = field(job, mask=SEA)
+            u.read(f"../{sys.argv[1]}/start.npy")
+            outputs = [job.output(path, u) for path in ("out.zarr", sys.argv[2])]
+            for step in job.steps(4, state):
+                job.launch(advance, write(u), TASK, np.float32(1 + state.total / 1e3))
+                state.total += float(u.sum())
+                for output in outputs:
+                    output.write()
+            last = u.fetch()
+        print("took", time.time())
+        for output in outputs:
+            records = xr.open_zarr(output.path, consolidated=False).u
+            assert len(records) == 4 and np.array_equal(records[-1], last, equal_nan=True)
+    """
+    shared = tmp_path_factory.mktemp("shared")
+    np.save(shared / "start.npy", np.arange(64.0).reshape(8, 8))
+    events = check(script, shared.name, shared / "out.zarr", code=0)
+    assert runs(events) == ["serial", "isolated", "repeated", "shuffled", "retiled", "restarted"]
+    assert [each["event"] for each in events if each["event"] != "run"] == [
+        "folder",
+        "changed",
+        "passed",
+    ]
+    assert changes(events) == {"`work`"}
+    assert os.listdir(tmp_path) == ["script.py"]
+
+
+def test_no_run_finds_the_files_of_another(check, tmp_path):
+    script = """
+        os.mkdir("results")
+        count = Path(__file__).with_name("inputs") / "count"
+        count.write_text(count.read_text() + "1")
+        steps(lambda u: None, 1, initial=float(count.read_text()))
+    """
+    (tmp_path / "inputs").mkdir()
+    (tmp_path / "inputs/count").write_text("1")
+    check(script, code=0)
+    assert (tmp_path / "inputs/count").read_text() == "1"
+
+
+def test_what_the_runs_share_is_named(check, tmp_path):
+    with open(tmp_path / "large.nc", "wb") as file:
+        file.truncate(1 << 30)
+    first = check("assert Path('large.nc').stat().st_size\nsteps(lambda u: None, 1)", code=0)[0]
+    assert first["links"] == ["large.nc"] and "large.nc" in first["message"]
+
+
+@pytest.mark.parametrize(("script", "code"), [("1 / 0", 1), ("sys.exit(7)", 7), ("", 2)])
+def test_a_script_that_fails_or_launches_nothing_does_not_pass(check, script, code):
+    assert check(script, code=code)[-1]["event"] == "failed"
+
+
+def test_the_ocean_passes_and_prints_once(tmp_path):
+    script, options = HERE / "../../examples/ocean/ocean.py", ("--degrees", 2, "--hours", 1)
+    out, _ = run("run", script, "--check", "--", *options, "--output", "o.zarr", cwd=tmp_path)
+    assert out.count("digest") == 1 and "restarted run" in out and "No breach" in out
