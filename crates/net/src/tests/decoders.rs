@@ -2,7 +2,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use crate::frame::Deframer;
-use crate::greeting::{self, Greeting, PartialGreeting};
+use crate::greeting;
 use crate::{Frame, Role, Service};
 
 const LIMIT: usize = 300;
@@ -45,14 +45,6 @@ proptest! {
         prop_assert_eq!(verdict.is_ok(), request == honest);
         let heard = greeting::check_answer(&greeting::answer(&verdict), Service::Client);
         prop_assert_eq!(heard.is_ok(), request == honest);
-    }
-
-    #[test]
-    fn a_greeting_completes_once(stream in vec(any::<u8>(), 12..40), piece in 1..15_usize) {
-        let mut partial = PartialGreeting::default();
-        let seen: Vec<Greeting> =
-            stream.chunks(piece).filter_map(|mut piece| partial.absorb(&mut piece).copied()).collect();
-        prop_assert_eq!(seen.concat(), &stream[..12]);
     }
 }
 

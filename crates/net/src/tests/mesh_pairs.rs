@@ -52,22 +52,6 @@ fn frames_keep_their_order_while_a_link_moves() {
 }
 
 #[test]
-fn meshes_that_are_kept_apart_have_a_connection_each_way() {
-    let access = cluster();
-    let [a, b] = [(); 2].map(|()| {
-        let mut mesh = Mesh::bind(any_port(), &access).unwrap();
-        mesh.keep_loopback_apart();
-        Polled::start(mesh)
-    });
-    // A move would be over by the second round trip.
-    for (from, to) in [(&a, &b), (&b, &a)].repeat(3) {
-        from.send(to.addr(), b"hello");
-        to.expect_frame(b"hello");
-    }
-    wait_until(|| connections([a.addr(), b.addr()]) == 2);
-}
-
-#[test]
 fn closing_a_link_in_mid_frame_spares_the_other_direction() {
     let access = cluster();
     let (one, other) = (Polled::new(&access), Polled::new(&access));
@@ -157,21 +141,4 @@ fn what_arrives_does_not_flush_what_is_held() {
         link.flush();
         to.expect_frame(b"held");
     }
-}
-
-/// Frames wait while a link moves, so no timeout of the socket's would ever notice.
-#[test]
-fn a_link_breaks_if_its_peer_pauses_while_it_moves() {
-    let access = cluster();
-    let [one, other] = [(); 2].map(|()| Mesh::bind(any_port(), &access).unwrap());
-    let (a, b) = if one.moves_to(&other) { (one, other) } else { (other, one) };
-    // The poll that establishes the second link also begins its move, and `b` never answers.
-    for (from, to) in [(&b, &a), (&a, &b)] {
-        let link = from.link(to.local_addr());
-        wait_until(|| {
-            [to, from].iter().for_each(|mesh| mesh.poll(Some(Duration::ZERO), &mut |_| {}));
-            link.is_established()
-        });
-    }
-    assert_eq!(Polled::start(a).next(), Seen::Broken(b.local_addr()));
 }

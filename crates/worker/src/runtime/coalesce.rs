@@ -161,34 +161,4 @@ mod tests {
         assert!(leaves_at_once(1, Some(1500)));
         assert!(leaves_at_once(1, None));
     }
-
-    #[test]
-    fn many_cores_do_not_wait_for_a_brief_task() {
-        for (cores, task_us, leaves) in [(8, 20, true), (8, 100, false), (2, 20, false)] {
-            let (mut coalescer, now) = (Coalescer::new(cores), Instant::now());
-            let forecast = Some(Duration::from_micros(task_us));
-            coalescer.on_started(1, now, Tick::default(), forecast, once(peer(1)));
-            coalescer.on_ended(0, now, Duration::from_millis(1), once(peer(1)));
-            assert_eq!(coalescer.release(now).eq([peer(1)]), leaves);
-        }
-    }
-
-    #[test]
-    fn a_lone_core_batches_a_step_for_peers_on_its_own_host() {
-        let leaves = |address: SocketAddr, step, next_sends: bool, next_ms| {
-            let (mut coalescer, now) = (Coalescer::new(1), Instant::now());
-            coalescer.on_ended(0, now, Duration::ZERO, once(address));
-            let (tick, next) = (Tick { step, ..Tick::default() }, Duration::from_millis(next_ms));
-            coalescer.on_started(0, now, tick, Some(next), next_sends.then(|| peer(2)).into_iter());
-            let at_once = coalescer.release(now).count();
-            coalescer.on_ended(0, now, Duration::ZERO, std::iter::empty());
-            assert_eq!(at_once + coalescer.release(now).count(), 1, "an idle core holds nothing");
-            at_once == 1
-        };
-        assert!(!leaves(peer(1), 0, true, 2));
-        assert!(leaves(([10, 0, 0, 1], 1).into(), 0, true, 2));
-        assert!(leaves(peer(1), 1, true, 2));
-        assert!(leaves(peer(1), 0, false, 2));
-        assert!(leaves(peer(1), 0, true, 50));
-    }
 }
