@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use rustix::time::{ClockId, clock_gettime};
+use stencil_model::Buffer;
 use stencil_net::{Access, Event, Link, Mesh};
 
 const ROUNDS: usize = 20_000;
@@ -30,18 +31,23 @@ trait End: Send {
     }
 }
 
-struct MeshEnd(Mesh, Arc<Link>);
+struct MeshEnd(Mesh, Arc<Link>, Buffer);
 
 impl End for MeshEnd {
     fn send(&mut self, payload: &[u8], frames: usize) {
-        (0..frames).for_each(|_| self.1.push(&[payload]));
+        for _ in 0..frames {
+            self.2.resize(payload.len());
+            self.1.push_buffer(&[], &mut self.2);
+        }
         self.1.flush();
     }
 
     fn poll(&mut self) -> usize {
         let mut bytes = 0;
         self.0.poll(Some(Duration::ZERO), &mut |event| match event {
-            Event::Frame(frame) => bytes += frame.len(),
+            Event::Frame { bytes: inline, attachment } => {
+                bytes += inline.len() + attachment.map_or(0, |it| it.len())
+            }
             Event::Broken(addr) => panic!("the link to {addr} broke"),
         });
         bytes
@@ -52,7 +58,7 @@ fn meshes() -> [MeshEnd; 2] {
     let (access, _) = Access::generate().unwrap();
     let [a, b] = [(); 2].map(|()| Mesh::bind(([127, 0, 0, 1], 0).into(), &access).unwrap());
     let (to_b, to_a) = (a.link(b.local_addr()), b.link(a.local_addr()));
-    let mut ends = [MeshEnd(a, to_b), MeshEnd(b, to_a)];
+    let mut ends = [MeshEnd(a, to_b, Buffer::default()), MeshEnd(b, to_a, Buffer::default())];
     while !ends.iter().all(|end| end.1.is_established()) {
         assert_eq!(ends[0].poll() + ends[1].poll(), 0);
     }

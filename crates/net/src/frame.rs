@@ -105,16 +105,20 @@ impl Deframer {
 
     /// Consumes all of `input`, and delivers each frame that it completes. A frame that lies
     /// wholly within `input` is not copied, and the others reuse one buffer.
-    pub fn feed(&mut self, mut input: &[u8], deliver: &mut impl FnMut(&[u8])) -> Result<(), Error> {
+    pub fn feed(
+        &mut self,
+        mut input: &[u8],
+        deliver: &mut impl FnMut(&[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         while !input.is_empty() {
             if self.header_len == 0
                 && let Some((header, rest)) = input.split_first_chunk()
                 && let Some((payload, rest)) = rest.split_at_checked(self.claimed_len(*header)?)
             {
-                deliver(payload);
+                deliver(payload)?;
                 input = rest;
             } else if self.absorb(&mut input)? {
-                deliver(&self.payload);
+                deliver(&self.payload)?;
                 self.header_len = 0;
                 recycle(&mut self.payload);
             }

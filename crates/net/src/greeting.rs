@@ -3,12 +3,12 @@
 //! The layout is the same in both directions and must never change, so that any two releases
 //! can tell each other's version.
 
-use crate::{Error, Role, frame};
+use crate::{Error, Role};
 
 /// It changes with the shape of any message, once `make formats` has been run. Versions have no order.
 pub const PROTOCOL_VERSION: u32 = stencil_formats::WIRE.wrapping_add(FRAMING);
 /// Raise this when what no type describes changes, such as how the mesh uses its connections.
-const FRAMING: u32 = 2;
+const FRAMING: u32 = 3;
 
 const MAGIC: [u8; 7] = *b"stencil";
 const ACCEPTED: u8 = 0;
@@ -48,26 +48,6 @@ impl Service {
         Self::Peer,
         Self::Witness,
     ];
-}
-
-/// A greeting that may arrive in pieces.
-#[derive(Default)]
-pub(crate) struct PartialGreeting {
-    bytes: Greeting,
-    len: usize,
-}
-
-impl PartialGreeting {
-    /// Consumes the front of `input`. Returns the greeting once, on the call that completes it.
-    pub fn absorb(&mut self, input: &mut &[u8]) -> Option<&Greeting> {
-        let taken = frame::fill(&mut self.bytes[self.len..], input);
-        self.len += taken;
-        (taken > 0 && self.is_complete()).then_some(&self.bytes)
-    }
-
-    pub fn is_complete(&self) -> bool {
-        self.len == self.bytes.len()
-    }
 }
 
 /// The dialer's greeting.

@@ -20,10 +20,9 @@ use super::allowance::Allowance;
 use super::connection::{MeshConnection, Purpose};
 use super::inbound::Streams;
 use super::mesh_state::MeshState;
-use super::opening::MeshId;
-use super::session::Session;
-use super::wire::{Scratch, Wire};
-use super::{Link, LinkTimeouts};
+use super::opening::{MeshId, Opening};
+use super::wire::Wire;
+use super::{Event, Link, LinkTimeouts};
 use crate::{Error, socket};
 
 /// The rest after a dial that failed.
@@ -43,10 +42,7 @@ pub(super) struct MeshConnections {
     /// When links are to dial, earliest first.
     dials: VecDeque<(Instant, Token)>,
     streams: Streams,
-    scratch: Scratch,
     pub timeouts: LinkTimeouts,
-    /// Whether our links stay on their own connections if those are over the loopback.
-    pub keeps_loopback_apart: bool,
 }
 
 /// How one of our links reaches its peer.
@@ -65,9 +61,8 @@ struct Route {
 
 impl MeshConnections {
     pub fn new(board: Arc<MeshState>) -> Self {
-        let (all, routes, single, dials, streams, scratch, timeouts, keeps_loopback_apart) =
-            Default::default();
-        Self { board, all, routes, single, dials, streams, scratch, timeouts, keeps_loopback_apart }
+        let (all, routes, single, dials, streams, timeouts) = Default::default();
+        Self { board, all, routes, single, dials, streams, timeouts }
     }
 
     /// Dials for a link. Returns the new connection, which needs a deadline.
@@ -104,16 +99,15 @@ impl MeshConnections {
         &mut self,
         token: Token,
         hangup: bool,
-        deliver: &mut impl FnMut(&[u8]),
+        deliver: &mut impl FnMut(Event<'_>),
     ) -> Option<Token> {
         let connection = self.all.get_mut(&token)?;
-        let was_open = connection.opening.peer().is_some();
-        let (scratch, streams) = (&mut self.scratch, &mut self.streams);
-        let received = connection.receive(self.board.id, hangup, scratch, streams, deliver);
+        let was_open = connection.peer().is_some();
+        let received = connection.receive(hangup, &mut self.streams, deliver);
         let outcome = received.and_then(|_| connection.resume());
-        let opened = connection.opening.peer().filter(|_| !was_open);
+        let opened = connection.peer().filter(|_| !was_open);
         // The peer hangs up as soon as it has answered a goodbye, which is no failure.
-        if connection.heard_goodbye && self.on_goodbye(token) {
+        if connection.cursor.heard_goodbye && self.on_goodbye(token) {
             return None;
         }
         match outcome.and_then(|()| opened.map_or(Ok(()), |peer| self.on_opened(token, peer))) {
@@ -136,19 +130,20 @@ impl MeshConnections {
         &mut self,
         token: Token,
         is_crowded: bool,
-        deliver: &mut impl FnMut(&[u8]),
+        deliver: &mut impl FnMut(Event<'_>),
     ) -> bool {
         let Some(connection) = self.all.get_mut(&token) else { return false };
+        let (is_open, said_goodbye) = (connection.peer().is_some(), connection.said_goodbye());
         let waited = match &mut connection.purpose {
             // Until then a big frame is under way, and the socket has its own timeout.
-            Purpose::Releases { .. } if !connection.wire.said_goodbye() => return true,
+            Purpose::Releases { .. } if !said_goodbye => return true,
             Purpose::Releases { awaited, .. } => {
                 if awaited.get_or_insert_with(Instant::now).elapsed() < self.timeouts.silence {
                     return true;
                 }
                 self.timeouts.silence
             }
-            _ if connection.opening.peer().is_some() => return false,
+            _ if is_open => return false,
             Purpose::Spare if is_crowded => self.timeouts.silence,
             _ if Instant::now() < connection.open_by => return true,
             _ => self.timeouts.reconnect,
@@ -172,20 +167,18 @@ impl MeshConnections {
         open_by: Instant,
     ) -> Result<(), Error> {
         // It is for a sender to notice a failure soon. A mere receiver only frees its memory.
-        let (session, timeout) = match link {
-            Some(_) => (Session::dialer(&self.board.access)?, self.timeouts.silence),
-            None => (Session::listener(&self.board.access)?, socket::SILENCE_MAX),
-        };
-        let wire = Wire::new(socket, session, self.board.registry.clone(), token)?;
+        let timeout = if link.is_some() { self.timeouts.silence } else { socket::SILENCE_MAX };
+        let opening = Opening::new(&self.board.access, self.board.id, link.map(|link| link.token))?;
+        let wire = Wire::new(socket, self.board.registry.clone(), token)?;
         wire.set_timeout(timeout)?;
-        self.all.insert(token, MeshConnection::new(wire, addr, link.cloned(), open_by));
+        self.all.insert(token, MeshConnection::new(wire, addr, link.cloned(), opening, open_by));
         Ok(())
     }
 
     /// Continues the link that a connection was dialled for, from what its peer has received.
     fn on_opened(&mut self, token: Token, peer: MeshId) -> Result<(), Error> {
         let Some(connection) = self.all.get(&token) else { return Ok(()) };
-        let (link, received) = (connection.link().cloned(), connection.opening.number());
+        let (link, received) = (connection.link().cloned(), connection.received_by_peer());
         let Some((route, link)) = link.and_then(|l| self.routes.get_mut(&l.token).zip(Some(l)))
         else {
             return Ok(());
@@ -205,11 +198,10 @@ impl MeshConnections {
     /// Begins to move our link, if this connection makes one each way. Returns the one that it leaves.
     fn pair_up(&mut self, token: Token, peer: MeshId) -> Option<Token> {
         let connection = self.all.get(&token)?;
-        let stays_apart = self.keeps_loopback_apart && connection.addr.ip().is_loopback();
-        if stays_apart || peer >= self.board.id {
+        if peer >= self.board.id {
             return None;
         }
-        self.single.insert((peer, connection.opening.is_dialer()), token);
+        self.single.insert((peer, connection.is_dialled), token);
         let (&ours, &theirs) =
             self.single.get(&(peer, true)).zip(self.single.get(&(peer, false)))?;
         let (Purpose::Carries(link), Purpose::Spare) =
@@ -223,12 +215,11 @@ impl MeshConnections {
         self.all.get_mut(&theirs)?.purpose = Purpose::Awaits(link.clone());
         link.leave_wire();
         let old = self.all.get_mut(&ours)?;
-        old.purpose =
-            Purpose::Releases { link, awaited: old.wire.said_goodbye().then(Instant::now) };
+        old.purpose = Purpose::Releases { link, awaited: old.said_goodbye().then(Instant::now) };
         Some(ours)
     }
 
-    /// Gives a connection's wire to the link that it awaits. The peer has `received` bytes of the
+    /// Gives a connection's wire to the link that it awaits. The peer has `received` records of the
     /// link, or else all.
     fn attach(&mut self, token: Token, received: Option<u64>) -> Result<(), Error> {
         if let Some(connection) = self.all.get_mut(&token)
@@ -243,9 +234,8 @@ impl MeshConnections {
     /// The peer will send no more on this connection. Returns whether the connection is gone.
     fn on_goodbye(&mut self, token: Token) -> bool {
         let connection = &self.all[&token];
-        self.streams.on_goodbye(&connection.cursor);
         match &connection.purpose {
-            Purpose::Releases { link, .. } if connection.wire.said_goodbye() => {
+            Purpose::Releases { link, .. } if connection.said_goodbye() => {
                 let next = self.routes.get(&link.token).and_then(|route| route.adopted);
                 self.remove(token);
                 if let Some(next) = next.filter(|&next| self.attach(next, None).is_err()) {
@@ -264,13 +254,12 @@ impl MeshConnections {
         }
     }
 
-    fn fail(&mut self, token: Token, error: &Error, deliver: &mut impl FnMut(&[u8])) {
+    fn fail(&mut self, token: Token, error: &Error, deliver: &mut impl FnMut(Event<'_>)) {
         let Some(connection) = self.all.get_mut(&token) else { return };
-        if connection.opening.peer().is_some() && is_transient(error) {
+        if connection.peer().is_some() && is_transient(error) {
             // The peer has kept no copy of what our system acknowledged, so that must be read.
             connection.wire.shut_down();
-            let (id, scratch, streams) = (self.board.id, &mut self.scratch, &mut self.streams);
-            while let Ok(true) = connection.receive(id, true, scratch, streams, deliver) {}
+            while let Ok(true) = connection.receive(true, &mut self.streams, deliver) {}
         }
         let Some(connection) = self.remove(token) else { return };
         match connection.link() {
@@ -304,7 +293,7 @@ impl MeshConnections {
     fn remove(&mut self, token: Token) -> Option<MeshConnection> {
         let connection = self.all.remove(&token)?;
         self.streams.release(&connection.cursor, STREAM_LIFETIMES * self.timeouts.reconnect);
-        let key = connection.opening.peer().map(|peer| (peer, connection.opening.is_dialer()));
+        let key = connection.peer().map(|peer| (peer, connection.is_dialled));
         if let Some(key) = key.filter(|key| self.single.get(key) == Some(&token)) {
             self.single.remove(&key);
         }

@@ -1,30 +1,32 @@
 //! The receiving halves of peers' links. Each outlives the connections that carry it.
 //!
-//! A direction of a connection starts with a preamble, which names the link and the offset in its
-//! stream of the bytes that follow. Bytes that another connection has already brought are skipped.
+//! A direction of a connection starts with a preamble, which names the link and gives the number of
+//! the record that follows. Records that another connection has already brought are skipped.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use mio::Token;
 
-use super::MESH_FRAME_LIMIT;
 use super::opening::MeshId;
+use super::record::Record;
+use super::{Event, MESH_FRAME_LIMIT};
 use crate::Error;
-use crate::frame::{self, Deframer};
+use crate::frame::Deframer;
 
-const PREAMBLE_BYTES: usize = 16;
-
-pub(super) fn preamble(link: Token, offset: u64) -> [u8; PREAMBLE_BYTES] {
-    (u128::from(offset) << 64 | link.0 as u128).to_le_bytes()
+pub(crate) fn preamble(link: Token, first_record: u64) -> Record {
+    let mut record = Record::default();
+    record.inline().append(&(u128::from(first_record) << 64 | link.0 as u128).to_le_bytes());
+    record
 }
 
 /// Every stream that some connection carries, or carried lately.
 #[derive(Default)]
-pub(super) struct Streams(BTreeMap<(MeshId, u64), Stream>);
+pub(crate) struct Streams(BTreeMap<(MeshId, u64), Stream>);
 
 struct Stream {
     deframer: Deframer,
+    /// How many records have arrived.
     received: u64,
     connections: usize,
     /// When a connection last stopped carrying it.
@@ -33,71 +35,103 @@ struct Stream {
 
 /// How far one connection has come in the stream that it carries.
 #[derive(Default)]
-pub(super) struct Cursor {
-    preamble: [u8; PREAMBLE_BYTES],
-    preamble_len: usize,
+pub(crate) struct Cursor {
     stream: Option<(MeshId, u64)>,
-    offset: u64,
+    next_record: u64,
+    pub heard_goodbye: bool,
 }
 
 impl Streams {
-    /// How many bytes of a peer's link have arrived.
+    /// How many records of a peer's link have arrived.
     pub fn received(&self, peer: MeshId, link: u64) -> u64 {
         self.0.get(&(peer, link)).map_or(0, |stream| stream.received)
     }
 
-    /// Takes a connection's next bytes, and delivers the frames that they complete.
-    pub fn feed(
+    /// Takes a connection's next record, and delivers the frames that it completes.
+    pub fn on_record(
         &mut self,
         peer: MeshId,
         cursor: &mut Cursor,
-        mut input: &[u8],
-        deliver: &mut impl FnMut(&[u8]),
+        record: &mut Record,
+        deliver: &mut impl FnMut(Event<'_>),
     ) -> Result<(), Error> {
-        if cursor.stream.is_none() {
-            self.read_preamble(peer, cursor, &mut input);
-        }
-        let Some(stream) = cursor.stream.and_then(|key| self.0.get_mut(&key)) else {
-            return Ok(());
-        };
-        let Some(repeated) = stream.received.checked_sub(cursor.offset) else {
-            return Err(Error::Garbage("a link skipped some of its bytes".into()));
-        };
-        cursor.offset += input.len() as u64;
-        stream.received = stream.received.max(cursor.offset);
-        stream.deframer.feed(input.get(repeated as usize..).unwrap_or_default(), deliver)
-    }
-
-    /// Frees a frame that a link abandoned halfway. A link that moves does so between frames.
-    pub fn on_goodbye(&mut self, cursor: &Cursor) {
         let stream = cursor.stream.and_then(|key| self.0.get_mut(&key));
-        if let Some(stream) = stream.filter(|stream| stream.received == cursor.offset) {
-            stream.deframer = Deframer::new(MESH_FRAME_LIMIT);
+        if std::mem::replace(&mut cursor.heard_goodbye, record.len() == 0) {
+            return Err(garbage("data after a goodbye"));
         }
+        match stream {
+            None if cursor.heard_goodbye => {}
+            None => self.on_preamble(peer, cursor, record)?,
+            // A link that moves does so between frames, so this frees only an abandoned frame.
+            Some(stream) if cursor.heard_goodbye => {
+                if stream.received == cursor.next_record {
+                    stream.deframer = deframer();
+                }
+            }
+            Some(stream) => {
+                if cursor.next_record == stream.received {
+                    stream.deliver(record, deliver)?;
+                }
+                cursor.next_record += 1;
+            }
+        }
+        Ok(())
     }
 
-    /// Notes that a connection is gone, and forgets the streams that have had none for `timeout`.
-    pub fn release(&mut self, cursor: &Cursor, timeout: Duration) {
+    /// Notes that a connection is gone, and forgets the streams that have had none for `lifetime`.
+    pub fn release(&mut self, cursor: &Cursor, lifetime: Duration) {
         let Some(stream) = cursor.stream.and_then(|key| self.0.get_mut(&key)) else { return };
         let now = Instant::now();
         (stream.connections, stream.released) = (stream.connections - 1, now);
-        self.0.retain(|_, stream| stream.connections > 0 || now - stream.released < timeout);
+        self.0.retain(|_, stream| stream.connections > 0 || now - stream.released < lifetime);
     }
 
-    fn read_preamble(&mut self, peer: MeshId, cursor: &mut Cursor, input: &mut &[u8]) {
-        cursor.preamble_len += frame::fill(&mut cursor.preamble[cursor.preamble_len..], input);
-        if cursor.preamble_len < PREAMBLE_BYTES {
-            return;
+    fn on_preamble(
+        &mut self,
+        peer: MeshId,
+        cursor: &mut Cursor,
+        record: &mut Record,
+    ) -> Result<(), Error> {
+        let words = record.contents().0.try_into().map_err(|_| garbage("no preamble"))?;
+        let words = u128::from_le_bytes(words);
+        let (link, first_record) = (words as u64, (words >> 64) as u64);
+        if first_record > self.received(peer, link) {
+            return Err(garbage("a link skipped some of its records"));
         }
-        let words = u128::from_le_bytes(cursor.preamble);
-        let key = (peer, words as u64);
-        (cursor.stream, cursor.offset) = (Some(key), (words >> 64) as u64);
-        let stream = self.0.entry(key).or_insert_with(|| Stream {
-            deframer: Deframer::new(MESH_FRAME_LIMIT),
-            received: 0,
-            connections: 0,
-            released: Instant::now(),
-        });
-        stream.connections += 1;
+        (cursor.stream, cursor.next_record) = (Some((peer, link)), first_record);
+        let released = Instant::now();
+        let new = || Stream { deframer: deframer(), received: 0, connections: 0, released };
+        self.0.entry((peer, link)).or_insert_with(new).connections += 1;
+        Ok(())
     }
+}
+
+impl Stream {
+    fn deliver(
+        &mut self,
+        record: &mut Record,
+        deliver: &mut impl FnMut(Event<'_>),
+    ) -> Result<(), Error> {
+        let (inline, attachments) = record.contents();
+        let mut attachments = attachments.iter_mut();
+        // Counted first, so that no frame is delivered twice even if the record is malformed.
+        self.received += 1;
+        self.deframer.feed(inline, &mut |frame| {
+            let (bytes, attachment) = match frame {
+                [0, bytes @ ..] => (bytes, None),
+                [1, bytes @ ..] if attachments.len() > 0 => (bytes, attachments.next()),
+                _ => return Err(garbage("a frame is malformed")),
+            };
+            deliver(Event::Frame { bytes, attachment });
+            Ok(())
+        })
+    }
+}
+
+fn deframer() -> Deframer {
+    Deframer::new(1 + MESH_FRAME_LIMIT)
+}
+
+fn garbage(what: &str) -> Error {
+    Error::Garbage(what.into())
 }

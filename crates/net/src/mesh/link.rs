@@ -6,15 +6,16 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use mio::Token;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+use stencil_model::Buffer;
 
 use super::MESH_FRAME_LIMIT;
 use super::mesh_state::{MeshState, Notice};
 use super::outbound::Outbound;
-use super::queue::Queue;
+use super::queue::{ATTACHMENT_BYTES, FRAME_OVERHEAD_BYTES, Queue};
 use super::wire::Wire;
 use crate::Error;
-use crate::frame::{self, HEADER_BYTES, SPARE_BYTES_MAX};
+use crate::frame::{self, SPARE_BYTES_MAX};
 
 /// A last defence for this process's memory; senders are meant to pace themselves far below it.
 const BACKLOG_BYTES_MAX: usize = 4 * MESH_FRAME_LIMIT;
@@ -66,9 +67,16 @@ impl Link {
     /// discards it. A frame over [`MESH_FRAME_LIMIT`], or a backlog of four times that, breaks
     /// the link.
     pub fn push(&self, parts: &[&[u8]]) {
-        if let Err(error) = self.enqueue(parts) {
-            self.fail(&error);
+        self.enqueue(parts, None).unwrap_or_else(|error| self.fail(&error));
+    }
+
+    /// Like [`Self::push`], for the frame that is `header` and then `payload`. Where a copy would
+    /// cost more, the link takes the payload's memory and leaves it some other, with any contents.
+    pub fn push_buffer(&self, header: &[u8], payload: &mut Buffer) {
+        if !ATTACHMENT_BYTES.contains(&payload.len()) {
+            return self.push(&[header, payload]);
         }
+        self.enqueue(&[header], Some(payload)).unwrap_or_else(|error| self.fail(&error));
     }
 
     /// Encrypts and writes what is queued, waiting for neither the socket nor another thread.
@@ -93,12 +101,12 @@ impl Link {
         self.broken.load(Acquire)
     }
 
-    /// How many bytes it has sent so far.
+    /// How many records it has sent so far.
     pub(super) fn sent(&self) -> u64 {
         self.outbound.lock().sent()
     }
 
-    /// Sends on `wire` from now on, after the `received` bytes that the peer has. The link has no
+    /// Sends on `wire` from now on, after the `received` records that the peer has. The link has no
     /// wire: it is new, or has left or lost its last.
     pub(super) fn attach(&self, wire: Arc<Wire>, received: u64) -> Result<(), Error> {
         {
@@ -149,24 +157,27 @@ impl Link {
         !was_broken
     }
 
-    fn enqueue(&self, parts: &[&[u8]]) -> Result<(), Error> {
-        let len = parts.iter().map(|part| part.len()).sum();
-        let header = frame::header(len, MESH_FRAME_LIMIT)?;
-        // The poller takes the queue's lock too, so a long copy must happen outside it.
-        let huge = (len > SPARE_BYTES_MAX).then(|| [&[&header[..]], parts].concat().concat());
-        let mut queue = self.queue.lock();
-        if self.is_broken() {
-            return Ok(());
-        }
-        let backlog = self.backlog.fetch_add(HEADER_BYTES + len, Relaxed);
+    fn enqueue(&self, parts: &[&[u8]], attachment: Option<&mut Buffer>) -> Result<(), Error> {
+        let attached = attachment.as_ref().map_or(0, |attachment| attachment.len());
+        let len = parts.iter().map(|part| part.len()).sum::<usize>() + attached;
+        let len = FRAME_OVERHEAD_BYTES + frame::check_len(len, MESH_FRAME_LIMIT)?;
+        let backlog = self.backlog.fetch_add(len, Relaxed);
         if backlog + len > BACKLOG_BYTES_MAX {
             return Err(Error::Backlog(backlog));
         }
-        match huge {
-            Some(frame) => queue.push_owned(frame),
-            None => queue.push(&header, parts),
+        if len > SPARE_BYTES_MAX {
+            // The poller takes the queue's lock too, so a long copy must happen outside it.
+            let mut own = Queue::default();
+            own.push(parts, attachment);
+            self.open_queue()?.append(own);
+        } else {
+            self.open_queue()?.push(parts, attachment);
         }
         Ok(())
+    }
+
+    fn open_queue(&self) -> Result<MutexGuard<'_, Queue>, Error> {
+        Some(self.queue.lock()).filter(|_| !self.is_broken()).ok_or(Error::Closed)
     }
 
     /// Makes sure that some thread runs `serve` after this call began. A plain `try_lock` would
@@ -187,20 +198,11 @@ impl Link {
         if self.is_broken() {
             return *outbound = Outbound::default();
         }
-        let leaving = self.leaving.load(Acquire);
-        let mut outcome = outbound.send(|batch| {
-            if !leaving {
-                self.queue.lock().refill(batch);
-            }
-        });
+        // After an error the poller sees the connection end, and dials another.
+        if outbound.send(&self.queue, self.leaving.load(Acquire)).is_err() {
+            outbound.detach();
+        }
         self.backlog.fetch_sub(outbound.take_written(), Release);
-        if leaving && outcome.is_ok() {
-            outcome = outbound.leave_if_idle();
-        }
-        // The poller sees the connection end, and dials another.
-        if outcome.is_err() {
-            outbound.detach().iter().for_each(|wire| wire.shut_down());
-        }
     }
 }
 

@@ -3,19 +3,22 @@
 //! A [`Link`] carries frames one way, and starts on a connection that it dials. When two meshes
 //! have links to each other, one of them moves to the other's connection, so that TCP's
 //! acknowledgements ride on frames (`connections.rs`). Any thread sends; only the polling one receives.
+//!
+//! A connection opens with TLS (`opening.rs`), and then carries records that are encrypted in place
+//! (`record.rs`). Frames are packed into records in `queue.rs`, and unpacked in `inbound.rs`.
 
 mod allowance;
-mod buffer;
+pub(crate) mod cipher;
 mod connection;
 mod connections;
-mod inbound;
+pub(crate) mod inbound;
 mod link;
 mod mesh_state;
-mod opening;
+pub(crate) mod opening;
 mod outbound;
 mod poller;
-mod queue;
-mod session;
+pub(crate) mod queue;
+pub(crate) mod record;
 mod wire;
 
 use std::net::SocketAddr;
@@ -23,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stencil_model::Buffer;
 
 pub use self::link::Link;
 use self::mesh_state::MeshState;
@@ -49,10 +53,16 @@ impl Default for LinkTimeouts {
 }
 
 /// What [`Mesh::poll`] reports.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub enum Event<'a> {
-    /// A frame from some peer: the parts that it pushed, joined. The bytes have no alignment.
-    Frame(&'a [u8]),
+    /// A frame from some peer.
+    Frame {
+        /// The parts that it pushed, joined, but for an attachment. They have no alignment.
+        bytes: &'a [u8],
+        /// The payload of [`Link::push_buffer`], if that travelled in its own memory. The receiver
+        /// may keep it by swapping it for a spare.
+        attachment: Option<&'a mut Buffer>,
+    },
     /// A link to this address failed, and frames pushed to it may be lost. Reported once a link.
     Broken(SocketAddr),
 }
@@ -73,7 +83,7 @@ pub enum Event<'a> {
 /// let mut arrived = false;
 /// while !arrived {
 ///     mesh.poll(None, &mut |event| {
-///         assert_eq!(event, Event::Frame(b"stamphalo"));
+///         assert_eq!(event, Event::Frame { bytes: b"stamphalo", attachment: None });
 ///         arrived = true;
 ///     });
 /// }
@@ -98,14 +108,6 @@ impl Mesh {
         let board = Arc::new(MeshState::new(poll.registry(), access.clone())?);
         let poller = Mutex::new(Poller::new(poll, listener, board.clone())?);
         Ok(Self { local_addr, board, poller })
-    }
-
-    /// Keeps this mesh's links over the loopback from moving to their peers' connections.
-    ///
-    /// Linux puts a thread to sleep if it reads a socket that another is writing. Where many threads
-    /// send all the time, that costs far more than acknowledgements which never leave the host.
-    pub fn keep_loopback_apart(&mut self) {
-        self.poller.get_mut().connections().keeps_loopback_apart = true;
     }
 
     /// Replaces the default timeouts.

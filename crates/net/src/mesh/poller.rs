@@ -79,8 +79,7 @@ impl Poller {
 
 impl Sockets {
     fn serve(&mut self, token: Token, hangup: bool, on_event: &mut impl FnMut(Event<'_>)) {
-        let mut deliver = |frame: &[u8]| on_event(Event::Frame(frame));
-        if let Some(left) = self.connections.serve(token, hangup, &mut deliver) {
+        if let Some(left) = self.connections.serve(token, hangup, on_event) {
             self.start_deadline(left);
         }
     }
@@ -155,7 +154,7 @@ impl Sockets {
 
     fn expire_oldest(&mut self, is_crowded: bool, on_event: &mut impl FnMut(Event<'_>)) {
         let Some((_, token)) = self.deadlines.pop_front() else { return };
-        if self.connections.expire(token, is_crowded, &mut |frame| on_event(Event::Frame(frame))) {
+        if self.connections.expire(token, is_crowded, on_event) {
             self.start_deadline(token);
         }
     }

@@ -1,43 +1,90 @@
-//! The frames that wait in a link.
+//! The frames that wait in a link, packed into the records that will carry them.
+//!
+//! In the inline parts of a link's records, a frame is a length, a byte that says whether it has
+//! an attachment, and its contents. An attachment is in the record that holds its frame's last byte.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
-/// A backlog is kept in pieces of about this size, so that each is freed as soon as it is sent.
-const TAIL_BYTES_MAX: usize = 1 << 20;
+use stencil_model::Buffer;
 
-/// Encoded frames, oldest first. Usually they all lie in `tail`, which trades places with the
-/// sender's empty buffer, so that neither is ever allocated again.
+use super::record::{ATTACHED_BYTES_MAX, ATTACHMENTS_MAX, INLINE_BYTES_MAX, Record};
+use crate::frame::HEADER_BYTES;
+
+/// The sizes of payload that become attachments. A smaller one costs less to copy than to seal and
+/// read apart. A larger one is copied into many records, so that no turn takes long.
+pub(super) const ATTACHMENT_BYTES: RangeInclusive<usize> = 4 << 10..=ATTACHED_BYTES_MAX;
+/// What a frame takes beside its contents.
+pub(super) const FRAME_OVERHEAD_BYTES: usize = HEADER_BYTES + 1;
+/// A frame begins a new record rather than take one beyond this, which fits in a core's cache.
+const RECORD_BYTES_TARGET: usize = 256 << 10;
+const SPARES_MAX: usize = 32;
+
 #[derive(Default)]
-pub(super) struct Queue {
-    /// Buffers older than `tail`, none of them empty.
-    sealed: VecDeque<Vec<u8>>,
-    tail: Vec<u8>,
+pub(crate) struct Queue {
+    /// Oldest first, none of them empty, each with whether it begins in the middle of a frame.
+    records: VecDeque<(Record, bool)>,
+    /// Records that have been delivered, whose memory is used again.
+    spares: Vec<Record>,
 }
 
 impl Queue {
-    pub fn push(&mut self, header: &[u8], parts: &[&[u8]]) {
-        if self.tail.len() >= TAIL_BYTES_MAX {
-            self.sealed.push_back(std::mem::take(&mut self.tail));
+    /// Adds the frame that is `parts` joined and then `attachment`, which is swapped for a spare.
+    pub fn push(&mut self, parts: &[&[u8]], attachment: Option<&mut Buffer>) {
+        let len = 1 + parts.iter().map(|part| part.len()).sum::<usize>();
+        let attached = attachment.as_ref().map_or(0, |attachment| attachment.len());
+        let fits = self.records.back_mut().is_some_and(|(record, _)| {
+            record.inline().len() + HEADER_BYTES + len <= INLINE_BYTES_MAX
+                && record.len() + attached <= RECORD_BYTES_TARGET
+                && record.contents().1.len() < ATTACHMENTS_MAX
+        });
+        if !fits {
+            self.begin_record(false);
         }
-        self.tail.extend_from_slice(header);
-        for part in parts {
-            self.tail.extend_from_slice(part);
+        self.write(&(len as u32).to_le_bytes());
+        self.write(&[u8::from(attachment.is_some())]);
+        parts.iter().for_each(|part| self.write(part));
+        if let Some(attachment) = attachment {
+            std::mem::swap(self.newest().attach(), attachment);
         }
     }
 
-    /// Adds an encoded frame without copying it.
-    pub fn push_owned(&mut self, frame: Vec<u8>) {
-        if !self.tail.is_empty() {
-            self.sealed.push_back(std::mem::take(&mut self.tail));
-        }
-        self.sealed.push_back(frame);
+    /// Adds the frames of another queue.
+    pub fn append(&mut self, mut other: Self) {
+        self.records.append(&mut other.records);
     }
 
-    /// Replaces an empty buffer with the oldest frames, if there are any.
-    pub fn refill(&mut self, batch: &mut Vec<u8>) {
-        match self.sealed.pop_front() {
-            Some(oldest) => *batch = oldest,
-            None => std::mem::swap(batch, &mut self.tail),
+    /// Takes the oldest record. With `only_to_finish_frame`, it leaves one that begins a frame.
+    pub fn pop(&mut self, only_to_finish_frame: bool) -> Option<Record> {
+        let oldest =
+            self.records.pop_front_if(|(_, mid_frame)| *mid_frame || !only_to_finish_frame);
+        oldest.map(|(record, _)| record)
+    }
+
+    pub fn recycle(&mut self, mut record: Record) {
+        if self.spares.len() < SPARES_MAX {
+            record.clear();
+            self.spares.push(record);
         }
+    }
+
+    fn write(&mut self, mut bytes: &[u8]) {
+        while let inline = self.newest().inline()
+            && let Some((front, rest)) = bytes.split_at_checked(INLINE_BYTES_MAX - inline.len())
+            && !rest.is_empty()
+        {
+            inline.append(front);
+            bytes = rest;
+            self.begin_record(true);
+        }
+        self.newest().inline().append(bytes);
+    }
+
+    fn begin_record(&mut self, mid_frame: bool) {
+        self.records.push_back((self.spares.pop().unwrap_or_default(), mid_frame));
+    }
+
+    fn newest(&mut self) -> &mut Record {
+        &mut self.records.back_mut().expect("a record is begun before it is written to").0
     }
 }

@@ -8,8 +8,11 @@ use rustls::client::ResolvesClientCert;
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, ClientConnection, ServerConnection, SignatureScheme, StreamOwned};
 
+use super::records::written;
 use super::{Polled, Seen, TIMEOUT, any_port, cluster, pattern};
 use crate::greeting::{self, Greeting};
+use crate::mesh::opening::ciphers;
+use crate::mesh::record::{Record, RecordWriter};
 use crate::{Access, Error, Listener, Mesh, PROTOCOL_VERSION, Role, Service, connect, tls};
 
 /// Presents this certificate, or none, whichever authority the listener asks for.
@@ -121,19 +124,48 @@ async fn a_mesh_admits_only_honest_dialers() {
     stranger.send(peer.addr(), b"halo");
     assert_eq!(stranger.next(), Seen::Broken(peer.addr()));
 
-    let mut greedy = dial(peer.addr(), &ours, Some(&ours));
-    greedy.write_all(&greeting::request(Service::Peer)).unwrap();
-    greedy.read_exact(&mut Greeting::default()).unwrap();
-    let (mut introduction, preamble) = ([0; 24], [0; 16]);
-    greedy.write_all(&introduction).unwrap();
-    greedy.read_exact(&mut introduction).unwrap();
-    greedy.write_all(&preamble).unwrap();
-    greedy.write_all(&[1, 0, 0, 0, 9]).unwrap();
+    let opening = [&greeting::request(Service::Peer)[..], &[0; 24]].concat();
+    until_dropped(
+        dial(peer.addr(), &ours, Some(&ours)),
+        &[&opening[..], &[1, 0, 0, 0, 9]].concat(),
+    );
+
+    let (mut greedy, mut answer) = (dial(peer.addr(), &ours, Some(&ours)), [0; 36]);
+    greedy.write_all(&opening).unwrap();
+    greedy.read_exact(&mut answer).unwrap();
+    let (sealer, _) = ciphers(&greedy.conn.into(), &opening, &answer).unwrap();
+    let mut writer = RecordWriter::new(sealer);
+    let mut sealed = |inline: &[u8]| {
+        let mut record = Record::default();
+        record.inline().append(inline);
+        writer.push(record, false);
+        written(&mut writer)
+    };
+    greedy.sock.write_all(&[sealed(&[0; 16]), sealed(&[2, 0, 0, 0, 0, 9])].concat()).unwrap();
     peer.expect_frame(&[9]);
-    until_dropped(greedy, &(crate::MESH_FRAME_LIMIT as u32 + 1).to_le_bytes());
+    until_dropped(greedy.sock, &sealed(&(crate::MESH_FRAME_LIMIT as u32 + 2).to_le_bytes()));
 
     until_dropped(silent, &[]);
     peer.expect_nothing();
+}
+
+#[test]
+fn each_direction_of_each_opening_has_its_own_key() {
+    let ours = cluster();
+    let peer = Polled::new(&ours);
+    let mut sealed = std::collections::BTreeSet::new();
+    for _ in 0..2 {
+        let mut stream = dial(peer.addr(), &ours, Some(&ours));
+        stream.conn.complete_io(&mut stream.sock).unwrap();
+        let tls = stream.conn.into();
+        for (said, heard) in [(b"a", b"a"), (b"a", b"b"), (b"b", b"a")] {
+            let (mut sealer, mut opener) = ciphers(&tls, said, heard).unwrap();
+            let mut message = stencil_model::Buffer::zeroed(16);
+            sealer.seal(&mut message);
+            assert!(sealed.insert(message.to_vec()), "a key was used twice");
+            assert!(opener.open(&mut message).is_err(), "a message was accepted by its sender");
+        }
+    }
 }
 
 /// Gives `answer` to two dialers under the certificate of `access`.

@@ -2,18 +2,11 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use crate::frame::Deframer;
+use crate::fuzzing::deframe;
 use crate::greeting;
 use crate::{Frame, Role, Service};
 
 const LIMIT: usize = 300;
-
-/// The frames in a stream fed `piece` bytes at a time, and whether it was valid.
-fn deframe(stream: &[u8], piece: usize) -> (Vec<Vec<u8>>, bool) {
-    let (mut deframer, mut frames) = (Deframer::new(LIMIT), Vec::new());
-    let mut deliver = |frame: &[u8]| frames.push(frame.to_vec());
-    let valid = stream.chunks(piece).all(|piece| deframer.feed(piece, &mut deliver).is_ok());
-    (frames, valid)
-}
 
 proptest! {
     #[test]

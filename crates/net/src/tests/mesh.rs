@@ -1,11 +1,8 @@
 use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
-use rustls::crypto::CryptoProvider;
-use rustls::{CipherSuiteCommon, ClientConfig, SupportedCipherSuite, Tls13CipherSuite};
-
 use super::{Polled, Seen, any_port, cluster, pattern, wait_until};
-use crate::{Access, Mesh};
+use crate::Mesh;
 
 #[test]
 fn frames_of_every_size_arrive_in_order() {
@@ -25,6 +22,11 @@ fn frames_of_every_size_arrive_in_order() {
     sizes().for_each(|size| link.push(&[&bytes[..size]]));
     link.flush();
     sizes().for_each(|size| b.expect_frame(&bytes[..size]));
+    // Payloads that are attached lie between ones that are too small or too large for that.
+    let sizes = || sizes().chain([4 << 10; 200]).chain([(1 << 20) + 1]);
+    sizes().for_each(|size| link.push_buffer(&bytes[..5], &mut bytes[5..5 + size].into()));
+    link.flush();
+    sizes().for_each(|size| b.expect_frame(&bytes[..5 + size]));
     wait_until(|| link.backlog() == 0);
     a.expect_nothing();
 }
@@ -90,29 +92,10 @@ fn only_one_thread_polls_and_a_wake_is_not_lost() {
     assert!(try_poll());
 }
 
-/// Credentials whose dialer must change keys every 50 records rather than every 16 million.
-fn with_short_lived_keys(mut access: Access) -> Access {
-    let settings = Arc::get_mut(&mut access.tls).unwrap();
-    let mut provider = CryptoProvider::clone(settings.dialer.crypto_provider());
-    let usual = provider.cipher_suites[0].tls13().unwrap();
-    let common = CipherSuiteCommon { confidentiality_limit: 50, ..usual.common };
-    let suite = Box::leak(Box::new(Tls13CipherSuite { common, ..*usual }));
-    provider.cipher_suites = vec![SupportedCipherSuite::Tls13(suite)];
-    let mut roots = rustls::RootCertStore::empty();
-    let authority = access.credentials.authority.as_bytes();
-    roots.add(rustls::pki_types::pem::PemObject::from_pem_slice(authority).unwrap()).unwrap();
-    let dialer = ClientConfig::builder_with_provider(Arc::new(provider))
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_root_certificates(roots)
-        .with_client_cert_resolver(settings.dialer.client_auth_cert_resolver.clone());
-    settings.dialer = Arc::new(dialer);
-    access
-}
-
+/// In tests, a key protects only 2 MiB.
 #[test]
 fn a_link_outlives_its_keys() {
-    let access = with_short_lived_keys(cluster());
+    let access = cluster();
     let (a, b) = (Polled::new(&access), Polled::new(&access));
     for size in [100, 1 << 20] {
         let payload = pattern(size);

@@ -1,6 +1,7 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use socket2::SockRef;
@@ -157,4 +158,55 @@ fn a_narrow_path_carries_big_frames_and_a_flipped_bit_breaks_it() {
     b.expect_frame(&payload);
     expect_break(&a, &link);
     b.expect_nothing();
+}
+
+/// Forwards connections to `target`. Once `cut` is set, that many more bytes pass and the connection
+/// ends, although the relay's system has acknowledged more.
+fn cutting_relay(target: SocketAddr, cut: Arc<AtomicUsize>) -> SocketAddr {
+    let listener = TcpListener::bind(any_port()).unwrap();
+    let addr = listener.local_addr().unwrap();
+    let pump = |mut from: &TcpStream, mut to: &TcpStream, cut: &AtomicUsize| {
+        to.set_nodelay(true).unwrap();
+        let mut piece = [0; 16 << 10];
+        while let Ok(len @ 1..) = from.read(&mut piece) {
+            let left = cut.load(SeqCst);
+            let is_cut = left < len;
+            cut.store(if is_cut || left == usize::MAX { usize::MAX } else { left - len }, SeqCst);
+            if to.write_all(&piece[..len.min(left)]).is_err() || is_cut {
+                break;
+            }
+        }
+        [from, to].iter().for_each(|end| drop(end.shutdown(std::net::Shutdown::Both)));
+    };
+    std::thread::spawn(move || {
+        for near in listener.incoming().map(Result::unwrap) {
+            let Ok(far) = TcpStream::connect(target) else { return };
+            std::thread::scope(|scope| {
+                scope.spawn(|| pump(&far, &near, &AtomicUsize::new(usize::MAX)));
+                pump(&near, &far, &cut);
+            });
+        }
+    });
+    addr
+}
+
+#[test]
+fn a_link_resumes_wherever_its_connection_is_cut() {
+    let access = cluster();
+    let (a, b) = (Polled::new(&access), Polled::new(&access));
+    let cut = Arc::new(AtomicUsize::new(usize::MAX));
+    let (relay, bytes) = (cutting_relay(b.addr(), cut.clone()), pattern(9000));
+    // Every offset in two small records and the start of an attachment, and then its end and tag.
+    for offset in (0..130).chain(4170..4210) {
+        let link = a.mesh.link(relay);
+        a.send(relay, b"opened");
+        b.expect_frame(b"opened");
+        cut.store(offset, SeqCst);
+        let frames = [3, 20, 4 << 10, 100].map(|len| &bytes[offset..offset + len]);
+        frames.iter().for_each(|frame| a.send(relay, frame));
+        frames.iter().for_each(|frame| b.expect_frame(frame));
+        assert_eq!(cut.load(SeqCst), usize::MAX, "the connection was not cut");
+        a.mesh.close(&link);
+    }
+    [a, b].iter().for_each(Polled::expect_nothing);
 }

@@ -101,7 +101,7 @@ fn every_frame_arrives_once_and_in_order_while_connections_keep_failing() {
         for link in &links {
             scope.spawn(|| {
                 for frame in frames() {
-                    link.push(&[frame]);
+                    link.push_buffer(&[], &mut frame.into());
                     link.flush();
                     std::thread::sleep(Duration::from_millis(2));
                 }

@@ -7,6 +7,7 @@ mod decoders;
 mod mesh;
 mod mesh_faults;
 mod mesh_pairs;
+mod records;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use crate::fuzzing::joined;
 use crate::{Access, Event, Mesh};
 
 /// Only a test that has hung waits this long.
@@ -77,8 +79,8 @@ impl Polled {
             while !stopped.load(Relaxed) {
                 polled.poll(None, &mut |event| {
                     let seen = match event {
-                        Event::Frame(frame) => Seen::Frame(frame.to_vec()),
                         Event::Broken(addr) => Seen::Broken(addr),
+                        frame => Seen::Frame(joined(frame).unwrap()),
                     };
                     report.send(seen).unwrap();
                 });
@@ -93,7 +95,7 @@ impl Polled {
 
     fn send(&self, addr: SocketAddr, payload: &[u8]) {
         let link = self.mesh.link(addr);
-        link.push(&[payload]);
+        link.push_buffer(&[], &mut payload.into());
         link.flush();
     }
 

@@ -50,6 +50,8 @@ pub struct Core {
     pub(super) waited: Duration,
     /// One for each link of each send, and perhaps spare ones after those.
     pub(super) outgoing: Vec<Halo>,
+    /// The size of all the halos that the task made, if it made any.
+    pub(super) sent_bytes: Option<u64>,
     pub(super) reductions: Vec<Accumulator>,
     pub(super) fault: Option<WorkerFault>,
     reads: Vec<Arc<Buffer>>,
@@ -134,14 +136,14 @@ impl Core {
     }
 
     /// Runs the task that [`Engine::start`](crate::Engine::start) gave. `send` takes frames for
-    /// other workers, each in two parts that are to be joined.
-    pub fn execute(&mut self, mut send: impl FnMut(SocketAddr, &[u8], &[u8])) {
+    /// other workers, each as a header and a payload. It may swap the payload for a spare buffer.
+    pub fn execute(&mut self, mut send: impl FnMut(SocketAddr, &[u8], &mut Buffer)) {
         let (Some(context), Some(mut partition)) = (self.context.take(), self.partition.take())
         else {
             panic!("a core was told to execute without a task");
         };
         let mut header = take(&mut self.header);
-        let mut post = |to: RankId, Stamp { epoch, tick, .. }, content, payload: &[u8]| {
+        let mut post = |to: RankId, Stamp { epoch, tick, .. }, content, payload: &mut Buffer| {
             frame::encode(
                 &Header { to: context.assignment_of(to), tick, epoch, content },
                 &mut header,
@@ -149,8 +151,10 @@ impl Core {
             send(context.addresses[&to], &header, payload);
         };
         if let Some(to) = self.departs_to {
-            partition_transfer::send(*partition, |content, payload| {
-                post(to, self.stamp, content, payload)
+            let mut piece = Buffer::default();
+            partition_transfer::send(*partition, |content, bytes| {
+                piece.assign(bytes);
+                post(to, self.stamp, content, &mut piece);
             });
         } else {
             let count =
@@ -274,16 +278,19 @@ impl Core {
 
     /// Posts the halos for other workers, and leaves the rest in `outgoing` for the engine.
     fn post_halos(
-        &self,
+        &mut self,
         context: &Context,
         partition: &mut Partition,
-        mut post: impl FnMut(RankId, Stamp, Content, &[u8]),
+        mut post: impl FnMut(RankId, Stamp, Content, &mut Buffer),
     ) -> Result<(), WorkerFault> {
-        let (mut outgoing, mut early) = (self.outgoing.iter(), HaloHash::default());
+        let (mut indexes, mut early) = (0.., HaloHash::default());
+        self.sent_bytes = None;
         for &(exchange, stamp) in &self.sends {
             let was_sent = self.was_sent_early(&context.schema, exchange, stamp.tick);
             let (links, owners) = partition.links(exchange);
-            for ((link, &owner), halo) in links.iter().zip(owners).zip(&mut outgoing) {
+            for ((link, &owner), index) in links.iter().zip(owners).zip(&mut indexes) {
+                let halo = &mut self.outgoing[index];
+                *self.sent_bytes.get_or_insert(0) += halo.data.len() as u64;
                 // Even within this worker, or the job's fate would depend on its placement.
                 if halo.data.len() > HALO_BYTES_MAX {
                     return Err(too_large(context, exchange, halo));
@@ -297,7 +304,7 @@ impl Core {
                 if !was_sent {
                     let content =
                         Content::Halo { to: link.neighbour, from: halo.from, side: halo.side };
-                    post(owner, stamp, content, &halo.data);
+                    post(owner, stamp, content, &mut halo.data);
                 }
             }
         }

@@ -1,6 +1,37 @@
 //! The encoding of frames between workers: a header, then raw bytes.
 
+use stencil_model::Buffer;
 use stencil_protocol::peer::Header;
+
+/// The bytes that follow a received frame's header.
+pub enum Payload<'a> {
+    /// They lie in the frame.
+    Inline(&'a [u8]),
+    /// They came in a buffer of their own.
+    Attached(&'a mut Buffer),
+}
+
+impl Payload<'_> {
+    /// Puts the bytes in `spare`, by a swap if they have their own buffer.
+    pub fn into_buffer(self, mut spare: Buffer) -> Buffer {
+        match self {
+            Self::Inline(bytes) => spare.assign(bytes),
+            Self::Attached(buffer) => std::mem::swap(buffer, &mut spare),
+        }
+        spare
+    }
+}
+
+impl std::ops::Deref for Payload<'_> {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Inline(bytes) => bytes,
+            Self::Attached(buffer) => buffer,
+        }
+    }
+}
 
 /// Overwrites `out` with the encoding of `header`.
 pub fn encode(header: &Header, out: &mut Vec<u8>) {

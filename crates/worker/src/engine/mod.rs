@@ -30,6 +30,7 @@ use stencil_protocol::worker::{
 use stencil_protocol::{Assignment, CheckpointId, JobId, PackId, Term};
 
 pub use self::core::Core;
+use self::frame::Payload;
 pub(crate) use self::run::Affinity;
 use self::run::Run;
 pub use self::splitting::TaskKind;
@@ -159,15 +160,17 @@ impl Engine {
         }
     }
 
-    /// Takes a frame from another worker.
-    pub fn on_peer(&mut self, frame: &[u8]) {
+    /// Takes a frame from another worker. Its payload may come apart from it, as an `attachment`,
+    /// which the engine may then swap for a spare buffer.
+    pub fn on_peer(&mut self, frame: &[u8], attachment: Option<&mut Buffer>) {
         self.deeds += 1;
-        let Some((header, payload)) = frame::decode(frame) else {
+        let Some((header, rest)) = frame::decode(frame) else {
             return tracing::warn!("dropped a frame from a peer that could not be decoded");
         };
+        let payload = attachment.map_or(Payload::Inline(rest), Payload::Attached);
         match self.find_run(|run| run.assignment() == header.to) {
             Some(run) => run.on_peer(header, payload),
-            None => self.waiting_room.keep(header.to, frame),
+            None => self.waiting_room.keep(header.to, &frame::join(&header, &payload)),
         }
     }
 
@@ -286,7 +289,7 @@ impl Engine {
         let mut run = Box::new(Run::new(join, self.wiring, self.info.cores, loader));
         for frame in self.waiting_room.admit(assignment) {
             if let Some((header, payload)) = frame::decode(&frame) {
-                run.on_peer(header, payload);
+                run.on_peer(header, Payload::Inline(payload));
             }
         }
         self.run = Some(run);

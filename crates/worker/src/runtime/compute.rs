@@ -188,7 +188,7 @@ impl<'a> Thread<'a> {
                 self.links.entry(address).or_insert_with(|| self.shared.link(assignment, address))
             {
                 wait_for_room(self.shared, link);
-                link.push(&[header, payload]);
+                link.push_buffer(header, payload);
                 if !self.fed.contains(&address) {
                     self.fed.push(address);
                 }

@@ -35,9 +35,6 @@ use crate::Engine;
 
 /// How often the network is reconciled while every core is inside a long kernel.
 const BACKSTOP_INTERVAL: Duration = Duration::from_millis(25);
-/// This many cores get in each other's way on a socket that carries halos in both directions
-/// (`journal/small-tasks.md`).
-const CONTENDING_CORES: u32 = 6;
 
 /// How to run a worker.
 pub struct Config {
@@ -101,9 +98,6 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         silence: Duration::from_millis(config.timeouts.link_ms()),
         reconnect: Duration::from_millis(config.timeouts.link_reconnect_ms()),
     });
-    if cores >= CONTENDING_CORES {
-        mesh.keep_loopback_apart();
-    }
     let address = SocketAddr::new(config.advertise, mesh.local_addr().port());
     let info = WorkerInfo { name, incarnation, address, cores, memory_bytes };
     let shared = Shared::new(

@@ -133,7 +133,7 @@ impl Harness {
             if frames.is_empty() {
                 return;
             }
-            frames.iter().for_each(|(to, frame)| self.workers[*to].engine.on_peer(frame));
+            frames.iter().for_each(|(to, frame)| self.workers[*to].engine.on_peer(frame, None));
         }
     }
 

@@ -86,10 +86,8 @@ fn halos_and_kernels_from_before_a_rollback_change_nothing() {
     let mut orders = vec![Order::Upload(harness::FIELD, sevens)];
     orders.extend(Harness::iterations(2));
     harness.grant(orders);
-    stale.iter().for_each(|(to, frame)| harness.workers[*to].engine.on_peer(frame));
-    sleeper.execute(|_, header, payload| {
-        harness.workers[0].engine.on_peer(&[header, payload].concat())
-    });
+    stale.iter().for_each(|(to, frame)| harness.workers[*to].engine.on_peer(frame, None));
+    sleeper.execute(|_, header, payload| harness.workers[0].engine.on_peer(header, Some(payload)));
     harness.workers[1].engine.finish(&mut sleeper, Duration::ZERO);
     assert_eq!(harness.fetch(), [67, 67]);
 }
@@ -146,7 +144,7 @@ fn computing_edges_first_allocates_nothing() {
         let worker = &mut harness.workers[turn];
         allocations += allocation_counter::measure(|| kernels += worker.work()).count_total;
         for (to, frame) in worker.sent.drain(..).collect::<Vec<_>>() {
-            harness.workers[to].engine.on_peer(&frame);
+            harness.workers[to].engine.on_peer(&frame, None);
             frames += 1;
         }
     }

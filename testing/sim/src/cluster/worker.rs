@@ -52,7 +52,7 @@ impl World {
             if world.assignment_of(pid).is_some_and(is_stale) {
                 world.count("a frame arrives from before a rollback");
             }
-            world.tell_worker(pid, |engine| engine.on_peer(&frame));
+            world.tell_worker(pid, |engine| engine.on_peer(&frame, None));
         });
     }
 

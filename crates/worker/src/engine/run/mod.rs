@@ -32,6 +32,7 @@ use self::retire::Watermark;
 use self::slot::Slot;
 use self::unroll::Unroller;
 use super::context::Context;
+use super::frame::Payload;
 use super::inbox::Pool;
 use super::load::WorkerLoad;
 use super::splitting::HaloLateness;
@@ -134,23 +135,22 @@ impl Run {
     }
 
     /// Takes a frame that is addressed to this assignment.
-    pub fn on_peer(&mut self, Header { to, tick, epoch, content }: Header, payload: &[u8]) {
+    pub fn on_peer(&mut self, Header { to, tick, epoch, content }: Header, payload: Payload) {
         if self.halted || tick.position < self.watermark.done {
             return;
         }
         let stamp = Stamp { attempt: to.attempt, epoch, tick };
         match content {
             Content::Halo { to, from, side } => {
-                let mut data = self.pool.buffer();
-                data.assign(payload);
+                let data = payload.into_buffer(self.pool.buffer());
                 self.deliver(to, stamp, Halo { side, from, data });
             }
             Content::Partials(child, partials) => self.on_partials(stamp, child, partials),
             Content::Totals(totals) => self.on_totals(stamp, &totals),
             Content::Piece { partition: id, field, offset } => {
-                self.incoming_partition(id, stamp).add_piece(field, offset, payload)
+                self.incoming_partition(id, stamp).add_piece(field, offset, &payload)
             }
-            Content::PartitionTransfer(id) => self.on_partition_transfer(id, stamp, payload),
+            Content::PartitionTransfer(id) => self.on_partition_transfer(id, stamp, &payload),
         }
         self.advance();
     }

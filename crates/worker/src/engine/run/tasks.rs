@@ -108,10 +108,7 @@ impl Run {
         }
         let slot = self.slots.get_mut(&core.id).expect("a running partition has a slot");
         let stage = core.launch.as_ref().map(|l| Stage { kernel: l.kernel, over: l.over });
-        let links = core.sends.iter().map(|&(exchange, _)| partition.links(exchange).0.len()).sum();
-        let halos = core.outgoing.iter().take(links).map(|halo| halo.data.len() as u64);
-        let sent_bytes = halos.reduce(|a, b| a + b);
-        slot.stages.add(core.iteration, stage, load.as_nanos() as u64, sent_bytes);
+        slot.stages.add(core.iteration, stage, load.as_nanos() as u64, core.sent_bytes);
         if let Some(launch) = &core.launch
             && self.context.schema.auto_tiles().is_some()
         {

@@ -220,7 +220,7 @@ impl Rig {
             for (&worker, core) in busy.iter().zip(&mut self.cores) {
                 self.workers[worker].finish(core, Duration::ZERO);
             }
-            frames.iter().for_each(|(worker, frame)| self.workers[*worker].on_peer(frame));
+            frames.iter().for_each(|(worker, frame)| self.workers[*worker].on_peer(frame, None));
             self.stirred = busy.into_iter().chain(frames.iter().map(|frame| frame.0)).collect();
         }
         Ok(transfer_us)
