@@ -31,6 +31,8 @@ pub(super) struct Part {
     /// The name of its machine and of its folder.
     pub name: String,
     pub options: Vec<String>,
+    /// The CPUs that it is kept to, or none for all.
+    pub cpus: Vec<usize>,
 }
 
 impl Layout {
@@ -106,8 +108,13 @@ impl Layout {
             role: "controller",
             name: format!("c{index}"),
             options: vec![format!("--advertise={address}")],
+            cpus: Vec::new(),
         };
         let memory = host::state_bytes_each(self.workers());
+        // Stand-in machines that fill the host each get CPUs of their own, as real ones have.
+        let cores: u32 = self.machines.iter().map(|machine| machine.workers * machine.cores).sum();
+        let cpus = Some(host::cpus()).filter(|cpus| cpus.len() == cores as usize);
+        let mut cpus = cpus.into_iter().flatten();
         let node = |(index, Machine { workers, cores }): (usize, Machine)| Part {
             role: "node",
             name: machine_name(index),
@@ -116,6 +123,7 @@ impl Layout {
                 format!("--cores={cores}"),
                 format!("--memory={memory}"),
             ],
+            cpus: cpus.by_ref().take((workers * cores) as usize).collect(),
         };
         let nodes = self.machines.iter().copied().enumerate().map(node);
         self.controllers.iter().enumerate().map(controller).chain(nodes).collect()

@@ -9,6 +9,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Signal, set_parent_process_death_signal, setsid};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use stencil_client::Cluster;
 use stencil_client::words::count;
 
@@ -120,7 +121,7 @@ impl Startup<'_> {
         command.args(&part.options).arg("--quiet");
         // A config file's [node] and [controller] describe real machines, and not these.
         command.env("STENCIL_CONFIG", "").stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr);
-        detach(&mut command, self.lifetime);
+        detach(&mut command, self.lifetime, &part.cpus);
         let child = command.spawn().map_err(|error| {
             Error::failed(format!("cannot run {}: {error}", command.get_program().display()))
         })?;
@@ -178,11 +179,17 @@ fn absentees(client: &Cluster, layout: &Layout, census: &Census, lifetime: Lifet
         + usize::from(status.leader.is_none())
 }
 
-/// Takes the child away from the terminal and its signals.
+/// Takes the child away from the terminal and its signals, and keeps it to `cpus` if there are any.
 #[allow(unsafe_code)]
-fn detach(command: &mut Command, lifetime: Lifetime) {
+fn detach(command: &mut Command, lifetime: Lifetime, cpus: &[usize]) {
+    let mut set = CpuSet::new();
+    cpus.iter().for_each(|&cpu| set.set(cpu));
     let signal = (lifetime == Lifetime::ThisThread).then_some(Signal::KILL);
-    let prepare = move || Ok(setsid().and_then(|_| set_parent_process_death_signal(signal))?);
-    // SAFETY: between fork and exec it makes two system calls, and allocates nothing.
+    let prepare = move || {
+        // An empty set is refused, which changes nothing. After any refusal it is only slower.
+        _ = sched_setaffinity(None, &set);
+        Ok(setsid().and_then(|_| set_parent_process_death_signal(signal))?)
+    };
+    // SAFETY: between fork and exec it makes three system calls, and allocates nothing.
     unsafe { command.pre_exec(prepare) };
 }

@@ -101,11 +101,6 @@ impl Core {
         peers.filter_map(|peer| self.context.as_ref()?.addresses.get(peer).copied())
     }
 
-    /// The step that the task is at.
-    pub(crate) fn tick(&self) -> Tick {
-        self.stamp.tick
-    }
-
     /// How long the task took last time, if it has run before.
     pub(crate) fn forecast(&self) -> Option<Duration> {
         let Some(launch) = &self.launch else { return Some(Duration::ZERO) };

@@ -17,8 +17,10 @@ use super::spin_policy::SpinPolicy;
 use crate::Core;
 use crate::engine::Affinity;
 
-/// Between short tasks, a busy core looks at the network no more often than this.
+/// A busy core looks at the network no more often than this, and waits as long again for each task
+/// that is ready: the more work is waiting, the less a new halo can change what runs next.
 const POLL_INTERVAL: Duration = Duration::from_micros(10);
+const POLL_INTERVAL_MAX: Duration = Duration::from_millis(1);
 
 /// How long a core leaves a ready task for the idle core that ran its partition last. That core may
 /// have lost its CPU, so the task then goes to whichever asks.
@@ -44,13 +46,7 @@ struct Thread<'a> {
     spin_policy: SpinPolicy,
 }
 
-pub fn run(
-    shared: &Arc<Shared>,
-    index: usize,
-    cores: u32,
-    owns_cpu: bool,
-    observer: &dyn TaskObserver,
-) -> ! {
+pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn TaskObserver) -> ! {
     let mut thread = Thread {
         shared,
         index,
@@ -68,13 +64,10 @@ pub fn run(
     loop {
         thread.take_task(state);
         let (ended, elapsed) = thread.execute();
-        if coalesce::sends_at_once(cores as usize, elapsed) {
-            thread.flush_halos();
-        }
         let slack = thread.core.slack(elapsed);
         state = shared.lock_with(thread.look_for_mail(ended));
-        let timeout = coalesce::timeout(slack, thread.core.is_tight());
-        state.coalescer.on_ended(index, ended, timeout, thread.fed.drain(..));
+        let due = ended + coalesce::wait_allowed(slack, thread.core.is_tight());
+        state.coalescer.on_ended(index, due, thread.fed.drain(..));
         if owns_cpu {
             thread.spin_policy.on_task_ended(slack);
             if thread.core.is_tight() {
@@ -98,8 +91,8 @@ impl<'a> Thread<'a> {
             self.shared.dispatch(&mut state, &mut self.unflushed);
             let now = Instant::now();
             if started {
-                let (core, to) = (&self.core, self.core.destinations());
-                state.coalescer.on_started(self.index, now, core.tick(), core.forecast(), to);
+                let ends = self.core.forecast().map(|length| now + length);
+                state.coalescer.on_started(self.index, ends, self.core.destinations());
             }
             state.release_halos(now, &mut self.unflushed);
             if started {
@@ -131,12 +124,6 @@ impl<'a> Thread<'a> {
         }
     }
 
-    fn flush_halos(&mut self) {
-        for address in self.fed.drain(..) {
-            self.links[&address].iter().for_each(|link| link.flush());
-        }
-    }
-
     /// Lets other cores take the ready tasks. Returns whether one is left, which it then claims.
     fn give_head_start(&mut self, since: Instant) -> bool {
         self.unflushed.flush();
@@ -163,7 +150,9 @@ impl<'a> Thread<'a> {
     }
 
     fn look_for_mail(&mut self, now: Instant) -> Option<MutexGuard<'a, Mail>> {
-        if now - self.polled < POLL_INTERVAL {
+        if now - self.polled
+            < POLL_INTERVAL_MAX.min(POLL_INTERVAL * (1 + self.shared.ready() as u32))
+        {
             return None;
         }
         self.polled = now;

@@ -123,7 +123,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         spawn(format!("core-{index}"), move || {
             shared.stolen.lock().add_this_thread();
             cpu.into_iter().for_each(|cpu| pins.pin(cpu));
-            compute::run(&shared, index, cores, cpu.is_some(), &*observer)
+            compute::run(&shared, index, cpu.is_some(), &*observer)
         })?;
     }
     let reconciled = shared.clone();

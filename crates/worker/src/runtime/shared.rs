@@ -57,7 +57,10 @@ pub struct State {
 impl State {
     /// Adds the links whose halos should wait no longer.
     pub fn release_halos(&mut self, now: Instant, unflushed: &mut Unflushed) {
-        let links = self.coalescer.release(now).filter_map(|address| self.links.existing(address));
+        let links = self
+            .coalescer
+            .release(now, self.engine.ready())
+            .filter_map(|address| self.links.existing(address));
         links.for_each(|link| unflushed.add(link));
     }
 }
@@ -149,6 +152,11 @@ impl Shared {
 
     pub fn sleep(&self, state: &mut MutexGuard<'_, State>) {
         self.idle.wait(state);
+    }
+
+    /// About how many tasks wait for a core. It takes no lock.
+    pub fn ready(&self) -> usize {
+        self.ready.load(Ordering::Relaxed)
     }
 
     /// Whether there is a ready task that no other idle core is on its way to.
