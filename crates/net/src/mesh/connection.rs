@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use super::inbound::{Cursor, Streams};
-use super::opening::{MeshId, Opened, Opening};
+use super::opening::{Introduction, MeshId, Opening};
 use super::record::RecordReader;
 use super::wire::{TURN_BYTES, Wire, attempt};
 use super::{Event, Link};
@@ -18,7 +18,6 @@ use crate::Error;
 pub(super) struct MeshConnection {
     pub wire: Arc<Wire>,
     pub addr: SocketAddr,
-    pub is_dialled: bool,
     pub purpose: Purpose,
     /// When the opening must be over.
     pub open_by: Instant,
@@ -28,22 +27,15 @@ pub(super) struct MeshConnection {
 
 enum Phase {
     Opening(Box<Opening>),
-    Open { peer: MeshId, received: u64, reader: RecordReader },
+    Open { peer: MeshId, reader: RecordReader },
 }
 
 /// What our direction is for.
 pub(super) enum Purpose {
     /// Nothing yet: the peer dialled.
     Spare,
-    /// The link, once the opening is over or it has left its first connection.
-    Awaits(Arc<Link>),
+    /// The link that it was dialled for, or that took it over from the peer.
     Carries(Arc<Link>),
-    /// The link, until it has said goodbye and the peer has answered.
-    Releases {
-        link: Arc<Link>,
-        /// When the goodbye was first seen to be unanswered.
-        awaited: Option<Instant>,
-    },
     /// Nothing any more.
     Spent,
 }
@@ -57,9 +49,9 @@ impl MeshConnection {
         opening: Opening,
         open_by: Instant,
     ) -> Self {
-        let (is_dialled, purpose) = (link.is_some(), link.map_or(Purpose::Spare, Purpose::Awaits));
+        let purpose = link.map_or(Purpose::Spare, Purpose::Carries);
         let phase = Phase::Opening(Box::new(opening));
-        Self { wire, addr, is_dialled, purpose, open_by, cursor: Cursor::default(), phase }
+        Self { wire, addr, purpose, open_by, cursor: Cursor::default(), phase }
     }
 
     /// The other mesh, once the opening is over.
@@ -69,12 +61,21 @@ impl MeshConnection {
 
     /// The link that must reconnect if this connection fails.
     pub fn link(&self) -> Option<&Arc<Link>> {
-        match &self.purpose {
-            Purpose::Awaits(link) | Purpose::Carries(link) | Purpose::Releases { link, .. } => {
-                Some(link)
-            }
-            Purpose::Spare | Purpose::Spent => None,
-        }
+        if let Purpose::Carries(link) = &self.purpose { Some(link) } else { None }
+    }
+
+    /// Goes on with the opening, and returns the peer's introduction if that ends it. A listener
+    /// introduces itself with `answer`.
+    pub fn open(
+        &mut self,
+        answer: impl Fn(Introduction) -> Introduction,
+    ) -> Result<Option<Introduction>, Error> {
+        let Phase::Opening(opening) = &mut self.phase else { return Ok(None) };
+        let Some(theirs) = opening.advance(&self.wire.socket, answer)? else { return Ok(None) };
+        let (sealer, opener) = opening.ciphers()?;
+        self.wire.on_opened(sealer);
+        self.phase = Phase::Open { peer: theirs.mesh, reader: RecordReader::new(opener) };
+        Ok(Some(theirs))
     }
 
     /// Reads for one turn, and delivers the frames that this completes. Returns whether the
@@ -88,14 +89,7 @@ impl MeshConnection {
         streams: &mut Streams,
         deliver: &mut impl FnMut(Event<'_>),
     ) -> Result<bool, Error> {
-        if let Phase::Opening(opening) = &mut self.phase
-            && let Some(opened) = opening.advance(&self.wire.socket, streams)?
-        {
-            let Opened { peer, received, sealer, opener } = opened;
-            self.wire.on_opened(sealer);
-            self.phase = Phase::Open { peer, received, reader: RecordReader::new(opener) };
-        }
-        let Phase::Open { peer, reader, .. } = &mut self.phase else { return Ok(false) };
+        let Phase::Open { peer, reader } = &mut self.phase else { return Ok(false) };
         let (mut socket, mut total) = (&self.wire.socket, 0);
         while total < TURN_BYTES {
             let reading = reader.read(
@@ -110,28 +104,14 @@ impl MeshConnection {
         self.wire.resume_later().map(|()| true)
     }
 
-    /// How many records of the link that this was dialled for the peer had at the opening.
-    pub fn received_by_peer(&self) -> u64 {
-        if let Phase::Open { received, .. } = self.phase { received } else { 0 }
-    }
-
-    /// Whether our direction has ended.
-    pub fn said_goodbye(&self) -> bool {
-        self.peer().is_some() && self.wire.writer().said_goodbye()
-    }
-
     /// Goes on with writing that had to stop. It must not flush a link otherwise, since the link's
     /// user may be holding frames back.
     pub fn resume(&self) -> Result<(), Error> {
-        if !self.wire.take_stall() {
-            return Ok(());
-        }
-        if let Purpose::Carries(link) | Purpose::Releases { link, .. } = &self.purpose {
-            link.flush();
-        }
-        // No link finishes a goodbye, or the record that a closed link left.
-        if !matches!(self.purpose, Purpose::Carries(_)) {
-            self.wire.write(&mut self.wire.writer())?;
+        match self.link() {
+            _ if !self.wire.take_stall() => {}
+            Some(link) => link.flush(),
+            // This is a goodbye, or the record that a closed link left.
+            None => drop(self.wire.write(&mut self.wire.writer())?),
         }
         Ok(())
     }

@@ -1,9 +1,8 @@
 //! Every connection of a mesh, and which link uses which (`journal/halo-transport.md`).
 //!
-//! Each link dials. If the mesh with the greater id then holds both a connection that it dialled and
-//! one that the same peer dialled, its link moves to the peer's. The link says goodbye at the end of
-//! a frame, and sends no more until the peer's own goodbye shows that all was read. So frames
-//! keep their order, and none is lost without the link breaking.
+//! Each link dials. If, when that connection opens, there is already one that the same peer dialled,
+//! the link uses the peer's and gives up its own. TCP's acknowledgements then ride on frames. When
+//! both dial at once, each finds the other's connection, and only the mesh with the greater id does so.
 //!
 //! If a connection fails, its link dials again, and resends what the peer lacks
 //! (`journal/reconnecting-links.md`).
@@ -20,7 +19,7 @@ use super::allowance::Allowance;
 use super::connection::{MeshConnection, Purpose};
 use super::inbound::Streams;
 use super::mesh_state::MeshState;
-use super::opening::{MeshId, Opening};
+use super::opening::{Introduction, MeshId, Opening};
 use super::wire::Wire;
 use super::{Event, Link, LinkTimeouts};
 use crate::{Error, socket};
@@ -37,8 +36,6 @@ pub(super) struct MeshConnections {
     all: BTreeMap<Token, MeshConnection>,
     /// By the link's token.
     routes: BTreeMap<Token, Route>,
-    /// The newest connections that may pair up, by the peer and by whether we dialled.
-    single: BTreeMap<(MeshId, bool), Token>,
     /// When links are to dial, earliest first.
     dials: VecDeque<(Instant, Token)>,
     streams: Streams,
@@ -48,9 +45,7 @@ pub(super) struct MeshConnections {
 /// How one of our links reaches its peer.
 #[derive(Default)]
 struct Route {
-    dialled: Option<Token>,
-    /// The peer's connection, if the link has moved or is moving there.
-    adopted: Option<Token>,
+    connection: Option<Token>,
     /// The mesh that first answered. A successor at its address knows nothing of the link.
     peer: Option<MeshId>,
     allowance: Allowance,
@@ -59,10 +54,16 @@ struct Route {
     fruitless: u32,
 }
 
+impl Route {
+    fn is_connected_to(&self, peer: MeshId) -> bool {
+        self.peer == Some(peer) && self.allowance.deadline().is_none()
+    }
+}
+
 impl MeshConnections {
     pub fn new(board: Arc<MeshState>) -> Self {
-        let (all, routes, single, dials, streams, timeouts) = Default::default();
-        Self { board, all, routes, single, dials, streams, timeouts }
+        let (all, routes, dials, streams, timeouts) = Default::default();
+        Self { board, all, routes, dials, streams, timeouts }
     }
 
     /// Dials for a link. Returns the new connection, which needs a deadline.
@@ -70,7 +71,7 @@ impl MeshConnections {
         let link = self.board.find(link).filter(|link| !link.is_broken())?;
         let (token, route) = (self.board.new_token(), self.routes.entry(link.token).or_default());
         let deadline = route.allowance.on_dial(Instant::now(), self.timeouts);
-        route.dialled = Some(token);
+        route.connection = Some(token);
         let socket = TcpStream::connect(link.addr()).map_err(Error::from);
         let added = socket.and_then(|it| self.add(token, it, link.addr(), Some(&link), deadline));
         added.inspect_err(|error| self.reconnect(&link, error)).ok().map(|()| token)
@@ -93,35 +94,17 @@ impl MeshConnections {
         }
     }
 
-    /// Handles a socket's event. Returns a connection that a link has begun to leave, which needs a
-    /// deadline.
-    pub fn serve(
-        &mut self,
-        token: Token,
-        hangup: bool,
-        deliver: &mut impl FnMut(Event<'_>),
-    ) -> Option<Token> {
-        let connection = self.all.get_mut(&token)?;
-        let was_open = connection.peer().is_some();
-        let received = connection.receive(hangup, &mut self.streams, deliver);
-        let outcome = received.and_then(|_| connection.resume());
-        let opened = connection.peer().filter(|_| !was_open);
-        // The peer hangs up as soon as it has answered a goodbye, which is no failure.
-        if connection.cursor.heard_goodbye && self.on_goodbye(token) {
-            return None;
-        }
-        match outcome.and_then(|()| opened.map_or(Ok(()), |peer| self.on_opened(token, peer))) {
-            Ok(()) => self.pair_up(token, opened?),
-            Err(error) => {
-                self.fail(token, &error, deliver);
-                None
-            }
+    /// Handles a socket's event.
+    pub fn serve(&mut self, token: Token, hangup: bool, deliver: &mut impl FnMut(Event<'_>)) {
+        if let Err(error) = self.try_serve(token, hangup, deliver) {
+            self.fail(token, &error, deliver);
         }
     }
 
     pub fn on_link_ended(&mut self, link: Token) {
-        let Some(route) = self.routes.remove(&link) else { return };
-        route.adopted.into_iter().chain(route.dialled).for_each(|token| self.retire(token));
+        if let Some(token) = self.routes.remove(&link).and_then(|route| route.connection) {
+            self.retire(token);
+        }
     }
 
     /// Checks a connection whose deadline has passed, or that must make way for newer ones. Returns
@@ -132,23 +115,12 @@ impl MeshConnections {
         is_crowded: bool,
         deliver: &mut impl FnMut(Event<'_>),
     ) -> bool {
-        let Some(connection) = self.all.get_mut(&token) else { return false };
-        let (is_open, said_goodbye) = (connection.peer().is_some(), connection.said_goodbye());
-        let waited = match &mut connection.purpose {
-            // Until then a big frame is under way, and the socket has its own timeout.
-            Purpose::Releases { .. } if !said_goodbye => return true,
-            Purpose::Releases { awaited, .. } => {
-                if awaited.get_or_insert_with(Instant::now).elapsed() < self.timeouts.silence {
-                    return true;
-                }
-                self.timeouts.silence
-            }
-            _ if is_open => return false,
-            Purpose::Spare if is_crowded => self.timeouts.silence,
-            _ if Instant::now() < connection.open_by => return true,
-            _ => self.timeouts.reconnect,
-        };
-        self.fail(token, &Error::TimedOut(waited), deliver);
+        let opening = self.all.get(&token).filter(|connection| connection.peer().is_none());
+        let Some(connection) = opening else { return false };
+        if Instant::now() < connection.open_by && (connection.link().is_some() || !is_crowded) {
+            return true;
+        }
+        self.fail(token, &Error::TimedOut(self.timeouts.reconnect), deliver);
         false
     }
 
@@ -168,21 +140,50 @@ impl MeshConnections {
     ) -> Result<(), Error> {
         // It is for a sender to notice a failure soon. A mere receiver only frees its memory.
         let timeout = if link.is_some() { self.timeouts.silence } else { socket::SILENCE_MAX };
-        let opening = Opening::new(&self.board.access, self.board.id, link.map(|link| link.token))?;
+        let ours = link.map(|link| Introduction {
+            mesh: self.board.id,
+            number: link.token.0 as u64,
+            has_link: false,
+        });
+        let opening = Opening::new(&self.board.access, ours)?;
         let wire = Wire::new(socket, self.board.registry.clone(), token)?;
         wire.set_timeout(timeout)?;
         self.all.insert(token, MeshConnection::new(wire, addr, link.cloned(), opening, open_by));
         Ok(())
     }
 
-    /// Continues the link that a connection was dialled for, from what its peer has received.
-    fn on_opened(&mut self, token: Token, peer: MeshId) -> Result<(), Error> {
-        let Some(connection) = self.all.get(&token) else { return Ok(()) };
-        let (link, received) = (connection.link().cloned(), connection.received_by_peer());
-        let Some((route, link)) = link.and_then(|l| self.routes.get_mut(&l.token).zip(Some(l)))
-        else {
-            return Ok(());
+    fn try_serve(
+        &mut self,
+        token: Token,
+        hangup: bool,
+        deliver: &mut impl FnMut(Event<'_>),
+    ) -> Result<(), Error> {
+        let Some(connection) = self.all.get_mut(&token) else { return Ok(()) };
+        let answer = |theirs: Introduction| Introduction {
+            mesh: self.board.id,
+            number: self.streams.received(theirs.mesh, theirs.number),
+            has_link: self.routes.values().any(|route| route.is_connected_to(theirs.mesh)),
         };
+        let opened = connection.open(answer)?;
+        connection.receive(hangup, &mut self.streams, deliver)?;
+        connection.resume()?;
+        match (connection.link().cloned(), opened) {
+            (Some(link), Some(theirs)) => self.on_dial_opened(token, link, theirs)?,
+            (None, _) if connection.cursor.heard_goodbye => self.retire(token),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Continues a link from what its peer has received, on the connection that it has `dialled`
+    /// or on the peer's.
+    fn on_dial_opened(
+        &mut self,
+        dialled: Token,
+        link: Arc<Link>,
+        Introduction { mesh: peer, number: received, has_link }: Introduction,
+    ) -> Result<(), Error> {
+        let Some(route) = self.routes.get_mut(&link.token) else { return Ok(()) };
         if *route.peer.get_or_insert(peer) != peer || route.fruitless >= FRUITLESS_MAX {
             link.fail(&Error::Closed);
             return Err(Error::Closed);
@@ -190,62 +191,21 @@ impl MeshConnections {
         let is_fruitless = received == route.received && received < link.sent();
         route.fruitless = if is_fruitless { route.fruitless + 1 } else { 0 };
         route.received = received;
-        self.attach(token, Some(received))?;
-        self.routes.entry(link.token).and_modify(|it| it.allowance.on_connected(Instant::now()));
-        Ok(())
-    }
-
-    /// Begins to move our link, if this connection makes one each way. Returns the one that it leaves.
-    fn pair_up(&mut self, token: Token, peer: MeshId) -> Option<Token> {
-        let connection = self.all.get(&token)?;
-        if peer >= self.board.id {
-            return None;
-        }
-        self.single.insert((peer, connection.is_dialled), token);
-        let (&ours, &theirs) =
-            self.single.get(&(peer, true)).zip(self.single.get(&(peer, false)))?;
-        let (Purpose::Carries(link), Purpose::Spare) =
-            (&self.all[&ours].purpose, &self.all[&theirs].purpose)
-        else {
-            return None;
-        };
-        let link = link.clone();
-        self.all[&theirs].wire.set_timeout(self.timeouts.silence).ok()?;
-        self.routes.get_mut(&link.token)?.adopted = Some(theirs);
-        self.all.get_mut(&theirs)?.purpose = Purpose::Awaits(link.clone());
-        link.leave_wire();
-        let old = self.all.get_mut(&ours)?;
-        old.purpose = Purpose::Releases { link, awaited: old.said_goodbye().then(Instant::now) };
-        Some(ours)
-    }
-
-    /// Gives a connection's wire to the link that it awaits. The peer has `received` records of the
-    /// link, or else all.
-    fn attach(&mut self, token: Token, received: Option<u64>) -> Result<(), Error> {
-        if let Some(connection) = self.all.get_mut(&token)
-            && let Purpose::Awaits(link) = &connection.purpose
-        {
-            link.attach(connection.wire.clone(), received.unwrap_or_else(|| link.sent()))?;
-            connection.purpose = Purpose::Carries(link.clone());
+        // The peer's connection may have died unnoticed, so a link that gets nowhere keeps its own.
+        let may_share = route.fruitless <= 1 && (has_link || peer < self.board.id);
+        let shared = self.all.iter().rev().filter(|_| may_share).find(|(_, other)| {
+            other.peer() == Some(peer) && matches!(other.purpose, Purpose::Spare)
+        });
+        let token = shared.map_or(dialled, |(&token, _)| token);
+        let connection = self.all.get_mut(&token).expect("the connection was just seen");
+        connection.wire.set_timeout(self.timeouts.silence)?;
+        link.attach(connection.wire.clone(), received)?;
+        (connection.purpose, route.connection) = (Purpose::Carries(link), Some(token));
+        route.allowance.on_connected(Instant::now());
+        if token != dialled {
+            self.retire(dialled);
         }
         Ok(())
-    }
-
-    /// The peer will send no more on this connection. Returns whether the connection is gone.
-    fn on_goodbye(&mut self, token: Token) -> bool {
-        let connection = &self.all[&token];
-        match &connection.purpose {
-            Purpose::Releases { link, .. } if connection.said_goodbye() => {
-                let next = self.routes.get(&link.token).and_then(|route| route.adopted);
-                self.remove(token);
-                if let Some(next) = next.filter(|&next| self.attach(next, None).is_err()) {
-                    self.all[&next].wire.shut_down();
-                }
-            }
-            Purpose::Spare | Purpose::Spent => self.retire(token),
-            _ => {}
-        }
-        !self.all.contains_key(&token)
     }
 
     fn retire(&mut self, token: Token) {
@@ -276,13 +236,6 @@ impl MeshConnections {
             return link.fail(error);
         }
         link.detach();
-        // A link that was moving has a second connection.
-        for token in route.dialled.take().into_iter().chain(route.adopted.take()) {
-            if let Some(other) = self.all.get_mut(&token) {
-                other.purpose = Purpose::Spent;
-                other.wire.shut_down();
-            }
-        }
         if deadline.is_some() {
             return self.dials.push_back((now + REDIAL_DELAY, link.token));
         }
@@ -293,10 +246,6 @@ impl MeshConnections {
     fn remove(&mut self, token: Token) -> Option<MeshConnection> {
         let connection = self.all.remove(&token)?;
         self.streams.release(&connection.cursor, STREAM_LIFETIMES * self.timeouts.reconnect);
-        let key = connection.peer().map(|peer| (peer, connection.is_dialled));
-        if let Some(key) = key.filter(|key| self.single.get(key) == Some(&token)) {
-            self.single.remove(&key);
-        }
         Some(connection)
     }
 }

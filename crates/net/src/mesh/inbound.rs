@@ -62,12 +62,8 @@ impl Streams {
         match stream {
             None if cursor.heard_goodbye => {}
             None => self.on_preamble(peer, cursor, record)?,
-            // A link that moves does so between frames, so this frees only an abandoned frame.
-            Some(stream) if cursor.heard_goodbye => {
-                if stream.received == cursor.next_record {
-                    stream.deframer = deframer();
-                }
-            }
+            // The link has been closed, so this frees any frame that it abandoned halfway.
+            Some(stream) if cursor.heard_goodbye => stream.deframer = deframer(),
             Some(stream) => {
                 if cursor.next_record == stream.received {
                     stream.deliver(record, deliver)?;

@@ -36,8 +36,6 @@ pub struct Link {
     requests: AtomicUsize,
     /// Locked by that thread, and by the poller when the link changes its wire.
     outbound: Mutex<Outbound>,
-    /// The link is to say goodbye on its wire, at the end of a frame, and wait for another.
-    leaving: AtomicBool,
     established: AtomicBool,
     broken: AtomicBool,
 }
@@ -52,7 +50,6 @@ impl Link {
             backlog: AtomicUsize::new(0),
             requests: AtomicUsize::new(0),
             outbound: Mutex::default(),
-            leaving: AtomicBool::new(false),
             established: AtomicBool::new(false),
             broken: AtomicBool::new(false),
         }
@@ -107,14 +104,13 @@ impl Link {
     }
 
     /// Sends on `wire` from now on, after the `received` records that the peer has. The link has no
-    /// wire: it is new, or has left or lost its last.
+    /// wire: it is new, or has lost its last.
     pub(super) fn attach(&self, wire: Arc<Wire>, received: u64) -> Result<(), Error> {
         {
             let mut outbound = self.outbound.lock();
             if self.is_broken() {
                 return Ok(());
             }
-            self.leaving.store(false, Release);
             outbound.attach(wire, self.token, received)?;
         }
         self.established.store(true, Release);
@@ -125,11 +121,6 @@ impl Link {
     /// Lets go of a wire that has failed.
     pub(super) fn detach(&self) {
         self.outbound.lock().detach();
-    }
-
-    pub(super) fn leave_wire(&self) {
-        self.leaving.store(true, Release);
-        self.drive();
     }
 
     pub(super) fn fail(&self, error: &Error) {
@@ -199,7 +190,7 @@ impl Link {
             return *outbound = Outbound::default();
         }
         // After an error the poller sees the connection end, and dials another.
-        if outbound.send(&self.queue, self.leaving.load(Acquire)).is_err() {
+        if outbound.send(&self.queue).is_err() {
             outbound.detach();
         }
         self.backlog.fetch_sub(outbound.take_written(), Release);

@@ -1,7 +1,7 @@
 //! The worker-to-worker transport, driven by the threads that compute.
 //!
 //! A [`Link`] carries frames one way, and starts on a connection that it dials. When two meshes
-//! have links to each other, one of them moves to the other's connection, so that TCP's
+//! have links to each other, one of them uses the other's connection, so that TCP's
 //! acknowledgements ride on frames (`connections.rs`). Any thread sends; only the polling one receives.
 //!
 //! A connection opens with TLS (`opening.rs`), and then carries records that are encrypted in place
@@ -161,12 +161,6 @@ impl Mesh {
                 return poller.connections().sever_all();
             }
         }
-    }
-
-    /// Whether it is this mesh's link that moves, when the two have links to each other.
-    #[cfg(test)]
-    pub(crate) fn moves_to(&self, other: &Self) -> bool {
-        self.board.id > other.board.id
     }
 
     /// Makes the poll that is waiting return, or the next one if none is.

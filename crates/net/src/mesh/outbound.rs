@@ -58,7 +58,7 @@ impl Outbound {
     pub fn detach(&mut self) {
         if let Some(wire) = self.wire.take() {
             wire.shut_down();
-            self.reclaim(&mut wire.writer());
+            wire.writer().reclaim().rev().for_each(|record| self.to_resend.push_front(record));
         }
     }
 
@@ -67,9 +67,8 @@ impl Outbound {
     }
 
     /// Sends until nothing is left, the socket is full or the turn is over; in the last two cases
-    /// the wire stalls. A link that `is_leaving` sends only to the end of a frame. It then says
-    /// goodbye, and has no wire.
-    pub fn send(&mut self, queue: &Mutex<Queue>, is_leaving: bool) -> Result<(), Error> {
+    /// the wire stalls.
+    pub fn send(&mut self, queue: &Mutex<Queue>) -> Result<(), Error> {
         let Some(wire) = self.wire.clone() else { return Ok(()) };
         let (mut writer, mut turn) = (wire.writer(), 0);
         loop {
@@ -80,25 +79,18 @@ impl Outbound {
             if turn >= TURN_BYTES {
                 return wire.stall();
             }
-            let Some(record) = self.next_record(queue, is_leaving) else { break };
+            let Some(record) = self.next_record(queue) else { return Ok(()) };
             self.trim(&wire, &mut writer, queue);
             turn += record.len();
             self.untrimmed_records += 1;
             self.untrimmed_bytes += record.len();
             writer.push(record, true);
         }
-        if is_leaving {
-            self.reclaim(&mut writer);
-            writer.say_goodbye();
-            wire.write(&mut writer)?;
-            self.wire = None;
-        }
-        Ok(())
     }
 
-    fn next_record(&mut self, queue: &Mutex<Queue>, is_leaving: bool) -> Option<Record> {
+    fn next_record(&mut self, queue: &Mutex<Queue>) -> Option<Record> {
         self.to_resend.pop_front().or_else(|| {
-            let record = queue.lock().pop(is_leaving)?;
+            let record = queue.lock().pop()?;
             (self.sent, self.unwritten) = (self.sent + 1, record.len());
             Some(record)
         })
@@ -114,9 +106,5 @@ impl Outbound {
                 queue.recycle(record);
             }
         }
-    }
-
-    fn reclaim(&mut self, writer: &mut RecordWriter) {
-        writer.reclaim().rev().for_each(|record| self.to_resend.push_front(record));
     }
 }

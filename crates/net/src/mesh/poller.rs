@@ -32,7 +32,7 @@ struct Sockets {
     /// When to accept again, if dialers may be waiting that no event will announce.
     accept_at: Option<Instant>,
     connections: MeshConnections,
-    /// When each recent connection, in or out, must be established, or have been left.
+    /// When each recent connection, in or out, is next checked for being open.
     /// Earliest first.
     deadlines: VecDeque<(Instant, Token)>,
 }
@@ -67,7 +67,7 @@ impl Poller {
                 LISTENER => self.sockets.accept(on_event),
                 token => {
                     let hangup = event.is_read_closed() || event.is_error();
-                    self.sockets.serve(token, hangup, on_event);
+                    self.sockets.connections.serve(token, hangup, on_event);
                 }
             }
         }
@@ -78,12 +78,6 @@ impl Poller {
 }
 
 impl Sockets {
-    fn serve(&mut self, token: Token, hangup: bool, on_event: &mut impl FnMut(Event<'_>)) {
-        if let Some(left) = self.connections.serve(token, hangup, on_event) {
-            self.start_deadline(left);
-        }
-    }
-
     fn read_notices(&mut self, on_event: &mut impl FnMut(Event<'_>)) {
         for notice in self.board.take_notices() {
             match notice {
@@ -99,10 +93,9 @@ impl Sockets {
     }
 
     fn dial(&mut self, link: Token) {
-        self.connections
-            .dial(link)
-            .into_iter()
-            .for_each(|connection| self.start_deadline(connection));
+        if let Some(connection) = self.connections.dial(link) {
+            self.start_deadline(connection);
+        }
     }
 
     fn accept(&mut self, on_event: &mut impl FnMut(Event<'_>)) {

@@ -22,8 +22,8 @@ const SPARES_MAX: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Queue {
-    /// Oldest first, none of them empty, each with whether it begins in the middle of a frame.
-    records: VecDeque<(Record, bool)>,
+    /// Oldest first, none of them empty.
+    records: VecDeque<Record>,
     /// Records that have been delivered, whose memory is used again.
     spares: Vec<Record>,
 }
@@ -33,13 +33,13 @@ impl Queue {
     pub fn push(&mut self, parts: &[&[u8]], attachment: Option<&mut Buffer>) {
         let len = 1 + parts.iter().map(|part| part.len()).sum::<usize>();
         let attached = attachment.as_ref().map_or(0, |attachment| attachment.len());
-        let fits = self.records.back_mut().is_some_and(|(record, _)| {
+        let fits = self.records.back_mut().is_some_and(|record| {
             record.inline().len() + HEADER_BYTES + len <= INLINE_BYTES_MAX
                 && record.len() + attached <= RECORD_BYTES_TARGET
                 && record.contents().1.len() < ATTACHMENTS_MAX
         });
         if !fits {
-            self.begin_record(false);
+            self.begin_record();
         }
         self.write(&(len as u32).to_le_bytes());
         self.write(&[u8::from(attachment.is_some())]);
@@ -54,11 +54,9 @@ impl Queue {
         self.records.append(&mut other.records);
     }
 
-    /// Takes the oldest record. With `only_to_finish_frame`, it leaves one that begins a frame.
-    pub fn pop(&mut self, only_to_finish_frame: bool) -> Option<Record> {
-        let oldest =
-            self.records.pop_front_if(|(_, mid_frame)| *mid_frame || !only_to_finish_frame);
-        oldest.map(|(record, _)| record)
+    /// Takes the oldest record.
+    pub fn pop(&mut self) -> Option<Record> {
+        self.records.pop_front()
     }
 
     pub fn recycle(&mut self, mut record: Record) {
@@ -75,16 +73,16 @@ impl Queue {
         {
             inline.append(front);
             bytes = rest;
-            self.begin_record(true);
+            self.begin_record();
         }
         self.newest().inline().append(bytes);
     }
 
-    fn begin_record(&mut self, mid_frame: bool) {
-        self.records.push_back((self.spares.pop().unwrap_or_default(), mid_frame));
+    fn begin_record(&mut self) {
+        self.records.push_back(self.spares.pop().unwrap_or_default());
     }
 
     fn newest(&mut self) -> &mut Record {
-        &mut self.records.back_mut().expect("a record is begun before it is written to").0
+        self.records.back_mut().expect("a record is begun before it is written to")
     }
 }

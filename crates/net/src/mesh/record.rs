@@ -156,10 +156,6 @@ impl RecordWriter {
         self.push(Record::default(), false);
     }
 
-    pub fn said_goodbye(&self) -> bool {
-        self.said_goodbye
-    }
-
     /// Offers what is unwritten to `sink`, which returns how many bytes it took, or `None` if it is
     /// full. Returns whether everything has been written.
     pub fn write(
@@ -190,7 +186,7 @@ impl RecordWriter {
     }
 
     /// Gives back the reclaimable records that are still kept, as they were before they were sealed.
-    /// Unless everything had been written, the connection cannot be used again.
+    /// The connection must have ended, since one of them may have been written in part.
     pub fn reclaim(&mut self) -> impl DoubleEndedIterator<Item = Record> {
         (self.written_records, self.written_bytes, self.kept_bytes) = (0, 0, 0);
         self.records.drain(..).filter_map(|(mut record, opener)| {

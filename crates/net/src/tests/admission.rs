@@ -124,13 +124,13 @@ async fn a_mesh_admits_only_honest_dialers() {
     stranger.send(peer.addr(), b"halo");
     assert_eq!(stranger.next(), Seen::Broken(peer.addr()));
 
-    let opening = [&greeting::request(Service::Peer)[..], &[0; 24]].concat();
+    let opening = [&greeting::request(Service::Peer)[..], &[0; 25]].concat();
     until_dropped(
         dial(peer.addr(), &ours, Some(&ours)),
         &[&opening[..], &[1, 0, 0, 0, 9]].concat(),
     );
 
-    let (mut greedy, mut answer) = (dial(peer.addr(), &ours, Some(&ours)), [0; 36]);
+    let (mut greedy, mut answer) = (dial(peer.addr(), &ours, Some(&ours)), [0; 37]);
     greedy.write_all(&opening).unwrap();
     greedy.read_exact(&mut answer).unwrap();
     let (sealer, _) = ciphers(&greedy.conn.into(), &opening, &answer).unwrap();

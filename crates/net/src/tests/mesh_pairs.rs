@@ -1,4 +1,4 @@
-//! Two meshes with links to each other. Which of them moves is random, so each test plays both parts.
+//! Two meshes with links to each other. Whose connection they share is random, so each test plays both parts.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ fn pair(a: &Polled, b: &Polled) -> (Arc<Link>, Arc<Link>) {
 }
 
 #[test]
-fn frames_keep_their_order_while_a_link_moves() {
+fn frames_keep_their_order_while_both_dial() {
     let (access, bytes) = (cluster(), pattern(3 << 20));
     for round in 0..12 {
         let (a, b) = (Polled::new(&access), Polled::new(&access));
@@ -90,7 +90,7 @@ fn a_shared_connection_breaks_with_the_peer() {
     std::thread::scope(|scope| (0..12).for_each(|_| drop(scope.spawn(lose_peer))));
 }
 
-/// Connections are cut at either end: in frames, between them, while links move and while they dial.
+/// Connections are cut at either end: in frames, between them, and while links dial.
 #[test]
 fn every_frame_arrives_once_and_in_order_while_connections_keep_failing() {
     let (access, bytes) = (cluster(), pattern(7 << 20));
@@ -126,7 +126,6 @@ fn what_arrives_does_not_flush_what_is_held() {
     let (a, b) = (Polled::new(&access), Polled::new(&access));
     for (from, to) in [(&a, &b), (&b, &a)] {
         pair(from, to);
-        // A second round trip shows that the move is over.
         let (link, _) = pair(from, to);
         let finish_poll = || {
             to.send(from.addr(), b"marker");
@@ -141,4 +140,49 @@ fn what_arrives_does_not_flush_what_is_held() {
         link.flush();
         to.expect_frame(b"held");
     }
+}
+
+#[test]
+fn two_meshes_share_a_connection_in_whatever_order_they_dial_and_poll() {
+    let access = cluster();
+    // Each bit says which mesh polls next. The second begins to dial after `delay` polls.
+    for (order, delay) in (0..64_u32).flat_map(|n| [0, 2, 5, 40].map(|delay| (n, delay))) {
+        let meshes = [(); 2].map(|()| Mesh::bind(any_port(), &access).unwrap());
+        let addrs = meshes.each_ref().map(Mesh::local_addr);
+        let mut links = vec![meshes[0].link(addrs[1])];
+        let mut order = order.wrapping_mul(2_654_435_761) | 2;
+        for polls in 0.. {
+            links.extend((polls == delay).then(|| meshes[1].link(addrs[0])));
+            if links.len() == 2 && links.iter().all(|link| link.is_established()) {
+                break;
+            }
+            order = order.rotate_right(1);
+            let mesh = &meshes[if polls < 32 { order as usize % 2 } else { polls % 2 }];
+            mesh.poll(Some(Duration::ZERO), &mut |event| panic!("{event:?}"));
+        }
+        wait_until(|| {
+            meshes.iter().for_each(|mesh| mesh.poll(Some(Duration::ZERO), &mut |_| {}));
+            connections(addrs) == 1
+        });
+    }
+}
+
+/// A connection that the peer dialled starts with the long timeout of a mere receiver.
+#[test]
+fn a_link_breaks_if_its_peer_pauses_as_it_takes_the_peers_connection() {
+    let access = cluster();
+    let [mut a, b] = [(); 2].map(|()| Mesh::bind(any_port(), &access).unwrap());
+    let silence = Duration::from_secs(4);
+    a.set_timeouts(crate::LinkTimeouts { silence, reconnect: silence });
+    // The poll that establishes the second link also gives up its own connection, and `b` never answers.
+    for (from, to) in [(&b, &a), (&a, &b)] {
+        let link = from.link(to.local_addr());
+        wait_until(|| {
+            [to, from].iter().for_each(|mesh| mesh.poll(Some(Duration::ZERO), &mut |_| {}));
+            link.is_established()
+        });
+    }
+    let a = Polled::start(a);
+    a.send(b.local_addr(), &pattern(48 << 20));
+    assert_eq!(a.next(), Seen::Broken(b.local_addr()));
 }

@@ -31,7 +31,7 @@ fn records() -> Vec<Record> {
                 _ => queue.push(&[&frame[..1]], Some(&mut frame[1..].into())),
             }
         }
-        queue.pop(false).unwrap()
+        queue.pop().unwrap()
     };
     SIZES.map(record).into()
 }
