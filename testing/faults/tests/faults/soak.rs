@@ -42,7 +42,7 @@ pub fn five_controllers() {
     soak(Shape { controllers: 5, ..Shape::new(7, 2) });
 }
 
-/// From six cores on, workers on the loopback keep a connection each way, where others share one.
+/// Many cores send on one link at once, while another reads its connection.
 pub fn many_cores_on_loopback() {
     soak(Shape { cores: 6, loopback: true, ..Shape::new(7, 2) });
 }

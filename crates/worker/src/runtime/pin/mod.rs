@@ -1,5 +1,5 @@
-//! Ties each core's thread to one CPU and makes it give way, on a machine that its workers fill
-//! (`journal/giving-way.md`).
+//! Ties each core's thread to one CPU, if the node has as many CPUs as cores. If those are all the
+//! machine's CPUs, it also makes the cores give way (`journal/one-policy.md`).
 //!
 //! With every CPU busy, whatever carries halos through the system has to displace a task. Left to
 //! itself, Linux makes it wait for the next tick, which is longer than a halo can spare. But a core
@@ -23,6 +23,8 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(40);
 pub struct Pins {
     /// The CPUs that the process was given.
     allowed: CpuSet,
+    /// Whether those are all that the machine has, which leaves none for the system's own threads.
+    gives_way: bool,
     pinned: Mutex<Vec<Pinned>>,
 }
 
@@ -35,13 +37,18 @@ struct Pinned {
 impl Pins {
     pub fn new() -> Arc<Self> {
         let allowed = sched_getaffinity(None).unwrap_or_default();
-        Arc::new(Self { allowed, pinned: Mutex::default() })
+        Arc::new(Self {
+            allowed,
+            gives_way: allowed.count() >= system::cpus_online(),
+            pinned: Mutex::default(),
+        })
     }
 
     /// Pins the calling thread. If that is refused, it is only slower.
     pub fn pin(&self, cpu: usize) {
         let thread = gettid();
-        match system::confine(thread, &only(cpu)).and_then(|()| system::give_way()) {
+        let give_way = |()| if self.gives_way { system::give_way() } else { Ok(()) };
+        match system::confine(thread, &only(cpu)).and_then(give_way) {
             Ok(()) => {
                 self.pinned.lock().push(Pinned { thread, cpu, starvation: Starvation::default() });
             }
@@ -60,7 +67,7 @@ impl Pins {
                 false => pinned.iter_mut().for_each(|pinned| pinned.starvation.look_away()),
             }
             let cores = pinned.iter().map(|pinned| &pinned.starvation);
-            session.set_low(should_give_way(cores, Instant::now()));
+            session.set_low(self.gives_way && should_give_way(cores, Instant::now()));
             drop(pinned);
             std::thread::sleep(WATCH_INTERVAL);
         }

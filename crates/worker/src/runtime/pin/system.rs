@@ -32,6 +32,13 @@ pub fn give_way() -> io::Result<()> {
     if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
+/// How many CPUs the machine has, including those that this process may not use.
+#[allow(unsafe_code)]
+pub fn cpus_online() -> u32 {
+    // SAFETY: the call takes no pointer, and changes nothing.
+    unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) }.try_into().unwrap_or(0)
+}
+
 /// Keeps a thread and its processes on these CPUs.
 pub fn confine(thread: Pid, cpus: &CpuSet) -> io::Result<()> {
     Ok(family(thread).try_for_each(|process| sched_setaffinity(Some(process), cpus))?)
