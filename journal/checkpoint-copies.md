@@ -29,6 +29,16 @@ leader reaches both, each retry then picks the same set and fails for ever. So t
 whoever is left, repair covers pending packs too, and a holder that was late is passed over for a while.
 Only the inventory says that a checkpoint is safe, so nothing is weaker for it.
 
+## Draining a machine
+
+At first `drain` moved only work. A running job soon saves a checkpoint without the machine, but a suspended or failed job never does, and nor are record pages or
+unchanged fields written again. A review drained the three holders of a pack, removed them as the guide said, and lost the checkpoint.
+
+A copy on a drained machine now does not count, so the ordinary repair makes another. We did not force a fresh checkpoint instead, since a job without workers cannot write one.
+The leader calls a machine safe to remove when it has no rank, no needed pack relies on it, and no pending checkpoint is on its way there. Without the last condition, a
+checkpoint that began before the drain could be acknowledged afterwards, on the very machines that were about to go. The command waits for this by default, since
+scripts remove a machine as soon as it returns. If too few machines are up for it ever to be safe, the command says that and returns.
+
 ## Exports
 
 Nodes write their own packs to shared storage, since 3 TB through one client would outlast a batch

@@ -123,7 +123,7 @@ So for every such S, one of the two histories waits, and a design only chooses w
 - *S is one of three machines, each with a controller and a node.* Surviving the loss of one machine is the point of having three, so (1) must hold. A power cut from which one never
   returns must therefore wait. It does not if that machine had been excused before, nor if there is a fourth.
 
-That leaves these waits. The status names the controllers and machines that would end each.
+That leaves these waits. `stencil status` and `stencil why` name the controllers and machines that would end each.
 
 1. **One controller is absent, one is old, and the third lacks a commit.** The only copy is with the absent one.
 2. **One is absent and not excused, another restarts, and too few witnesses answer.** This is history (2), where we chose (1).

@@ -103,6 +103,12 @@ impl Manifest {
         self.pending.as_ref().map(|(id, _)| *id)
     }
 
+    /// Whether the pending checkpoint is being written to this machine.
+    pub fn is_writing_to(&self, machine: &MachineName) -> bool {
+        self.pending()
+            .is_some_and(|id| self.cut(id).holders.iter().flatten().any(|it| it == machine))
+    }
+
     /// Notes that an order just sequenced writes this field.
     pub fn mark_written(&mut self, field: FieldId) {
         self.marked.insert(field);

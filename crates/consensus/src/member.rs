@@ -279,7 +279,7 @@ impl Member {
     /// Why this member cannot be elected or commit, although a quorum follows it.
     fn stall(&self) -> Option<Waiting> {
         let is_following = matches!(self.current_sighting(), Sighting::Other(Some(_)));
-        self.certifier.stalled_for(self.config.timing.lapse()).filter(|_| !is_following)
+        self.certifier.stall(self).filter(|_| !is_following)
     }
 
     pub fn status(&self) -> Status {

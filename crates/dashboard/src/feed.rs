@@ -64,7 +64,11 @@ impl Feed {
     pub fn with_status<R>(&self, look: impl FnOnce(&Cached<Status>) -> R) -> R {
         let mut status = self.status.lock();
         status.refresh(COSTLY_AGE_MAX, |kept| {
-            let fresh = kept.insert(self.cluster.status()?);
+            let mut fresh = self.cluster.status()?;
+            if let Some(earlier) = kept.take_if(|_| fresh.leader.is_none()) {
+                (fresh.jobs, fresh.excluded) = (earlier.jobs, earlier.excluded);
+            }
+            let fresh = kept.insert(fresh);
             let mut jobs = self.jobs.lock();
             let feed = |name: &String| (name.clone(), jobs.get(name).cloned().unwrap_or_default());
             *jobs = fresh.jobs.iter().map(|job| &job.name).map(feed).collect();

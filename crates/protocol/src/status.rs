@@ -19,12 +19,47 @@ pub struct ClusterStatus {
     pub jobs: Vec<JobStatus>,
     /// Machines that get no work, and why.
     pub excluded: Vec<(MachineName, String)>,
+    /// How far each drained machine is from being safe to remove. Only the leader knows.
+    pub drains: Vec<(MachineName, DrainState)>,
     /// What keeps this controller from voting, if anything does.
     pub waiting: Option<String>,
     /// The machines whose nodes are witnesses for the controllers' log, unless those are changing.
     pub witnesses: Vec<MachineName>,
     /// The CPU time that its process has used.
     pub cpu_ms: u64,
+}
+
+/// What keeps a drained machine from being removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DrainState {
+    /// Nothing does.
+    Safe,
+    /// The leader is new, and has yet to hear from every machine.
+    Unknown,
+    /// Its node is not connected, so its copies can be neither listed nor moved.
+    Absent,
+    /// It still runs part of a job.
+    Working,
+    /// Some packs rely on its copies, or a checkpoint is still being written to it.
+    Copying,
+    /// The same, but too few other machines are up to take the copies.
+    NoRoom,
+}
+
+impl std::fmt::Display for DrainState {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Safe => "drained, and safe to remove",
+            Self::Unknown => "draining: the leader has yet to hear from every machine",
+            Self::Absent => "drained, but its node is not connected, so its copies cannot be moved",
+            Self::Working => "draining: its work is moving to other machines",
+            Self::Copying => "draining: its copies are being made again on other machines",
+            Self::NoRoom => {
+                "idle, but not safe to remove: fewer than three other machines can take its copies; \
+                 add a machine, or export first"
+            }
+        })
+    }
 }
 
 /// What a process is for.

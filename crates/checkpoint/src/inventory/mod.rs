@@ -2,6 +2,7 @@
 
 mod confirmation;
 mod copies;
+mod drain;
 mod reconcile;
 mod restore;
 mod verify;
@@ -140,15 +141,6 @@ impl Inventory {
         }
     }
 
-    /// Keeps new copies off a machine, as long as there are enough others, or lets them back.
-    pub fn set_drained(&mut self, name: &MachineName, drained: bool) {
-        if drained {
-            self.drained.insert(name.clone());
-        } else {
-            self.drained.remove(name);
-        }
-    }
-
     /// Where the next checkpoint should go, or `None` if too few machines are connected.
     pub fn copysets(&self, now_ms: u64) -> Option<Copysets> {
         let mut machines: Vec<_> = self.machines.iter().collect();
@@ -229,8 +221,9 @@ impl Inventory {
     }
 
     /// `None` for a machine that should get copies. Of the others, the least is the best.
+    /// A drained machine is the worst, since it may be removed at any moment.
     pub(crate) fn reluctance(&self, name: &MachineName, now_ms: u64) -> Option<u64> {
         let failed = self.failed_at_ms.get(name).filter(|&&at_ms| now_ms < at_ms + SHUN_MS);
-        failed.copied().or(self.drained.contains(name).then_some(0))
+        self.drained.contains(name).then_some(u64::MAX).or(failed.copied())
     }
 }

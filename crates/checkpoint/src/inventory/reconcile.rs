@@ -10,7 +10,7 @@ use stencil_protocol::{JobId, MachineName, PackId};
 
 use super::Inventory;
 use super::copies::GroupId;
-use crate::{Copysets, Manifest};
+use crate::{COPIES, Copysets, Manifest};
 
 const REPAIRS_MAX: usize = 256;
 const REPAIRS_PER_TARGET_MAX: usize = 4;
@@ -118,7 +118,12 @@ impl Inventory {
                 at_ms <= self.now_ms || self.has_lost_recipient(pack, manifest)
             })
         });
-        let mut due: Vec<_> = due.collect();
+        // The packs of a pending checkpoint are still arriving, and are moved once it is saved.
+        let leaving = self.packs_to_evacuate().into_iter().filter_map(in_use);
+        let leaving = leaving.filter(|(pack, manifest)| {
+            manifest.pending() != Some(pack.checkpoint) && !self.repairs.contains_key(pack)
+        });
+        let mut due = Vec::from_iter(BTreeMap::from_iter(due.chain(leaving)));
         if due.is_empty() {
             return Vec::new();
         }
@@ -171,7 +176,8 @@ impl Inventory {
         let willing = lacking().find(|name| reluctance(name).is_none());
         let target = willing.or_else(|| lacking().min_by_key(reluctance))?.clone();
         let busy = self.repairs.values().filter(|other| other.target.as_ref() == Some(&target));
-        if busy.count() >= REPAIRS_PER_TARGET_MAX {
+        let is_useless = entry.holders.len() >= COPIES && self.drained.contains(&target);
+        if is_useless || busy.count() >= REPAIRS_PER_TARGET_MAX {
             return None;
         }
         let mut sources: Vec<_> = entry.holders.iter().map(|h| self.machines[h].store).collect();

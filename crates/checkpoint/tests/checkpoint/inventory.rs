@@ -274,3 +274,41 @@ fn a_new_pack_whose_holder_is_gone_is_copied_without_a_grace() {
     world.store(late_holder, late_pack);
     assert_eq!(reconcile(&mut world), 1);
 }
+
+#[test]
+fn packs_and_pages_leave_drained_machines_before_those_are_called_unneeded() {
+    let mut world = World::new(6);
+    world.save(&[0, 1]);
+    let (pack, page) = (world.first_pack(), world.manifest.page(0));
+    let drained = world.holders(pack);
+    drained.iter().for_each(|&holder| world.store(holder, page));
+    // A checkpoint that began before the drain arrives afterwards, and inherits one field.
+    world.begin(&[1]);
+    drained.iter().for_each(|&holder| world.inventory.set_drained(&machine(holder), true));
+    let is_needed = |world: &World, holder: &u16| {
+        let (name, owner) = (machine(*holder), |_| Owner::Live(&world.manifest));
+        world.inventory.relies_on(&name, owner) || world.manifest.is_writing_to(&name)
+    };
+    world.settle(0);
+    assert!(drained.iter().all(|holder| is_needed(&world, holder)));
+    world.deliver(0);
+    assert!(world.acknowledge());
+    assert!(drained.iter().all(|holder| is_needed(&world, holder)));
+
+    world.settle(0);
+    assert!(!drained.iter().any(|holder| is_needed(&world, holder)));
+    for pack in world.manifest.saved_packs().chain([page]) {
+        assert_eq!(world.holders(pack).iter().filter(|it| !drained.contains(it)).count(), 3);
+    }
+}
+
+#[test]
+fn a_drained_machine_stays_needed_while_too_few_others_are_up() {
+    let mut world = World::new(4);
+    world.save(&[0]);
+    world.inventory.set_drained(&machine(0), true);
+    world.disconnect(1);
+    world.settle(60_000);
+    assert!(world.inventory.relies_on(&machine(0), |_| Owner::Live(&world.manifest)));
+    assert!(!world.inventory.can_evacuate());
+}

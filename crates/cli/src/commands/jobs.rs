@@ -6,12 +6,12 @@ use stencil_protocol::client::Outcome;
 use stencil_protocol::status::{JobState, JobStatus};
 
 use crate::table::{self, optional};
-use crate::{ClusterArg, Context, Result};
+use crate::{ClusterArg, Context, Error, Result};
 
 pub(crate) fn run(cluster: ClusterArg, context: &Context) -> Result<()> {
-    let status = cluster.connect()?.status()?;
+    let status = cluster.connect()?.status_with_leader()?;
     if status.leader.is_none() {
-        context.note("No controller leads, so this may be out of date.");
+        return Err(Error::refused(status.remarks().join(" ")));
     }
     if context.json {
         status.jobs.iter().for_each(|job| context.emit(&to_json(job), || ""));

@@ -45,8 +45,10 @@ fn job_output(cluster: &ClusterArg, name: &str, follow: bool, context: &Context)
     let cluster = cluster.connect()?;
     let is_over = || {
         let is_live = |state: &JobState| !matches!(state, JobState::Ended(_));
-        let jobs = cluster.status().map(|status| status.jobs);
-        jobs.is_ok_and(|jobs| !jobs.iter().any(|job| job.name == name && is_live(&job.state)))
+        let status = cluster.status().ok().filter(|status| status.leader.is_some());
+        status.is_some_and(|status| {
+            !status.jobs.iter().any(|job| job.name == name && is_live(&job.state))
+        })
     };
     let (mut next, mut quiet_polls) = (0, 0);
     loop {

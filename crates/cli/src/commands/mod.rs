@@ -3,6 +3,7 @@
 mod bench;
 mod completions;
 mod dashboard;
+mod drain;
 mod events;
 mod export;
 mod init;
@@ -79,10 +80,10 @@ pub(crate) enum Command {
     Export(export::Args),
     /// Make a job from an export, for its driver to carry on
     Resume(resume::Args),
-    /// Take all work off a machine, and keep it off
-    Drain(requests::Drain),
+    /// Move all work and checkpoint copies off a machine, and wait until it is safe to remove
+    Drain(drain::Args),
     /// Let a drained machine take work again
-    Undrain(requests::Drain),
+    Undrain(drain::ForMachine),
     /// Run a benchmark
     #[command(subcommand)]
     Bench(bench::Bench),
@@ -131,8 +132,8 @@ impl Command {
             Self::Move(args) => requests::move_partitions(args, context),
             Self::Export(args) => export::run(args, context),
             Self::Resume(args) => resume::run(args, context),
-            Self::Drain(args) => requests::drain(args, true, context),
-            Self::Undrain(args) => requests::drain(args, false, context),
+            Self::Drain(args) => drain::drain(args, context),
+            Self::Undrain(args) => drain::undrain(args, context),
             Self::Init(args) => init::run(args, context),
             Self::Controller(args) => roles::controller::run(args),
             Self::Node(args) => roles::node::run(args, context),

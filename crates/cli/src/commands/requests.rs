@@ -1,14 +1,14 @@
-//! `stencil cancel`, `retry`, `move`, `drain` and `undrain`: requests that are applied at most once.
+//! `stencil cancel`, `retry` and `move`: requests that are applied at most once.
 
 use serde_json::json;
 use stencil_client::Key;
 use stencil_client::words::count;
 use stencil_model::PartitionId;
+use stencil_protocol::WorkerName;
 use stencil_protocol::client::{Moves, RetryKey};
-use stencil_protocol::{MachineName, WorkerName};
 
 use super::options::{JobArg, worker_name};
-use crate::{ClusterArg, Context, Error, Exit, Result};
+use crate::{Context, Error, Exit, Result};
 
 #[derive(clap::Args)]
 pub(crate) struct KeyArg {
@@ -98,25 +98,4 @@ pub(crate) fn move_partitions(args: Move, context: &Context) -> Result<()> {
     let name = &args.job.name;
     let accepted = format!("Moving {moved} of {name}.");
     args.key.send(context, &accepted, |key| cluster.move_partitions(name, moves, key))
-}
-
-#[derive(clap::Args)]
-pub(crate) struct Drain {
-    /// The machine, as `stencil status` names it
-    machine: String,
-    #[command(flatten)]
-    cluster: ClusterArg,
-    #[command(flatten)]
-    key: KeyArg,
-}
-
-pub(crate) fn drain(args: Drain, drained: bool, context: &Context) -> Result<()> {
-    let cluster = args.cluster.connect()?;
-    let accepted = match drained {
-        true => {
-            format!("Work is moving off {}. `stencil status` shows when it is idle.", args.machine)
-        }
-        false => format!("{} takes work again.", args.machine),
-    };
-    args.key.send(context, &accepted, |key| cluster.drain(MachineName(args.machine), drained, key))
 }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use stencil_client::Status;
 use stencil_client::words::count;
-use stencil_protocol::status::{Process, Role};
+use stencil_protocol::status::{DrainState, Process, Role};
 
 use super::jobs;
 use crate::local::{Census, Layout};
@@ -26,7 +26,7 @@ struct Row {
 }
 
 pub(crate) fn run(cluster: ClusterArg, context: &Context) -> Result<()> {
-    let asked = cluster.connect()?.with_timeout(TIMEOUT).status();
+    let asked = cluster.connect()?.with_timeout(TIMEOUT).status_with_leader();
     let census = Layout::read(&cluster.folder)?.map(|_| Census::take(&cluster.folder));
     let mut status = match asked {
         Err(stencil_client::Error::Unreachable(why))
@@ -65,9 +65,10 @@ fn natural(name: &str) -> (String, usize, String) {
 }
 
 fn to_json(status: &Status, rows: &[Row]) -> Value {
-    let excluded = status.excluded.iter();
-    let excluded =
-        excluded.map(|(machine, reason)| json!({ "machine": machine, "reason": reason }));
+    let excluded = status.excluded.iter().map(|(machine, reason)| {
+        let is_safe = status.drains.get(machine) == Some(&DrainState::Safe);
+        json!({ "machine": machine, "reason": reason, "safe_to_remove": is_safe })
+    });
     let waiting =
         status.waiting.iter().map(|(address, why)| json!({ "address": address, "reason": why }));
     json!({
@@ -88,15 +89,7 @@ fn to_text(status: &Status, rows: &[Row]) -> String {
     if !status.jobs.is_empty() {
         sections.push(jobs::to_table(&status.jobs));
     }
-    if !status.silent.is_empty() {
-        sections.push(format!("No answer from the controllers at {}.", status.silent.join(", ")));
-    }
-    for (address, why) in &status.waiting {
-        sections.push(format!("The controller at {address} is held up: {why}."));
-    }
-    if status.leader.is_none() {
-        sections.push("No controller leads, so jobs wait and requests are refused.".to_owned());
-    }
+    sections.extend(status.remarks());
     sections.join("\n\n")
 }
 
@@ -107,6 +100,7 @@ fn cells(Row { process, connected }: &Row, status: &Status) -> [String; 6] {
         Role::Controller => {
             ("controller", if process.leader { "leader" } else { "follower" }.into())
         }
+        Role::Node if let Some(drain) = status.drains.get(machine) => ("node", drain.to_string()),
         Role::Node => ("node", excluded.map_or("up".into(), |(_, why)| why.clone())),
         Role::Worker => {
             let doing = process.job.as_ref().map_or("idle".into(), |job| format!("runs {job}"));

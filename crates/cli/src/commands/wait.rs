@@ -10,7 +10,8 @@ use crate::{Context, Result};
 
 pub(crate) fn run(cluster: &Cluster, name: &str, context: &Context) -> Result<()> {
     let expected = || {
-        let jobs = cluster.status().ok()?.jobs.into_iter().filter(|job| job.name == name);
+        let jobs =
+            cluster.status_with_leader().ok()?.jobs.into_iter().filter(|job| job.name == name);
         Some(jobs.max_by_key(|job| job.id)?.iterations?.0)
     };
     // A submitted job's length is known only once its driver has run.

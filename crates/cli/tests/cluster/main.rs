@@ -5,6 +5,7 @@ mod exports;
 mod hostile;
 mod local;
 mod options;
+mod outages;
 mod submit;
 mod supervision;
 #[path = "../support/mod.rs"]

@@ -173,7 +173,7 @@ fn a_drain_and_a_move_cross_edits_and_a_kill_and_give_the_same_answers() {
     let spec = JobSpec { workers: Some(3), spares: 1, ..spec() };
     let mut twins = Twins::new(&bed, spec);
     let busy: Vec<_> = held(&bed).into_keys().collect();
-    bed.lab().ask(&format!("drain {}", busy[0]));
+    bed.lab().ask(&format!("drain {} --no-wait", busy[0]));
     twins.replace([4, 5, 6], 100);
     eventually("the drained machine is idle", || {
         twins.step_and_compare();

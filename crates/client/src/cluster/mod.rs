@@ -19,7 +19,7 @@ use stencil_model::Failure;
 use stencil_net::{Access, Role};
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{
-    Exporting, JobSpec, Moves, Origin, Outcome, Reply, Request, RetryKey,
+    Exporting, JobSpec, Moves, Origin, Outcome, Refusal, Reply, Request, RetryKey,
 };
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::{Event, EventKind, JobState, Printed};
@@ -36,6 +36,8 @@ use crate::{Error, Interrupt, Job, Result};
 
 /// Long enough for an election, or for a cluster that has only just been started.
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// An election usually takes less than this.
+const ELECTION_TIME: Duration = Duration::from_secs(2);
 
 /// The way to one cluster's controllers. Clones are cheap, and share a background thread.
 ///
@@ -144,9 +146,19 @@ impl Cluster {
         self.apply(key, |key| Request::Resume { key, spec, origin: Box::new(origin) })
     }
 
-    /// What the job `name` waits for, in a sentence.
+    /// What the job `name` waits for. If no controller leads, it says what they wait for.
     pub fn why(&self, name: &str) -> Result<String> {
-        match self.ask_first(Request::Why(name.to_owned()))?.0 {
+        let ask = |timeout| self.ask(Request::Why(name.to_owned()), false, Some(timeout));
+        let answer = match ask(self.timeout.min(ELECTION_TIME)) {
+            Err(Error::Refused(Refusal::NotLeader(_)) | Error::Unreachable(_)) => {
+                match self.status()? {
+                    status if status.leader.is_none() => return Ok(status.remarks().join(" ")),
+                    _ => ask(self.timeout)?,
+                }
+            }
+            answer => answer?,
+        };
+        match answer.0 {
             Reply::Why(why) => Ok(why),
             reply => Err(unexpected(&reply)),
         }
@@ -162,7 +174,12 @@ impl Cluster {
 
     /// The processes and jobs, from every controller that answers. It needs no leader.
     pub fn status(&self) -> Result<Status> {
-        self.block_on(status::gather(self.controllers.clone(), self.timeout))?
+        self.block_on(status::gather(self.controllers.clone(), self.timeout, false))?
+    }
+
+    /// The same, but it waits for a leader until the timeout, since only a leader lists jobs.
+    pub fn status_with_leader(&self) -> Result<Status> {
+        self.block_on(status::gather(self.controllers.clone(), self.timeout, true))?
     }
 
     /// The events of the job `name` from its start: those so far, or with `follow` all until it ends.
@@ -184,7 +201,7 @@ impl Cluster {
         }
         let Some(reason) = failure else { return self.wait_for_script(events.job()) };
         // The event has the cause only as text, which must do if the cluster has forgotten the job.
-        let jobs = self.status().map(|status| status.jobs).unwrap_or_default();
+        let jobs = self.status_with_leader().map(|status| status.jobs).unwrap_or_default();
         Err(match jobs.into_iter().find(|job| Some(job.id) == events.job()).map(|job| job.state) {
             Some(JobState::Ended(Outcome::Cancelled)) => Error::Cancelled,
             Some(JobState::Ended(Outcome::Failed(failure))) => failure.into(),

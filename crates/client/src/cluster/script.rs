@@ -18,7 +18,8 @@ impl Cluster {
     pub(super) fn wait_for_script(&self, id: Option<JobId>) -> Result<()> {
         let (mut pause, mut missing_for) = (FIRST_PAUSE, Duration::ZERO);
         loop {
-            let job = match self.status() {
+            let job = match self.status_with_leader() {
+                Ok(status) if status.leader.is_none() => continue,
                 Ok(status) => status.jobs.into_iter().find(|job| Some(job.id) == id),
                 Err(Error::Unreachable(_)) => continue,
                 Err(error) => return Err(error),

@@ -1,11 +1,12 @@
 //! One view of the cluster, merged from every controller's.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{Reply, Request};
-use stencil_protocol::status::{ClusterStatus, JobStatus, Process};
+use stencil_protocol::status::{ClusterStatus, DrainState, JobStatus, Process};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,10 +25,13 @@ pub struct Status {
     pub leader_cpu: Option<Duration>,
     /// The controllers that answered, then the nodes and workers that the leader knows.
     pub processes: Vec<Process>,
-    /// Live jobs, and the latest that ended. Without a leader they may be out of date.
+    /// Live jobs, and the latest that ended. Empty without a leader, since any other controller
+    /// may lag behind what clients have already been told.
     pub jobs: Vec<JobStatus>,
-    /// Machines that get no work, and why.
+    /// Machines that get no work, and why. Empty without a leader.
     pub excluded: Vec<(MachineName, String)>,
+    /// How far each drained machine is from being safe to remove.
+    pub drains: BTreeMap<MachineName, DrainState>,
     /// The addresses of the controllers that did not answer.
     pub silent: Vec<String>,
     /// The addresses of the controllers that cannot vote or commit yet, and why.
@@ -36,7 +40,25 @@ pub struct Status {
     pub witnesses: Vec<MachineName>,
 }
 
-pub(super) async fn gather(controllers: Arc<Controllers>, timeout: Duration) -> Result<Status> {
+impl Status {
+    /// What is wrong with the controllers, in sentences.
+    pub fn remarks(&self) -> Vec<String> {
+        let no_leader = "No controller leads, so jobs wait and requests are refused.";
+        let silent = format!("No answer from the controllers at {}.", self.silent.join(", "));
+        let mut remarks = Vec::from_iter(self.leader.is_none().then(|| no_leader.to_owned()));
+        remarks.extend((!self.silent.is_empty()).then_some(silent));
+        let held_up = |(at, why): &(_, _)| format!("The controller at {at} is held up: {why}.");
+        remarks.extend(self.waiting.iter().map(held_up));
+        remarks
+    }
+}
+
+/// Asks until some controller answers, and with `wants_leader` until one leads, or time is up.
+pub(super) async fn gather(
+    controllers: Arc<Controllers>,
+    timeout: Duration,
+    wants_leader: bool,
+) -> Result<Status> {
     let start = Instant::now();
     loop {
         let mut tasks = JoinSet::new();
@@ -64,7 +86,11 @@ pub(super) async fn gather(controllers: Arc<Controllers>, timeout: Duration) -> 
             continue;
         }
         if let Some(status) = merge(views, silent) {
-            return Ok(status);
+            if status.leader.is_some() || !wants_leader || start.elapsed() >= timeout {
+                return Ok(status);
+            }
+            sleep(RETRY).await;
+            continue;
         }
         let why = errors.first().map_or("none is listed".into(), ToString::to_string);
         if errors.iter().all(stencil_net::Error::is_misconfiguration) {
@@ -109,12 +135,14 @@ fn merge(mut views: Vec<ClusterStatus>, silent: Vec<String>) -> Option<Status> {
     let processes = views.iter().map(controller).chain(best.processes.iter().cloned()).collect();
     let waits =
         |view: &ClusterStatus| Some((view.controller.address.clone(), view.waiting.clone()?));
+    let leading = Some(best).filter(|view| view.controller.leader);
     Some(Status {
         leader_cpu: leader.as_ref().map(|_| Duration::from_millis(best.cpu_ms)),
         leader,
         processes,
-        jobs: best.jobs.clone(),
-        excluded: best.excluded.clone(),
+        jobs: leading.map_or_else(Vec::new, |view| view.jobs.clone()),
+        excluded: leading.map_or_else(Vec::new, |view| view.excluded.clone()),
+        drains: best.drains.iter().cloned().collect(),
         witnesses: best.witnesses.clone(),
         silent,
         waiting: views.iter().filter_map(waits).collect(),

@@ -29,8 +29,8 @@ const RETRY: Duration = Duration::from_millis(20);
 pub(crate) struct Certifier {
     tally: watch::Sender<Tally>,
     is_recording_election: AtomicBool,
-    /// Since when too few witnesses have answered, and whom this member waits for.
-    stall: Mutex<Option<(Instant, Waiting)>>,
+    /// Since when the witnesses have been asked to record a promise, and which.
+    recording: Mutex<Option<(Instant, Promise)>>,
 }
 
 impl Certifier {
@@ -53,10 +53,17 @@ impl Certifier {
         self.is_recording_election.load(Ordering::Relaxed)
     }
 
-    /// Why nothing has been certified for at least this long, if so.
-    pub fn stalled_for(&self, time: Duration) -> Option<Waiting> {
-        let stall = self.stall.lock().clone();
-        stall.filter(|(since, _)| since.elapsed() >= time).map(|(_, waiting)| waiting)
+    /// Whom this member waits for, if it has been unable to certify a promise for some time.
+    pub fn stall(&self, member: &Member) -> Option<Waiting> {
+        let (lapse, membership) = (member.config.timing.lapse(), member.membership());
+        let (_, promise) = self.recording.lock().filter(|(since, _)| since.elapsed() >= lapse)?;
+        let lagging = self.look(member, |tally, voter_set| tally.lagging(promise, voter_set));
+        let addresses = lagging.iter().filter_map(|id| Some(membership.get_node(id)?.addr.clone()));
+        // A machine that has lost power still seems connected, but answers no pings.
+        let machines = member.witness_lists().absent_machines(|id| {
+            member.witnesses.last_answer(id).is_some_and(|(_, at)| at.elapsed() < lapse)
+        });
+        Some(Waiting::ToRecord { controllers: addresses.collect(), machines })
     }
 
     /// Returns once Raft may count `promise`, which was made by this `run` of the member `from` at
@@ -102,14 +109,19 @@ impl Certifier {
                     continue;
                 }
             }
+            let (since, mut logged) = (Instant::now(), None);
             while let Some((promise, _)) = self.look(member, Tally::unrecorded) {
+                *self.recording.lock() = Some((since, promise));
                 if self.record(member, promise).await {
                     self.tally.send_modify(|tally| tally.on_recorded(promise));
                     break;
                 }
+                if let Some(waiting) = self.stall(member).filter(|it| Some(it) != logged.as_ref()) {
+                    tracing::warn!("{}", logged.insert(waiting));
+                }
                 sleep(RETRY).await;
             }
-            *self.stall.lock() = None;
+            *self.recording.lock() = None;
         }
     }
 
@@ -123,24 +135,9 @@ impl Certifier {
         self.is_recording_election.store(is_vote && can_record, Ordering::Relaxed);
         let is_recorded = can_record && pool.record(&lists, query).await;
         self.is_recording_election.store(false, Ordering::Relaxed);
-        if is_recorded {
-            return true;
-        }
-        // A voter that has lost its disk is the one that may forget, so no other can until it is replaced.
-        let lagging = lagging();
-        if lagging.is_empty() || member.disk_trusted.load(Ordering::Relaxed) {
-            return true;
-        }
-        let membership = member.membership();
-        let addresses = lagging.iter().filter_map(|id| Some(membership.get_node(id)?.addr.clone()));
-        let machines = lists.absent_machines(|id| pool.is_connected(id));
-        let waiting = Waiting::ToRecord { controllers: addresses.collect(), machines };
-        let mut stall = self.stall.lock();
-        if stall.as_ref().is_none_or(|(_, known)| *known != waiting) {
-            tracing::warn!("{waiting}");
-        }
-        *stall = Some((stall.take().map_or_else(Instant::now, |(since, _)| since), waiting));
-        false
+        // Wiped voters do not count as lagging. Such a voter is the one whose loss the cluster allows
+        // for, so if every other voter has made the promise, no witness is needed.
+        is_recorded || lagging().is_empty() || member.disk_trusted.load(Ordering::Relaxed)
     }
 
     fn look<T>(&self, member: &Member, look: impl Fn(&Tally, &VoterSet) -> T) -> T {

@@ -1,6 +1,5 @@
 //! Nodes' sessions: takes what they say, notices when they fall silent, and tends their stores.
 
-use stencil_checkpoint::Owner;
 use stencil_protocol::client::Outcome;
 use stencil_protocol::node::{self, FromNode, ToNode, WorkerEnd};
 use stencil_protocol::{ConfirmationId, JobId, MachineName, WorkerName};
@@ -119,11 +118,7 @@ impl Leader {
 
     /// Has packs rebuilt and deleted.
     pub(super) fn reconcile_stores(&mut self, state: &State) {
-        let owner = |id| match state.manifest(id) {
-            Some(manifest) => Owner::Live(manifest),
-            None if id < state.next_job => Owner::Ended,
-            None => Owner::Unknown,
-        };
+        let owner = |id| state.owner(id);
         for (machine, message) in self.inventory.reconcile(self.now_ms(), owner) {
             if let Some(conn) = self.registry.node_conn(&machine) {
                 self.out.tell_node(conn, message);

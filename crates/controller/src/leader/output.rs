@@ -25,11 +25,20 @@ pub(super) struct Output {
     pub actions: VecDeque<Action>,
     proposed: u64,
     applied: u64,
+    /// When a proposal was last applied, or the first of those that now wait was made.
+    progress_wall_ms: u64,
 }
 
 impl Output {
     pub fn new(term: Term, wall_ms: u64) -> Self {
-        Self { term, wall_ms, actions: VecDeque::new(), proposed: 0, applied: 0 }
+        Self {
+            term,
+            wall_ms,
+            actions: VecDeque::new(),
+            proposed: 0,
+            applied: 0,
+            progress_wall_ms: 0,
+        }
     }
 
     pub fn propose(&mut self, op: Op) -> Proposal {
@@ -55,7 +64,13 @@ impl Output {
     }
 
     pub fn count_applied(&mut self) {
-        self.applied += 1;
+        (self.applied, self.progress_wall_ms) = (self.applied + 1, self.wall_ms);
+    }
+
+    /// For how long proposals have waited with none being applied.
+    pub fn stalled_ms(&self) -> u64 {
+        let waited_ms = self.wall_ms.saturating_sub(self.progress_wall_ms);
+        if self.proposed > self.applied { waited_ms } else { 0 }
     }
 
     pub fn is_applied(&self, proposal: Proposal) -> bool {
@@ -83,6 +98,9 @@ impl Output {
     }
 
     fn append(&mut self, op: Op) {
+        if self.proposed == self.applied {
+            self.progress_wall_ms = self.wall_ms;
+        }
         self.proposed += 1;
         self.actions.push_back(Action::Propose(self.term, Command { time_ms: self.wall_ms, op }));
     }

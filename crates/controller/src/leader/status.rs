@@ -1,6 +1,7 @@
 //! Describes the cluster.
 
-use stencil_protocol::status::{ClusterStatus, JobStatus, Process, Role, ScriptState};
+use stencil_protocol::MachineName;
+use stencil_protocol::status::{ClusterStatus, DrainState, JobStatus, Process, Role, ScriptState};
 
 use super::Leader;
 use super::balance::sizing_advice;
@@ -28,6 +29,7 @@ pub(crate) fn bare_status(
         processes: Vec::new(),
         jobs,
         excluded: excluded.collect(),
+        drains: Vec::new(),
         waiting: None,
         witnesses: Vec::new(),
         cpu_ms: 0,
@@ -39,6 +41,8 @@ impl Leader {
         let mut status = bare_status(state, &self.process, Some(self.process.address.clone()));
         status.controller.leader = true;
         status.jobs.iter_mut().for_each(|job| self.complete(state, job));
+        let drained = state.excluded.keys().filter(|machine| state.is_drained(machine));
+        status.drains = drained.map(|it| (it.clone(), self.drain_state(state, it))).collect();
         for (machine, node) in self.registry.nodes.iter().filter(|(_, node)| node.conn.is_some()) {
             let process = Process {
                 role: Role::Node,
@@ -68,6 +72,25 @@ impl Leader {
             }));
         }
         status
+    }
+
+    fn drain_state(&self, state: &State, machine: &MachineName) -> DrainState {
+        let jobs = || state.live.values();
+        let is_needed = self.inventory.relies_on(machine, |id| state.owner(id))
+            || jobs().any(|job| job.manifest.is_writing_to(machine));
+        if self.inherited && self.now_ms() < self.timeouts.failure_ms() {
+            DrainState::Unknown
+        } else if self.registry.node_conn(machine).is_none() {
+            DrainState::Absent
+        } else if jobs().any(|job| job.allocation.ranks_on(machine).next().is_some()) {
+            DrainState::Working
+        } else if !is_needed {
+            DrainState::Safe
+        } else if self.inventory.can_evacuate() {
+            DrainState::Copying
+        } else {
+            DrainState::NoRoom
+        }
     }
 
     pub(super) fn complete(&self, state: &State, status: &mut JobStatus) {

@@ -12,6 +12,8 @@ use super::{JobCoordinator, Leader, Scene, list};
 use crate::state::Job;
 use crate::{ConnId, State};
 
+/// A commit usually takes milliseconds.
+const LOG_STALL_MS: u64 = 1000;
 const ASKED_MAX: usize = 2048;
 const TIMEOUT_MS: u64 = 1000;
 
@@ -99,6 +101,10 @@ impl JobCoordinator {
             Some(Outcome::Finished) => "the job has finished".into(),
             Some(Outcome::Cancelled) => "the job was cancelled".into(),
             Some(Outcome::Failed(failure)) => format!("the job failed: {failure}"),
+            None if scene.out.stalled_ms() >= LOG_STALL_MS => format!(
+                "the job waits for the controllers' log, which has committed nothing for {} s",
+                scene.out.stalled_ms() / 1000
+            ),
             None if job.driver.is_none() => "the job waits for its driver to start".into(),
             None if job.is_suspended => {
                 "the job is suspended, since its driver is gone; run that again under the same \

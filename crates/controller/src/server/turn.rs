@@ -103,6 +103,11 @@ pub(super) fn take(
                     status.witnesses = known.witnesses.into_iter().map(MachineName).collect();
                     status.cpu_ms = cpu_ms();
                 }
+                if let Outgoing::Reply(Reply::Why(why)) = &mut message
+                    && let Some(waiting) = log.status().waiting
+                {
+                    *why += &format!(" The leader is {waiting}.");
+                }
                 if let Outgoing::Driver(ToDriver::Traffic(traffic)) = &mut message {
                     traffic.leader_cpu_ms = cpu_ms();
                 }

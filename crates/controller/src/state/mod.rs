@@ -41,6 +41,7 @@ pub(crate) use job::Job;
 pub(crate) use keys::Answer;
 pub(crate) use orders::Batch;
 use serde::{Deserialize, Serialize};
+use stencil_checkpoint::Owner;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::{JobId, MachineName, WorkerName};
 
@@ -136,6 +137,15 @@ impl State {
     /// The job that holds this worker, as a rank or as a spare.
     pub(crate) fn holder(&self, worker: &WorkerName) -> Option<&Job> {
         self.live.values().find(|job| job.allocation.holds(worker))
+    }
+
+    /// What the stores should know of the job with this id.
+    pub(crate) fn owner(&self, id: JobId) -> Owner<'_> {
+        match self.manifest(id) {
+            Some(manifest) => Owner::Live(manifest),
+            None if id < self.next_job => Owner::Ended,
+            None => Owner::Unknown,
+        }
     }
 
     pub(crate) fn is_drained(&self, machine: &MachineName) -> bool {

@@ -139,3 +139,14 @@ fn a_job_waits_for_its_only_suitable_machine_although_a_new_leader_has_not_heard
     driver.run(&mut world, 5000);
     driver.finish(&mut world);
 }
+
+#[test]
+fn why_says_so_when_the_log_commits_nothing() {
+    let (mut world, mut driver) = running(3, |_| ());
+    world.log_stalled = true;
+    driver.run(&mut world, 3000);
+    assert!(why(&mut world).contains("log, which has committed nothing for 3 s"));
+    world.log_stalled = false;
+    world.run(3000);
+    assert!(!why(&mut world).contains("log"));
+}

@@ -122,7 +122,8 @@ fn conclude(recorder: &Recorder, name: &str, outcome: Result<()>) {
 }
 
 pub(super) fn explain_wait(recorder: &Recorder, name: &str) {
-    let jobs = recorder.briefly().status().map(|status| status.jobs).unwrap_or_default();
+    let jobs =
+        recorder.briefly().status_with_leader().map(|status| status.jobs).unwrap_or_default();
     match jobs.into_iter().find(|job| job.name == name).map(|job| job.state) {
         Some(JobState::WaitingForMachines(machines)) => {
             recorder.about(name, JobFact::Waiting(machines));
