@@ -80,8 +80,8 @@ test-planted: toolchain
 	testing/sim/planted-bugs.sh
 
 # Needs root, and installs Debian's Slurm. So it is not part of `test`.
-test-slurm: debug-build
-	deploy/slurm/test.sh target/debug/stencil
+test-slurm: python
+	deploy/slurm/test.sh .venv
 
 toolchain:
 	@command -v cargo >/dev/null || { echo "Install Rust 1.95 or later first: https://rustup.rs"; exit 1; }

@@ -74,10 +74,10 @@ So uneven tiles are staged as files and assembled in a second pass, which double
 ## Wrong guesses
 
 - I meant to compare the statements after a restart point exactly. But a driver that has skipped declares its kernels in another order, and ships captured data
-  differently. Only the shape of blocks can be compared there. Declarations also used to cut the open block, which made even the shape depend on what had been declared before.
+  differently. Only the shape of blocks was compared there, which [let wrong answers through](reruns.md). Declarations also used to cut the open block, which made even the shape depend on what had been declared before.
 - I let an export take the saved checkpoint if the job had not moved since. With a driver that sleeps, that was often not at a restart point, and the edited script was refused.
 - The simulator found two cases that I had not: a job that ends while its new driver is disconnected loses its pages, and that driver waited for ever; and faults can destroy all three copies of a page while the
-  checkpoint is written again from live workers. The first driver is now told that the job has ended. The second waits and says why, which is the price of moving the record out of the controllers.
+  checkpoint is written again from live workers. The first driver is now told that the job has ended. The second waits and says why, which is the price of moving the record out of the controllers. A running driver [now repairs that](reruns.md#a-lost-record).
 
 ## What is left
 

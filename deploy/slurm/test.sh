@@ -1,9 +1,14 @@
 #!/usr/bin/env bash
-# Tests stencil.sbatch against a real Slurm of its own on this host. Run as root: test.sh STENCIL
+# Tests stencil.sbatch against a real Slurm of its own on this host. Run as root:
+#
+#     test.sh VENV [TEST...]
+#
+# VENV is a Python environment that has Stencil and xarray.
 # It has four slurmd daemons, so that a job can span nodes and lose one.
 
 set -euo pipefail
-STENCIL=$(realpath "$1")
+venv=$(realpath "$1") chosen_tests=("${@:2}")
+STENCIL=$venv/bin/stencil STENCIL_PYTHON=$venv/bin/python
 script=$(realpath "$(dirname "$0")/stencil.sbatch")
 if ! command -v slurmctld slurmd munged sbatch | awk 'END { exit NR != 4 }'; then
     apt-get update -qq
@@ -11,7 +16,7 @@ if ! command -v slurmctld slurmd munged sbatch | awk 'END { exit NR != 4 }'; the
 fi
 
 root=$(mktemp -d)
-export STENCIL STENCIL_CONFIG='' STENCIL_SCRATCH=$root/scratch SLURM_CONF=$root/slurm.conf
+export STENCIL STENCIL_PYTHON STENCIL_CONFIG='' STENCIL_SCRATCH=$root/scratch SLURM_CONF=$root/slurm.conf
 export STENCIL_NODE_OPTIONS="--cores 2"
 unset STENCIL_CLUSTER STENCIL_JOB
 # Its tasks only wait, so it takes about 20 s on four nodes of any host.
@@ -90,11 +95,15 @@ submit() {
     id=$(sbatch --parsable --nodes="$nodes" --time=30 --job-name="$name" "$script" "$STENCIL" "$@")
 }
 
-# The job ends with this exit code, and leaves no process or folder behind.
-expect_end() {
+expect_code() {
     eventually queue_is_empty
     scontrol show job "$id" | grep -q "ExitCode=$1:0" || { echo "job $id did not exit with $1"; return 1; }
-    [[ ! -e stencil-$id && -z $(ls -A "$STENCIL_SCRATCH") ]] || { echo "job $id left a folder"; return 1; }
+}
+
+# The job ends with this exit code, and leaves no process or folder behind.
+expect_end() {
+    expect_code "$1"
+    [[ -z $(compgen -G 'stencil-*') && -z $(ls -A "$STENCIL_SCRATCH") ]] || { echo "job $id left a folder"; return 1; }
     ! pgrep --list-full --full -- "--data $STENCIL_SCRATCH"
 }
 
@@ -137,10 +146,82 @@ test_a_lost_node_is_survived() {
     expect_digest "${JOB[@]}"
 }
 
+# Its kernel blows up at step 30 if it is given the argument `unstable`.
+write_model() {
+    cat >model.py <<'EOF'
+import sys, time, stencil
+
+def advance(u, step):
+    time.sleep(0.05)
+    u += float("nan") if step == 30 and "unstable" in ARGUMENTS else 1
+
+ARGUMENTS = sys.argv[1:]
+with stencil.Job(checkpoint_every=0.2) as job:
+    u = job.grid((8,), (4,)).field("u")
+    for step in job.steps(40):
+        job.launch(advance, stencil.write(u), step)
+        float(u.sum())
+    print("the total is", float(u.sum()))
+EOF
+}
+
+test_a_job_that_blows_up_is_exported_and_goes_on_when_it_is_fixed() {
+    write_model
+    submit sea 3 run model.py -- unstable
+    expect_end 1
+    "$STENCIL_PYTHON" -c 'import sys, xarray; export = xarray.open_zarr(sys.argv[1])
+assert 0 < export.attrs["iteration"] <= export.u.min() <= 30' sea.restart/export-*
+    submit sea 4 run model.py
+    expect_end 0
+    grep -q "sea waits at iteration [1-9]" "slurm-$id.out"
+    grep -q "the total is 320.0" "slurm-$id.out"
+}
+
+test_a_job_that_fails_before_any_checkpoint_leaves_nothing() {
+    echo 'import stencil; stencil.Job().misspelt()' >typo.py
+    submit typo 3 run typo.py
+    expect_end 1
+}
+
+# Submits a job on the stores that the last one has kept.
+recover() {
+    grep -q "STENCIL_RECOVER=$id " "slurm-$id.out"
+    STENCIL_RECOVER=$id submit "$@"
+}
+
+test_stores_are_kept_if_the_export_fails() {
+    write_model
+    STENCIL_RESTART=/dev/null/nowhere submit kept 4 run model.py -- unstable
+    expect_code 1
+    # The recovered job blows up again, and this time it is exported.
+    recover kept 4 run model.py -- unstable
+    expect_end 1
+    submit kept 3 run model.py
+    expect_end 0
+    grep -q "kept waits at iteration [1-9]" "slurm-$id.out"
+    grep -q "the total is 320.0" "slurm-$id.out"
+}
+
+test_stores_are_kept_if_slurm_ends_the_job() {
+    submit cut 4 "${JOB[@]}" --checkpoint-every 1
+    eventually has_event cut checkpoint_saved
+    scancel "$id"
+    eventually queue_is_empty
+    local first=$id
+    recover cut 4 "${JOB[@]}" --checkpoint-every 1
+    id=$first eventually has_event cut resumed
+    expect_end 0
+    expect_digest "${JOB[@]}"
+}
+
 trap finish EXIT
 start_slurm
 tests=(test_one_node test_a_failed_driver_fails_the_batch_job
-    test_the_time_limit_exports_and_a_smaller_allocation_resumes test_a_lost_node_is_survived)
+    test_the_time_limit_exports_and_a_smaller_allocation_resumes
+    test_a_job_that_blows_up_is_exported_and_goes_on_when_it_is_fixed
+    test_a_job_that_fails_before_any_checkpoint_leaves_nothing test_stores_are_kept_if_the_export_fails
+    test_stores_are_kept_if_slurm_ends_the_job test_a_lost_node_is_survived)
+((${#chosen_tests[@]} == 0)) || tests=("${chosen_tests[@]}")
 for test in "${tests[@]}"; do
     echo "slurm: $test"
     "$test"

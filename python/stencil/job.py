@@ -403,6 +403,8 @@ class Job:
             )
             if interrupted and self._cluster is not None:
                 self._cancel(self._cluster)
+            elif blamed and self._cluster is not None:
+                venue.export_if_temporary(self._cluster, self.name)
         finally:
             self._log_records.drain()
             for output in self._outputs:

@@ -68,6 +68,9 @@ class Output:
         cluster = job._cluster
         identity = f"{cluster.id()}-{job._native.id()}" if cluster else secrets.token_hex(8)
         identity = job._recorder.identity if job._recorder else identity
+        exported_owner = store.exported_owner(path, job._native.exported_fields())
+        # This job's own identity, until it writes its first record after the exported job's.
+        self._successor = identity if exported_owner else None
         arrays = store.describe(self._grid._tiling, fields, dims, coords, attrs)
         if job.is_catching_up:
             # It may have been resumed from an export, under a new id.
@@ -77,7 +80,7 @@ class Output:
             job.wait()
             self._store = store.Store(path, identity, arrays, coords, overwrite)
         else:
-            identity = store.exported_owner(path, job._native.exported_fields()) or identity
+            identity = exported_owner or identity
             self._store = store.Store(path, identity, arrays, coords, overwrite)
             self._declare_stages(identity)
         self._identity = identity
@@ -105,6 +108,14 @@ class Output:
             raise BadInput(f"`time` is a number; xarray shows dates if the output has {units}")
         time = self._job.iteration if time is None else time
         time = time if isinstance(time, Value) else float(time)
+        if self._successor:
+            export_iteration, repeats_record = self._job._native.pending_export() or (0, True)
+            if not repeats_record:
+                # This is the script's set-up, whose records the exported job has written.
+                return
+            if self._job.iteration >= export_iteration:
+                self._store.prepare_withdrawal(self._successor, self._written)
+                self._successor = None
         for field in self._fields:
             self._job._native.checksum(field._handle, None)
         staged = [write(field) for field in (self._stamp, *self._staged)]

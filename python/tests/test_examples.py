@@ -5,7 +5,7 @@ import sys
 
 import pytest
 import xarray
-from support import HERE, run
+from support import HERE, run, start, wait_for
 
 EXAMPLES = HERE.parent.parent / "examples"
 
@@ -32,3 +32,14 @@ def test_ocean(cluster, tmp_path):
     printed, same_records = ocean("cluster", "--cluster", cluster.folder)
     assert printed == expected and "wave speed" in printed
     assert len(records.time) > 3 and records.identical(same_records)
+
+
+@pytest.mark.parametrize("words", [["heat.py"], ["ocean/ocean.py", "--degrees=2", "--hours=60"]])
+def test_an_example_whose_driver_is_killed_carries_on(cluster, words):
+    name, script = f"killed {words[0]}", [EXAMPLES / words[0], "--", *words[1:]]
+    command = ["run", "--cluster", cluster.folder, "--name", name, *script]
+    driver = start(*command)
+    wait_for(lambda: cluster.job(name).get("iteration", 0) > 20)
+    driver.kill()
+    driver.communicate()
+    assert run(*command)[0] == run("run", "--reference", *script)[0]

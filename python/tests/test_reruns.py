@@ -94,13 +94,14 @@ def test_what_an_export_left_out_stays_undefined_until_it_is_overwritten(
         drive(50)
 
 
-def test_a_field_that_was_scratch_in_the_export_is_undefined(cluster, tmp_path):
+@pytest.mark.parametrize("use", [lambda it: it.fetch(), lambda it: it.upload({0: [1.0]})])
+def test_a_field_that_was_scratch_in_the_export_is_undefined(cluster, tmp_path, use):
     def drive(steps, scratch):
         job = stencil.Job("was scratch", cluster=cluster.folder)
         grid = job.grid((4,), (2,))
-        a, work = grid.field("a"), grid.field("work", scratch=scratch)
+        a, work = grid.field("a"), job.array("work", 1, scratch=scratch)
         for _ in job.steps(steps, stencil.State()):
-            job.launch(slow_successor, write(work), a)
+            job.launch(lambda work, a: work.fill(a[0]), write(work), a)
         job.wait()
         return job, work
 
@@ -110,7 +111,7 @@ def test_a_field_that_was_scratch_in_the_export_is_undefined(cluster, tmp_path):
     cluster.run("resume", folder)
     job, work = drive(3, False)
     with pytest.raises(stencil.BadInput, match="it leaves out `work`"):
-        work.fetch()
+        use(work)
     abandon(job)
 
 

@@ -38,6 +38,9 @@ pub struct Description {
     pub job: String,
     /// How many iterations it had finished.
     pub iteration: u64,
+    /// Whether its fields also hold a part of the next iteration.
+    #[serde(default)]
+    pub inside_iteration: bool,
     /// Its partitions and edges.
     pub graph: GraphDescription,
     /// Its fields, in order of declaration.

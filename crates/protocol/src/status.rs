@@ -227,7 +227,7 @@ pub enum EventKind {
     /// Another controller took over.
     LeaderChanged { term: Term },
     /// The state after this many iterations is in this folder, on request or else periodically.
-    Exported { folder: String, requested: bool },
+    Exported { folder: String, requested: bool, inside_iteration: bool },
     /// An export was given up. The one before it stays.
     ExportFailed { reason: String, requested: bool },
     /// The job's state after this many iterations has been read from this folder.

@@ -50,6 +50,10 @@ impl Cluster {
         Ok(Self { temporary: Some(temporary), ..Self::connect(py, folder)? })
     }
 
+    fn temporary_folder(&self) -> Option<PathBuf> {
+        self.temporary.as_ref().map(|cluster| cluster.folder().into())
+    }
+
     fn id(&self) -> &str {
         self.cluster.id()
     }

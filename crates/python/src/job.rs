@@ -345,6 +345,14 @@ impl Job {
         Ok(fields.map(|field| field.name.clone()).collect())
     }
 
+    /// Until the job's export is loaded: its iteration, and whether the driver repeats its record.
+    fn pending_export(&self) -> PyResult<Option<(u64, bool)>> {
+        let job = &self.driver()?.job;
+        let export =
+            job.origin().filter(|_| job.is_import_pending()).map(|it| &it.contents.description);
+        Ok(export.map(|it| (it.iteration, it.record.is_some())))
+    }
+
     fn begin_repeat(&self, py: Python<'_>) -> PyResult<()> {
         self.call(py, client::Job::begin_repeat)
     }

@@ -4,6 +4,7 @@ import itertools
 import os
 import re
 import secrets
+import subprocess
 import sys
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from stencil import _native
+from stencil.errors import Refused
 
 if TYPE_CHECKING:
     from stencil._check.driver import Recorder
@@ -53,6 +55,30 @@ def cluster(folder: str | os.PathLike[str] | None, reference: bool) -> _native.C
         return _native.Cluster(os.fspath(folder))
     shape = os.environ.get("STENCIL_SHAPE", ",,,").split(",")
     return _native.Cluster.temporary(sys.executable, [int(n) if n else None for n in shape])
+
+
+def export_if_temporary(cluster: _native.Cluster, name: str) -> None:
+    """Exports a failed job's checkpoint, if it has one that would vanish with its cluster."""
+    if (folder := cluster.temporary_folder()) is None:
+        return
+    to = f"{name}.restart"
+    command = [
+        sys.executable,
+        "-P",
+        "-m",
+        "stencil",
+        "export",
+        f"--cluster={folder}",
+        "--",
+        name,
+        to,
+    ]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    # A job that has no checkpoint is refused.
+    if done.returncode != Refused.exit_code:
+        advice = f"To go on, start a cluster with `stencil up` and add --resume-from {to}\n"
+        said = done.stderr if done.returncode else done.stdout + advice
+        print(f"The job's own cluster ends with it. {said}", end="", file=sys.stderr)
 
 
 def resolve(path: str | os.PathLike[str]) -> str:

@@ -3,17 +3,23 @@
 Chunks are all of one size and tiles need not be, so a chunk can be shared by several tiles. Chunks
 are uncompressed, and each tile writes its own bytes in place. Any write may be repeated, or overlap
 with a repeat of itself, since it always puts the same bytes in the same places.
+
+The exception is a job that was resumed from an export, which writes the exported job's later
+records again. Those stay visible while it writes the same bytes, and are withdrawn before it
+changes any.
 """
 
 import itertools
+import json
 import os
 import queue
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from math import prod
+from pathlib import Path
 from typing import TypeAlias
 
 import numpy as np
@@ -27,10 +33,14 @@ from stencil.task import Array, Task
 TIME_CHUNK = 1024
 STAMP_ITEMS = 3
 """A staged record's number plus one, its iteration and its time; zeros before the first."""
+WITHDRAWAL = "withdrawal"
+"""The folder in the workspace with the metadata that withdraws an earlier job's later records."""
 _WAITING_MAX = 64
 """Tiles beyond this many are not written in the background, but when the next record is taken."""
 
 Box: TypeAlias = tuple[slice, ...]
+_OnChange: TypeAlias = Callable[[], None] | None
+"""Called before a write that changes what the file holds."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -48,6 +58,12 @@ class Plan:
 def chunk_shape(tiling: Tiling) -> list[int]:
     """The shape of the largest tile."""
     return [-(-cells // tiles) for cells, tiles in zip(tiling.shape, tiling.tiles, strict=True)]
+
+
+def records_shown(root: Path) -> int:
+    """How many records readers see."""
+    arrays = json.loads((root / "zarr.json").read_text())["consolidated_metadata"]["metadata"]
+    return int(arrays["time"]["shape"][0])
 
 
 def write_output(
@@ -115,16 +131,28 @@ def _save(plan: Plan, partition: int, stamp: Array, tiles: Sequence[Array]) -> N
                     "deterministic"
                 )
             return
+        root, on_change = Path(plan.path), None
+        if (root / plan.workspace / WITHDRAWAL).exists() and records <= records_shown(root):
+            on_change = cache(partial(_withdraw, root, plan.workspace, names))
         for folder, tile in zip(folders, tiles, strict=False):
-            _write_tile(plan, folder, records - 1, partition, tile)
+            _write_tile(plan, folder, records - 1, partition, tile, on_change)
         if partition == plan.sea.argmax():
             chunk, at = divmod(records - 1, TIME_CHUNK)
             for folder, item in zip(
                 folders[-2:], (stamp[2:], stamp[1:2].astype("int64")), strict=True
             ):
-                _write_chunk(folder, [chunk], [TIME_CHUNK], [((slice(at, at + 1),), item)])
+                _write_chunk(
+                    folder, [chunk], [TIME_CHUNK], [((slice(at, at + 1),), item)], on_change
+                )
         os.pwrite(note, checksum.to_bytes(8, "little"), 8 * records)
         os.pwrite(note, records.to_bytes(8, "little"), 0)
+
+
+def _withdraw(root: Path, workspace: str, arrays: Sequence[str]) -> None:
+    """Each file can be moved only once, so a worker that comes late takes nothing back."""
+    for name in (*arrays, ""):
+        with suppress(FileNotFoundError):
+            (root / workspace / WITHDRAWAL / name / "zarr.json").replace(root / name / "zarr.json")
 
 
 def _read_note(note: int, index: int) -> int:
@@ -132,7 +160,9 @@ def _read_note(note: int, index: int) -> int:
     return int.from_bytes(os.pread(note, 8, 8 * index), "little")
 
 
-def _write_tile(plan: Plan, folder: int, record: int, partition: int, tile: Array) -> None:
+def _write_tile(
+    plan: Plan, folder: int, record: int, partition: int, tile: Array, on_change: _OnChange
+) -> None:
     own, sizes = plan.tiling.index(partition), chunk_shape(plan.tiling)
     extra = tile.shape[len(own) :]
     touched = [range(s.start // n, (s.stop - 1) // n + 1) for s, n in zip(own, sizes, strict=True)]
@@ -145,7 +175,7 @@ def _write_tile(plan: Plan, folder: int, record: int, partition: int, tile: Arra
         for land in _land_in(plan, chunk):
             shape = [span.stop - span.start for span in land]
             parts.append((land, np.full([*shape, *extra], no_data(tile.dtype), tile.dtype)))
-        _write_chunk(folder, [record, *at, *(0 for _ in extra)], [*sizes, *extra], parts)
+        _write_chunk(folder, [record, *at, *(0 for _ in extra)], [*sizes, *extra], parts, on_change)
 
 
 def _land_in(plan: Plan, chunk: Box) -> Iterator[Box]:
@@ -165,7 +195,11 @@ def _within(box: Box, frame: Box) -> Box:
 
 
 def _write_chunk(
-    folder: int, key: list[int], shape: list[int], parts: list[tuple[Box, Array]]
+    folder: int,
+    key: list[int],
+    shape: list[int],
+    parts: list[tuple[Box, Array]],
+    on_change: _OnChange,
 ) -> None:
     with ExitStack() as stack:
         to_sync = [folder]
@@ -173,15 +207,15 @@ def _write_chunk(
             with suppress(FileExistsError):
                 os.mkdir(name, dir_fd=to_sync[-1])
             to_sync.append(_open(stack, name, os.O_RDONLY, to_sync[-1]))
-        file = _open(stack, str(key[-1]), os.O_WRONLY | os.O_CREAT, to_sync[-1])
+        file = _open(stack, str(key[-1]), os.O_RDWR | os.O_CREAT, to_sync[-1])
         os.ftruncate(file, prod(shape) * parts[0][1].itemsize)
         for box, items in parts:
-            _write_box(file, shape, box, items)
+            _write_box(file, shape, box, items, on_change)
         for descriptor in (file, *to_sync):
             os.fsync(descriptor)
 
 
-def _write_box(file: int, shape: list[int], box: Box, items: Array) -> None:
+def _write_box(file: int, shape: list[int], box: Box, items: Array, on_change: _OnChange) -> None:
     strides = [prod(shape[axis + 1 :]) * items.itemsize for axis in range(len(shape))]
     corner = sum(span.start * stride for span, stride in zip(box, strides, strict=False))
     # The axes after the last that the box does not fill are one run of bytes.
@@ -189,6 +223,8 @@ def _write_box(file: int, shape: list[int], box: Box, items: Array) -> None:
     for row in np.ndindex(items.shape[:outer]):
         offset = corner + sum(at * stride for at, stride in zip(row, strides, strict=False))
         run = np.ascontiguousarray(items[row]).data.cast("B")
+        if on_change and os.pread(file, len(run), offset) != run:
+            on_change()
         while run:
             written = os.pwrite(file, run, offset)
             run, offset = run[written:], offset + written

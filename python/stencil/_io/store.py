@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import numpy as np
 from numpy.typing import ArrayLike
 
-from stencil._io.records import TIME_CHUNK, chunk_shape
+from stencil._io.records import TIME_CHUNK, WITHDRAWAL, chunk_shape, records_shown
 from stencil._io.tiling import Tiling
 from stencil.errors import BadInput, Refused
 
@@ -123,7 +123,8 @@ class Store:
         """Where the job keeps its notes. Inside an array, where readers do not look."""
         self._drafts = self._root / self.workspace / f"driver-{secrets.token_hex(8)}"
         self._lock = threading.Lock()
-        self._records = 0
+        self._withdrawal = self._root / self.workspace / WITHDRAWAL
+        self._records = self._committed = 0
         with self._explained():
             if _read_owner(self._root) == identity:
                 self._take_over(coords)
@@ -134,8 +135,29 @@ class Store:
     def publish(self, records: int) -> None:
         """Shows this many records, unless more are shown already."""
         with self._lock, self._explained():
+            records = max(records, self._committed)
+            if self._withdrawal.exists():
+                is_used = not (self._withdrawal / "zarr.json").exists()
+                self._records = records_shown(self._root)
+                if is_used or records >= self._records:
+                    shutil.rmtree(self._withdrawal, ignore_errors=True)
             if records > self._records:
                 self._write_metadata(records)
+            self._committed = records
+
+    def prepare_withdrawal(self, job: str, records: int) -> None:
+        """Writes metadata that shows only `records`, for a resumed `job` that will write the rest
+        again. The first worker to find that it would change a shown record puts that in place.
+        """
+        done, draft = self._root / self.workspace / f"resumed-by-{job}", self._drafts / WITHDRAWAL
+        with self._lock, self._explained():
+            if not done.exists():
+                shutil.rmtree(self._withdrawal, ignore_errors=True)
+                for name, content in self._metadata(min(records, self._records)):
+                    (draft / name).parent.mkdir(parents=True, exist_ok=True)
+                    self._replace(draft / name, content)
+                draft.rename(self._withdrawal)
+                done.touch()
 
     def finish(self, records: int) -> None:
         """Shows no more than the finished job's `records`, and removes the notes."""
@@ -158,6 +180,10 @@ class Store:
         for name in _coordinates(self._root) - set(coords):
             shutil.rmtree(self._root / name, ignore_errors=True)
         self._write_coordinates(coords)
+        if self._withdrawal.exists():
+            # A worker may be replacing the metadata just now.
+            self._records = records_shown(self._root)
+            return
         # It may also have died between two of the files. Each of them tells the truth.
         shown = [json.loads((self._root / name / "zarr.json").read_text()) for name in self._arrays]
         self._write_metadata(max(each["shape"][0] for each in shown if _grows(each)))
@@ -199,20 +225,23 @@ class Store:
             )
             self._replace(f"{name}/zarr.json", json.dumps(self._arrays[name]).encode())
 
-    def _write_metadata(self, records: int) -> None:
+    def _metadata(self, records: int) -> Iterator[tuple[str, bytes]]:
+        """The files that say that the store has this many records."""
         for name, array in self._arrays.items():
             if _grows(array):
                 array["shape"][0] = records
-                self._replace(f"{name}/zarr.json", json.dumps(array).encode())
+                yield f"{name}/zarr.json", json.dumps(array).encode()
         # Readers take every array's length from this one file, so they all grow at once.
         consolidated = {"kind": "inline", "must_understand": False, "metadata": self._arrays}
         root = {"zarr_format": 3, "node_type": "group", "attributes": {_OWNER: self._identity}}
-        self._replace(
-            "zarr.json", json.dumps({**root, "consolidated_metadata": consolidated}).encode()
-        )
+        yield "zarr.json", json.dumps({**root, "consolidated_metadata": consolidated}).encode()
+
+    def _write_metadata(self, records: int) -> None:
+        for name, content in self._metadata(records):
+            self._replace(name, content)
         self._records = records
 
-    def _replace(self, name: str, content: bytes) -> None:
+    def _replace(self, name: str | Path, content: bytes) -> None:
         draft = self._drafts / "draft"
         try:
             draft.write_bytes(content)

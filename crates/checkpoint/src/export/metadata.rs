@@ -125,6 +125,7 @@ pub(super) fn write(export: &Path, description: &Description) -> Result<()> {
         "attributes": {
             "job": description.job,
             "iteration": description.iteration,
+            "inside_iteration": description.inside_iteration,
             "left_out": description.left_out,
             "stencil_export_format": FORMAT,
         },

@@ -128,7 +128,8 @@ impl Export {
     /// Moves it on. Call this several times a second.
     pub fn poll(&mut self, inventory: &Inventory, now_ms: u64) -> Step {
         self.store_requests.review(inventory, now_ms);
-        let absent = self.packs().any(|pack| inventory.holders(pack).next().is_none());
+        let absent = inventory.connected().next().is_none()
+            || self.packs().any(|pack| inventory.holders(pack).next().is_none());
         self.absent_since_ms = absent.then(|| self.absent_since_ms.unwrap_or(now_ms));
         while self.stages.pop_front_if(|stage| stage.is_empty()).is_some() {}
         let Some(stage) = self.stages.front() else {

@@ -207,3 +207,16 @@ fn no_changed_number_in_a_description_causes_a_panic() {
         }
     }
 }
+
+#[test]
+fn an_export_gives_up_at_any_stage_if_no_machine_is_up() {
+    for done in 0..STORE_REQUESTS {
+        let (mut world, shared) = (saved_world(), TempDir::new().unwrap());
+        let mut export = start(&world, &shared, 5, "job");
+        assert_eq!(drive(&world, &mut export, done), None);
+        (0..3).for_each(|number| world.disconnect(number));
+        assert_eq!(export.poll(&world.inventory, world.now_ms), Step::Continue(Vec::new()));
+        let later = export.poll(&world.inventory, world.now_ms + 60_000);
+        assert!(matches!(later, Step::Done(Err(_))), "{later:?} after {done}");
+    }
+}

@@ -1,6 +1,7 @@
 //! `stencil export`.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde_json::json;
 use stencil_client::Key;
@@ -9,6 +10,8 @@ use stencil_protocol::status::EventKind;
 
 use super::options::JobArg;
 use crate::{Context, Error, Result};
+
+const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -34,27 +37,38 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     };
     let folder = utf8(&std::path::absolute(to).map_err(Error::bad_input)?)?;
     let when = args.every.map_or(Exporting::Once, |s| Exporting::Every(s.saturating_mul(1000)));
-    let seen = cluster.events(name, false).last().transpose()?.map(|event| event.index);
+    let mut earlier = cluster.events(name, false);
+    let seen = earlier.by_ref().last().transpose()?.map(|event| event.index);
     cluster.export(name, &folder, when, Key::Fresh)?;
-    for event in cluster.events(name, true) {
-        let event = event?;
-        match event.kind {
-            _ if Some(event.index) <= seen => {}
-            EventKind::Exported { folder, requested: true } => {
-                let iteration = event.iteration;
-                context.emit(
-                    &json!({ "job": name, "iteration": iteration, "folder": folder }),
-                    || format!("Exported {name} at iteration {iteration} to {folder}."),
-                );
-                return Ok(());
+    // The events end when the job does. A failed job's export goes on, so they are then read again.
+    loop {
+        let mut events = cluster.events(name, true);
+        while let Some(event) = events.next().transpose()? {
+            match event.kind {
+                _ if events.job() != earlier.job() => {
+                    return Err(Error::failed(format!("another job has taken the name {name}")));
+                }
+                _ if Some(event.index) <= seen => {}
+                EventKind::Exported { folder, requested: true, inside_iteration } => {
+                    let iteration = event.iteration;
+                    let more = if inside_iteration { ", with a part of the next," } else { "" };
+                    let done = json!({
+                        "job": name, "iteration": iteration, "inside_iteration": inside_iteration,
+                        "folder": folder
+                    });
+                    context.emit(&done, || {
+                        format!("Exported {name} at iteration {iteration}{more} to {folder}.")
+                    });
+                    return Ok(());
+                }
+                EventKind::ExportFailed { reason, requested: true } => {
+                    return Err(Error::failed(format!("cannot export {name}: {reason}")));
+                }
+                _ => {}
             }
-            EventKind::ExportFailed { reason, requested: true } => {
-                return Err(Error::failed(format!("cannot export {name}: {reason}")));
-            }
-            _ => {}
         }
+        std::thread::sleep(POLL);
     }
-    Err(Error::failed(format!("{name} ended before it was exported")))
 }
 
 /// Requests carry paths as text.

@@ -135,6 +135,11 @@ impl Job {
         self.import.as_ref().map(|import| &*import.origin)
     }
 
+    /// Whether the job was resumed from an export that the driver has yet to load.
+    pub fn is_import_pending(&self) -> bool {
+        self.pending_import().is_some()
+    }
+
     /// Loads the export if the driver has just come to the end of its record. Call it when there is room.
     pub(super) fn import_after_record(&mut self) -> Result<()> {
         if self.pending_import().is_some()

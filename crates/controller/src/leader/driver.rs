@@ -209,7 +209,8 @@ impl JobCoordinator {
                 let (name, iteration) = (&job.spec.name, shelved.history.base.iteration);
                 let text = format!(
                     "the checkpoint of iteration {iteration} is kept: to go on from it, run \
-                     `stencil retry {name}` and then the driver; `stencil cancel {name}` frees it"
+                     `stencil retry {name}` and then the driver; `stencil export {name} DIR` writes it \
+                     to a folder, and `stencil cancel {name}` frees it"
                 );
                 scene.out.tell_driver(session.conn, ToDriver::Notice(text));
             }

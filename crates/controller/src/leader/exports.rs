@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use stencil_checkpoint::COPIES;
 use stencil_checkpoint::export::{Export, Import, Step};
-use stencil_model::{Failure, Iteration};
+use stencil_model::Failure;
 use stencil_protocol::node::StoreRequestId;
-use stencil_protocol::{CheckpointId, JobId, MachineName};
+use stencil_protocol::{JobId, MachineName};
 
 use super::notices::Topic;
 use super::{JobCoordinator, Leader, Proposal};
 use crate::State;
-use crate::state::{Exported, Job, JobOp};
+use crate::state::{Exported, Job, JobOp, WrittenExport};
 
 /// At most one thing is under way for each job.
 #[derive(Default)]
@@ -23,8 +23,7 @@ enum Work {
     Exporting {
         export: Box<Export>,
         request: Option<u64>,
-        checkpoint: CheckpointId,
-        iteration: Iteration,
+        written: WrittenExport,
     },
     /// The outcome is on its way into the log.
     Ending(Proposal),
@@ -53,7 +52,7 @@ impl Leader {
         if self.inherited && self.now_ms() < self.timeouts.failure_ms() {
             return;
         }
-        for job in state.live.values() {
+        for job in state.live.values().chain(&state.shelf) {
             let work = match before.remove(&job.id) {
                 Some(Work::Ending(proposal)) if self.out.is_applied(proposal) => None,
                 work => work,
@@ -82,11 +81,15 @@ impl Leader {
             return Some(Work::Importing(Import::new(&job.manifest, &origin.folder, record)));
         }
         let is_stalled = self.jobs.get(&job.id).is_some_and(JobCoordinator::is_stalled);
-        let can_save = self.registry.node_conns().len() >= COPIES && !is_stalled;
         let has_driver = self.jobs.get(&job.id).is_some_and(|job| job.driver.is_some());
-        let awaits_point = has_driver && job.export_awaits_point(self.out.wall_ms);
+        let awaits_driver = has_driver && job.export_awaits_driver(self.out.wall_ms);
+        let is_on_workers = job.is_running() && job.run.placed;
+        let can_save = self.registry.node_conns().len() >= COPIES && !is_stalled;
         let (folder, request) = match (&exports.request, &exports.periodic) {
-            (Some(_), _) if can_save && (job.export_needs_checkpoint() || awaits_point) => {
+            (Some(_), _)
+                if can_save
+                    && (awaits_driver || (is_on_workers && job.export_needs_checkpoint())) =>
+            {
                 return None;
             }
             (Some(request), _) => (&request.folder, Some(request.number)),
@@ -95,9 +98,7 @@ impl Leader {
                     && !job.is_saved_with_history()
                     && job.manifest.saved() > exports.exported =>
             {
-                let history = &job.history;
-                if can_save && history.has_recurring_points() && !history.is_at_point(history.base)
-                {
+                if can_save && is_on_workers && !job.is_export_boundary(job.history.base) {
                     return Some(self.end_with(job, JobOp::ExportDue));
                 }
                 (folder, None)
@@ -107,6 +108,8 @@ impl Leader {
         let Some(checkpoint) = job.manifest.saved() else {
             let cause = if is_stalled {
                 "`stencil why` says what holds it up"
+            } else if !is_on_workers {
+                "it has not run yet"
             } else {
                 "that takes three machines"
             };
@@ -125,7 +128,15 @@ impl Leader {
         let record = &job.history.record;
         let page = |number| record.read(number * record.page_bytes());
         let export = Box::new(Export::new(folder, job.started_ms, &job.manifest, contents, page));
-        Some(Work::Exporting { export, request, checkpoint, iteration: job.history.base.iteration })
+        let (iteration, inside_iteration) =
+            (job.history.base.iteration, job.history.base.is_inside_iteration);
+        let written = WrittenExport {
+            checkpoint,
+            iteration,
+            inside_iteration,
+            folder: export.folder().into(),
+        };
+        Some(Work::Exporting { export, request, written })
     }
 
     fn advance(&mut self, state: &State, job: &Job, mut work: Work) -> Work {
@@ -150,8 +161,8 @@ impl Leader {
                 }
                 work
             }
-            (Step::Done(outcome), Work::Exporting { export, request, checkpoint, iteration }) => {
-                let outcome = outcome.map(|()| (checkpoint, iteration, export.folder().into()));
+            (Step::Done(outcome), Work::Exporting { request, written, .. }) => {
+                let outcome = outcome.map(|()| written);
                 self.end_with(job, JobOp::Exported(Exported { request, outcome }))
             }
             (Step::Done(Ok(())), _) => {

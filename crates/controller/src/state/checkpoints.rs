@@ -87,6 +87,11 @@ impl Job {
         self.saved.as_ref().filter(|saved| !saved.is_provisional)
     }
 
+    /// The checkpoint that counts as saved: it is on three machines, and a driver can continue from it.
+    pub fn reported_checkpoint(&self) -> Option<&CheckpointPosition> {
+        self.replicated_checkpoint().filter(|_| self.lost_pages.is_none())
+    }
+
     /// Whether `cut` relies on statements that are not committed, and so cannot be acknowledged yet.
     pub fn awaits_history(&self, cut: &CheckpointPosition) -> bool {
         cut.needs_history_until > Some(self.committed.statement)
@@ -145,12 +150,12 @@ impl Job {
         if !cut.is_provisional {
             (self.not_saved, self.policy) = (None, policy.clone());
         }
-        if !cut.is_provisional && self.lost_pages.is_none() {
+        self.saved = Some(cut);
+        if let Some(iteration) = self.reported_checkpoint().map(|saved| saved.mark.iteration) {
             let saved =
                 EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
-            self.events.push(cx.time_ms, cut.mark.iteration, saved);
+            self.events.push(cx.time_ms, iteration, saved);
         }
-        self.saved = Some(cut);
     }
 
     /// Why the job's work is not being saved, if it is not.

@@ -14,13 +14,13 @@ use stencil_protocol::record::{decode_scalars, encode_scalars};
 use stencil_protocol::status::EventKind;
 
 use super::checkpoints::CheckpointPosition;
-use super::history::History;
+use super::history::{History, Mark};
 use super::orders::Run;
 use super::record::Record;
 use super::{Applying, Job, State};
 
-/// How long an export waits for the driver's next restart point, if none is logged ahead.
-const POINT_TIMEOUT_MS: u64 = 30_000;
+/// How long an export waits for the driver to get to a place to cut it, if none is logged ahead.
+const BOUNDARY_TIMEOUT_MS: u64 = 30_000;
 
 /// A job's dealings with shared storage.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,13 +37,6 @@ pub(crate) struct Exports {
     /// Whether its record is still being read. The job gets no workers until it is.
     pub is_importing: bool,
     requests: u64,
-}
-
-impl Exports {
-    /// Periodic exports go on. Whoever waited for one was told that the job had ended.
-    pub(super) fn for_retry(&self) -> Self {
-        Self { request: None, ..self.clone() }
-    }
 }
 
 /// An export that needs a fresh checkpoint.
@@ -65,8 +58,21 @@ pub(crate) struct ExportRequest {
 pub struct Exported {
     /// The request that it answers, unless it was periodic.
     pub request: Option<u64>,
-    /// The checkpoint, its iteration and the export's own folder; or why there is none.
-    pub outcome: Result<(CheckpointId, Iteration, String), String>,
+    /// What was written, or why nothing was.
+    pub outcome: Result<WrittenExport, String>,
+}
+
+/// What an export holds, and where it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WrittenExport {
+    /// The checkpoint.
+    pub checkpoint: CheckpointId,
+    /// How many whole iterations it holds.
+    pub iteration: Iteration,
+    /// Whether it also holds a part of the next.
+    pub inside_iteration: bool,
+    /// The export's own folder.
+    pub folder: String,
 }
 
 impl State {
@@ -139,43 +145,57 @@ impl Job {
         self.exports.origin.is_some() && self.driver.is_none() && self.submitted.is_none()
     }
 
-    /// Whether an export waits for a checkpoint newer than the saved one. A script can be edited
-    /// most freely if its export was cut at a restart point, so one that is logged is worth a wait.
+    /// Whether `mark` is where an export should be cut. That is a restart point if the driver makes
+    /// those, since the script can then be edited most freely, and otherwise the end of an iteration.
+    pub fn is_export_boundary(&self, mark: Mark) -> bool {
+        let history = &self.history;
+        let has_points = history.has_recurring_points() || history.has_point_after(mark);
+        let is_inside = mark.is_inside_iteration && history.head.iteration > Iteration(0);
+        history.is_at_point(mark) || !(has_points || is_inside)
+    }
+
+    /// Whether `mark` is no place to cut an export, and a later one is logged.
+    fn has_export_boundary_after(&self, mark: Mark) -> bool {
+        let history = &self.history;
+        let ends_later = !history.has_recurring_points() && history.head.iteration > mark.iteration;
+        !self.is_export_boundary(mark) && (history.has_point_after(mark) || ends_later)
+    }
+
+    /// Whether an export waits for a checkpoint newer than the saved one.
     pub fn export_needs_checkpoint(&self) -> bool {
-        let from = self.exports.request.as_ref().and_then(|request| request.from);
-        let Some(from) = from.filter(|_| !self.is_suspended) else {
+        let Some(from) = self.exports.request.as_ref().and_then(|request| request.from) else {
             return false;
         };
         self.saved.as_ref().is_none_or(|CheckpointPosition { mark, .. }| {
             mark.statement < from
                 || self.is_saved_with_history()
-                || (!self.history.is_at_point(*mark) && self.history.has_point_after(*mark))
+                || self.has_export_boundary_after(*mark)
         })
     }
 
-    /// Whether an export should still wait for the driver to make its next restart point.
-    pub fn export_awaits_point(&self, wall_ms: u64) -> bool {
+    /// Whether an export should still wait for the job's driver to get to a place to cut it.
+    pub fn export_awaits_driver(&self, wall_ms: u64) -> bool {
         let request = self.exports.request.as_ref().filter(|request| request.from.is_some());
-        request.is_some_and(|request| wall_ms < request.made_ms + POINT_TIMEOUT_MS)
+        request.is_some_and(|request| wall_ms < request.made_ms + BOUNDARY_TIMEOUT_MS)
             && !self.is_suspended
-            && self.history.has_recurring_points()
-            && (self.export_needs_checkpoint() || !self.history.is_at_point(self.history.base))
+            && (self.export_needs_checkpoint() || !self.is_export_boundary(self.history.base))
     }
 
     /// Whether the checkpoint that an export needs should begin where the job is now.
     pub fn is_export_checkpoint_due(&self, has_driver: bool, wall_ms: u64) -> bool {
-        let expects_point = self.history.has_point_after(self.run.sequenced)
-            || (has_driver && self.export_awaits_point(wall_ms));
-        self.is_paused_for_export() || (self.export_needs_checkpoint() && !expects_point)
+        let expects_boundary = self.has_export_boundary_after(self.run.sequenced)
+            || (has_driver && self.export_awaits_driver(wall_ms));
+        self.is_paused_for_export() || (self.export_needs_checkpoint() && !expects_boundary)
     }
 
-    /// Whether the sequencer waits at a restart point, for the leader to order a checkpoint there.
+    /// Whether the sequencer waits where an export should be cut, for the leader to order a checkpoint.
     pub(super) fn is_paused_for_export(&self) -> bool {
         let from = self.exports.request.as_ref().and_then(|request| request.from);
         from.is_some_and(|from| from <= self.run.sequenced.statement)
             && self.run.placed
             && self.run.pending.is_none()
-            && self.history.is_at_point(self.run.sequenced)
+            && self.run.sequenced != self.history.base
+            && self.is_export_boundary(self.run.sequenced)
             && self.export_needs_checkpoint()
     }
 
@@ -197,6 +217,7 @@ impl Job {
         let mut description = Description {
             job: self.spec.name.clone(),
             iteration: mark.iteration.0,
+            inside_iteration: mark.is_inside_iteration,
             graph: GraphDescription::of(structure),
             fields: fields
                 .map(|(id, it)| FieldDescription::of(it, schema, self.manifest.stores(id)))
@@ -296,11 +317,22 @@ impl Job {
         let requested = answered.is_some_and(|request| !request.is_periodic);
         exports.last_ms = cx.time_ms;
         match outcome {
-            Ok((checkpoint, iteration, folder)) => {
+            Ok(WrittenExport { checkpoint, iteration, inside_iteration, folder }) => {
                 exports.exported = Some(checkpoint);
-                self.events.push(cx.time_ms, iteration, EventKind::Exported { folder, requested });
+                self.events.push(
+                    cx.time_ms,
+                    iteration,
+                    EventKind::Exported { folder, requested, inside_iteration },
+                );
             }
             Err(reason) => self.note(EventKind::ExportFailed { reason, requested }, cx),
+        }
+    }
+
+    /// Tells whoever waits for an export that there will be none.
+    pub(super) fn give_up_export(&mut self, reason: &str, cx: &Applying) {
+        if let Some(request) = self.exports.request.as_ref().map(|request| request.number) {
+            self.end_export(Exported { request: Some(request), outcome: Err(reason.into()) }, cx);
         }
     }
 

@@ -30,6 +30,8 @@ pub(crate) struct Mark {
     pub bytes: u64,
     /// The size of their entries in the record.
     pub record: u64,
+    /// Whether a field may have changed since the last iteration ended, or the last restart point.
+    pub is_inside_iteration: bool,
 }
 
 impl Mark {
@@ -42,7 +44,12 @@ impl Mark {
                 self.blocks += 1;
                 self.iteration.0 += u64::from(block.ends_iteration);
                 self.value.0 += u64::from(block.body.registers);
+                let writes = || block.body.launches().any(|it| it.changes().next().is_some());
+                self.is_inside_iteration =
+                    !block.ends_iteration && (self.is_inside_iteration || writes());
             }
+            Statement::Upload(..) => self.is_inside_iteration = true,
+            Statement::RestartPoint(_) => self.is_inside_iteration = false,
             // The bound keeps a forged statement from overflowing the count.
             Statement::Import { iteration, .. } => {
                 self.iteration = self.iteration.max(Iteration(iteration.0.min(u64::MAX / 2)));

@@ -143,7 +143,7 @@ impl Job {
             true => self.placement.partitions(id).len() as u64,
             false => 0,
         };
-        let saved = self.replicated_checkpoint().filter(|_| self.lost_pages.is_none());
+        let saved = self.reported_checkpoint();
         JobStatus {
             id: self.id,
             name: self.spec.name.clone(),
@@ -231,6 +231,9 @@ impl Job {
     pub(super) fn end(&mut self, outcome: Outcome, cx: &Applying) {
         if self.outcome.is_some() {
             return;
+        }
+        if !self.keeps_checkpoint_after(&outcome) {
+            self.give_up_export("the job ended first", cx);
         }
         let kind = match &outcome {
             Outcome::Finished => EventKind::Finished,

@@ -35,7 +35,7 @@ pub use command::{
     Quarantine, QuarantineEnd, Rollback,
 };
 pub(crate) use command::{Applying, Effect};
-pub use exports::Exported;
+pub use exports::{Exported, WrittenExport};
 pub(crate) use footprint::Footprint;
 pub(crate) use job::Job;
 pub(crate) use keys::Answer;
@@ -57,8 +57,8 @@ pub struct State {
     pub(crate) next_job: JobId,
     pub(crate) excluded: BTreeMap<MachineName, Exclusion>,
     keys: keys::Keys,
-    /// Failed jobs that can be retried, the oldest first.
-    shelf: VecDeque<Job>,
+    /// Failed jobs that can be retried or exported, the oldest first.
+    pub(crate) shelf: VecDeque<Job>,
     /// The parts so far of a large op.
     parts: Vec<Bytes>,
 }
@@ -92,6 +92,9 @@ impl State {
                 if let Some(op) = self.assemble(total, offset, bytes) {
                     return self.apply(Command { time_ms, op });
                 }
+            }
+            Op::Job(id, JobOp::Exported(exported)) if self.shelved(id).is_some() => {
+                self.change_shelved(id, |job| job.end_export(exported, cx));
             }
             Op::Job(id, mut op) => {
                 match &mut op {
@@ -195,7 +198,7 @@ impl State {
             if self.ended.len() == ENDED_MAX {
                 self.ended.pop_front();
             }
-            self.shelve(&job);
+            self.shelve(&job, cx);
             self.ended.push_back(Arc::new(job.retire(cx)));
         }
     }

@@ -73,7 +73,8 @@ impl State {
             }
             Ask::Cancel(name) => match self.live_job(&name).map(|job| job.id) {
                 Ok(id) => self.change_job(id, cx, |job, cx| job.end(Outcome::Cancelled, cx)),
-                Err(refusal) => drop(self.unshelve(&name).ok_or(refusal)?),
+                Err(_) if self.discard_shelved(&name, cx) => {}
+                Err(refusal) => return Err(refusal),
             },
             Ask::Retry(name) => self.retry(name, cx)?,
             Ask::Move { job: id, attempt, patch } => {
@@ -86,8 +87,13 @@ impl State {
             Ask::Drain(machine, true) => drop(self.excluded.insert(machine, Exclusion::Drained)),
             Ask::Drain(machine, false) => drop(self.excluded.remove(&machine)),
             Ask::Export { name, folder, how: when } => {
-                let (id, mut outcome) = (self.live_job(&name)?.id, Ok(()));
-                self.change_job(id, cx, |job, cx| outcome = job.want_export(folder, when, cx));
+                let mut outcome = Ok(());
+                if let Some(id) = self.shelved_as(&name) {
+                    self.change_shelved(id, |job| outcome = job.want_export(folder, when, cx));
+                } else {
+                    let id = self.live_job(&name)?.id;
+                    self.change_job(id, cx, |job, cx| outcome = job.want_export(folder, when, cx));
+                }
                 outcome?;
             }
             Ask::Resume(spec, origin) => {

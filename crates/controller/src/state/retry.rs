@@ -1,4 +1,6 @@
-//! Keeps a failed job's checkpoint, so that a mistake on a driver's last line does not cost the run.
+//! Keeps a failed job's checkpoint, so that it can be retried or exported.
+
+use std::sync::Arc;
 
 use stencil_checkpoint::Manifest;
 use stencil_protocol::JobId;
@@ -22,24 +24,50 @@ impl State {
         self.shelf.iter().find(|job| job.id == id)
     }
 
-    /// Keeps what a retry needs of a job that has just ended. A run that is begun anew displaces
-    /// an earlier one of its name only once it has something to show.
-    pub(super) fn shelve(&mut self, job: &Job) {
-        let keeps = matches!(job.outcome, Some(Outcome::Failed(_)))
-            && job.saved.is_some()
-            && !job.exports.is_importing;
+    /// The failed job that a request for `name` means, if its checkpoint is kept.
+    pub(super) fn shelved_as(&self, name: &str) -> Option<JobId> {
+        self.named(name).map(|job| job.id).filter(|&id| self.shelved(id).is_some())
+    }
+
+    /// Keeps what a retry or an export needs of a job that has just ended. A run that is begun anew
+    /// displaces an earlier one of its name only once it has something to show.
+    pub(super) fn shelve(&mut self, job: &Job, cx: &Applying) {
+        let keeps = job.outcome.as_ref().is_some_and(|it| job.keeps_checkpoint_after(it));
         if keeps || job.outcome == Some(Outcome::Finished) {
-            self.unshelve(&job.spec.name);
+            self.discard_shelved(&job.spec.name, cx);
         }
         if keeps {
             if self.shelf.len() == SHELVED_MAX {
-                self.shelf.pop_front();
+                let exported =
+                    self.shelf.iter().find(|it| it.exports.exported == it.manifest.saved());
+                let name = exported.unwrap_or(&self.shelf[0]).spec.name.clone();
+                self.discard_shelved(&name, cx);
             }
-            self.shelf.push_back(job.for_retry());
+            self.shelf.push_back(job.for_retry(cx));
         }
     }
 
-    pub(super) fn unshelve(&mut self, name: &str) -> Option<Job> {
+    /// Lets go of the checkpoint of the failed job with this name. Says if one was kept.
+    pub(super) fn discard_shelved(&mut self, name: &str, cx: &Applying) -> bool {
+        if let Some(id) = self.shelved_as(name) {
+            self.change_shelved(id, |job| job.give_up_export("its checkpoint was freed first", cx));
+        }
+        self.unshelve(name).is_some()
+    }
+
+    /// Changes a failed job whose checkpoint is kept. Clients find its new events with the ended job.
+    pub(super) fn change_shelved(&mut self, id: JobId, change: impl FnOnce(&mut Job)) {
+        let Some(job) = self.shelf.iter_mut().find(|job| job.id == id) else { return };
+        let first = job.events.next();
+        change(job);
+        if let Some(ended) = self.ended.iter_mut().find(|ended| ended.id == id) {
+            for event in job.events.since(first) {
+                Arc::make_mut(ended).events.push(event.time_ms, event.iteration, event.kind);
+            }
+        }
+    }
+
+    fn unshelve(&mut self, name: &str) -> Option<Job> {
         self.shelf.remove(self.shelf.iter().position(|job| job.spec.name == name)?)
     }
 
@@ -64,10 +92,15 @@ impl State {
 }
 
 impl Job {
+    pub(super) fn keeps_checkpoint_after(&self, outcome: &Outcome) -> bool {
+        matches!(outcome, Outcome::Failed(_)) && self.saved.is_some() && !self.exports.is_importing
+    }
+
     /// What was not committed is dropped, so a fixed driver may differ from there on. So are the
-    /// events, since the last of them tells clients that the job is over.
-    fn for_retry(&self) -> Self {
-        let mut job = Self::new(self.id, self.spec.clone(), self.started_ms);
+    /// events, since the last of them tells clients that the job is over. It counts as a new run, so
+    /// that its exports do not replace those from before the failure.
+    fn for_retry(&self, cx: &Applying) -> Self {
+        let mut job = Self::new(self.id, self.spec.clone(), cx.time_ms);
         job.history = self.history.clone();
         job.history.truncate(self.committed);
         job.run = Run::starting_at(job.history.base, job.history.base_structure.clone());
@@ -77,7 +110,7 @@ impl Job {
         (job.manifest, job.saved) = (self.manifest.clone(), self.saved.clone());
         job.manifest.roll_back();
         job.lost_pages.clone_from(&self.lost_pages);
-        job.exports = self.exports.for_retry();
+        job.exports = self.exports.clone();
         job.events = self.events.emptied();
         job
     }

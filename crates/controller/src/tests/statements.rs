@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use stencil_model::{AnswerChunk, Arg, Failure, FieldId, PartitionId, Statement};
 use stencil_protocol::client::{FromDriver, Outcome, Refusal};
+use stencil_protocol::node::FromNode;
 use stencil_protocol::record::{Entry, Kind};
+use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::{Order, ToWorker};
 
 use super::*;
@@ -190,5 +192,38 @@ fn two_machines_with_full_disks_do_not_hold_a_driver_back_for_ever() {
     world.run(10_000);
     assert!(!world.throttled);
     world.kill_worker(0, Vec::new());
+    driver.finish(&mut world);
+}
+
+/// This driver keeps no copy of the record, like one that has fetched more than it can keep.
+#[test]
+fn a_job_whose_record_is_lost_reports_no_checkpoint_and_still_finishes() {
+    let (mut world, mut driver) = running(3, |spec| spec.record_page_bytes = 256);
+    let saves = |world: &mut World| {
+        let events = world.events("job").into_iter();
+        events.filter(|event| matches!(event.kind, EventKind::CheckpointSaved { .. })).count()
+    };
+    driver.run(&mut world, 3000);
+    world.run_store_requests();
+    driver.run(&mut world, 1000);
+    let page = *world.machines[0].packs.iter().find(|pack| pack.checkpoint.0 >> 63 == 1).unwrap();
+    for machine in 0..3 {
+        world.machines[machine].packs.remove(&page);
+        world.node_says(machine, FromNode::Lost(page));
+    }
+    driver.run(&mut world, 1500);
+    let (saves_before, iteration) = (saves(&mut world), world.job("job").iteration);
+    driver.run(&mut world, 20_000);
+    assert_eq!((saves(&mut world), world.job("job").checkpoint), (saves_before, None));
+    assert!(driver.has_heard("no new driver could continue it"));
+
+    // Checkpoints are still taken, so a lost worker undoes little.
+    world.kill_worker(0, Vec::new());
+    driver.run(&mut world, 5000);
+    assert!(world.rollbacks("job")[0].0 > iteration.0);
+
+    world.store_pack(1, page);
+    driver.run(&mut world, 5000);
+    assert!(saves(&mut world) > saves_before && world.job("job").checkpoint.is_some());
     driver.finish(&mut world);
 }
