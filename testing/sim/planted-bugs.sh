@@ -91,7 +91,7 @@ rm -rf "$copy"
 mkdir -p "$copy"
 cp -R "$root/Cargo.lock" "$root/crates" "$root/testing" "$copy"
 mkdir "$copy/bench"
-cp -R "$root/bench/workloads" "$copy/bench"
+cp -R "$root/bench/programs" "$root/bench/workloads" "$copy/bench"
 sed 's/^version = ".*"/version = "0.0.0-planted"/' "$root/Cargo.toml" >"$copy/Cargo.toml"
 printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/testing/sim/Cargo.toml"
 

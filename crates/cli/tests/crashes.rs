@@ -10,9 +10,11 @@ use std::time::Duration;
 use libtest_mimic::{Arguments, Completion, Trial};
 use rustix::process::{Pid, Signal, getpid, kill_process};
 use stencil_cli::{Program, Registry, Shape, TemporaryCluster};
+use stencil_client::protocol::client::JobSpec;
 use stencil_client::{Cluster, Error, Job, Launch, job_spec};
+use stencil_faults::faulty::{self, Fault};
 use stencil_forensics::family;
-use stencil_model::{Dtype, Failure, Grid, PartitionId, Task};
+use stencil_model::{Dtype, Failure, Grid, Iteration, PartitionId, Place, Task};
 use support::*;
 
 const AS_STENCIL: &str = "as-stencil";
@@ -53,6 +55,10 @@ fn main() -> ExitCode {
         trial(format!("{kernel}_fails_its_job_by_name"), Box::new(move || is_named(kernel, how)))
     });
     let others = [
+        trial(
+            "a_kernel_that_goes_wrong_fails_its_own_job_by_name".into(),
+            Box::new(errors_are_named),
+        ),
         trial("kills_from_outside_blame_no_kernel".into(), Box::new(kills_blame_no_kernel)),
         Trial::ignorable_test("running_out_of_memory_fails_the_job_by_name", || {
             Ok(hogs_are_named())
@@ -102,6 +108,7 @@ fn recurse(depth: u64) {
 
 fn kernels() -> Registry {
     let mut kernels = Registry::default();
+    faulty::register(&mut kernels);
     for (name, die, _) in DEATHS {
         kernels.add(name, move |task: &mut Task<'_>| {
             // Long enough that the other cores are in innocent tasks.
@@ -193,6 +200,32 @@ fn is_named(kernel: &str, expected_how: &str) {
 
     let next = "bench ring --grid 4x4 --steps 20 --task-us 10";
     assert_eq!(lab.start(next).digest(), reference(next));
+}
+
+fn errors_are_named() {
+    let local = TemporaryCluster::start(&this_program(), &Shape::new(3, 1, 2)).unwrap();
+    let cluster = Cluster::connect(local.folder()).unwrap().with_timeout(Duration::from_secs(600));
+    let open = |name, workers| cluster.open(JobSpec { workers: Some(workers), ..job_spec(name) });
+    let mut bystander = open("bystander", 1).unwrap();
+    stencil_programs::Program::new(1).drive(&mut bystander, &mut |_| {}).unwrap();
+    let (partition, iteration) = (PartitionId(5), Iteration(30));
+    let faults =
+        [(Fault::Error, "asked to fail"), (Fault::Panic, "panicked"), (Fault::NotANumber, "NaN")];
+    for (fault, words) in faults {
+        let mut job = open("faulty", 2).unwrap();
+        job.grid(Grid::new(&[8])).unwrap();
+        let launch = fault.at(&mut job, partition, iteration).unwrap();
+        let issued =
+            (0..100).try_for_each(|_| job.launch(&launch).and_then(|_| job.end_iteration()));
+        let error = issued.and_then(|()| job.finish()).unwrap_err();
+        let Error::Failed(Failure::Kernel { place, message }) = &error else { panic!("{error}") };
+        let kernel = Fault::KERNEL.into();
+        assert_eq!(*place, Place { kernel, partition: Some(partition), iteration });
+        assert!(message.contains(words), "{message}");
+        assert!(job.monitor().progress().iterations <= iteration);
+        assert_eq!(cluster.wait("faulty", |_| {}).unwrap_err().to_string(), error.to_string());
+    }
+    bystander.finish().unwrap();
 }
 
 fn confined(group: &Path) -> Program {

@@ -5,13 +5,14 @@ use stencil_programs::InputMonitor;
 
 /// Contributes a random number to its one reduction, and so is not deterministic.
 pub const FICKLE: &str = "fickle";
-/// Writes a word in every page of its one field, sleeps for its parameter's microseconds, and is a
+/// Writes a word in every page of its one field, sleeps for its parameter's microseconds, and is an
 /// [`InputMonitor`] with the seed 0.
 pub const BALLAST: &str = "ballast";
 
-/// Both kernels.
+/// These kernels, and the [faulty](crate::faulty) one.
 pub fn registry() -> Registry {
     let mut kernels = Registry::default();
+    crate::faulty::register(&mut kernels);
     kernels.add(FICKLE, |task: &mut Task<'_>| {
         task.reductions[0].add(rand::random());
         Ok(())

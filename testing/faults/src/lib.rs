@@ -7,6 +7,7 @@
 
 pub mod check;
 pub mod disks;
+pub mod faulty;
 pub mod kernels;
 pub mod lab;
 pub mod log;

@@ -1,10 +1,10 @@
 //! Several jobs on one cluster, and how one's end leaves the others alone.
 
-use stencil_client::model::{Failure, Grid, Iteration, PartitionId, Place};
+use stencil_client::model::Failure;
 use stencil_client::protocol::client::{Outcome, Refusal};
 use stencil_client::protocol::status::JobState;
 use stencil_client::{Error, Job, Key, Misuse};
-use stencil_programs::{Fault, Program};
+use stencil_programs::Program;
 
 use crate::Bed;
 
@@ -35,30 +35,6 @@ fn a_job_waits_for_busy_workers_until_their_job_is_cancelled() {
     bed.cluster.wait("beside", |_| {}).unwrap();
     let again = bed.cluster.cancel("first", Key::Fresh);
     assert!(matches!(again, Err(Error::Refused(Refusal::Ended(_)))), "{again:?}");
-}
-
-#[test]
-fn a_kernel_that_goes_wrong_fails_its_own_job_by_name() {
-    let bed = Bed::new(3, 2);
-    let mut bystander = start(bed.open_on("bystander", 1));
-    let (partition, iteration) = (PartitionId(5), Iteration(30));
-    let faults =
-        [(Fault::Error, "asked to fail"), (Fault::Panic, "panicked"), (Fault::NotANumber, "NaN")];
-    for (fault, words) in faults {
-        let mut job = bed.open_on("faulty", 2);
-        job.grid(Grid::new(&[8])).unwrap();
-        let launch = fault.at(&mut job, partition, iteration).unwrap();
-        let issued =
-            (0..100).try_for_each(|_| job.launch(&launch).and_then(|_| job.end_iteration()));
-        let error = issued.and_then(|()| job.finish()).unwrap_err();
-        let Error::Failed(Failure::Kernel { place, message }) = &error else { panic!("{error}") };
-        let kernel = Fault::KERNEL.into();
-        assert_eq!(*place, Place { kernel, partition: Some(partition), iteration });
-        assert!(message.contains(words), "{message}");
-        assert!(job.monitor().progress().iterations <= iteration);
-        assert_eq!(bed.cluster.wait("faulty", |_| {}).unwrap_err().to_string(), error.to_string());
-    }
-    bystander.finish().unwrap();
 }
 
 #[test]

@@ -5,9 +5,9 @@ use stencil_checker::{Answers, JobFact};
 use stencil_client::model::{Failure, Grid, Iteration, PartitionId, Reduce};
 use stencil_client::protocol::client::JobSpec;
 use stencil_client::{Error, Job, Launch, job_spec};
+use stencil_faults::faulty::Fault;
 use stencil_faults::kernels::FICKLE;
 use stencil_faults::lab::Shape;
-use stencil_programs::Fault;
 
 use crate::audit::Audit;
 

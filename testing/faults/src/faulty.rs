@@ -28,7 +28,8 @@ impl Fault {
     }
 }
 
-pub(crate) fn register(registry: &mut Registry) {
+/// Adds the kernel.
+pub fn register(registry: &mut Registry) {
     registry.add(Fault::KERNEL, |task: &mut Task<'_>| {
         let [fault, partition, iteration] = [0, 1, 2].map(|index| task.params[index].u64());
         if (partition, iteration) == (task.partition.0.into(), task.iteration.0) {

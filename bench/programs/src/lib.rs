@@ -17,7 +17,6 @@
 
 mod audit;
 mod driver;
-mod faulty;
 mod input_monitor;
 mod kernel;
 mod plan;
@@ -28,7 +27,6 @@ mod world;
 use std::sync::Arc;
 
 pub use audit::{Audit, WRONG_INPUT};
-pub use faulty::Fault;
 pub use input_monitor::{FIRST_TASK, FirstTask, INPUT_MONITOR, InputMonitor};
 pub use kernel::BLEND;
 pub use script::{Call, record};
@@ -106,7 +104,6 @@ impl Program {
 /// Adds the programs' kernels, which count the inputs that they check in `audit`.
 pub fn register(registry: &mut Registry, audit: Arc<Audit>) {
     kernel::register(registry, audit);
-    faulty::register(registry);
 }
 
 /// The programs' kernels alone.
