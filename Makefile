@@ -1,14 +1,29 @@
 STENCIL := target/release/stencil
 PYTHON_SOURCES := python testing/faults/src crates/dashboard/tests examples bench
 
-.PHONY: demo formats test debug-build lint test-rust test-planted test-slurm toolchain test-python test-python-under test-dashboard chromium fuzz python gfortran network-tools
+.PHONY: audit clean demo formats test test-quick debug-build lint test-rust test-planted test-slurm toolchain test-python test-python-under test-dashboard chromium fuzz python gfortran network-tools
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
 	cargo build --release --locked -p stencil-cli
 	$(STENCIL) bench ocean --grid 16x12 --steps $$((8 * $$(nproc))) --checkpoint-every 2 --check
 
+# The debug build takes several gigabytes, so it is deleted after a pass, unless KEEP_BUILD is set.
 test: lint test-rust test-python test-dashboard test-planted
+	$(if $(KEEP_BUILD),,cargo clean --profile dev && rm -rf target/maturin python/stencil/*.so)
+
+# Unit tests, the simulator's scenarios, and jobs on small real clusters. It needs only Rust.
+test-quick: toolchain
+	cargo test --workspace --locked --lib --test sim --test jobs --test listings -- \
+		--skip seeds:: --skip tests::model:: --skip tests::chaos::
+
+# Checks the dependencies' advisories, licences and sources against deny.toml. It needs the network.
+audit: toolchain
+	@cargo deny --version >/dev/null 2>&1 || cargo install --locked cargo-deny
+	cargo deny --locked check
+
+clean:
+	rm -rf target .venv .mypy_cache .pytest_cache .ruff_cache python/stencil/*.so
 
 lint: toolchain
 	cargo fmt --all --check

@@ -89,3 +89,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [fuzzing.md](fuzzing.md): hostile messages that decode; a forged export panicked the controllers.
 - [projection.md](projection.md): the tail of halo delays decides the ocean's speed; a model that says so, and where it fails.
 - [baseline.md](baseline.md): the commit that later versions are measured against, and its figures.
+
+## The code
+
+- [names.md](names.md): standard terms replaced our own, by a script that open branches could apply too. It lists the old words, which earlier entries use.
