@@ -45,7 +45,7 @@ impl CutOffCallers {
         }
     }
 
-    /// How many nodes are cut_off, and whether a client is.
+    /// How many nodes cannot reach the leader, and whether a client cannot.
     pub fn count(&mut self, now_ms: u64) -> (usize, bool) {
         let memory_ms = 2 * self.timeouts.election_ms();
         self.greetings.retain(|_, node| now_ms < node.last_ms + memory_ms);
