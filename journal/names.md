@@ -39,7 +39,7 @@ Earlier entries of the journal, and the history, use the words on the left.
 | luggage; parcel; burden | carried state; incoming partition; worker load |
 | circuit; switchboard | connection; mesh state |
 | stretch; pulse; gauge | window; probe reply; load cache |
-| stranded; exposure | unreachable; unsaved work |
+| stranded; exposure | cut off; unsaved work |
 | stir; tend; mend | mark dirty; reconcile; fix |
 | vigil; hunger | spin policy; grant wait |
 | witness, in the tests | input monitor |
