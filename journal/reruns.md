@@ -43,13 +43,15 @@ With every copy of a page deleted, checkpoints were still called saved, although
 
 | Option | Verdict |
 |---|---|
-| Stop taking checkpoints | The history grows until the driver is held back for good, so a job that would have finished does not |
+| Only stop taking checkpoints | The history grows until the driver is held back for good, so a job that would have finished does not |
 | Keep the record in the controllers as well | That is the growth which moving it removed |
 | The leader sends each stored page to the driver | It adds the record's size to the driver's traffic, and leaves holes at each reconnection |
 | The driver spools its copy to a file | It has no bound, but puts I/O in the session, which the simulator runs |
 | **The driver builds its own copy in memory, up to 256 MiB** | Chosen. It has every statement and value already, so no traffic is added |
 
-With declared state the driver keeps only the set-up and what follows the newest point. When nobody has a page, checkpoints go on for the sake of rollbacks, and none is reported.
+With declared state the driver keeps only the set-up and what follows the newest point. When nobody has a page, later checkpoints fail, and the last one that was reported stays.
+I first let them go on unreported, so that rollbacks would stay short. Simulator seed 1000217 showed what is wrong with that: the reported one was deleted although no client had heard of a newer.
+An unreported one is now accepted only when the history has grown so large that the job would otherwise stop, or to make an export that needs no record.
 
 ## A failed job
 

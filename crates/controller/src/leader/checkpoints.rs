@@ -125,6 +125,11 @@ impl JobCoordinator {
                               one writes every field afresh";
                 self.give_up_checkpoint(scene, cut.id, None, reason.into());
             }
+            Some(cut) if is_futile(scene.job, cut) => {
+                let reason =
+                    "a part of the job's record is lost, so no driver could continue from it";
+                self.give_up_checkpoint(scene, cut.id, None, reason.into());
+            }
             Some(cut) => self.finish_checkpoint(scene, cut),
             None => self.begin_checkpoint(scene),
         }
@@ -325,6 +330,13 @@ impl JobCoordinator {
             }
         }
     }
+}
+
+/// Whether `cut` must not replace the last checkpoint that was reported, because it could not be reported
+/// itself. It may if the job needs it to shorten its history, or if its export would need no record.
+fn is_futile(job: &Job, cut: &CheckpointPosition) -> bool {
+    let is_for_export = job.exports.request.is_some() && job.history.is_at_point(cut.mark);
+    job.needs_lost_pages(cut.mark) && job.history.bytes() <= HISTORY_BYTES_EARLY && !is_for_export
 }
 
 /// The size of the job's state on each of its machines, as their workers last reported it.

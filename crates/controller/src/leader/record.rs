@@ -1,6 +1,8 @@
 //! Moves a job's record to the machines' stores, keeps it whole there, and serves it to a driver that
 //! is run again.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use stencil_checkpoint::pages::{PageReader, PageWriter, missing_pages};
 use stencil_protocol::client::ToDriver;
@@ -60,7 +62,9 @@ pub(super) struct PageRepair {
     next_census_ms: u64,
     /// The first page that is missing, and since when it has been.
     missing: Option<(u64, u64)>,
-    /// The driver's copy of that page.
+    /// The first and the last that were missing at the last census.
+    census: Option<RangeInclusive<u64>>,
+    /// The driver's copy of the first.
     copy: Option<Bytes>,
     writer: PageWriter,
     proposal: Proposal,
@@ -84,6 +88,7 @@ impl PageRepair {
         self.next_census_ms = now_ms + CENSUS_EVERY_MS;
         let missing =
             missing_pages(&job.manifest, job.history.record.stored_pages(), scene.inventory);
+        self.census.clone_from(&missing);
         let first = missing.as_ref().map(|pages| *pages.start());
         self.missing = self.missing.filter(|it| Some(it.0) == first).or(first.zip(Some(now_ms)));
         if let Some((conn, number)) = driver.zip(first) {
@@ -108,7 +113,7 @@ impl PageRepair {
 
     /// Whether a page is missing and the log does not say so. No checkpoint is acknowledged meanwhile.
     pub fn is_in_doubt(&self, job: &Job) -> bool {
-        self.missing.is_some() && job.lost_pages.is_none()
+        self.census.is_some() && self.census != job.lost_pages
     }
 }
 

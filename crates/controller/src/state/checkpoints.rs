@@ -163,6 +163,13 @@ impl Job {
         self.lost_pages.as_ref().map(|_| RECORD_LOST).or(self.not_saved.as_deref())
     }
 
+    /// Whether a driver would need lost pages of the record to continue from a checkpoint at `mark`.
+    pub fn needs_lost_pages(&self, mark: Mark) -> bool {
+        let skipped = self.history.skipped_pages_at(mark);
+        let mut lost = self.lost_pages.iter().flat_map(|pages| [pages.start(), pages.end()]);
+        !lost.all(|page| skipped.contains(page))
+    }
+
     pub(super) fn set_lost_pages(&mut self, pages: Option<RangeInclusive<u64>>, cx: &Applying) {
         if self.lost_pages.is_none() && pages.is_some() {
             self.note(EventKind::CheckpointFailed { reason: RECORD_LOST.into() }, cx);
@@ -194,9 +201,9 @@ impl Job {
 
     fn advance_base(&mut self, mark: Mark) {
         self.history.advance_base(mark);
-        let skipped = self.history.skipped_pages();
-        self.lost_pages
-            .take_if(|lost| skipped.contains(lost.start()) && skipped.contains(lost.end()));
-        self.manifest.skip_pages(skipped);
+        self.manifest.skip_pages(self.history.skipped_pages());
+        if !self.needs_lost_pages(mark) {
+            self.lost_pages = None;
+        }
     }
 }

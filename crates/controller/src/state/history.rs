@@ -264,9 +264,16 @@ impl History {
 
     /// The pages of the record that lie wholly between the first restart point and the saved one.
     pub fn skipped_pages(&self) -> Range<u64> {
-        let Some((first, saved)) = self.first_point.zip(self.saved_point()) else { return 0..0 };
+        self.skipped_pages_at(self.base)
+    }
+
+    /// What [`Self::skipped_pages`] would be with a checkpoint at `mark`.
+    pub fn skipped_pages_at(&self, mark: Mark) -> Range<u64> {
+        let newest = self.points.iter().rfind(|point| point.statement < mark.statement);
+        let newest = newest.map(|it| it.record).or(self.saved_point().map(|it| it.at.record));
+        let Some((first, newest)) = self.first_point.zip(newest) else { return 0..0 };
         let start = first.record.div_ceil(self.record.page_bytes());
-        start..start.max(saved.at.record / self.record.page_bytes())
+        start..start.max(newest / self.record.page_bytes())
     }
 
     /// Drops the statements before `mark`, which are committed, and which no rollback will need again.

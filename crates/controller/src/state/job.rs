@@ -52,8 +52,8 @@ pub(crate) struct Job {
     pub saved: Option<CheckpointPosition>,
     /// Why the last checkpoint failed, or none can begin, if none was saved since.
     pub not_saved: Option<String>,
-    /// The first and the last page of its record that are lost. Checkpoints go on while there are any,
-    /// since rollbacks need no record, but none is reported as saved.
+    /// The first and the last page of its record that are lost. No checkpoint is reported as saved
+    /// while there are any. Rollbacks need no record, so the job goes on.
     pub lost_pages: Option<RangeInclusive<u64>>,
     /// When the next checkpoint is due and why, as of the last one saved.
     pub policy: String,

@@ -212,17 +212,19 @@ fn a_job_whose_record_is_lost_reports_no_checkpoint_and_still_finishes() {
         world.node_says(machine, FromNode::Lost(page));
     }
     driver.run(&mut world, 1500);
-    let (saves_before, iteration) = (saves(&mut world), world.job("job").iteration);
+    let (saves_before, reported) = (saves(&mut world), world.job("job").checkpoint.unwrap());
     driver.run(&mut world, 20_000);
     assert_eq!((saves(&mut world), world.job("job").checkpoint), (saves_before, None));
     assert!(driver.has_heard("no new driver could continue it"));
 
-    // Checkpoints are still taken, so a lost worker undoes little.
+    // The last checkpoint that was reported is kept, and a lost worker takes the job back to it.
     world.kill_worker(0, Vec::new());
     driver.run(&mut world, 5000);
-    assert!(world.rollbacks("job")[0].0 > iteration.0);
+    assert_eq!(world.rollbacks("job")[0].0, reported.0);
 
     world.store_pack(1, page);
+    driver.run(&mut world, 1500);
+    assert!(world.job("job").checkpoint >= Some(reported));
     driver.run(&mut world, 5000);
     assert!(saves(&mut world) > saves_before && world.job("job").checkpoint.is_some());
     driver.finish(&mut world);
