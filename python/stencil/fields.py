@@ -14,6 +14,7 @@ from stencil import _native
 from stencil._driver import venue
 from stencil._io import input
 from stencil._io.axes import Labels
+from stencil._lints import stalls
 from stencil.errors import BadInput
 from stencil.task import WHOLE_TASK, Array, List, converted, unmasked
 
@@ -145,6 +146,7 @@ class TiledField(Field):
         """
         land = input.no_data(self.dtype) if land is None else land
         whole = np.full(self.shape, land, self.dtype)
+        stalls.note(self._job._native, stalls.AS_A_FETCH)
         for partition, data in self._job._native.fetch(self._handle, self.grid.partitions):
             tile = whole[self.grid.index(partition)]
             tile[...] = np.frombuffer(data, self.dtype).reshape(tile.shape)
@@ -186,7 +188,7 @@ class TiledField(Field):
         )
         if not job._native.is_in_loop():
             is_news = not job.is_catching_up
-            total = float(checksum)
+            total = float(job._native.read(checksum._handle)[0])
             if is_news:
                 tiles = {each: self.grid.index(each) for each in self.grid.partitions}
                 source.compare_here(at, tiles, total)
@@ -244,6 +246,7 @@ class LocalField(Field):
         """Waits for it, and returns its pieces by partition, in order."""
         wanted = None if partitions is None else sorted(set(partitions))
         shape = (-1,) if self.shape is None else self.shape
+        stalls.note(self._job._native, stalls.AS_A_FETCH)
         pieces = self._job._native.fetch(self._handle, wanted)
         return {at: np.frombuffer(data, self.dtype).reshape(shape).copy() for at, data in pieces}
 

@@ -19,6 +19,7 @@ from stencil._capture import log_records
 from stencil._driver import unfinished, venue
 from stencil._io.axes import Axes
 from stencil._io.tiling import Tiling
+from stencil._lints import stalls
 from stencil.errors import BadInput, Error
 from stencil.fields import Field, LocalField, TiledField, swap
 from stencil.launches import Argument, Kernel, Launcher, write
@@ -101,6 +102,7 @@ class Job:
         self._tiles = 0  # In the grid that has most.
         self._is_open = True
         unfinished.add(self)
+        stalls.begin_job()
 
     def __enter__(self) -> Job:
         return self

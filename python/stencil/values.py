@@ -13,6 +13,7 @@ from typing import Any, NoReturn
 import numpy as np
 
 from stencil import _native
+from stencil._lints import stalls
 from stencil._lints.rebinding import Bindings, alias
 from stencil.errors import BadInput, Error
 
@@ -20,8 +21,11 @@ from stencil.errors import BadInput, Error
 class Value:
     """A number that the workers will have: a boolean, an exact integer, or a float.
 
-    Passing it to a launch, comparing it or computing with it costs the driver no wait. `float()`,
-    `if`, `while`, formatting, rounding, `//`, `%`, and most powers and NumPy functions wait for it.
+    Passing it to a launch, comparing it or computing with it costs the driver no wait. Nor do
+    NumPy's `minimum`, `maximum`, `clip`, `sqrt`, `square`, `abs`, `floor`, `ceil`, `isnan`,
+    `isinf`, `isfinite` and logical functions. `float()`, `if`, `while`, Python's `min` and `max`,
+    formatting, `round`, `//`, `%`, most powers and other NumPy functions wait for it.
+
     Types follow NumPy. Arithmetic on integers gives an integer, except for `/`, and one that
     outgrows 64 bits can be read only as a float. Comparisons give booleans. For two of those, `&`,
     `|`, `+` and `*` are logical, and so is `~`; with an integer, a boolean counts as 0 or 1.
@@ -47,8 +51,14 @@ class Value:
     def _compute(self, arithmetic: str, first: Value | float, second: Value | float) -> Value:
         return Value(self._job, self._job.compute(arithmetic, operand(first), operand(second)))
 
-    def _number(self) -> float:
-        number, has_overflowed = self._job.read(self._operand())
+    def _read(self, advice: str) -> tuple[float, bool]:
+        handle = self._operand()
+        if self._job.would_stall(handle):
+            stalls.note(self._job, advice)
+        return self._job.read(handle)
+
+    def _number(self, advice: str = stalls.AS_A_NUMBER) -> float:
+        number, has_overflowed = self._read(advice)
         if has_overflowed:
             raise BadInput(
                 "this value comes from an integer that has overflowed 64 bits, so it is not "
@@ -57,7 +67,7 @@ class Value:
         return number
 
     def __float__(self) -> float:
-        return float(self._job.read(self._operand())[0])
+        return float(self._read(stalls.AS_A_NUMBER)[0])
 
     def __int__(self) -> int:
         return int(self._number())
@@ -77,13 +87,18 @@ class Value:
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
         """NumPy's functions wait for the value, unless the workers can compute them."""
         are_numbers = all(isinstance(each, Value | Real | np.bool_) for each in inputs)
-        if ufunc in _WITHOUT_WAITING and method == "__call__" and are_numbers and not options:
-            plain = (each.item() if isinstance(each, np.generic) else each for each in inputs)
-            return _WITHOUT_WAITING[ufunc](*plain)
+        if method == "__call__" and are_numbers and not options:
+            plain = [each.item() if isinstance(each, np.generic) else each for each in inputs]
+            # The workers have no narrow types, such as float32, in which NumPy would give these.
+            are_wide = all(getattr(each, "dtype", float) in (float, int, bool) for each in inputs)
+            if are_wide and ufunc in (np.minimum, np.maximum, np.floor, np.ceil):
+                return self._compute(ufunc.__name__, plain[0], plain[-1])
+            if ufunc in _WITHOUT_WAITING:
+                return _WITHOUT_WAITING[ufunc](*plain)
         return getattr(ufunc, method)(*map(_awaited, inputs), **options)
 
     def __bool__(self) -> bool:
-        return self._number() != 0
+        return self._number(stalls.AS_A_CONDITION) != 0
 
     def __format__(self, spec: str) -> str:
         is_for_floats = "." in spec or spec.endswith(tuple("eEfFgG%"))
@@ -159,6 +174,15 @@ class Value:
         """The larger of the two. Unlike Python's `max`, it does not wait."""
         return self._compute("max", self, other)
 
+    def clip(self, min: Any = None, max: Any = None, out: Any = None) -> Any:
+        """The nearest number from `min` to `max`. `np.clip` calls this, and so does not wait."""
+        if out is not None:
+            return np.clip(self._number(), min, max, out)
+        clipped: Any = self
+        # On a tie these give their second argument, and `np.clip` gives the number itself.
+        clipped = clipped if min is None else np.maximum(min, clipped)
+        return clipped if max is None else np.minimum(max, clipped)
+
     def __lt__(self, other: Value | float) -> Value:
         return self._compute("less", self, other)
 
@@ -196,7 +220,17 @@ _WITHOUT_WAITING: dict[np.ufunc, Any] = {
     np.multiply: operator.mul,
     np.divide: operator.truediv,
     np.absolute: abs,
+    np.fabs: lambda value: abs(value * 1.0),
+    np.negative: operator.neg,
+    np.positive: operator.pos,
+    np.square: lambda value: value * value,
     np.sqrt: Value.sqrt,
+    np.isnan: lambda value: value * 1.0 != value * 1.0,
+    np.isinf: lambda value: abs(value) == math.inf,
+    np.isfinite: lambda value: abs(value) < math.inf,
+    np.logical_and: lambda first, second: (first != 0) & (second != 0),
+    np.logical_or: lambda first, second: (first != 0) | (second != 0),
+    np.logical_not: lambda value: value == 0,
     np.less: operator.lt,
     np.less_equal: operator.le,
     np.greater: operator.gt,

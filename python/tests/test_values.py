@@ -4,6 +4,7 @@ import enum
 import itertools
 import math
 import operator
+import platform
 from fractions import Fraction
 
 import numpy as np
@@ -83,6 +84,91 @@ def test_the_rest_of_arithmetic_and_numpys_functions(job):
         *(lambda n: np.float64(3) / n, lambda n: np.int64(3) < n, lambda n: (np.ones(2) / n)[1]),
     ):
         assert float(compute(total)) == compute(18)
+
+
+NUMBERS = [np.float64(x) for x in (0.0, -0.0, -0.5, 2.5, 2.0**53, math.inf, -math.inf, math.nan)]
+NUMBERS += [np.int64(n) for n in (0, -3, 2**53 + 1)] + [np.True_, np.False_]
+
+
+def assert_as_numpy(job, function, operands):
+    """Each operand in turn is a value. Inside a loop, a function that waited would be refused."""
+    job.graph(1)
+    cases = [(each, at) for each in operands for at in range(len(each))]
+    with job.repeat(1) as loop:
+        got = [function(*it[:at], job.variable(it[at]), *it[at + 1 :]) for it, at in cases]
+        loop.until(job.variable(True))
+    with np.errstate(invalid="ignore"):
+        assert [str(value) for value in got] == [str(function(*it).item()) for it, _ in cases]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("sqrt", "square", "abs", "fabs", "negative", "positive", "floor", "ceil"),
+        *("isnan", "isinf", "isfinite", "logical_not"),
+    ],
+)
+def test_numpys_functions_of_one_value_do_not_wait(job, name):
+    takes_booleans = name not in ("square", "negative", "positive")
+    numbers = [it for it in NUMBERS if takes_booleans or it.dtype != bool]
+    fits = [(it,) for it in numbers if name != "square" or it.dtype == float or it < 2**31]
+    assert_as_numpy(job, getattr(np, name), fits)
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="NumPy orders zeros otherwise")
+@pytest.mark.parametrize("name", ["minimum", "maximum", "logical_and", "logical_or"])
+def test_numpys_functions_of_two_values_do_not_wait(job, name):
+    assert_as_numpy(job, getattr(np, name), itertools.product(NUMBERS, repeat=2))
+
+
+@pytest.mark.parametrize("bound", [np.float32(0.3), np.float16(1), np.int32(1), np.uint64(1)])
+def test_an_extreme_with_a_narrow_type_is_still_numpys(job, bound):
+    job.graph(1)
+    for function, number in itertools.product((np.minimum, np.maximum), (0.1, 7)):
+        assert repr(function(job.variable(number), bound)) == repr(function(number, bound))
+
+
+def test_clipping_a_value_does_not_wait(job):
+    job.graph(1)
+    cases = list(itertools.product(NUMBERS[:4] + NUMBERS[7:10], repeat=3))
+    with job.repeat(1) as loop:
+        got = [np.clip(job.variable(x), low, high) for x, low, high in cases]
+        loop.until(job.variable(True))
+    assert [str(value) for value in got] == [str(np.clip(*it).item()) for it in cases]
+
+
+STEPS = {
+    "dt = min(0.5, u.max())": "np.minimum",
+    "if u.max() > 1: break": "`if`",
+    "math.sqrt(u.max())": "np.sqrt",
+    "total = u.sum(); float(total); float(total); str(total)": "float",
+    "kept.append(u.max()); float(kept[-2])": "later",
+    "u.fetch()": "job.output",
+    "kept.append(u.max()); float(kept[-3])": None,
+    "dt = np.minimum(0.5, np.sqrt(u.max()))": None,
+    "if step % 2: float(u.max())": None,
+    "float(kept[0])": None,
+}
+
+
+@pytest.mark.parametrize("line", STEPS)
+def test_a_line_that_waits_in_every_step_is_reported_once(line, venue, tmp_path, capsys):
+    script = str(tmp_path / "model.py")
+    with stencil.Job(**venue) as job:
+        u = job.grid((2,), (2,)).field("u")
+        names = {"job": job, "u": u, "kept": [u.max()] * 3, "np": np, "math": math}
+        source = f"for step in job.steps(50):\n  {line}\n[float(it) for it in kept]"
+        exec(compile(source, script, "exec"), names)
+    notices = capsys.readouterr().err.splitlines()
+    assert [it.partition(": ")[0] for it in notices] == [f"{script}:2"] * bool(STEPS[line])
+    assert all(STEPS[line] in it for it in notices)
+
+
+def test_one_wait_in_each_of_many_jobs_is_not_reported(capsys):
+    for _ in range(20):
+        with stencil.Job(reference=True) as job:
+            assert job.grid((2,), (2,)).field("u").max() == 0
+    assert not capsys.readouterr().err
 
 
 class Scheme(enum.IntEnum):

@@ -163,6 +163,15 @@ pub enum Arithmetic {
     Or,
     /// Bitwise for an integer. For a boolean or a float, whether `a` is zero.
     Not,
+    /// As `numpy.minimum`: a NaN if either is one, and in the wider of the two types. Of two zeros
+    /// it gives `b`, as NumPy does on x86-64.
+    Minimum,
+    /// As `numpy.maximum`, with the same rules.
+    Maximum,
+    /// A float `a` rounded down. Any other is unchanged.
+    Floor,
+    /// A float `a` rounded up. Any other is unchanged.
+    Ceil,
 }
 
 impl Arithmetic {
@@ -178,6 +187,7 @@ impl Arithmetic {
             let exact = integers.and_then(|(a, b)| exact(a, b));
             exact.map_or_else(|| Scalar::overflowed(nearest), Scalar::from)
         };
+        let a_if = |wins: bool| if wins || x.is_nan() { x } else { y };
         let test = |holds: fn(Ordering) -> bool| {
             let outcome = Scalar::from(a.compare(b).is_some_and(holds));
             let is_too_close = x == y && (a.has_overflowed() || b.has_overflowed());
@@ -185,8 +195,8 @@ impl Arithmetic {
         };
         match self {
             Self::Copy => a,
-            Self::Add | Self::Or if are_booleans => (a.is_true() || b.is_true()).into(),
-            Self::Multiply | Self::And if are_booleans => (a.is_true() && b.is_true()).into(),
+            Self::Add | Self::Or | Self::Maximum if are_booleans => (x + y != 0.0).into(),
+            Self::Multiply | Self::And | Self::Minimum if are_booleans => (x * y != 0.0).into(),
             Self::Abs if a.boolean().is_some() => a,
             Self::Add => combine(i128::checked_add, x + y),
             Self::Subtract => combine(i128::checked_sub, x - y),
@@ -195,6 +205,11 @@ impl Arithmetic {
             Self::Min if b.compare(a) == Some(Ordering::Less) => b,
             Self::Max if b.compare(a) == Some(Ordering::Greater) => b,
             Self::Min | Self::Max => a,
+            Self::Minimum => combine(|a, b| Some(a.min(b)), a_if(x < y)),
+            Self::Maximum => combine(|a, b| Some(a.max(b)), a_if(x > y)),
+            Self::Floor if a.is_float() => Scalar::canonical(x.floor()),
+            Self::Ceil if a.is_float() => Scalar::canonical(x.ceil()),
+            Self::Floor | Self::Ceil => a,
             Self::Abs => match a.integer() {
                 Some(integer) => integer.abs().into(),
                 None => Scalar { kind: a.kind, ..Scalar::canonical(x.abs()) },

@@ -296,6 +296,10 @@ impl Job {
         Ok((number(py, known)?, scalar.has_overflowed()))
     }
 
+    fn would_stall(&self, value: Value) -> PyResult<bool> {
+        Ok(self.driver()?.job.would_stall(value.0))
+    }
+
     fn next_random_stream(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
         match self.call(py, client::Job::next_random_stream)? {
             client::Param::Literal(number) => number.u64().into_py_any(py),

@@ -18,6 +18,8 @@ pub(super) struct OpenBlock {
     args: Vec<Arg>,
     /// The value that this block's first register becomes.
     first_value: ValueId,
+    /// The first value of the newest block that was closed, unless the driver has waited for it.
+    first_unawaited: ValueId,
     /// How many loops are open.
     depth: u32,
     /// The index of the outermost open loop's `Repeat`.
@@ -34,6 +36,7 @@ impl Default for OpenBlock {
             body: Body::default(),
             args: Vec::new(),
             first_value: ValueId(0),
+            first_unawaited: ValueId(0),
             depth: 0,
             outermost: 0,
             variables: vec![Arg::Literal(0_u64.into())],
@@ -61,6 +64,18 @@ impl OpenBlock {
         value >= self.first_value
     }
 
+    /// Whether `value` comes from this block, or from the one before and nothing has waited for that.
+    pub fn is_newest(&self, value: ValueId) -> bool {
+        value >= self.first_unawaited
+    }
+
+    /// Notes that the driver has waited for `value`, and so for all that its block made.
+    pub fn on_awaited(&mut self, value: ValueId) {
+        if self.is_newest(value) {
+            self.first_unawaited = self.first_value;
+        }
+    }
+
     /// Whether the driver has neither added to it, nor taken a random stream in this iteration.
     pub fn is_untouched(&self) -> bool {
         self.is_empty() && self.variables[STREAMS] == Arg::Literal(0_u64.into())
@@ -83,6 +98,7 @@ impl OpenBlock {
 
     /// Ends the block, and opens the next.
     pub fn close(&mut self, ends_iteration: bool) -> Block {
+        self.first_unawaited = self.first_value;
         self.first_value.0 += u64::from(self.body.registers);
         if ends_iteration {
             self.begin_iteration();

@@ -72,7 +72,13 @@ impl Job {
         if self.block.makes(value) {
             self.cut("read a value that is still being made")?;
         }
+        self.block.on_awaited(value);
         self.backend.as_mut().ok_or(Misuse::Closed)?.read(value)
+    }
+
+    /// Whether reading `value` now would leave the workers idle, because no later block is issued.
+    pub fn would_stall(&self, value: Value) -> bool {
+        self.block.is_newest(value.id())
     }
 
     /// Has the workers repeat what `body` issues until the value that it returns is not zero, with
