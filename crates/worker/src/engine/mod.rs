@@ -6,15 +6,14 @@ mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod inbox;
-mod land;
+mod kernel_history;
 mod load;
 mod partition;
+mod partition_times;
 mod partition_transfer;
 mod run;
 mod splitting;
-mod stages;
 mod tape;
-mod task_times;
 mod values;
 mod waiting_room;
 
@@ -29,12 +28,11 @@ use stencil_protocol::worker::{
 };
 use stencil_protocol::{Assignment, CheckpointId, JobId, PackId, Term};
 
-pub use self::core::Core;
+pub use self::core::{Core, TaskKind};
 use self::frame::Payload;
+use self::kernel_history::Abandoned;
 pub(crate) use self::run::Affinity;
 use self::run::Run;
-pub use self::splitting::TaskKind;
-use self::task_times::Abandoned;
 use self::waiting_room::WaitingRoom;
 
 /// A shard's fields as they were at a checkpoint. A kernel that writes one gets a copy first.
@@ -203,7 +201,7 @@ impl Engine {
 
     /// Like [`Self::start`], but keeps partitions on their cores where that costs no waiting.
     pub(crate) fn start_near(&mut self, core: &mut Core, affinity: Option<Affinity>) -> bool {
-        core.wiring = self.wiring;
+        core.set_wiring(self.wiring);
         self.find_run(|run| run.ready() > 0).is_some_and(|run| run.start(core, affinity))
     }
 
@@ -226,6 +224,12 @@ impl Engine {
                 return Some(action);
             }
         }
+    }
+
+    /// Panics unless the engine's records agree with each other. It visits every partition, so it
+    /// is for tests and the simulator.
+    pub fn check_invariants(&self) {
+        self.run.iter().for_each(|run| run.check_invariants());
     }
 
     /// How many tasks wait for a core.

@@ -8,14 +8,11 @@ use stencil_model::{
     TopologyId, halo, messages,
 };
 use stencil_placement::{Reroute, Routes};
-use stencil_protocol::worker::PartitionLoad;
 use stencil_protocol::{Attempt, RankId, Tick};
 
 use super::inbox::Pool;
-use super::land::HiddenLand;
-use super::load::Load;
-use super::splitting::TaskSplit;
-use super::stages::StageCosts;
+use super::partition_times::PartitionTimes;
+use super::splitting::edges::EarlyEdges;
 use super::tape::{Cursor, Exchange, Stamp};
 
 #[derive(Default)]
@@ -31,7 +28,7 @@ pub struct Partition {
     /// By [`FieldId`], the buffer that was last lent to a checkpoint or a fetch.
     lent: Vec<Option<Arc<Buffer>>>,
     pub carried_state: CarriedState,
-    pub splitting: TaskSplit,
+    pub early_edges: EarlyEdges,
     /// The core that ran its last kernel, and may still have its fields in cache.
     pub last_core: Option<usize>,
     pub checks: RectangleChecks,
@@ -48,9 +45,8 @@ pub struct CarriedState {
     pub held: Vec<Held>,
     /// The last step that could have written each field, here or in any other partition.
     written: Vec<Option<Tick>>,
-    pub load: Load,
     /// Empty except during a move. Its slot keeps them, so that they can be read during a task.
-    pub stages: StageCosts,
+    pub times: PartitionTimes,
 }
 
 /// The halos last received on one channel.
@@ -115,14 +111,14 @@ impl Partition {
         self.forget_margins(field);
     }
 
-    /// Readies a tiled field for a task of `launch`, which reads the halos at `index` in
-    /// `carried_state.held`: fills the margins and hides the land, unless an earlier task has.
+    /// Readies a tiled field for a task that reads the halos at `index` in `carried_state.held`:
+    /// fills the margins and makes the land zero, unless an earlier task has. Each run of land that
+    /// was not zero is first given to `keep`, with its offset.
     pub fn prepare_halos(
         &mut self,
         index: usize,
-        launch: &Launch,
         schema: &Schema,
-        hidden: &mut HiddenLand,
+        mut keep: impl FnMut(usize, &[u8]),
     ) {
         let Held { channel, preparation, .. } = self.carried_state.held[index];
         if preparation == Preparation::Complete {
@@ -139,10 +135,8 @@ impl Partition {
         held.preparation = Preparation::Complete;
         let land = held.land.get_or_insert_with(|| StoredLand::new(schema, field, id));
         land.hide(&mut stored, |offset, bytes| {
-            if !launch.writes.contains(&field) {
-                hidden.keep(field, offset, bytes);
-                held.preparation = Preparation::MarginsFilled;
-            }
+            keep(offset, bytes);
+            held.preparation = Preparation::MarginsFilled;
         });
         *self.field_mut(field, schema) = stored;
     }
@@ -153,13 +147,8 @@ impl Partition {
         of_field.for_each(|held| held.preparation = Preparation::None);
     }
 
-    fn bytes(&self) -> u64 {
+    pub fn state_bytes(&self) -> u64 {
         self.fields.iter().flatten().map(|buffer| buffer.len() as u64).sum()
-    }
-
-    pub fn load(&self) -> PartitionLoad {
-        let iteration_ns = self.carried_state.load.iteration_ns();
-        PartitionLoad { partition: self.id, iteration_ns, state_bytes: self.bytes() }
     }
 
     pub fn runs(&self, launch: &Launch) -> bool {

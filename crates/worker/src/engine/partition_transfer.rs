@@ -79,7 +79,6 @@ impl IncomingPartition {
             (buffer.len() == length).then(|| partition.set_field(field, buffer))?;
         }
         partition.carried_state = carried_state;
-        partition.carried_state.load.restart();
         Some(())
     }
 }

@@ -186,6 +186,7 @@ impl Worker {
             self.engine
                 .finish(&mut self.core, Duration::from_nanos(if is_edges { 10 } else { 1000 }));
         }
+        self.engine.check_invariants();
         while let Some(action) = self.engine.poll() {
             if let Action::Tell(message) = action {
                 self.told.push(message);

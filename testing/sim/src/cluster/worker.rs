@@ -146,6 +146,7 @@ impl World {
         while let Some(action) = self.worker(pid).engine.poll() {
             self.perform_for_worker(pid, action);
         }
+        self.worker(pid).engine.check_invariants();
     }
 
     fn worker(&mut self, pid: Pid) -> &mut WorkerProcess {
@@ -222,7 +223,7 @@ impl World {
         let slowness = self.machines[&self.host_of(pid)].slowness;
         let usual = self.setup.task_time * slowness * if is_hot { 4 } else { 1 };
         let time = self.dice.within(usual / 2..=usual * 3 / 2);
-        if core.task_kind() == TaskKind::Whole {
+        if core.task_kind() != TaskKind::Edges {
             return time;
         }
         self.count("a task computes only edges");

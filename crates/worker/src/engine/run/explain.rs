@@ -1,49 +1,42 @@
 //! Answers the leader's questions about load and delay.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use stencil_model::{PartitionId, Place};
 use stencil_protocol::worker::{
-    Cause, FromWorker, KernelHistory, Loads, PartitionLoad, RunningTask, StageLoads, Wait,
+    Cause, FromWorker, KernelHistory, Loads, PartitionLoad, RunningTask, Wait,
 };
 
 use super::Run;
 use super::slot::{Slot, State};
+use crate::engine::load::Load;
 use crate::engine::tape::{Cursor, TapeStep, Work};
 
 const WAITS_MAX: usize = 8;
-/// The leader is told of this many stages separately.
-const STAGES_MAX: usize = 6;
 
 impl Run {
     pub fn tell_loads(&mut self, most: usize) {
-        let measured = |slot: &Slot| {
-            let load = slot.load()?;
-            let staged_ns = slot.stages.per_iteration().map(|(_, ns)| ns).reduce(|a, b| a + b);
-            Some(PartitionLoad { iteration_ns: staged_ns.unwrap_or(load.iteration_ns), ..load })
-        };
-        let mut partitions: Vec<_> = self.slots.values().filter_map(measured).collect();
+        let here = self.slots.iter().filter(|(_, slot)| slot.state != State::Away);
+        let mut partitions = Vec::from_iter(here.map(|(&partition, slot)| {
+            let Load { iteration_ns, state_bytes } = slot.load;
+            PartitionLoad { partition, iteration_ns, state_bytes }
+        }));
         partitions.sort_unstable_by_key(|load| (Reverse(load.iteration_ns), load.partition));
         partitions.truncate(most);
 
-        let (mut columns, mut exchanges, mut exchange_bytes) = (BTreeMap::new(), 0.0, 0);
-        for (row, load) in partitions.iter().enumerate() {
-            let costs = &self.slots[&load.partition].stages;
-            exchanges += costs.exchanges_per_iteration() / partitions.len() as f32;
-            exchange_bytes += costs.bytes_per_exchange() / partitions.len() as u64;
-            for (stage, ns) in costs.per_iteration() {
-                columns.entry(stage).or_insert_with(|| vec![0; partitions.len()])[row] = ns;
-            }
+        let (mut exchanges, mut exchange_bytes) = (0.0, 0);
+        for times in partitions.iter().map(|load| &self.slots[&load.partition].times) {
+            exchanges += times.exchanges_per_iteration() / partitions.len() as f32;
+            exchange_bytes += times.bytes_per_exchange() / partitions.len() as u64;
         }
-        let stages =
-            columns.into_iter().map(|(stage, iteration_ns)| StageLoads { stage, iteration_ns });
-        let mut stages: Vec<_> = stages.collect();
-        stages.sort_by_cached_key(|stage| Reverse(stage.iteration_ns.iter().sum::<u64>()));
-        stages.truncate(STAGES_MAX);
         let exchanges_per_mille = (exchanges * 1e3) as u32;
-        let loads =
-            Loads { partitions, stages, exchanges_per_mille, exchange_bytes, stolen_per_mille: 0 };
+        let loads = Loads {
+            partitions,
+            stages: Vec::new(),
+            exchanges_per_mille,
+            exchange_bytes,
+            stolen_per_mille: 0,
+        };
         self.tell(FromWorker::Loads(self.assignment(), loads));
     }
 
@@ -53,27 +46,27 @@ impl Run {
 
     /// Whether it will get further without another message.
     pub fn is_busy(&self) -> bool {
-        let has_task = |slot: &Slot| matches!(slot.state, State::Running(..) | State::Ready);
+        let has_task = |slot: &Slot| matches!(slot.state, State::Running(_) | State::Ready(_));
         self.restored.is_none() || self.slots.values().any(has_task)
     }
 
     /// The tasks that are in a kernel.
     pub fn running_tasks(&self) -> Vec<RunningTask> {
         let tasks = self.slots.iter().filter_map(|(&id, slot)| {
-            let State::Running(cursor, _) = slot.state else { return None };
+            let State::Running(cursor) = slot.state else { return None };
             let step = self.tape.get(cursor)?;
             let Work::Launch(launch, _) = &step.work else { return None };
             let (kernel, iteration, tick) = (launch.kernel, step.iteration, step.stamp.tick);
             let name = self.context.schema.kernel(kernel).name.clone();
             let place = Place { kernel: name, partition: Some(id), iteration };
-            let has_history = self.task_times.has_history(kernel, tick);
+            let has_history = self.kernel_histories.has_history(kernel, tick);
             Some(RunningTask { place, kernel, tick, has_history })
         });
         tasks.collect()
     }
 
     pub fn kernel_history(&self) -> Vec<KernelHistory> {
-        self.task_times.history()
+        self.kernel_histories.history()
     }
 
     /// The hindmost first.
@@ -101,8 +94,8 @@ impl Run {
     fn wait_of(&self, id: PartitionId, slot: &Slot) -> Option<Wait> {
         let here = slot.partition.as_deref();
         let (cursor, cause) = match slot.state {
-            State::Running(cursor, _) => (cursor, Cause::Running),
-            State::Ready | State::Woken => (here?.cursor, Cause::Core),
+            State::Running(cursor) => (cursor, Cause::Running),
+            State::Ready(_) | State::Woken => (here?.cursor, Cause::Core),
             State::Parked => (here?.cursor, Cause::Value),
             State::Away => {
                 let next = slot.expected.front()?;

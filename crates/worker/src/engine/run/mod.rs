@@ -5,6 +5,7 @@
 
 mod explain;
 mod fetch;
+mod invariants;
 mod moves;
 mod ready;
 mod reduce;
@@ -34,10 +35,10 @@ use self::unroll::Unroller;
 use super::context::Context;
 use super::frame::Payload;
 use super::inbox::Pool;
+use super::kernel_history::KernelHistories;
 use super::load::WorkerLoad;
 use super::splitting::HaloLateness;
 use super::tape::{Stamp, Tape};
-use super::task_times::TaskTimes;
 use super::values::Values;
 use super::{Action, Core};
 
@@ -57,7 +58,7 @@ pub struct Run {
     pool: Pool,
     worker_load: WorkerLoad,
     lateness: HaloLateness,
-    task_times: TaskTimes,
+    kernel_histories: KernelHistories,
     watermark: Watermark,
     answer: Option<Answer>,
     /// `None` until the checkpoint has been read; then what partitions have not yet claimed of it.
@@ -65,7 +66,7 @@ pub struct Run {
     /// Where links have broken.
     broken: BTreeSet<SocketAddr>,
     faults: Vec<WorkerFault>,
-    /// Whether a trouble has stopped the run for good.
+    /// Whether a fault has stopped the run for good.
     halted: bool,
     actions: VecDeque<Action>,
 }
@@ -87,7 +88,7 @@ impl Run {
             pool: Pool::default(),
             worker_load: WorkerLoad::new(cores),
             lateness: HaloLateness::default(),
-            task_times: TaskTimes::default(),
+            kernel_histories: KernelHistories::default(),
             watermark: Watermark::new(position),
             answer: None,
             restored: (!restores).then(BTreeMap::new),
@@ -109,7 +110,7 @@ impl Run {
 
     /// Whether the core's task is one of this run's.
     pub fn has_started(&self, core: &Core) -> bool {
-        core.context.as_ref().is_some_and(|context| context.serial == self.context.serial)
+        core.belongs_to(&self.context)
     }
 
     /// Whether a patch has taken this worker out of a job that goes on.

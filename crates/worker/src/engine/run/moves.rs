@@ -8,6 +8,7 @@ use stencil_protocol::worker::Patch;
 
 use super::Run;
 use super::slot::{Expected, State};
+use crate::engine::load::Load;
 use crate::engine::partition::Partition;
 use crate::engine::partition_transfer::IncomingPartition;
 use crate::engine::tape::{Amendment, Stamp, Work};
@@ -70,6 +71,7 @@ impl Run {
     pub(super) fn on_departed(&mut self, id: PartitionId) {
         let slot = self.slots.get_mut(&id).expect("a partition that departs has a slot");
         slot.state = State::Away;
+        self.worker_load.update(&mut slot.load, Load::default());
         if slot.is_unused() {
             self.slots.remove(&id);
         } else {
@@ -104,9 +106,8 @@ impl Run {
             }
             partition.relink(next.arrival.routes, here);
         }
-        slot.stages = std::mem::take(&mut partition.carried_state.stages);
-        slot.stages.on_moved();
-        self.worker_load.add(partition.load());
+        slot.times = std::mem::take(&mut partition.carried_state.times);
+        slot.times.on_moved();
         (slot.state, slot.partition) = (State::Woken, Some(partition));
         self.woken.push(id);
     }

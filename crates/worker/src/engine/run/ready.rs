@@ -6,10 +6,10 @@ use std::collections::BinaryHeap;
 use stencil_model::PartitionId;
 use stencil_protocol::RankId;
 
-use crate::engine::load::{TIGHT_SLACK, WorkerLoad};
+use crate::engine::TaskKind;
+use crate::engine::load::TIGHT_SLACK;
 use crate::engine::partition::Partition;
-use crate::engine::splitting::TaskKind;
-use crate::engine::tape::{Cursor, Tape, Work};
+use crate::engine::tape::Cursor;
 
 /// A core looks at this many of the most urgent tasks for one whose memory is in its cache.
 const CANDIDATES_MAX: usize = 8;
@@ -62,14 +62,15 @@ impl ReadyQueue {
         self.heap.len()
     }
 
-    pub fn push(&mut self, partition: &Partition, tape: &Tape, worker_load: &WorkerLoad) {
+    /// Queues a task for a partition that has this [slack](crate::engine::load::WorkerLoad::slack).
+    pub fn push(&mut self, partition: &Partition, kind: TaskKind, slack: f32) {
         let Partition { id, cursor, last_core, .. } = *partition;
         let peer = partition.peers().first().copied();
         self.heap.push(Reverse(Urgency {
-            runs_kernel: tape.get(cursor).is_some_and(|step| matches!(step.work, Work::Launch(..))),
+            runs_kernel: !matches!(kind, TaskKind::Send | TaskKind::Departure { .. }),
             cursor,
-            is_whole: partition.splitting.next() == TaskKind::Whole,
-            has_slack: worker_load.slack(&partition.carried_state.load) >= TIGHT_SLACK,
+            is_whole: kind != TaskKind::Edges,
+            has_slack: slack >= TIGHT_SLACK,
             interior: peer.is_none(),
             peer,
             id,
@@ -79,12 +80,12 @@ impl ReadyQueue {
 
     /// Takes the most urgent task that is not left for another core, and among equals one that last
     /// ran on this core.
-    pub fn pop(&mut self, affinity: Option<Affinity>) -> Option<(PartitionId, Cursor)> {
+    pub fn pop(&mut self, affinity: Option<Affinity>) -> Option<PartitionId> {
         let chosen = match affinity {
             Some(affinity) => self.pop_for(affinity),
             None => self.heap.pop().map(|Reverse(first)| first),
         };
-        chosen.map(|task| (task.id, task.cursor))
+        chosen.map(|task| task.id)
     }
 
     fn pop_for(&mut self, Affinity { core, idle }: Affinity) -> Option<Urgency> {
@@ -134,7 +135,7 @@ mod tests {
     fn a_core_prefers_its_own_partitions_only_where_nothing_waits_for_that() {
         let order = |tasks, idle| {
             let mut queue = queue(tasks);
-            let pop = || Some(queue.pop(Some(Affinity { core: 0, idle }))?.0.0);
+            let pop = || Some(queue.pop(Some(Affinity { core: 0, idle }))?.0);
             std::iter::from_fn(pop).collect::<Vec<_>>()
         };
         assert_eq!(order(&[(true, 1), (true, 2), (true, 0)], &[]), [2, 0, 1]);

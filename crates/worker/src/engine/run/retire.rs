@@ -83,7 +83,8 @@ impl Run {
 
     fn report(&mut self, values: Vec<(ValueId, Scalar)>) {
         let Watermark { done, busy, .. } = self.watermark;
-        let (busy_us, state_bytes) = (busy.as_micros() as u64, self.worker_load.state_bytes);
+        let (busy_us, state_bytes) =
+            (busy.as_micros() as u64, self.worker_load.total().state_bytes);
         self.tell(FromWorker::Report(Report {
             assignment: self.assignment(),
             done,

@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 
 use stencil_placement::Arrival;
-use stencil_protocol::worker::PartitionLoad;
 
+use crate::engine::TaskKind;
 use crate::engine::inbox::Inbox;
+use crate::engine::load::Load;
 use crate::engine::partition::Partition;
+use crate::engine::partition_times::PartitionTimes;
 use crate::engine::partition_transfer::IncomingPartition;
-use crate::engine::stages::StageCosts;
 use crate::engine::tape::{Cursor, Stamp};
 
 /// It outlasts the partition's stay at both ends: halos can come before the partition does, and a
@@ -19,7 +20,9 @@ pub struct Slot {
     /// `None` while it is away or running.
     pub partition: Option<Box<Partition>>,
     pub inbox: Inbox,
-    pub stages: StageCosts,
+    pub times: PartitionTimes,
+    /// The partition's term in the worker's load, as of its last walk.
+    pub load: Load,
     /// Its arrivals on the tape, earliest first.
     pub expected: VecDeque<Expected>,
     /// By the stamp of the patch that moves it.
@@ -36,10 +39,10 @@ pub enum State {
     Parked,
     /// It waits for this many halos with this stamp.
     Receiving(Stamp, usize),
-    /// It is in the ready queue.
-    Ready,
-    /// A core has it, at this step. This is what it cost and held before.
-    Running(Cursor, PartitionLoad),
+    /// It is in the ready queue, for this task.
+    Ready(TaskKind),
+    /// A core has it, at this step.
+    Running(Cursor),
 }
 
 pub struct Expected {
@@ -51,14 +54,6 @@ pub struct Expected {
 }
 
 impl Slot {
-    /// What the partition costs, if it is here.
-    pub fn load(&self) -> Option<PartitionLoad> {
-        match self.state {
-            State::Running(_, load) => Some(load),
-            _ => self.partition.as_deref().map(Partition::load),
-        }
-    }
-
     pub fn is_unused(&self) -> bool {
         self.state == State::Away
             && self.inbox.is_empty()

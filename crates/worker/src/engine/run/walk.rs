@@ -4,9 +4,11 @@ use stencil_model::{Halo, PartitionId};
 
 use super::Run;
 use super::slot::State;
+use crate::engine::TaskKind;
 use crate::engine::inbox::Inbox;
+use crate::engine::load::Load;
 use crate::engine::partition::Partition;
-use crate::engine::splitting;
+use crate::engine::splitting::Planner;
 use crate::engine::tape::{Amendment, Stamp, TapeStep, Work};
 
 /// Why a partition cannot take its next step by itself.
@@ -31,29 +33,38 @@ impl Run {
         };
         let slot = self.slots.get_mut(&id).expect("a woken partition has a slot");
         slot.inbox = inbox;
+        let load =
+            Load { iteration_ns: slot.times.iteration_ns(), state_bytes: partition.state_bytes() };
+        self.worker_load.update(&mut slot.load, load);
         match stop {
-            Stop::Wait(state) => {
-                match state {
+            Stop::Wait(mut state) => {
+                match &mut state {
                     State::Parked => self.parked.push(id),
-                    State::Ready => {
-                        let schema = &*self.context.schema;
-                        if schema.auto_tiles().is_some() {
-                            let (worker_load, lateness) = (&self.worker_load, &self.lateness);
-                            splitting::plan(
-                                &mut partition,
-                                (&self.tape, schema),
+                    State::Ready(kind) => {
+                        let (tape, worker_load, lateness) =
+                            (&self.tape, &self.worker_load, &self.lateness);
+                        if let Some(TapeStep { work: Work::Launch(launch, _), .. }) =
+                            tape.get(partition.cursor)
+                        {
+                            let planner = Planner {
+                                schema: &self.context.schema,
+                                tape,
                                 worker_load,
                                 lateness,
-                            );
+                            };
+                            *kind = planner.plan(launch, &partition, &mut slot.times);
                         }
-                        self.ready.push(&partition, &self.tape, &self.worker_load)
+                        self.ready.push(
+                            &partition,
+                            *kind,
+                            self.worker_load.slack(load.iteration_ns),
+                        );
                     }
                     _ => {}
                 }
                 (slot.state, slot.partition) = (state, Some(partition));
             }
             Stop::Removed => {
-                self.worker_load.remove(partition.load());
                 self.count_passed(partition.cursor);
                 self.on_departed(id);
             }
@@ -100,7 +111,7 @@ impl Run {
                 if partition.cursor >= partition.sent_until
                     && !partition.links(*exchange).0.is_empty()
                 {
-                    return Err(Stop::Wait(State::Ready));
+                    return Err(Stop::Wait(State::Ready(TaskKind::Send)));
                 }
             }
             Work::Receive(exchange, sent) => {
@@ -118,20 +129,20 @@ impl Run {
             Work::Launch(launch, params) => {
                 if partition.runs(launch) {
                     let known = params.iter().all(|cell| cell.get().is_some());
-                    return Err(Stop::Wait(if known { State::Ready } else { State::Parked }));
+                    return Err(Stop::Wait(if known {
+                        State::Ready(TaskKind::Launch)
+                    } else {
+                        State::Parked
+                    }));
                 }
                 if !launch.receives.is_empty() {
-                    self.worker_load.remove(partition.load());
                     let kept = partition.keep_messages(launch, self.context.assignment.attempt);
-                    self.worker_load.add(partition.load());
                     kept.ok_or(Stop::Inconsistent("was about to keep stale messages"))?;
                 }
             }
             Work::Upload(field, pieces) => {
                 if let Ok(index) = pieces.binary_search_by_key(&id, |&(partition, _)| partition) {
-                    self.worker_load.remove(partition.load());
                     partition.set_field(*field, schema.stored(*field, id, &pieces[index].1));
-                    self.worker_load.add(partition.load());
                 }
             }
             Work::Fetch(fetch) => {
@@ -148,13 +159,13 @@ impl Run {
                 partition.forget_new_links();
                 match amendments.get_mut(&id) {
                     None => {}
-                    Some(Amendment::Move(_)) => return Err(Stop::Wait(State::Ready)),
+                    Some(&mut Amendment::Move(to)) => {
+                        return Err(Stop::Wait(State::Ready(TaskKind::Departure { to })));
+                    }
                     Some(Amendment::Remove) => return Err(Stop::Removed),
                     Some(Amendment::Reroute(reroutes)) => partition.reroute(reroutes, here),
                     Some(Amendment::Relink(routes)) => {
-                        self.worker_load.remove(partition.load());
                         partition.discard_messages_over_changed_links(routes, schema);
-                        self.worker_load.add(partition.load());
                         partition.relink(std::mem::take(routes), here)
                     }
                 }

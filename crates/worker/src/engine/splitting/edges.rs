@@ -5,9 +5,21 @@
 //! again, but fails the job if they came out differently.
 
 use stencil_model::{Halo, Kernel, KernelError, Launch, Link, Part, Schema, Side, Task, Topology};
+use stencil_protocol::Tick;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::engine::tape::{Exchange, Stamp};
+
+/// What has become of the edges of the launch at a partition's cursor.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum EarlyEdges {
+    #[default]
+    NotTried,
+    /// The kernel failed on them. The whole task will show whether that is the edges' doing.
+    Failed,
+    /// They have made the sends up to this step, with halos that have this hash.
+    Sent { until: Tick, hash: HaloHash },
+}
 
 /// The hash of some halos, in order.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -5,7 +5,7 @@
 
 use stencil_model::{Buffer, FieldId, Schema};
 
-use super::partition::Partition;
+use crate::engine::partition::Partition;
 
 /// What the running task's read-only fields held on land. It is empty between tasks.
 #[derive(Default)]

@@ -10,7 +10,7 @@ use super::Core;
 
 /// By [`KernelId`], for the kernels that have run in one attempt.
 #[derive(Default)]
-pub struct TaskTimes(Vec<Option<Times>>);
+pub struct KernelHistories(Vec<Option<Times>>);
 
 #[derive(Clone, Copy)]
 struct Times {
@@ -20,7 +20,7 @@ struct Times {
     longest: Duration,
 }
 
-impl TaskTimes {
+impl KernelHistories {
     pub fn add(&mut self, kernel: KernelId, tick: Tick, iteration: Iteration, elapsed: Duration) {
         if self.0.len() <= kernel.index() {
             self.0.resize(kernel.index() + 1, None);
@@ -70,7 +70,7 @@ impl Abandoned {
     }
 
     pub fn on_ended(&mut self, core: &Core) {
-        let ended = (core.assignment(), Some(core.id));
+        let ended = (core.assignment(), Some(core.partition_id()));
         self.0.retain(|(assignment, task, _)| (Some(*assignment), task.place.partition) != ended);
     }
 

@@ -1,0 +1,148 @@
+//! Lends a partition's fields to a kernel, and takes them back.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use stencil_model::{
+    Accumulator, Buffer, Halo, Kernel, KernelError, Launch, Part, RectangleChecks, Task, messages,
+};
+use stencil_protocol::worker::WorkerFault;
+
+use super::Bound;
+use super::land::HiddenLand;
+use super::sends::Sends;
+use crate::engine::context::Context;
+use crate::engine::partition::Partition;
+use crate::engine::splitting::edges;
+
+/// The arguments of one call. The lists keep their memory, so that a task allocates nothing.
+#[derive(Default)]
+pub struct KernelCall {
+    reads: Vec<Arc<Buffer>>,
+    writes: Vec<Buffer>,
+    halos: Vec<Vec<Halo>>,
+    /// Where each of `halos` belongs among those that the partition holds.
+    held: Vec<usize>,
+    reductions: Vec<Accumulator>,
+    hidden_land: HiddenLand,
+    /// The memory in which edges are computed.
+    part: Part,
+}
+
+impl KernelCall {
+    /// What the latest call has contributed.
+    pub fn reductions(&self) -> &[Accumulator] {
+        &self.reductions
+    }
+
+    /// Runs the launch on the whole tile.
+    pub fn run_tile(
+        &mut self,
+        context: &Context,
+        partition: &mut Partition,
+        bound: &Bound,
+    ) -> Result<(), WorkerFault> {
+        let mut checks: RectangleChecks = take(&mut partition.checks);
+        let outcome =
+            self.lend(context, partition, bound, |task, kernel, _| checks.run(task, kernel));
+        partition.checks = checks;
+        outcome
+    }
+
+    /// Runs the launch on the edges that other workers read, and cuts the halos of `sends` from
+    /// them. Returns false if the kernel fails there; the whole task will then show why.
+    pub fn run_edges(
+        &mut self,
+        context: &Context,
+        partition: &mut Partition,
+        bound: &Bound,
+        sends: &mut Sends,
+    ) -> Result<bool, WorkerFault> {
+        let (mut part, (sends, outgoing)) = (take(&mut self.part), sends.with_room(partition));
+        let outcome = self.lend(context, partition, bound, |task, kernel, partition| {
+            let (_, owners) = partition.links(sends[0].0);
+            let is_remote = |link: usize| owners[link] != context.assignment.rank;
+            Ok(edges::compute((task, kernel), &mut part, sends, is_remote, outgoing).is_ok())
+        });
+        self.part = part;
+        outcome
+    }
+
+    fn lend<T>(
+        &mut self,
+        context: &Context,
+        partition: &mut Partition,
+        bound: &Bound,
+        run: impl FnOnce(&mut Task<'_>, &dyn Kernel, &Partition) -> Result<T, KernelError>,
+    ) -> Result<T, WorkerFault> {
+        let (schema, launch, id) = (&*context.schema, &*bound.launch, partition.id);
+        let failed = |error: KernelError| WorkerFault::Failed(error.at(bound.place(context, id)));
+        let kernel = context.kernel(launch.kernel).map_err(failed)?;
+        self.gather(context, launch, partition).ok_or_else(|| {
+            let place = bound.place(context, id);
+            WorkerFault::Inconsistent(format!("{place} was about to read stale halos"))
+        })?;
+        let mut task = Task {
+            partition: id,
+            part: None,
+            iteration: bound.iteration,
+            params: &bound.params,
+            reads: &self.reads,
+            writes: &mut self.writes,
+            halos: &self.halos,
+            reductions: &mut self.reductions,
+            links: partition.all_links(),
+            launch,
+            schema,
+        };
+        let outcome = run(&mut task, kernel, partition);
+        self.reads.clear();
+        self.hidden_land.restore(partition, schema);
+        for (&field, buffer) in launch.writes.iter().zip(self.writes.drain(..)) {
+            *partition.field_mut(field, schema) = buffer;
+        }
+        for (&index, halos) in self.held.iter().zip(self.halos.drain(..)) {
+            partition.carried_state.held[index].halos = halos;
+        }
+        outcome.map_err(failed)
+    }
+
+    /// Lines up the task's inputs, unless a stamp is wrong.
+    fn gather(
+        &mut self,
+        context: &Context,
+        launch: &Launch,
+        partition: &mut Partition,
+    ) -> Option<()> {
+        let schema = &*context.schema;
+        self.held.clear();
+        for &channel in &launch.halos {
+            let (field, attempt) = (channel.field, context.assignment.attempt);
+            let index = partition.current_halos(channel, attempt)?;
+            let is_tiled = schema.tile(field, partition.id).is_some();
+            if is_tiled {
+                // Land stays zero in a field that the task changes.
+                let is_restored = !launch.writes.contains(&field);
+                partition.prepare_halos(index, schema, |offset, bytes| {
+                    is_restored.then(|| self.hidden_land.keep(field, offset, bytes));
+                });
+            }
+            let mut halos = take(&mut partition.carried_state.held[index].halos);
+            if !is_tiled && launch.receives.contains(&field) {
+                let mailbox = Arc::make_mut(partition.field(field, schema));
+                messages::deliver(mailbox, channel.topology, &mut halos);
+            }
+            self.held.push(index);
+            self.halos.push(halos);
+        }
+        self.reads.extend(launch.reads.iter().map(|&field| partition.field(field, schema).clone()));
+        // A field that a checkpoint still shares is copied here, which is all that a checkpoint
+        // costs the partition.
+        let unshared = |&field| take(partition.field_mut(field, schema));
+        self.writes.extend(launch.writes.iter().map(unshared));
+        self.reductions.clear();
+        self.reductions
+            .extend(launch.reductions.iter().map(|&(reduce, _)| Accumulator::new(reduce)));
+        Some(())
+    }
+}

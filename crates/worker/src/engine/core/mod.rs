@@ -1,0 +1,297 @@
+//! Runs one task. All copying and all user code happen here, while the engine is free for others.
+
+mod call;
+mod land;
+mod sends;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use stencil_model::{
+    Accumulator, Buffer, Halo, Iteration, KernelId, Launch, PartitionId, Place, Scalar,
+};
+use stencil_protocol::peer::{Content, Header};
+use stencil_protocol::worker::WorkerFault;
+use stencil_protocol::{Assignment, RankId};
+
+use self::call::KernelCall;
+use self::sends::Sends;
+use super::context::Context;
+use super::load::TIGHT_SLACK;
+use super::partition::Partition;
+use super::splitting::edges::{self, EarlyEdges};
+use super::tape::{Stamp, Tape, Work};
+use super::{frame, partition_transfer};
+
+/// What a core does with a partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum TaskKind {
+    /// It sends halos, and runs no kernel.
+    #[default]
+    Send,
+    /// It runs a launch, and sends the halos that follow it.
+    Launch,
+    /// The same, but it also runs the launch on parts of the tile, and compares the results.
+    Trial,
+    /// It runs a launch on only the edges that other workers read, and sends them. The partition
+    /// stays at that launch.
+    Edges,
+    /// It sends the partition to another rank.
+    Departure {
+        /// The new owner.
+        to: RankId,
+    },
+}
+
+/// What the engine expects of a task, by which the runtime decides when its halos must leave.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Forecast {
+    /// How long such a task took last time, if one has run.
+    pub length: Option<Duration>,
+    /// How long its launch takes on the whole tile.
+    pub launch_length: Duration,
+    /// The partition's [slack](super::load::WorkerLoad::slack).
+    pub slack: f32,
+}
+
+/// A launch, with the values of its parameters.
+struct Bound {
+    launch: Arc<Launch>,
+    params: SmallVec<[Scalar; 4]>,
+    iteration: Iteration,
+}
+
+/// One task, and the scratch memory that one thread reuses from task to task.
+///
+/// [`Engine::start`](crate::Engine::start) gives it a task and that task's partition.
+/// [`Self::execute`] then needs nothing else, and [`Engine::finish`](crate::Engine::finish) takes
+/// the partition back.
+#[derive(Default)]
+pub struct Core {
+    context: Option<Arc<Context>>,
+    wiring: u64,
+    kind: TaskKind,
+    id: PartitionId,
+    /// `None` between tasks, and once the partition has departed.
+    partition: Option<Box<Partition>>,
+    /// The stamp of the task's first step.
+    stamp: Stamp,
+    /// Empty unless the task runs a kernel.
+    launches: Vec<Bound>,
+    forecast: Forecast,
+    /// How long the core was idle before the task.
+    waited: Duration,
+    fault: Option<WorkerFault>,
+    call: KernelCall,
+    sends: Sends,
+    header: Vec<u8>,
+}
+
+impl Core {
+    /// The assignment whose task this is.
+    pub fn assignment(&self) -> Option<Assignment> {
+        self.context.as_ref().map(|context| context.assignment)
+    }
+
+    /// Changes whenever the links that earlier tasks used may have been closed.
+    pub fn wiring(&self) -> u64 {
+        self.wiring
+    }
+
+    /// What the task does.
+    pub fn task_kind(&self) -> TaskKind {
+        self.kind
+    }
+
+    /// The kernel that the task runs, if any.
+    pub fn kernel(&self) -> Option<KernelId> {
+        self.launches().next().map(|launch| launch.kernel)
+    }
+
+    /// The name of that kernel, and where it runs.
+    pub fn place(&self) -> Option<(&str, PartitionId, Iteration)> {
+        let (context, first) = (self.context.as_ref()?, self.launches.first()?);
+        Some((&context.schema.kernel(first.launch.kernel).name, self.id, first.iteration))
+    }
+
+    /// Notes how long the core was idle before the task that it has been given.
+    pub fn set_waited(&mut self, waited: Duration) {
+        self.waited = waited;
+    }
+
+    /// The other workers that the task may send halos to.
+    pub(crate) fn destinations(&self) -> impl Iterator<Item = SocketAddr> {
+        let sender = self.partition.as_ref().filter(|_| !self.sends.is_empty());
+        let peers = sender.into_iter().flat_map(|partition| partition.peers());
+        peers.filter_map(|peer| self.context.as_ref()?.addresses.get(peer).copied())
+    }
+
+    /// How long the task took last time, if it has run before.
+    pub(crate) fn forecast(&self) -> Option<Duration> {
+        self.forecast.length
+    }
+
+    /// How long the partition can wait after a task that took `elapsed`, before it holds others up.
+    pub(crate) fn slack(&self, elapsed: Duration) -> Duration {
+        let Forecast { launch_length, slack, .. } = self.forecast;
+        let (time, factor) = match self.kind {
+            // Halos from edges also have the whole task's time to travel in.
+            TaskKind::Edges => (launch_length, slack + 1.0),
+            _ => (elapsed, slack),
+        };
+        Duration::from_nanos((time.as_nanos() as f32 * factor) as u64)
+    }
+
+    /// Whether the partition can hardly wait at all.
+    pub(crate) fn is_tight(&self) -> bool {
+        self.forecast.slack < TIGHT_SLACK
+    }
+
+    /// Runs the task that [`Engine::start`](crate::Engine::start) gave. `send` takes frames for
+    /// other workers, each as a header and a payload. It may swap the payload for a spare buffer.
+    pub fn execute(&mut self, mut send: impl FnMut(SocketAddr, &[u8], &mut Buffer)) {
+        let (Some(context), Some(partition)) = (self.context.take(), self.partition.take()) else {
+            panic!("a core was told to execute without a task");
+        };
+        let mut header = std::mem::take(&mut self.header);
+        let mut post = |to: RankId, Stamp { epoch, tick, .. }, content, payload: &mut Buffer| {
+            let assignment = context.assignment_of(to);
+            frame::encode(&Header { to: assignment, tick, epoch, content }, &mut header);
+            send(context.addresses[&to], &header, payload);
+        };
+        if let TaskKind::Departure { to } = self.kind {
+            let mut piece = Buffer::default();
+            partition_transfer::send(*partition, |content, bytes| {
+                piece.assign(bytes);
+                post(to, self.stamp, content, &mut piece);
+            });
+        } else {
+            let mut partition = partition;
+            self.fault = self.compute(&context, &mut partition, post).err();
+            self.partition = Some(partition);
+        }
+        (self.header, self.context) = (header, Some(context));
+    }
+
+    fn compute(
+        &mut self,
+        context: &Context,
+        partition: &mut Partition,
+        post: impl FnMut(RankId, Stamp, Content, &mut Buffer),
+    ) -> Result<(), WorkerFault> {
+        let Self { call, sends, launches, .. } = self;
+        match self.kind {
+            TaskKind::Send => {}
+            TaskKind::Launch | TaskKind::Trial => {
+                call.run_tile(context, partition, &launches[0])?
+            }
+            TaskKind::Edges => {
+                if call.run_edges(context, partition, &launches[0], sends)? {
+                    return sends.post_edges(context, partition, post);
+                }
+                partition.early_edges = EarlyEdges::Failed;
+                sends.clear();
+                return Ok(());
+            }
+            TaskKind::Departure { .. } => unreachable!("a departure computes nothing"),
+        }
+        sends.cut(&context.schema, partition);
+        sends.post(context, partition, launches.first(), post)
+    }
+}
+
+/// The engine's side of a core.
+impl Core {
+    pub(super) fn set_wiring(&mut self, wiring: u64) {
+        self.wiring = wiring;
+    }
+
+    /// Takes the task of this `kind` that begins at the partition's cursor.
+    pub(super) fn assign(
+        &mut self,
+        context: &Arc<Context>,
+        tape: &Tape,
+        mut partition: Box<Partition>,
+        kind: TaskKind,
+        forecast: Forecast,
+    ) {
+        assert!(self.partition.is_none(), "a core has one task at a time");
+        // Comparing first spares every core a write to the same reference count.
+        if !self.context.as_ref().is_some_and(|held| Arc::ptr_eq(held, context)) {
+            self.context = Some(context.clone());
+        }
+        let mut cursor = partition.cursor;
+        let first = tape.get(cursor).expect("a ready partition is at a step");
+        (self.kind, self.id, self.stamp, self.forecast) =
+            (kind, partition.id, first.stamp, forecast);
+        self.launches.clear();
+        if let Work::Launch(launch, params) = &first.work {
+            let params = params.iter().map(|cell| cell.get().expect("its values are known"));
+            let (launch, iteration) = (launch.clone(), first.iteration);
+            self.launches.push(Bound { launch, params: params.collect(), iteration });
+            cursor = cursor.next();
+        }
+        partition.sent_until = self.sends.list(tape, cursor);
+        if kind == TaskKind::Edges {
+            let launch = &self.launches[0].launch;
+            self.sends.retain(|exchange| edges::can_supply(&context.schema, launch, exchange));
+        }
+        self.partition = Some(partition);
+    }
+
+    /// Whether the task was given by the run that has this context, or an earlier version of it.
+    pub(super) fn belongs_to(&self, context: &Context) -> bool {
+        self.context.as_ref().is_some_and(|own| own.serial == context.serial)
+    }
+
+    pub(super) fn partition_id(&self) -> PartitionId {
+        self.id
+    }
+
+    pub(super) fn launches(&self) -> impl ExactSizeIterator<Item = &Launch> + Clone {
+        self.launches.iter().map(|bound| &*bound.launch)
+    }
+
+    pub(super) fn waited(&self) -> Duration {
+        self.waited
+    }
+
+    /// Ends an executed task, and returns its partition unless that has departed. After a fault the
+    /// core's scratch memory may be in any state, so it is dropped.
+    pub(super) fn release(&mut self) -> Result<Option<Box<Partition>>, WorkerFault> {
+        let Some(fault) = self.fault.take() else { return Ok(self.partition.take()) };
+        *self = Self::default();
+        Err(fault)
+    }
+
+    /// What the task's last launch has contributed.
+    pub(super) fn reductions(&self) -> &[Accumulator] {
+        self.call.reductions()
+    }
+
+    /// The size of all the halos that the task made, if it made any.
+    pub(super) fn sent_bytes(&self) -> Option<u64> {
+        self.sends.bytes()
+    }
+
+    /// Gives `deliver` each halo for a partition on `rank`, with its reader and its stamp.
+    pub(super) fn visit_halos_for(
+        &mut self,
+        rank: RankId,
+        partition: &Partition,
+        mut deliver: impl FnMut(PartitionId, Stamp, &mut Halo),
+    ) {
+        let local = self.sends.outgoing(partition).filter(|outgoing| outgoing.owner == rank);
+        local.for_each(|outgoing| deliver(outgoing.reader, outgoing.stamp, outgoing.halo));
+    }
+}
+
+impl Bound {
+    #[cold]
+    fn place(&self, context: &Context, partition: PartitionId) -> Place {
+        let kernel = context.schema.kernel(self.launch.kernel).name.clone();
+        Place { kernel, partition: Some(partition), iteration: self.iteration }
+    }
+}

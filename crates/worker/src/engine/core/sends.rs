@@ -1,0 +1,179 @@
+//! Cuts the halos that a task sends, and posts those for other workers.
+
+use stencil_model::{Buffer, Failure, Halo, PartitionId, Schema, depends_on_tiles, halo};
+use stencil_protocol::RankId;
+use stencil_protocol::peer::Content;
+use stencil_protocol::worker::WorkerFault;
+
+use super::Bound;
+use crate::engine::context::Context;
+use crate::engine::partition::Partition;
+use crate::engine::splitting::edges::{self, EarlyEdges, HaloHash};
+use crate::engine::tape::{Cursor, Exchange, Stamp, Tape, Work};
+
+/// A halo travels in one frame of the mesh, which holds 1 GiB with its header.
+const HALO_BYTES_MAX: usize = 1000 << 20;
+
+/// The sends of one task, and their halos.
+#[derive(Default)]
+pub struct Sends {
+    steps: Vec<(Exchange, Stamp)>,
+    /// One for each link of each send, and perhaps spare ones after those.
+    halos: Vec<Halo>,
+    /// The size of all the halos that have been cut, if any have.
+    bytes: Option<u64>,
+}
+
+/// One halo, and where it goes.
+pub struct Outgoing<'a> {
+    pub exchange: Exchange,
+    pub stamp: Stamp,
+    pub reader: PartitionId,
+    pub owner: RankId,
+    pub halo: &'a mut Halo,
+}
+
+impl Sends {
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty()
+    }
+
+    pub fn bytes(&self) -> Option<u64> {
+        self.bytes
+    }
+
+    pub fn clear(&mut self) {
+        self.steps.clear();
+        self.bytes = None;
+    }
+
+    /// Takes on the sends that begin at `cursor`, and returns where they end. Those that follow a
+    /// launch join its task, because their fields are then still in the core's cache.
+    pub fn list(&mut self, tape: &Tape, mut cursor: Cursor) -> Cursor {
+        self.clear();
+        for step in tape.from(cursor) {
+            match step.work {
+                Work::Send(exchange) => self.steps.push((exchange, step.stamp)),
+                Work::Mark(_) => {}
+                _ => break,
+            }
+            cursor = cursor.next();
+        }
+        cursor
+    }
+
+    pub fn retain(&mut self, is_kept: impl Fn(Exchange) -> bool) {
+        self.steps.retain(|&(exchange, _)| is_kept(exchange));
+    }
+
+    /// The sends, and a place for the halo of each link of each of them.
+    pub fn with_room(&mut self, partition: &Partition) -> (&[(Exchange, Stamp)], &mut [Halo]) {
+        let count = self.steps.iter().map(|&(exchange, _)| partition.links(exchange).0.len()).sum();
+        self.halos.resize_with(self.halos.len().max(count), Halo::default);
+        (&self.steps, &mut self.halos[..count])
+    }
+
+    /// Copies every halo out of the partition's fields.
+    pub fn cut(&mut self, schema: &Schema, partition: &mut Partition) {
+        let (steps, halos) = self.with_room(partition);
+        let mut unused = &mut *halos;
+        for &(exchange, _) in steps {
+            let stored = partition.field(exchange.channel.field, schema).clone();
+            let (links, _) = partition.links(exchange);
+            let own = unused.split_off_mut(..links.len()).expect("each link has a place");
+            halo::cut(schema, exchange.channel, partition.id, &stored, links, own);
+        }
+        self.bytes = halos.iter().map(|halo| halo.data.len() as u64).reduce(|a, b| a + b);
+    }
+
+    pub fn outgoing(&mut self, partition: &Partition) -> impl Iterator<Item = Outgoing<'_>> {
+        let routes = self.steps.iter().flat_map(|&(exchange, stamp)| {
+            let (links, owners) = partition.links(exchange);
+            links.iter().zip(owners).map(move |(link, &owner)| (exchange, stamp, link, owner))
+        });
+        routes.zip(&mut self.halos).map(|((exchange, stamp, link, owner), halo)| Outgoing {
+            exchange,
+            stamp,
+            reader: link.neighbour,
+            owner,
+            halo,
+        })
+    }
+
+    /// Posts the halos that have been computed from edges, and notes them in the partition.
+    pub fn post_edges(
+        &mut self,
+        context: &Context,
+        partition: &mut Partition,
+        mut post: impl FnMut(RankId, Stamp, Content, &mut Buffer),
+    ) -> Result<(), WorkerFault> {
+        let mut hash = HaloHash::default();
+        for outgoing in self.outgoing(partition).filter(|it| it.owner != context.assignment.rank) {
+            outgoing.check_size(&context.schema)?;
+            hash.add(outgoing.halo);
+            outgoing.post(&mut post);
+        }
+        let (_, last) = self.steps.last().expect("edges are computed only for a send");
+        partition.early_edges = EarlyEdges::Sent { until: last.tick, hash };
+        Ok(())
+    }
+
+    /// Posts the halos for other workers. Those that the edges of `launch` have sent already are
+    /// compared instead.
+    pub fn post(
+        &mut self,
+        context: &Context,
+        partition: &mut Partition,
+        launch: Option<&Bound>,
+        mut post: impl FnMut(RankId, Stamp, Content, &mut Buffer),
+    ) -> Result<(), WorkerFault> {
+        let early = match (std::mem::take(&mut partition.early_edges), launch) {
+            (EarlyEdges::Sent { until, hash }, Some(bound)) => Some((until, hash, bound)),
+            _ => None,
+        };
+        let (schema, mut repeated) = (&*context.schema, HaloHash::default());
+        for outgoing in self.outgoing(partition) {
+            // Even within this worker, or the job's fate would depend on its placement.
+            outgoing.check_size(schema)?;
+            let was_sent = early.is_some_and(|(until, _, bound)| {
+                outgoing.stamp.tick <= until
+                    && edges::can_supply(schema, &bound.launch, outgoing.exchange)
+            });
+            match outgoing.owner == context.assignment.rank {
+                true => {}
+                false if was_sent => repeated.add(outgoing.halo),
+                false => outgoing.post(&mut post),
+            }
+        }
+        let Some((.., bound)) = early.filter(|&(_, sent, _)| sent != repeated) else {
+            return Ok(());
+        };
+        let error = depends_on_tiles("its tile's edges came out differently when done alone");
+        Err(WorkerFault::Failed(error.at(bound.place(context, partition.id))))
+    }
+}
+
+impl Outgoing<'_> {
+    fn post(self, post: &mut impl FnMut(RankId, Stamp, Content, &mut Buffer)) {
+        let Halo { side, from, data } = self.halo;
+        post(
+            self.owner,
+            self.stamp,
+            Content::Halo { to: self.reader, from: *from, side: *side },
+            data,
+        );
+    }
+
+    fn check_size(&self, schema: &Schema) -> Result<(), WorkerFault> {
+        let (bytes, from) = (self.halo.data.len(), self.halo.from);
+        if bytes <= HALO_BYTES_MAX {
+            return Ok(());
+        }
+        let name = &schema.field(self.exchange.channel.field).name;
+        Err(WorkerFault::Failed(Failure::Invalid(format!(
+            "a halo of `{name}` from partition {from} takes {bytes} bytes, and at most \
+             {HALO_BYTES_MAX} can be sent; use more partitions, or put only what neighbours need \
+             in that field"
+        ))))
+    }
+}
