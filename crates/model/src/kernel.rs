@@ -1,6 +1,7 @@
 //! What a kernel is, and what one of its tasks sees.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -72,6 +73,9 @@ pub struct Task<'a> {
     /// Its cells, if it runs on only a [`Part`](crate::Part) of a tile. `partition` may then be
     /// the number of another tile.
     pub part: Option<&'a Rectangle>,
+    /// Whether `part` is a band of whole rows that is computed in place. The fields then hold the
+    /// whole tile, and the task's share of each is its [window](Self::window).
+    pub is_in_place: bool,
     /// When it runs.
     pub iteration: Iteration,
     /// The launch's parameters.
@@ -101,6 +105,17 @@ impl Task<'_> {
         }
     }
 
+    /// Where the task's cells and their margins lie, among the `len` stored bytes of `field`.
+    pub fn window(&self, field: FieldId, len: usize) -> Range<usize> {
+        self.band(field).map_or(0..len, |(tile, band)| tile.band_bytes(band, tile.width))
+    }
+
+    /// The whole tile of `field` and the task's band of it, if the task runs in place on one.
+    fn band(&self, field: FieldId) -> Option<(Tile, &Rectangle)> {
+        let band = self.part.filter(|_| self.is_in_place)?;
+        Some((self.schema.tile(field, self.partition)?, band))
+    }
+
     /// Its fields as they are stored: the reads, and then the writes.
     pub fn stored(&self) -> impl Iterator<Item = &Buffer> {
         self.reads.iter().map(Arc::as_ref).chain(self.writes.iter())
@@ -117,7 +132,7 @@ impl Task<'_> {
         let outcome = catch_unwind(AssertUnwindSafe(|| kernel.run(self))).map_err(panic_message);
         outcome.flatten().map_err(KernelError::shortened)?;
         for (&field, buffer) in self.launch.writes.iter().zip(&*self.writes) {
-            let bytes = match self.part {
+            let bytes = match self.part.filter(|_| !self.is_in_place) {
                 None => self.schema.stored_bytes(field, self.partition),
                 Some(_) => self.tile(field).map(|tile| tile.stored_bytes()),
             };
@@ -139,7 +154,7 @@ impl Task<'_> {
     pub fn contents(&self, field: FieldId, stored: &[u8]) -> Buffer {
         let Some(tile) = self.tile(field) else { return stored.into() };
         let mut interior = Buffer::default();
-        tile.read_interior(stored, &mut interior);
+        tile.read_interior(&stored[self.window(field, stored.len())], &mut interior);
         land::set_zero(&mut interior, &self.schema.land(field, &tile, 0), tile.cell_bytes);
         interior
     }
@@ -166,11 +181,17 @@ impl Task<'_> {
     }
 
     fn clear_outputs(&mut self) {
-        for (&field, buffer) in self.launch.writes.iter().zip(&mut *self.writes) {
-            match self.schema.field(field).layout {
-                _ if !self.launch.outputs.contains(&field) => {}
-                Layout::List(_) | Layout::Messages => buffer.clear(),
-                Layout::Array { .. } | Layout::Tiled { .. } => buffer.fill(0),
+        let Launch { writes, outputs, .. } = self.launch;
+        for (index, &field) in
+            writes.iter().enumerate().filter(|(_, field)| outputs.contains(field))
+        {
+            let stored = self.band(field).map(|(whole, _)| whole).or_else(|| self.tile(field));
+            let band = stored.zip(self.part).map(|(tile, part)| tile.band_bytes(part, 0));
+            let buffer = &mut self.writes[index];
+            match (&self.schema.field(field).layout, band) {
+                (Layout::List(_) | Layout::Messages, _) => buffer.clear(),
+                (_, Some(rows)) => buffer[rows].fill(0),
+                (_, None) => buffer.fill(0),
             }
         }
     }

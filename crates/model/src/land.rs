@@ -4,7 +4,7 @@
 //! reduction, and cannot be fetched. The land cells of the other tiles behave in the same three
 //! ways, so that no answer depends on where the tiles' edges fall.
 
-use std::ops::Range;
+use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -137,10 +137,15 @@ impl StoredLand {
         self.runs.is_empty()
     }
 
-    /// Makes the land in `stored` zero. Each run of bytes that is not zero yet is first given to
-    /// `keep`, with its offset.
-    pub fn hide(&self, stored: &mut [u8], mut keep: impl FnMut(usize, &[u8])) {
-        for run in &self.runs {
+    /// Makes the land zero within `rows`, which are bytes of `stored`. Each run of bytes that is
+    /// not zero yet is first given to `keep`, with its offset.
+    pub fn hide(
+        &self,
+        stored: &mut [u8],
+        rows: impl RangeBounds<usize>,
+        mut keep: impl FnMut(usize, &[u8]),
+    ) {
+        for run in self.runs.iter().filter(|run| rows.contains(&run.start)) {
             let bytes = &mut stored[run.clone()];
             if !all_zero(bytes) {
                 keep(run.start, bytes);

@@ -59,6 +59,22 @@ impl Part {
         .run(kernel)
     }
 
+    /// A hash of the rows before and after the part's cells, in the fields that it writes and reads
+    /// no halos of. In a band that runs in place, those rows are other bands' cells.
+    fn hash_unfilled_margins(&self, whole: &Task<'_>) -> u64 {
+        let Launch { writes, halos, .. } = whole.launch;
+        let mut hash = Xxh3Default::new();
+        for (&field, copy) in writes.iter().zip(&self.writes) {
+            let tile = whole.tile(field).expect("it is tiled").narrowed(&self.cells);
+            let own = tile.band_bytes(&self.cells, 0);
+            if halos.iter().all(|channel| channel.field != field) {
+                hash.update(&copy[..own.start]);
+                hash.update(&copy[own.end..]);
+            }
+        }
+        hash.digest()
+    }
+
     /// The part's copy of the field at `index` in the launch's writes, stored like a tile.
     pub fn written(&self, index: usize) -> &[u8] {
         &self.writes[index]
@@ -126,7 +142,8 @@ impl RectangleChecks {
         (own_turn + check).is_multiple_of(turns.into())
     }
 
-    fn count(&mut self, kernel: KernelId) {
+    /// Counts a task of `kernel` that does not go through [`Self::run`].
+    pub fn count(&mut self, kernel: KernelId) {
         self.runs.resize(self.runs.len().max(kernel.index() + 1), 0);
         self.runs[kernel.index()] += 1;
     }
@@ -163,9 +180,15 @@ impl Results {
         let aliased = Task { partition, writes: &mut [], reductions: &mut [], ..*whole };
         for cells in parts {
             part.copy_from(whole, cells.clone());
+            let margins = part.hash_unfilled_margins(whole);
             part.run(&aliased, kernel).map_err(|error| {
                 depends_on_tiles(&format!("it fails on a part of its tile ({error})"))
             })?;
+            if part.hash_unfilled_margins(whole) != margins {
+                return Err(depends_on_tiles(
+                    "it wrote outside its cells, in a field without halos",
+                ));
+            }
             for (index, &field) in whole.launch.writes.iter().enumerate() {
                 let tile = whole.tile(field).expect("it is tiled").narrowed(cells);
                 let (hash, stored) = (&mut results.hashes[index], part.written(index));

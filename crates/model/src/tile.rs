@@ -59,7 +59,18 @@ impl Tile {
 
     /// The size as stored.
     pub fn stored_bytes(&self) -> usize {
-        (0..self.axes).map(|axis| self.padded(axis)).product::<usize>() * self.cell_bytes
+        self.padded(0) * self.row_bytes()
+    }
+
+    /// The stored size of one index of the first axis.
+    pub fn row_bytes(&self) -> usize {
+        (1..self.axes).map(|axis| self.padded(axis)).product::<usize>() * self.cell_bytes
+    }
+
+    /// The stored bytes that hold the rows of `band`, and `margin` more rows on each side.
+    pub fn band_bytes(&self, band: &Rectangle, margin: usize) -> Range<usize> {
+        let first = band.origin[0] - self.origin[0] + self.width;
+        (first - margin) * self.row_bytes()..(first + band.extent[0] + margin) * self.row_bytes()
     }
 
     /// The size without margins, as uploaded and fetched.

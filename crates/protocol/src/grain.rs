@@ -1,6 +1,6 @@
 //! The constants by which Stencil sizes the work of a job with automatic tiles.
 
-/// How a driver chooses tiles, and when a worker computes a tile's edges first.
+/// How a driver chooses tiles, and when a worker computes a tile's edges first or fuses launches.
 /// `journal/automatic-tiles.md` has the measurements behind each default.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct GrainTuning {
@@ -28,6 +28,13 @@ pub struct GrainTuning {
     pub waiting_to_stop: f32,
     /// How many recent tasks that share is averaged over.
     pub tasks_remembered: f32,
+    /// A band of fused launches holds about this many bytes of one launch's fields, and at least a row.
+    pub band_bytes: usize,
+    /// Fused launches run apart in one iteration of this many, to measure whether fusing still pays.
+    pub fusion_review_iterations: u64,
+    /// A kernel is not fused if one of its tasks has taken this many milliseconds. A stuck task is
+    /// judged by the history of its first kernel, which must not be blamed for a slow later one.
+    pub fused_task_ms_max: u64,
 }
 
 impl GrainTuning {
@@ -43,5 +50,8 @@ impl GrainTuning {
         waiting_to_begin: 0.1,
         waiting_to_stop: 0.04,
         tasks_remembered: 512.0,
+        band_bytes: 512 << 10,
+        fusion_review_iterations: 64,
+        fused_task_ms_max: 1000,
     };
 }

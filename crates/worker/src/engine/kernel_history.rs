@@ -41,6 +41,11 @@ impl KernelHistories {
         second.is_some_and(|(second, _)| tick > second)
     }
 
+    /// The time of the kernel's longest task, if it has run.
+    pub fn longest(&self, kernel: KernelId) -> Option<Duration> {
+        Some(self.0.get(kernel.index()).copied()??.longest)
+    }
+
     pub fn history(&self) -> Vec<KernelHistory> {
         let history = (0..).map(KernelId).zip(&self.0).filter_map(|(id, times)| {
             let Times { second, longest, .. } = (*times)?;

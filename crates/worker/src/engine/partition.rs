@@ -1,5 +1,6 @@
 //! One partition's data and routes. Whoever holds it, the engine or a core, may change it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -113,10 +114,12 @@ impl Partition {
 
     /// Readies a tiled field for a task that reads the halos at `index` in `carried_state.held`:
     /// fills the margins and makes the land zero, unless an earlier task has. Each run of land that
-    /// was not zero is first given to `keep`, with its offset.
+    /// was not zero is first given to `keep`, with its offset. For a task on only a `band`, land
+    /// beyond the band's reach is left as it is.
     pub fn prepare_halos(
         &mut self,
         index: usize,
+        band: Option<Range<usize>>,
         schema: &Schema,
         mut keep: impl FnMut(usize, &[u8]),
     ) {
@@ -132,9 +135,10 @@ impl Partition {
             halo::fill_margins(schema, channel, id, &mut stored, halos);
         }
         let held = &mut self.carried_state.held[index];
-        held.preparation = Preparation::Complete;
+        held.preparation =
+            if band.is_some() { Preparation::MarginsFilled } else { Preparation::Complete };
         let land = held.land.get_or_insert_with(|| StoredLand::new(schema, field, id));
-        land.hide(&mut stored, |offset, bytes| {
+        land.hide(&mut stored, band.unwrap_or(0..usize::MAX), |offset, bytes| {
             keep(offset, bytes);
             held.preparation = Preparation::MarginsFilled;
         });

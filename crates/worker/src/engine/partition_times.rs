@@ -46,7 +46,8 @@ struct KernelTimes {
     /// How many runs on this machine the mean time covers.
     runs: u32,
     /// The time of its latest task of each kind that has a [column](column), or zero.
-    latest: [Duration; 2],
+    /// A fused task is listed under its first kernel.
+    latest: [Duration; 3],
 }
 
 /// Where the latest time of this kind of task is kept.
@@ -54,30 +55,46 @@ fn column(kind: TaskKind) -> Option<usize> {
     match kind {
         TaskKind::Launch => Some(0),
         TaskKind::Edges => Some(1),
+        TaskKind::Fused { .. } => Some(2),
         TaskKind::Trial | TaskKind::Send | TaskKind::Departure { .. } => None,
     }
 }
 
 impl PartitionTimes {
-    /// Counts a task of `kernel` that took `elapsed`.
+    /// Counts a task that ran one or more `kernels`, and took `elapsed`. They share that time in
+    /// proportion to their times alone.
     pub fn add(
         &mut self,
         iteration: Iteration,
-        kernel: KernelId,
+        kernels: impl Iterator<Item = KernelId> + Clone,
         kind: TaskKind,
         elapsed: Duration,
     ) {
         self.enter(iteration);
-        let times = self.kernel_mut(kernel);
-        if let Some(latest) = column(kind).map(|column| &mut times.latest[column]) {
+        let Some(first) = kernels.clone().next() else { return };
+        if let Some(column) = column(kind) {
+            let latest = &mut self.kernel_mut(first).latest[column];
             // One stall can at most double it.
             *latest = if latest.is_zero() { elapsed } else { elapsed.min(*latest * 2) };
         }
-        // The extra work of a trial says nothing about the tasks to come.
-        let usual = self.latest(kernel, TaskKind::Launch).filter(|_| kind == TaskKind::Trial);
-        let ns = usual.map_or(elapsed, |usual| usual.min(elapsed)).as_nanos() as u64;
-        self.kernel_mut(kernel).open_ns += ns;
-        self.total_ns += ns;
+        let all_alone = self.time_alone(kernels.clone());
+        for kernel in kernels {
+            let share = match (kind, self.latest(kernel, TaskKind::Launch).zip(all_alone)) {
+                (TaskKind::Fused { .. }, Some((alone, all))) => {
+                    elapsed.mul_f32(alone.div_duration_f32(all))
+                }
+                // The extra work of a trial says nothing about the tasks to come.
+                (TaskKind::Trial, Some((alone, _))) => elapsed.min(alone),
+                _ => elapsed,
+            };
+            self.kernel_mut(kernel).open_ns += share.as_nanos() as u64;
+            self.total_ns += share.as_nanos() as u64;
+        }
+    }
+
+    /// How long the latest plain tasks of `kernels` took in all, if each has had one.
+    pub fn time_alone(&self, kernels: impl Iterator<Item = KernelId>) -> Option<Duration> {
+        kernels.map(|kernel| self.latest(kernel, TaskKind::Launch)).sum()
     }
 
     /// Counts an exchange, in which the partition sent halos of this size in all.
@@ -181,7 +198,12 @@ mod tests {
     use super::*;
 
     fn add(times: &mut PartitionTimes, iteration: u64, kernel: u32, kind: TaskKind, ns: u64) {
-        times.add(Iteration(iteration), KernelId(kernel), kind, Duration::from_nanos(ns));
+        times.add(
+            Iteration(iteration),
+            [KernelId(kernel)].into_iter(),
+            kind,
+            Duration::from_nanos(ns),
+        );
     }
 
     #[test]

@@ -4,7 +4,8 @@ use std::mem::take;
 use std::sync::Arc;
 
 use stencil_model::{
-    Accumulator, Buffer, Halo, Kernel, KernelError, Launch, Part, RectangleChecks, Task, messages,
+    Accumulator, Buffer, Halo, Kernel, KernelError, Launch, Part, Rectangle, RectangleChecks, Task,
+    messages,
 };
 use stencil_protocol::worker::WorkerFault;
 
@@ -13,7 +14,7 @@ use super::land::HiddenLand;
 use super::sends::Sends;
 use crate::engine::context::Context;
 use crate::engine::partition::Partition;
-use crate::engine::splitting::edges;
+use crate::engine::splitting::{edges, fusion};
 
 /// The arguments of one call. The lists keep their memory, so that a task allocates nothing.
 #[derive(Default)]
@@ -44,7 +45,7 @@ impl KernelCall {
     ) -> Result<(), WorkerFault> {
         let mut checks: RectangleChecks = take(&mut partition.checks);
         let outcome =
-            self.lend(context, partition, bound, |task, kernel, _| checks.run(task, kernel));
+            self.lend(context, partition, bound, None, |task, kernel, _| checks.run(task, kernel));
         partition.checks = checks;
         outcome
     }
@@ -59,7 +60,7 @@ impl KernelCall {
         sends: &mut Sends,
     ) -> Result<bool, WorkerFault> {
         let (mut part, (sends, outgoing)) = (take(&mut self.part), sends.with_room(partition));
-        let outcome = self.lend(context, partition, bound, |task, kernel, partition| {
+        let outcome = self.lend(context, partition, bound, None, |task, kernel, partition| {
             let (_, owners) = partition.links(sends[0].0);
             let is_remote = |link: usize| owners[link] != context.assignment.rank;
             Ok(edges::compute((task, kernel), &mut part, sends, is_remote, outgoing).is_ok())
@@ -68,23 +69,41 @@ impl KernelCall {
         outcome
     }
 
+    /// Runs the launches together, band by band.
+    pub fn run_fused(
+        &mut self,
+        context: &Context,
+        partition: &mut Partition,
+        launches: &[Bound],
+    ) -> Result<(), WorkerFault> {
+        let each = launches.iter().map(|bound| &*bound.launch);
+        each.clone().for_each(|launch| partition.checks.count(launch.kernel));
+        fusion::visit_bands(&context.schema, partition.id, each, |index, band| {
+            self.lend(context, partition, &launches[index], Some(band), |task, kernel, _| {
+                task.run(kernel)
+            })
+        })
+    }
+
     fn lend<T>(
         &mut self,
         context: &Context,
         partition: &mut Partition,
         bound: &Bound,
+        band: Option<&Rectangle>,
         run: impl FnOnce(&mut Task<'_>, &dyn Kernel, &Partition) -> Result<T, KernelError>,
     ) -> Result<T, WorkerFault> {
         let (schema, launch, id) = (&*context.schema, &*bound.launch, partition.id);
         let failed = |error: KernelError| WorkerFault::Failed(error.at(bound.place(context, id)));
         let kernel = context.kernel(launch.kernel).map_err(failed)?;
-        self.gather(context, launch, partition).ok_or_else(|| {
+        self.gather(context, launch, band, partition).ok_or_else(|| {
             let place = bound.place(context, id);
             WorkerFault::Inconsistent(format!("{place} was about to read stale halos"))
         })?;
         let mut task = Task {
             partition: id,
-            part: None,
+            part: band,
+            is_in_place: band.is_some(),
             iteration: bound.iteration,
             params: &bound.params,
             reads: &self.reads,
@@ -112,6 +131,7 @@ impl KernelCall {
         &mut self,
         context: &Context,
         launch: &Launch,
+        band: Option<&Rectangle>,
         partition: &mut Partition,
     ) -> Option<()> {
         let schema = &*context.schema;
@@ -119,16 +139,17 @@ impl KernelCall {
         for &channel in &launch.halos {
             let (field, attempt) = (channel.field, context.assignment.attempt);
             let index = partition.current_halos(channel, attempt)?;
-            let is_tiled = schema.tile(field, partition.id).is_some();
-            if is_tiled {
+            let tile = schema.tile(field, partition.id);
+            if let Some(tile) = &tile {
+                let band = band.map(|band| tile.band_bytes(band, tile.width));
                 // Land stays zero in a field that the task changes.
                 let is_restored = !launch.writes.contains(&field);
-                partition.prepare_halos(index, schema, |offset, bytes| {
+                partition.prepare_halos(index, band, schema, |offset, bytes| {
                     is_restored.then(|| self.hidden_land.keep(field, offset, bytes));
                 });
             }
             let mut halos = take(&mut partition.carried_state.held[index].halos);
-            if !is_tiled && launch.receives.contains(&field) {
+            if tile.is_none() && launch.receives.contains(&field) {
                 let mailbox = Arc::make_mut(partition.field(field, schema));
                 messages::deliver(mailbox, channel.topology, &mut halos);
             }

@@ -38,6 +38,12 @@ pub enum TaskKind {
     /// It runs a launch on only the edges that other workers read, and sends them. The partition
     /// stays at that launch.
     Edges,
+    /// It runs several consecutive launches together on bands of the tile, and sends the halos that
+    /// follow the last.
+    Fused {
+        /// How many.
+        launches: usize,
+    },
     /// It sends the partition to another rank.
     Departure {
         /// The new owner.
@@ -80,6 +86,8 @@ pub struct Core {
     stamp: Stamp,
     /// Empty unless the task runs a kernel.
     launches: Vec<Bound>,
+    /// The names of the kernels, if there are several.
+    fused_name: String,
     forecast: Forecast,
     /// How long the core was idle before the task.
     waited: Duration,
@@ -105,15 +113,19 @@ impl Core {
         self.kind
     }
 
-    /// The kernel that the task runs, if any.
+    /// The first kernel that the task runs, if any.
     pub fn kernel(&self) -> Option<KernelId> {
         self.launches().next().map(|launch| launch.kernel)
     }
 
-    /// The name of that kernel, and where it runs.
+    /// The names of its kernels, and where they run.
     pub fn place(&self) -> Option<(&str, PartitionId, Iteration)> {
         let (context, first) = (self.context.as_ref()?, self.launches.first()?);
-        Some((&context.schema.kernel(first.launch.kernel).name, self.id, first.iteration))
+        let name = match self.kind {
+            TaskKind::Fused { .. } => &self.fused_name,
+            _ => &context.schema.kernel(first.launch.kernel).name,
+        };
+        Some((name, self.id, first.iteration))
     }
 
     /// Notes how long the core was idle before the task that it has been given.
@@ -187,6 +199,7 @@ impl Core {
             TaskKind::Launch | TaskKind::Trial => {
                 call.run_tile(context, partition, &launches[0])?
             }
+            TaskKind::Fused { .. } => call.run_fused(context, partition, launches)?,
             TaskKind::Edges => {
                 if call.run_edges(context, partition, &launches[0], sends)? {
                     return sends.post_edges(context, partition, post);
@@ -227,9 +240,16 @@ impl Core {
         (self.kind, self.id, self.stamp, self.forecast) =
             (kind, partition.id, first.stamp, forecast);
         self.launches.clear();
-        if let Work::Launch(launch, params) = &first.work {
+        self.fused_name.clear();
+        let count = if let TaskKind::Fused { launches } = kind { launches } else { 1 };
+        for step in tape.from(cursor).take(count) {
+            let Work::Launch(launch, params) = &step.work else { break };
+            if count > 1 {
+                let separator = if self.launches.is_empty() { "" } else { " + " };
+                self.fused_name.extend([separator, &context.schema.kernel(launch.kernel).name]);
+            }
             let params = params.iter().map(|cell| cell.get().expect("its values are known"));
-            let (launch, iteration) = (launch.clone(), first.iteration);
+            let (launch, iteration) = (launch.clone(), step.iteration);
             self.launches.push(Bound { launch, params: params.collect(), iteration });
             cursor = cursor.next();
         }

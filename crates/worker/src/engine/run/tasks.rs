@@ -88,8 +88,9 @@ impl Run {
         let step = self.tape.get_mut(cursor).expect("a task is at a step");
         step.busy += elapsed;
         core.sent_bytes().into_iter().for_each(|bytes| slot.times.add_exchange(bytes));
+        let kernels = core.launches().map(|launch| launch.kernel);
+        slot.times.add(step.iteration, kernels, core.task_kind(), elapsed);
         let Some(launch) = core.launches().next() else { return };
-        slot.times.add(step.iteration, launch.kernel, core.task_kind(), elapsed);
         self.kernel_histories.add(launch.kernel, step.stamp.tick, step.iteration, elapsed);
         if self.context.schema.auto_tiles().is_some() {
             let waited = if launch.halos.is_empty() { Duration::ZERO } else { core.waited() };

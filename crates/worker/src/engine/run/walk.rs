@@ -41,17 +41,16 @@ impl Run {
                 match &mut state {
                     State::Parked => self.parked.push(id),
                     State::Ready(kind) => {
-                        let (tape, worker_load, lateness) =
-                            (&self.tape, &self.worker_load, &self.lateness);
-                        if let Some(TapeStep { work: Work::Launch(launch, _), .. }) =
-                            tape.get(partition.cursor)
+                        let planner = Planner {
+                            schema: &self.context.schema,
+                            tape: &self.tape,
+                            worker_load: &self.worker_load,
+                            lateness: &self.lateness,
+                            kernel_histories: &self.kernel_histories,
+                        };
+                        if let Some(Work::Launch(launch, _)) =
+                            self.tape.get(partition.cursor).map(|step| &step.work)
                         {
-                            let planner = Planner {
-                                schema: &self.context.schema,
-                                tape,
-                                worker_load,
-                                lateness,
-                            };
                             *kind = planner.plan(launch, &partition, &mut slot.times);
                         }
                         self.ready.push(

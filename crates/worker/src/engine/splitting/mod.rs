@@ -2,18 +2,24 @@
 //!
 //! A launch in one partition is usually one task. From what it has measured, a worker may first run
 //! a task that computes only the tile's [edges], so that halos travel while the tile is computed.
+//! Or it may [fuse](fusion) the launch with those that follow, so that they share the cache.
 //! The choice changes no result, appears in no log, and is made anew for every launch
 //! (`journal/automatic-tiles.md`).
 
 pub mod edges;
+pub mod fusion;
 mod lateness;
 
+use std::time::Duration;
+
+use smallvec::SmallVec;
 use stencil_model::{Launch, Schema};
 use stencil_protocol::GrainTuning;
 
 use self::edges::EarlyEdges;
 pub use self::lateness::HaloLateness;
 use super::TaskKind;
+use super::kernel_history::KernelHistories;
 use super::load::WorkerLoad;
 use super::partition::Partition;
 use super::partition_times::PartitionTimes;
@@ -27,6 +33,7 @@ pub struct Planner<'a> {
     pub tape: &'a Tape,
     pub worker_load: &'a WorkerLoad,
     pub lateness: &'a HaloLateness,
+    pub kernel_histories: &'a KernelHistories,
 }
 
 impl Planner<'_> {
@@ -42,11 +49,39 @@ impl Planner<'_> {
             TaskKind::Launch
         } else if partition.checks.is_due(self.schema, launch.kernel, partition.id) {
             TaskKind::Trial
+        } else if let Some(fused) = self.fusion_that_pays(partition, times) {
+            fused
         } else if self.edges_would_help(launch, partition, times) {
             TaskKind::Edges
         } else {
             TaskKind::Launch
         }
+    }
+
+    /// Fusing loses if kernels do extra work for each rectangle, so it is chosen by measurement.
+    fn fusion_that_pays(
+        &self,
+        partition: &Partition,
+        times: &mut PartitionTimes,
+    ) -> Option<TaskKind> {
+        let is_brief = |time: Duration| time < Duration::from_millis(TUNING.fused_task_ms_max);
+        let kernels = self.tape.from(partition.cursor).map_while(|step| {
+            let Work::Launch(launch, params) = &step.work else { return None };
+            // The first launches are trials, so iteration 2 is the first that shows the usual times.
+            let can_fuse = step.iteration.0 % TUNING.fusion_review_iterations != 2
+                && fusion::can_fuse(self.schema, launch)
+                && params.iter().all(|cell| cell.get().is_some())
+                && self.kernel_histories.longest(launch.kernel).is_some_and(is_brief)
+                && !partition.checks.is_due(self.schema, launch.kernel, partition.id);
+            can_fuse.then_some(launch.kernel)
+        });
+        let kernels: SmallVec<[_; 8]> = kernels.collect();
+        let (fused, [first, _, ..]) = (TaskKind::Fused { launches: kernels.len() }, &kernels[..])
+        else {
+            return None;
+        };
+        let alone = times.time_alone(kernels.iter().copied())?;
+        times.is_affordable(*first, fused, alone).then_some(fused)
     }
 
     fn edges_would_help(
