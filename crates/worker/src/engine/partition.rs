@@ -32,6 +32,8 @@ pub struct Partition {
     pub early_edges: EarlyEdges,
     /// The core that ran its last kernel, and may still have its fields in cache.
     pub last_core: Option<usize>,
+    /// Its colour, if the job's first grid is painted as a checkerboard.
+    pub is_white: bool,
     pub checks: RectangleChecks,
     routes: Routes,
     /// The part of `routes` that the latest patch added.

@@ -127,6 +127,12 @@ impl Tape {
         self.steps.range(cursor.index() - self.first.index()..)
     }
 
+    /// Whether the step at `cursor` is at most one iteration after the oldest. Partitions that ran
+    /// further ahead of the rest would hold back the worker's reports, and so its next grants.
+    pub fn is_near_front(&self, cursor: Cursor) -> bool {
+        self.front().zip(self.get(cursor)).is_some_and(|(a, b)| b.iteration <= a.iteration.next())
+    }
+
     pub fn front(&self) -> Option<&TapeStep> {
         self.steps.front()
     }

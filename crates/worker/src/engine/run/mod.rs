@@ -201,7 +201,7 @@ impl Run {
     fn advance(&mut self) {
         while !self.halted {
             while let Some(id) = self.woken.pop() {
-                self.walk(id);
+                self.walk(id, false);
             }
             self.retire();
             if self.unroll() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use stencil_model::PartitionId;
+use stencil_model::{PartitionId, Topology};
 use stencil_placement::SharePatch;
 use stencil_protocol::worker::Patch;
 
@@ -105,6 +105,9 @@ impl Run {
                 partition.set_field(field, contents);
             }
             partition.relink(next.arrival.routes, here);
+        }
+        if let Some(Topology::Grid(grid)) = self.context.schema.topologies.first() {
+            partition.is_white = grid.coordinates(id).iter().sum::<u32>() % 2 == 1;
         }
         slot.times = std::mem::take(&mut partition.carried_state.times);
         slot.times.on_moved();

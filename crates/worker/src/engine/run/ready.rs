@@ -14,6 +14,10 @@ use crate::engine::tape::Cursor;
 /// A core looks at this many of the most urgent tasks for one whose memory is in its cache.
 const CANDIDATES_MAX: usize = 8;
 
+/// A partition goes depth first only if it has this much slack (`journal/cache-scheduling.md`).
+/// With less, the older tasks that it delays would soon leave cores idle.
+const DEPTH_FIRST_SLACK_MIN: f32 = 16.0;
+
 /// Partitions that need a core.
 #[derive(Default)]
 pub struct ReadyQueue {
@@ -37,6 +41,8 @@ pub struct Affinity<'a> {
 struct Urgency {
     /// Sends and moves come before kernels: they are short, and others wait for them.
     runs_kernel: bool,
+    /// Then a partition that goes depth first: it has just run, so its fields are in the cache.
+    is_cold: bool,
     /// Then the oldest.
     cursor: Cursor,
     /// Then the edges of tiles, which are computed first because others wait for them.
@@ -47,6 +53,9 @@ struct Urgency {
     interior: bool,
     /// with those for one worker together, so that their halos can share a packet.
     peer: Option<RankId>,
+    /// Among tiles that may go depth first, then those of one colour of a checkerboard. The others
+    /// then find the halos for two steps in a row.
+    is_white: bool,
     id: PartitionId,
     last_core: Option<usize>,
 }
@@ -63,16 +72,20 @@ impl ReadyQueue {
     }
 
     /// Queues a task for a partition that has this [slack](crate::engine::load::WorkerLoad::slack).
-    pub fn push(&mut self, partition: &Partition, kind: TaskKind, slack: f32) {
+    /// It `is_hot` if the task would best follow its last one at once.
+    pub fn push(&mut self, partition: &Partition, kind: TaskKind, slack: f32, is_hot: bool) {
+        let may_go_deep = slack >= DEPTH_FIRST_SLACK_MIN;
         let Partition { id, cursor, last_core, .. } = *partition;
         let peer = partition.peers().first().copied();
         self.heap.push(Reverse(Urgency {
             runs_kernel: !matches!(kind, TaskKind::Send | TaskKind::Departure { .. }),
+            is_cold: !(may_go_deep && is_hot),
             cursor,
             is_whole: kind != TaskKind::Edges,
             has_slack: slack >= TIGHT_SLACK,
             interior: peer.is_none(),
             peer,
+            is_white: may_go_deep && partition.is_white,
             id,
             last_core,
         }));
@@ -119,16 +132,31 @@ mod tests {
     fn queue(tasks: &[(bool, usize)]) -> ReadyQueue {
         let task = |(id, &(has_slack, core))| Urgency {
             runs_kernel: true,
+            is_cold: true,
             cursor: Cursor::default(),
             is_whole: true,
             has_slack,
             interior: true,
             peer: None,
+            is_white: false,
             id: PartitionId(id),
             last_core: Some(core),
         };
         let heap = (0..).zip(tasks).map(task).map(Reverse).collect();
         ReadyQueue { heap, passed_over: Vec::new() }
+    }
+
+    #[test]
+    fn only_a_partition_with_much_slack_goes_before_older_tasks() {
+        let first = |slack, is_hot| {
+            let mut queue = ReadyQueue::default();
+            for (id, is_hot) in [(0, false), (1, is_hot)] {
+                let partition = Partition::new(PartitionId(id), Cursor(id.into()));
+                queue.push(&partition, TaskKind::Launch, slack, is_hot);
+            }
+            queue.pop(None).unwrap().0
+        };
+        assert_eq!([first(20.0, true), first(20.0, false), first(2.0, true)], [1, 0, 0]);
     }
 
     #[test]

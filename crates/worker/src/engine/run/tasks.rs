@@ -76,9 +76,11 @@ impl Run {
                 self.pass(&mut partition);
             }
         }
-        self.woken.push(partition.id);
-        let slot = self.slots.get_mut(&partition.id).expect("a running partition has a slot");
+        let id = partition.id;
+        let slot = self.slots.get_mut(&id).expect("a running partition has a slot");
         (slot.state, slot.partition) = (State::Woken, Some(partition));
+        // After a reduction the other partitions' terms come first, so that later work hides its delay.
+        self.walk(id, core.launches().any(|launch| launch.reductions.is_empty()));
     }
 
     /// Counts the time of a task that began at `cursor`.

@@ -20,8 +20,8 @@ enum Stop {
 }
 
 impl Run {
-    /// Walks a partition that was woken or parked.
-    pub(super) fn walk(&mut self, id: PartitionId) {
+    /// Walks a partition that was woken or parked. If it `is_hot`, it has just run a kernel.
+    pub(super) fn walk(&mut self, id: PartitionId, is_hot: bool) {
         let slot = self.slots.get_mut(&id).expect("a woken partition has a slot");
         let mut partition = slot.partition.take().expect("a woken partition is here");
         let mut inbox = std::mem::take(&mut slot.inbox);
@@ -53,11 +53,9 @@ impl Run {
                         {
                             *kind = planner.plan(launch, &partition, &mut slot.times);
                         }
-                        self.ready.push(
-                            &partition,
-                            *kind,
-                            self.worker_load.slack(load.iteration_ns),
-                        );
+                        let is_hot = is_hot && self.tape.is_near_front(partition.cursor);
+                        let slack = self.worker_load.slack(load.iteration_ns);
+                        self.ready.push(&partition, *kind, slack, is_hot);
                     }
                     _ => {}
                 }
