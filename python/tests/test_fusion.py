@@ -33,6 +33,12 @@ int spill(stencil_task *t) {
   EACH(u) AT(u, i - 1, j) = AT(u, i, j) = 1;
   return STENCIL_OK;
 }
+
+int peek(stencil_task *t) {
+  stencil_array u = stencil_write(t, 0, STENCIL_F64, 3), v = stencil_read(t, 1, STENCIL_F64, 3);
+  EACH(u) AT(u, i, j) = AT(v, i + 1, j);
+  return STENCIL_OK;
+}
 """
 SHAPE, LEVELS = (120, 90), 100
 RANDOM = np.random.default_rng(0)
@@ -78,8 +84,11 @@ def test_launches_that_overwrite_what_earlier_ones_read_match_numpy(own_cluster,
     assert min(heights) < rows // 2
 
 
-def test_a_kernel_that_writes_outside_its_cells_is_refused(kernels, venue):
-    outcome = pytest.raises(stencil.JobFailed, match="wrote outside its cells")
-    with outcome, stencil.Job(**venue) as job:
-        u = job.grid(SHAPE, "auto").field("u", extra=(2,))
-        job.launch(kernels.spill, write(u))
+@pytest.mark.parametrize(
+    ("name", "evidence"), [("spill", "wrote outside its cells"), ("peek", "wrote other values")]
+)
+def test_a_kernel_that_uses_rows_beyond_its_own_is_refused(kernels, venue, name, evidence):
+    with pytest.raises(stencil.JobFailed, match=evidence), stencil.Job(**venue) as job:
+        grid = job.grid(SHAPE, "auto")
+        u, v = grid.field("u", extra=(2,)), grid.field("v", extra=(2,))
+        job.launch(getattr(kernels, name), write(u), v)

@@ -207,6 +207,12 @@ fn panic_message(panic: Box<dyn std::any::Any + Send>) -> KernelError {
 pub trait Kernel: Send + Sync {
     /// Runs one task. Many threads call this at once.
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError>;
+
+    /// If it can run [in place](Task::is_in_place) on a band of rows, about how many bytes of its
+    /// fields a band should hold. Fewer stay in the cache better, but each call has a cost.
+    fn band_bytes(&self) -> Option<usize> {
+        None
+    }
 }
 
 impl<F: Fn(&mut Task<'_>) -> Result<(), KernelError> + Send + Sync> Kernel for F {

@@ -5,14 +5,19 @@
 //! comparing a task with the same task done in parts. A part always runs on a copy of its cells,
 //! laid out like any tile, so a kernel that writes in place is safe.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::{
-    Accumulator, Buffer, Kernel, KernelError, KernelId, Launch, PartitionId, Rectangle, Scalar,
-    Schema, Task,
+    Accumulator, Buffer, FieldId, Kernel, KernelError, KernelId, Launch, PartitionId, Rectangle,
+    Scalar, Schema, Task,
 };
+
+/// Fills the rows that a kernel must not use. In every type it is a finite number other than zero,
+/// so it changes whatever it is added to, and shows what is added to it.
+const FILLER: u8 = 0x3F;
 
 /// A task on a part of a tile: copies of its inputs, and then its results. Reusing one for parts
 /// of the same launch does not allocate.
@@ -40,6 +45,7 @@ impl Part {
             }
             copy.clear();
             tile.visit_rows(&cells, tile.width, |row| copy.append(&stored[row]));
+            unfilled_rows(whole, field, &cells).for_each(|rows| copy[rows].fill(FILLER));
         }
         self.cells = cells;
     }
@@ -59,26 +65,31 @@ impl Part {
         .run(kernel)
     }
 
-    /// A hash of the rows before and after the part's cells, in the fields that it writes and reads
-    /// no halos of. In a band that runs in place, those rows are other bands' cells.
-    fn hash_unfilled_margins(&self, whole: &Task<'_>) -> u64 {
-        let Launch { writes, halos, .. } = whole.launch;
-        let mut hash = Xxh3Default::new();
-        for (&field, copy) in writes.iter().zip(&self.writes) {
-            let tile = whole.tile(field).expect("it is tiled").narrowed(&self.cells);
-            let own = tile.band_bytes(&self.cells, 0);
-            if halos.iter().all(|channel| channel.field != field) {
-                hash.update(&copy[..own.start]);
-                hash.update(&copy[own.end..]);
-            }
-        }
-        hash.digest()
+    /// Whether the kernel has changed the filler around a field that it writes.
+    fn has_written_filler(&self, whole: &Task<'_>) -> bool {
+        whole.launch.writes.iter().zip(&self.writes).any(|(&field, copy)| {
+            let mut filler = unfilled_rows(whole, field, &self.cells).flat_map(|rows| &copy[rows]);
+            filler.any(|&byte| byte != FILLER)
+        })
     }
 
     /// The part's copy of the field at `index` in the launch's writes, stored like a tile.
     pub fn written(&self, index: usize) -> &[u8] {
         &self.writes[index]
     }
+}
+
+/// The margin rows before and after a copy of `cells`, if the task reads no halos of `field`. In a
+/// band that runs in place they are other bands' cells, so a kernel must neither read nor write them.
+fn unfilled_rows(
+    whole: &Task<'_>,
+    field: FieldId,
+    cells: &Rectangle,
+) -> impl Iterator<Item = Range<usize>> {
+    let tile = whole.tile(field).expect("it is tiled").narrowed(cells);
+    let has_halos = whole.launch.halos.iter().any(|channel| channel.field == field);
+    let own = tile.band_bytes(cells, 0);
+    [0..own.start, own.end..tile.stored_bytes()].into_iter().filter(move |_| !has_halos)
 }
 
 /// The error of a kernel that does not work on any rectangle, as `evidence` shows.
@@ -180,11 +191,10 @@ impl Results {
         let aliased = Task { partition, writes: &mut [], reductions: &mut [], ..*whole };
         for cells in parts {
             part.copy_from(whole, cells.clone());
-            let margins = part.hash_unfilled_margins(whole);
             part.run(&aliased, kernel).map_err(|error| {
                 depends_on_tiles(&format!("it fails on a part of its tile ({error})"))
             })?;
-            if part.hash_unfilled_margins(whole) != margins {
+            if part.has_written_filler(whole) {
                 return Err(depends_on_tiles(
                     "it wrote outside its cells, in a field without halos",
                 ));

@@ -28,8 +28,6 @@ pub struct GrainTuning {
     pub waiting_to_stop: f32,
     /// How many recent tasks that share is averaged over.
     pub tasks_remembered: f32,
-    /// A band of fused launches holds about this many bytes of one launch's fields, and at least a row.
-    pub band_bytes: usize,
     /// Fused launches run apart in one iteration of this many, to measure whether fusing still pays.
     pub fusion_review_iterations: u64,
     /// A kernel is not fused if one of its tasks has taken this many milliseconds. A stuck task is
@@ -50,7 +48,6 @@ impl GrainTuning {
         waiting_to_begin: 0.1,
         waiting_to_stop: 0.04,
         tasks_remembered: 512.0,
-        band_bytes: 512 << 10,
         fusion_review_iterations: 64,
         fused_task_ms_max: 1000,
     };

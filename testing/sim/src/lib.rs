@@ -27,7 +27,7 @@ pub use conclude::{Counts, Report};
 pub use dice::Dice;
 pub use faults::Mishap;
 pub use moment::{Entry, Moment};
-pub use plate::{flawed_plate, plate};
+pub use plate::{flawed_plate, layered_plate, plate};
 pub use ring::{fickle_ring, ring, ring_of_several_kernels};
 pub use run::{run, run_program};
 pub use setup::{DEAD_FIELD_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, Setup};

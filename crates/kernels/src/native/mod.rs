@@ -107,6 +107,11 @@ impl NativeKernel {
 }
 
 impl Kernel for NativeKernel {
+    /// Half of a typical core's own cache (`journal/cache-scheduling.md`).
+    fn band_bytes(&self) -> Option<usize> {
+        Some(512 << 10)
+    }
+
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
         if self.role != Role::Worker {
             let _running = last_words::Running::begin(&self.name, task);

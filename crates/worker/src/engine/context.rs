@@ -74,6 +74,11 @@ impl Context {
         self.kernels[id.index()].get_or_init(load).as_deref().map_err(Clone::clone)
     }
 
+    /// The kernel's [band size](Kernel::band_bytes), if it has one and has been loaded.
+    pub fn band_bytes(&self, id: KernelId) -> Option<usize> {
+        self.kernels[id.index()].get()?.as_ref().ok()?.band_bytes()
+    }
+
     /// The assignment of another rank of this attempt.
     pub fn assignment_of(&self, rank: RankId) -> Assignment {
         Assignment { rank, ..self.assignment }

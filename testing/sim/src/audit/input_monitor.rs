@@ -51,6 +51,7 @@ impl InputMonitor {
 
     fn see(&self, task: &Task<'_>) {
         // A part has copies of its tile's inputs, which the task over the whole tile shows too.
+        // A wrong input to a fused band shows in a later task over the whole tile.
         if task.part.is_some() {
             return;
         }
@@ -68,15 +69,27 @@ impl InputMonitor {
 
 impl KernelLoader for InputMonitor {
     fn load(&self, spec: &KernelSpec, schema: &Schema) -> Result<Arc<dyn Kernel>, KernelError> {
-        let (kernel, input_monitor) = (self.kernels.load(spec, schema)?, self.clone());
-        Ok(Arc::new(move |task: &mut Task<'_>| {
-            input_monitor.see(task);
-            kernel.run(task)
-        }))
+        Ok(Arc::new(Monitored { kernel: self.kernels.load(spec, schema)?, monitor: self.clone() }))
     }
 
     fn builtins(&self) -> Vec<String> {
         self.kernels.builtins()
+    }
+}
+
+struct Monitored {
+    kernel: Arc<dyn Kernel>,
+    monitor: InputMonitor,
+}
+
+impl Kernel for Monitored {
+    fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
+        self.monitor.see(task);
+        self.kernel.run(task)
+    }
+
+    fn band_bytes(&self) -> Option<usize> {
+        self.kernel.band_bytes()
     }
 }
 

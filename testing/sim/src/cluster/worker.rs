@@ -223,6 +223,9 @@ impl World {
         let slowness = self.machines[&self.host_of(pid)].slowness;
         let usual = self.setup.task_time * slowness * if is_hot { 4 } else { 1 };
         let time = self.dice.within(usual / 2..=usual * 3 / 2);
+        if let TaskKind::Fused { .. } = core.task_kind() {
+            self.count("a task runs fused launches");
+        }
         if core.task_kind() != TaskKind::Edges {
             return time;
         }

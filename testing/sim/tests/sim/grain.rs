@@ -1,8 +1,8 @@
-//! When workers choose to compute the edges of a tile first, and that it is safe.
+//! When workers choose to compute the edges of a tile first or to fuse launches, and that it is safe.
 
 use stencil_protocol::client::Outcome;
 use stencil_protocol::status::JobState;
-use stencil_sim::{LONE_LOSS_SEEDS, flawed_plate, plate, run_program};
+use stencil_sim::{LONE_LOSS_SEEDS, flawed_plate, layered_plate, plate, run_program};
 
 use crate::*;
 
@@ -49,4 +49,20 @@ fn edges_keep_every_promise_in_storms() {
         recoveries += report.counts.get("a rollback to a checkpoint").unwrap_or(&0);
     }
     assert!(edges > 1000 && recoveries > 0, "{edges} edges, {recoveries} recoveries");
+}
+
+#[test]
+fn fused_launches_keep_every_promise_in_storms() {
+    let mut counts = [
+        ("a task runs fused launches", 0),
+        ("a partition moves", 0),
+        ("a rollback to a checkpoint", 0),
+    ];
+    for seed in (2..22).chain(LONE_LOSS_SEEDS + 2..LONE_LOSS_SEEDS + 42) {
+        let report = run_program(Setup::new(seed), &layered_plate([1 + seed as u32 % 3, 3]));
+        assert!(report.problems.is_empty(), "seed {seed}: {:#?}", report.problems);
+        counts.iter_mut().for_each(|(path, count)| *count += report.counts.get(path).unwrap_or(&0));
+    }
+    println!("{counts:?}");
+    assert!(counts[0].1 > 10_000 && counts.iter().all(|&(_, count)| count > 0), "{counts:?}");
 }

@@ -78,7 +78,7 @@ impl KernelCall {
     ) -> Result<(), WorkerFault> {
         let each = launches.iter().map(|bound| &*bound.launch);
         each.clone().for_each(|launch| partition.checks.count(launch.kernel));
-        fusion::visit_bands(&context.schema, partition.id, each, |index, band| {
+        fusion::visit_bands(context, partition.id, each, |index, band| {
             self.lend(context, partition, &launches[index], Some(band), |task, kernel, _| {
                 task.run(kernel)
             })

@@ -42,7 +42,7 @@ impl Run {
                     State::Parked => self.parked.push(id),
                     State::Ready(kind) => {
                         let planner = Planner {
-                            schema: &self.context.schema,
+                            context: &self.context,
                             tape: &self.tape,
                             worker_load: &self.worker_load,
                             lateness: &self.lateness,

@@ -13,12 +13,13 @@ mod lateness;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use stencil_model::{Launch, Schema};
+use stencil_model::Launch;
 use stencil_protocol::GrainTuning;
 
 use self::edges::EarlyEdges;
 pub use self::lateness::HaloLateness;
 use super::TaskKind;
+use super::context::Context;
 use super::kernel_history::KernelHistories;
 use super::load::WorkerLoad;
 use super::partition::Partition;
@@ -29,7 +30,7 @@ const TUNING: GrainTuning = GrainTuning::DEFAULT;
 
 /// What the choice depends on, besides the partition.
 pub struct Planner<'a> {
-    pub schema: &'a Schema,
+    pub context: &'a Context,
     pub tape: &'a Tape,
     pub worker_load: &'a WorkerLoad,
     pub lateness: &'a HaloLateness,
@@ -44,10 +45,10 @@ impl Planner<'_> {
         partition: &Partition,
         times: &mut PartitionTimes,
     ) -> TaskKind {
-        let is_divisible = self.schema.auto_tiles().is_some() && !launch.whole_tiles;
+        let is_divisible = self.context.schema.auto_tiles().is_some() && !launch.whole_tiles;
         if !is_divisible || partition.early_edges != EarlyEdges::NotTried {
             TaskKind::Launch
-        } else if partition.checks.is_due(self.schema, launch.kernel, partition.id) {
+        } else if partition.checks.is_due(&self.context.schema, launch.kernel, partition.id) {
             TaskKind::Trial
         } else if let Some(fused) = self.fusion_that_pays(partition, times) {
             fused
@@ -69,10 +70,10 @@ impl Planner<'_> {
             let Work::Launch(launch, params) = &step.work else { return None };
             // The first launches are trials, so iteration 2 is the first that shows the usual times.
             let can_fuse = step.iteration.0 % TUNING.fusion_review_iterations != 2
-                && fusion::can_fuse(self.schema, launch)
+                && fusion::can_fuse(self.context, launch)
                 && params.iter().all(|cell| cell.get().is_some())
                 && self.kernel_histories.longest(launch.kernel).is_some_and(is_brief)
-                && !partition.checks.is_due(self.schema, launch.kernel, partition.id);
+                && !partition.checks.is_due(&self.context.schema, launch.kernel, partition.id);
             can_fuse.then_some(launch.kernel)
         });
         let kernels: SmallVec<[_; 8]> = kernels.collect();
@@ -98,7 +99,7 @@ impl Planner<'_> {
         self.lateness.is_high()
             && self.worker_load.stage_share(times.iteration_ns()) >= TUNING.edges_stage_share_min
             && !partition.peers().is_empty()
-            && sends.any(|send| edges::can_supply(self.schema, launch, send))
+            && sends.any(|send| edges::can_supply(&self.context.schema, launch, send))
             && times.is_affordable(
                 launch.kernel,
                 TaskKind::Edges,
