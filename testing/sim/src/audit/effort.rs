@@ -15,6 +15,8 @@ pub(super) struct Effort {
     /// For how long any was running, and when the last ended.
     busy: Micros,
     busy_until: Micros,
+    /// The part of that time which is due to other programs on machines that the job could not avoid.
+    slowed: Micros,
 }
 
 impl Effort {
@@ -28,11 +30,17 @@ impl Effort {
         self.busy_until = now;
     }
 
-    /// A job on few cores, which other programs slow down, may have more than [`FINISH_MAX`] of
-    /// work left. It gets that time only while it computes, and for no more tasks than it has in all.
+    /// A job has computed for `time`, and could not have had machines less slow than `slowness`.
+    pub fn note_slowness(&mut self, time: Micros, slowness: u64) {
+        self.slowed += time - time / slowness;
+    }
+
+    /// Healing does not stop the programs that slow machines down. The time that a job cannot help
+    /// losing to them is added to [`FINISH_MAX`], but only if it is seldom idle and repeats no work.
     pub fn is_overdue(&self, now: Micros, tasks_in_all: u64) -> bool {
         let elapsed = now - self.since;
-        elapsed > FINISH_MAX && (elapsed - self.busy > IDLE_MAX || self.tasks > tasks_in_all)
+        let has_wasted_time = elapsed - self.busy > IDLE_MAX || self.tasks > tasks_in_all;
+        elapsed > FINISH_MAX + if has_wasted_time { 0 } else { self.slowed }
     }
 }
 
@@ -41,17 +49,22 @@ mod tests {
     use super::*;
 
     /// One task begins each second.
-    fn is_overdue(seconds: u64, task_time: Micros, tasks_in_all: u64) -> bool {
+    fn is_overdue(seconds: u64, task_time: Micros, slowness: u64, tasks_in_all: u64) -> bool {
         let mut effort = Effort::since(0);
-        (0..seconds).for_each(|s| effort.note_task(s * SECOND, s * SECOND + task_time));
+        for began in (0..seconds).map(|second| second * SECOND) {
+            effort.note_task(began, began + task_time);
+            effort.note_slowness(task_time, slowness);
+        }
         effort.is_overdue(seconds * SECOND, tasks_in_all)
     }
 
     #[test]
-    fn only_needed_work_extends_the_time() {
-        assert!(!is_overdue(1200, 0, 0));
-        assert!(!is_overdue(2000, SECOND, 2000));
-        assert!(is_overdue(1201, SECOND * 8 / 10, 2000), "it waited too much");
-        assert!(is_overdue(1201, SECOND, 1200), "it repeated tasks");
+    fn only_a_slowness_that_cannot_be_avoided_extends_the_time() {
+        assert!(!is_overdue(1200, 0, 1, 0));
+        assert!(is_overdue(1201, SECOND, 1, 2000), "being busy is no excuse");
+        assert!(!is_overdue(2400, SECOND, 2, 3000));
+        assert!(is_overdue(2401, SECOND, 2, 3000), "it would be late on a healthy machine too");
+        assert!(is_overdue(1201, SECOND * 8 / 10, 4, 2000), "it waited too much");
+        assert!(is_overdue(1201, SECOND, 4, 1200), "it repeated tasks");
     }
 }

@@ -3,7 +3,7 @@
 use stencil_checker::JobFact;
 use stencil_protocol::status::{JobState, JobStatus};
 
-use crate::{MS, Micros, SECOND, World};
+use crate::{Host, MS, Micros, SECOND, World};
 
 /// The bound of promise 9: the longest stall once faults have stopped or settled, beside the time
 /// for which the job computes.
@@ -27,6 +27,9 @@ impl World {
             self.run_for(LOOK_EVERY);
             let jobs = self.status().jobs;
             jobs.iter().for_each(|job| self.review_obligation(job, &jobs, began));
+            let slowness =
+                jobs.iter().filter_map(|job| self.unavoidable_slowness(job, began)).min();
+            self.audit.effort.note_slowness(self.now - began, slowness.unwrap_or(1));
         }
     }
 
@@ -37,6 +40,18 @@ impl World {
         for (_, job) in jobs.filter(|(index, job)| is_it(*index, &job.name)) {
             job.obligation.computes_until = job.obligation.computes_until.max(self.now + time);
         }
+    }
+
+    /// How slow the machines are that this job has to use, if it has computed since `began`. A job
+    /// that may be balanced can use the quickest of its machines.
+    fn unavoidable_slowness(&self, job: &JobStatus, began: Micros) -> Option<u64> {
+        let is_used =
+            |host: &Host| job.workers.iter().any(|it| it.0.machine == host.machine_name());
+        let used = self.machines.iter().filter(|(host, _)| is_used(host));
+        let slownesses = used.map(|(_, machine)| machine.slowness);
+        let balances = self.jobs[&job.name].spec.balance;
+        let slowness = if balances { slownesses.min() } else { slownesses.max() };
+        slowness.filter(|_| self.audit.jobs[job.id.index()].obligation.computes_until > began)
     }
 
     /// Whether other jobs hold every worker that is not drained, as they may once a job has lost all
