@@ -61,10 +61,13 @@ impl World {
             && self.operators.is_empty()
     }
 
-    /// Whether a job's driver has been told of a missing page, and faults have destroyed every copy of one.
+    /// Whether a job's driver has been told that the page which it waits for is missing, and faults
+    /// have destroyed every copy of that very page.
     pub(crate) fn awaits_destroyed_page(&self, job: &JobStatus) -> bool {
-        self.drivers.values().any(|it| it.name == job.name && it.lacks_page)
-            && !self.last_page_holders(job.id).is_empty()
+        let page_bytes = u64::from(self.jobs[&job.name].spec.record_page_bytes);
+        let drivers = self.drivers.values().filter(|driver| driver.name == job.name);
+        let mut offsets = drivers.filter_map(|driver| driver.missing_offset());
+        offsets.any(|offset| self.is_page_destroyed(job.id, offset / page_bytes))
     }
 
     /// Does what only a person can.

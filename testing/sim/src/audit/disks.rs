@@ -99,20 +99,15 @@ impl World {
         destroyed.filter(|machines| machines.len() >= 3).flatten().cloned().collect()
     }
 
-    /// The machines that held the pages of a job's record of which faults have destroyed every copy,
-    /// on three machines or more.
-    pub(crate) fn last_page_holders(&self, job: JobId) -> BTreeSet<MachineName> {
-        let destroyed = self.audit.packs.destroyed.iter();
-        let mut gone: BTreeMap<_, _> = destroyed
-            .filter(|(pack, machines)| is_page(pack, job) && machines.len() >= 3)
-            .collect();
-        for machine in self.machines.values() {
-            if !gone.is_empty() {
-                let present = durable_packs(&machine.disk);
-                gone.retain(|pack, _| !present.contains(pack));
-            }
-        }
-        gone.into_values().flatten().cloned().collect()
+    /// Whether faults have destroyed every copy of this page of a job's record, on three machines or
+    /// more.
+    pub(crate) fn is_page_destroyed(&self, job: JobId, number: u64) -> bool {
+        let is_held =
+            |page| self.machines.values().any(|it| durable_packs(&it.disk).contains(page));
+        self.audit.packs.destroyed.iter().any(|(pack, machines)| {
+            let is_it = is_page(pack, job) && u64::from(pack.field.0) == number;
+            is_it && machines.len() >= 3 && !is_held(pack)
+        })
     }
 
     /// Lets a fault change a disk, and notes which copies that destroys.

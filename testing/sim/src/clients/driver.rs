@@ -36,8 +36,10 @@ pub(crate) struct Job {
 pub(crate) struct Driver {
     /// The node that runs it, if it was submitted.
     pub node: Option<Pid>,
-    /// Whether it has been told that no machine has the page of the record that it waits for.
-    pub lacks_page: bool,
+    /// The offset in the record that it has asked for, and not been sent.
+    awaited_offset: Option<u64>,
+    /// Whether it has been told, since it first asked for that, that no machine has it.
+    is_told_of_loss: bool,
     pub name: String,
     asker: Asker,
     session: Session,
@@ -109,7 +111,8 @@ impl World {
         let driver = Driver {
             name: name.to_owned(),
             node,
-            lacks_page: false,
+            awaited_offset: None,
+            is_told_of_loss: false,
             asker: Asker::new(Request::Open(self.fresh_key(), spec)),
             session: Session::default(),
             label: None,
@@ -176,6 +179,9 @@ impl World {
             if let FromDriver::Issue(first, batch) = &message {
                 driver.note(self, JobFact::Issued(StatementId(first.0 + batch.len() as u64)));
             }
+            if let FromDriver::ReadRecord(offset) = message {
+                driver.awaited_offset = Some(offset);
+            }
             self.send(pid, id, &message);
         }
         let code = driver.session.end().cloned().map(|end| driver.exit_code(self, end));
@@ -214,6 +220,11 @@ impl Driver {
         self.session.on_opened(opened.past);
     }
 
+    /// The offset in the record that it waits for, if it has been told that no machine has that.
+    pub fn missing_offset(&self) -> Option<u64> {
+        self.awaited_offset.filter(|_| self.is_told_of_loss)
+    }
+
     fn hear(&mut self, world: &mut World, pid: Pid, message: ToDriver) {
         self.asker.deadline = world.now + SILENCE_MAX;
         match &message {
@@ -228,8 +239,10 @@ impl Driver {
                     self.note(world, JobFact::Value(ValueId(id), value));
                 }
             }
-            ToDriver::Notice(text) => self.lacks_page |= text.contains("part of the job's record"),
-            ToDriver::Record(..) => self.lacks_page = false,
+            ToDriver::Notice(text) => {
+                self.is_told_of_loss |= text.contains("part of the job's record")
+            }
+            ToDriver::Record(..) => (self.awaited_offset, self.is_told_of_loss) = (None, false),
             ToDriver::Ended(outcome) => self.note(world, JobFact::Ended(outcome.clone())),
             _ => {}
         }

@@ -53,3 +53,20 @@ fn the_record_outlives_its_leader_and_the_disks_of_all_its_first_holders() {
         assert_eq!(conclude(world)["a job finishes"], 1);
     }
 }
+
+/// No other test can show that the excuse is ever granted, since few seeds destroy a page.
+#[test]
+fn a_job_is_excused_when_the_very_page_that_its_driver_needs_was_destroyed() {
+    let mut world = held_program(false);
+    let is_page = |name: &String| {
+        stencil_checkpoint::pack::parse_file_name(name).is_some_and(|it| it.checkpoint.0 >= 1 << 63)
+    };
+    world.kill(world.pids(Role::Driver)[0]);
+    world.forget_hold(NAME);
+    for host in world.machine_hosts() {
+        let names = stencil_checkpoint::Disk::list(&world.back_up(host)).unwrap();
+        names.into_iter().filter(is_page).for_each(|name| world.corrupt(host, &name));
+    }
+    let counts = conclude(world);
+    assert!(counts["a driver waits for good, since every copy of a page was destroyed"] > 0);
+}
