@@ -16,6 +16,7 @@
 //! ```
 
 mod audit;
+mod dead_fields;
 mod driver;
 mod input_monitor;
 mod kernel;
@@ -27,6 +28,7 @@ mod world;
 use std::sync::Arc;
 
 pub use audit::{Audit, WRONG_INPUT};
+pub use dead_fields::dead_fields;
 pub use input_monitor::{FIRST_TASK, FirstTask, INPUT_MONITOR, InputMonitor};
 pub use kernel::BLEND;
 pub use script::{Call, record};

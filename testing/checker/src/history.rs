@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Iteration, Pieces, Scalar, StatementId, ValueId};
+use stencil_model::{FieldId, Iteration, Pieces, Scalar, StatementId, ValueId};
 use stencil_protocol::client::Outcome;
 use stencil_protocol::status::Event;
 use stencil_protocol::{Attempt, CheckpointId, JobId, MachineName, WorkerName};
@@ -63,6 +63,8 @@ pub enum JobFact {
     Id(JobId),
     /// The reference run's answers.
     Reference(Answers),
+    /// By the reference run, a checkpoint in each of these iterations may leave out that field.
+    DeadFields(BTreeSet<(Iteration, FieldId)>),
     /// A driver is about to send statements, which bring its count to this.
     Issued(StatementId),
     /// A driver heard that this many statements are in the log.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_checker::{Copies, JobFact};
+use stencil_client::model::{FieldId, Iteration};
 use stencil_client::protocol::status::{Event, EventKind};
 use stencil_client::protocol::{CheckpointId, JobId, MachineName};
 
@@ -26,16 +27,22 @@ pub(super) struct Evidence<'a> {
 }
 
 impl Evidence<'_> {
-    /// What the disks say about each checkpoint in `events`, which are in order. Only a job that
-    /// `has_dead_fields` may leave any out, and its answers after a rollback show whether it was right to.
-    pub fn testify(&mut self, job: JobId, has_dead_fields: bool, events: &[Event]) -> Vec<JobFact> {
+    /// What the disks say about each checkpoint in `events`, which are in order. A field that a
+    /// checkpoint leaves out still needs its copies, unless the reference run found it `dead` there.
+    pub fn testify(
+        &mut self,
+        job: JobId,
+        dead: &BTreeSet<(Iteration, FieldId)>,
+        events: &[Event],
+    ) -> Vec<JobFact> {
         let (mut facts, mut fields) = (Vec::new(), BTreeMap::<u32, Vec<Pack>>::new());
         for event in events {
             let at = event.time_ms * 1000;
             match event.kind {
                 EventKind::CheckpointSaved { checkpoint, bytes, ref left_out, .. } => {
                     let written = self.written(job, checkpoint);
-                    let dead = left_out.iter().map(|field| &field.0).filter(|_| has_dead_fields);
+                    let dead = left_out.iter().filter(|it| dead.contains(&(event.iteration, **it)));
+                    let dead = dead.map(|field| &field.0);
                     let replaced = written.keys().chain(dead).filter_map(|it| fields.remove(it));
                     facts.extend(replaced.flatten().map(|pack| self.kept(pack, at)));
                     fields.extend(written);

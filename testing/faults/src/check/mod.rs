@@ -109,11 +109,14 @@ fn disk_facts<'a>(
 ) -> Vec<Fact> {
     let Evidence { machines, skew_us, .. } = evidence;
     let (mut ids, mut events) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
-    let mut lists = BTreeMap::<_, Vec<_>>::new();
+    let (mut lists, mut dead_fields) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
     for (at, fact) in &history.facts {
         match fact {
             Fact::Job(name, JobFact::Workers(recoveries, workers)) => {
                 lists.entry(name).or_default().push((*recoveries, workers));
+            }
+            Fact::Job(name, JobFact::DeadFields(dead)) => {
+                _ = dead_fields.insert(name, dead.clone())
             }
             Fact::Connected(nodes) => evidence.connected.push((*at, nodes)),
             Fact::Job(name, JobFact::Id(id)) => _ = ids.insert(name, *id),
@@ -137,7 +140,7 @@ fn disk_facts<'a>(
         let (ran, stragglers) = recoveries.testify(ours);
         report.count("first tasks of workers that slept through a recovery", stragglers);
         let all = evidence
-            .testify(id, name.contains(record::DEAD_FIELDS), &events)
+            .testify(id, &dead_fields.remove(name).unwrap_or_default(), &events)
             .into_iter()
             .chain(ran);
         facts.extend(all.map(|fact| Fact::Job(name.clone(), fact)));

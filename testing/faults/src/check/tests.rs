@@ -9,6 +9,7 @@ use stencil_client::protocol::{Attempt, CheckpointId, JobId, MachineName, Worker
 use crate::disks::{Pack, Sighting};
 use crate::record::END;
 
+const JOB: &str = "long-7";
 const SECOND: u64 = 1_000_000;
 
 /// Checkpoints 1 and 2 are saved at 10 and 20 seconds, and the job recovers at 15 and 30.
@@ -21,7 +22,8 @@ struct Logs {
     idle_save: Option<u64>,
     /// The fields that it says it leaves out. If there are any, a fourth follows 10 seconds later.
     left_out: Vec<FieldId>,
-    job: &'static str,
+    /// The field that the reference run found dead, and in which iteration.
+    dead: Option<(Iteration, FieldId)>,
     /// The count of recoveries, and the machines whose workers the leader listed.
     lists: Vec<(u32, &'static str)>,
 }
@@ -47,7 +49,7 @@ fn sound() -> Logs {
         wrong_days: false,
         idle_save: None,
         left_out: Vec::new(),
-        job: "long-7",
+        dead: None,
         lists: Vec::new(),
     }
 }
@@ -72,17 +74,23 @@ fn history(logs: &Logs) -> Vec<(u64, Fact)> {
         events.into_iter().chain(logs.idle_save.map(|at| (at, 300, saved(3)))).chain(later);
     let events = events.map(|(at, iteration, kind)| {
         let event = Event { index: at, time_ms: at * 1000, iteration: Iteration(iteration), kind };
-        (at, Fact::Job(logs.job.into(), JobFact::Event { client: 0, event }))
+        (at, Fact::Job(JOB.into(), JobFact::Event { client: 0, event }))
     });
     let nodes = ["m0", "m1", "m2"].map(|name| MachineName(name.into())).into();
-    let start =
-        [(2, Fact::Connected(nodes)), (2, Fact::Job(logs.job.into(), JobFact::Id(JobId(0))))];
+    let start = [(2, Fact::Connected(nodes)), (2, Fact::Job(JOB.into(), JobFact::Id(JobId(0))))];
     let lists = logs.lists.iter().map(|(count, machines)| {
         let worker = |name: &str| WorkerName { machine: MachineName(name.into()), index: 0 };
         let workers = JobFact::Workers(*count, machines.split(' ').map(worker).collect());
-        (98, Fact::Job(logs.job.into(), workers))
+        (98, Fact::Job(JOB.into(), workers))
     });
-    start.into_iter().chain(events).chain(lists).chain([(99, Fact::Fault(END.into()))]).collect()
+    let dead = (2, Fact::Job(JOB.into(), JobFact::DeadFields(logs.dead.into_iter().collect())));
+    start
+        .into_iter()
+        .chain([dead])
+        .chain(events)
+        .chain(lists)
+        .chain([(99, Fact::Fault(END.into()))])
+        .collect()
 }
 
 /// The report on these logs. Each file ends in half a line.
@@ -146,14 +154,17 @@ fn a_destroyed_copy_must_be_rebuilt_in_time() {
 }
 
 #[test]
-fn only_a_job_with_dead_fields_may_leave_one_out_and_only_those_that_it_names() {
-    for (job, field, words) in [
-        ("long-dead-7", 0, "\n0 violations"),
-        ("long-dead-7", 1, "synced only on"),
-        ("long-7", 0, "synced only on"),
+fn a_checkpoint_may_leave_out_only_a_field_that_it_names_and_that_the_reference_found_dead() {
+    for (dead, field, words) in [
+        (Some((300, 0)), 0, "\n0 violations"),
+        (Some((300, 0)), 1, "synced only on"),
+        (Some((300, 1)), 0, "synced only on"),
+        (Some((299, 0)), 0, "synced only on"),
+        (None, 0, "synced only on"),
     ] {
         expect(words, |logs| {
-            (logs.job, logs.idle_save, logs.left_out) = (job, Some(40), vec![FieldId(field)]);
+            (logs.idle_save, logs.left_out) = (Some(40), vec![FieldId(field)]);
+            logs.dead = dead.map(|(iteration, field)| (Iteration(iteration), FieldId(field)));
             let other = Pack { field: 2, ..pack(3) };
             for disk in &mut logs.disks {
                 disk.insert(5, (39, Sighting::Sound(other, 39 * SECOND)));

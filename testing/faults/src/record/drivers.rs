@@ -9,10 +9,10 @@ use stencil_checker::{Answers, Fact, JobFact};
 use stencil_client::protocol::client::Outcome;
 use stencil_client::protocol::status::{Event, JobState};
 use stencil_client::{Error, Job, Monitor, Progress, Result};
-use stencil_programs::WRONG_INPUT;
+use stencil_programs::{Program, WRONG_INPUT, dead_fields, record};
 
 use super::Recorder;
-use super::work::Plan;
+use super::work::{Plan, Work};
 
 /// How many iterations a driver issues beyond those committed, so that a long job can end soon.
 pub const LEAD_MAX: u64 = 16;
@@ -29,7 +29,7 @@ struct Length {
 pub(super) fn run(recorder: &Recorder, plan: &Plan) -> Vec<Event> {
     let (name, length) = (&plan.spec.name, &Length::default());
     std::thread::scope(|scope| {
-        scope.spawn(|| recorder.about(name, JobFact::Reference(reference(plan, length))));
+        scope.spawn(|| reference(recorder, plan, length));
         let (mut deaths, mut follower) = (plan.deaths.iter().copied(), None);
         let outcome = loop {
             let death = deaths.next();
@@ -82,7 +82,7 @@ fn drive(
 }
 
 /// Follows the drivers, since only they know when the job ends.
-fn reference(plan: &Plan, length: &Length) -> Answers {
+fn reference(recorder: &Recorder, plan: &Plan, length: &Length) {
     let mut kernels = stencil_programs::kernels();
     stencil_workloads::register(&mut kernels);
     let mut answers = Answers::default();
@@ -101,9 +101,15 @@ fn reference(plan: &Plan, length: &Length) -> Answers {
             goes_on => return Ok(goes_on),
         }
     };
-    let mut job = Job::reference(Arc::new(kernels));
-    plan.work.drive(&mut job, false, &mut told, &mut goes_on).expect("the reference cannot fail");
-    answers
+    let mut drive = |mut job: Job| plan.work.drive(&mut job, false, &mut told, &mut goes_on);
+    let (name, kernels) = (&plan.spec.name, Arc::new(kernels));
+    let outcome = match plan.work {
+        Work::Random(Program { has_dead_fields: true, .. }) => record(kernels, drive)
+            .map(|calls| recorder.about(name, JobFact::DeadFields(dead_fields(&calls)))),
+        _ => drive(Job::reference(kernels)),
+    };
+    outcome.expect("the reference cannot fail");
+    recorder.about(name, JobFact::Reference(answers));
 }
 
 fn conclude(recorder: &Recorder, name: &str, outcome: Result<()>) {

@@ -182,7 +182,7 @@ impl Recording {
 }
 
 /// The name of a job has this in it if its program has fields that a checkpoint may leave out.
-pub(crate) const DEAD_FIELDS: &str = "-dead-";
+const DEAD_FIELDS: &str = "-dead-";
 
 /// The last words of a whole history.
 pub(crate) const END: &str = "the recording is complete";

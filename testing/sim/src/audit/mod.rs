@@ -219,7 +219,8 @@ impl World {
                 self.count("a checkpoint leaves out a dead field");
             }
             let script = &self.jobs[&self.audit.jobs[id.index()].name].script;
-            if let Some(field) = left_out.iter().find(|it| !script.can_spare(**it, event.iteration))
+            if let Some(field) =
+                left_out.iter().find(|it| !script.dead_fields.contains(&(event.iteration, **it)))
             {
                 self.complain(format!(
                     "{checkpoint:?} of {label} left out {field:?}, which is live"

@@ -1,12 +1,10 @@
 //! A driver's run on the reference, written down to be played against the cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stencil_checker::{Answers, digest};
-use stencil_model::{
-    Arg, FieldId, Iteration, KernelLoader, Launch, RestartPoint, Statement, ValueId,
-};
+use stencil_model::{Arg, FieldId, Iteration, KernelLoader, RestartPoint, Statement, ValueId};
 use stencil_programs::Call;
 use stencil_reference::Reference;
 
@@ -14,6 +12,8 @@ use stencil_reference::Reference;
 pub(crate) struct Script {
     pub calls: Vec<Call>,
     pub answers: Answers,
+    /// The fields that a checkpoint in each iteration may leave out.
+    pub dead_fields: BTreeSet<(Iteration, FieldId)>,
 }
 
 impl Script {
@@ -28,35 +28,7 @@ impl Script {
             }
         }
         answers.values = reference.values().to_vec();
-        Self { calls, answers }
-    }
-
-    /// Whether a checkpoint that is cut somewhere in `iteration` can do without `field`.
-    pub fn can_spare(&self, field: FieldId, iteration: Iteration) -> bool {
-        let mut reached = 0;
-        self.calls.iter().enumerate().any(|(at, call)| {
-            let is_in_iteration = reached == iteration.0;
-            reached +=
-                u64::from(matches!(call, Call::Issue(Statement::Block(it)) if it.ends_iteration));
-            is_in_iteration && is_dead(field, &self.calls[at..])
-        })
-    }
-}
-
-/// Whether the first launch to be given `field` overwrites it everywhere, or nothing uses it again.
-fn is_dead(field: FieldId, calls: &[Call]) -> bool {
-    let blocks = calls.iter().filter_map(|call| match call {
-        Call::Issue(Statement::Block(block)) => Some(block),
-        _ => None,
-    });
-    let reads =
-        |it: &Launch| it.reads.contains(&field) || it.halos.iter().any(|h| h.field == field);
-    let mut launches = blocks.flat_map(|block| block.body.launches());
-    // A launch that overwrites a subset reads nothing, and leaves the rest as it was.
-    let is_partial = |it: &Launch| it.over.is_some() && it.outputs.contains(&field);
-    match launches.find(|it| reads(it) || it.writes.contains(&field) && !is_partial(it)) {
-        Some(first) => !reads(first) && first.outputs.contains(&field),
-        None => !calls.iter().any(|call| matches!(call, Call::Fetch(it, ..) if *it == field)),
+        Self { dead_fields: stencil_programs::dead_fields(&calls), calls, answers }
     }
 }
 
