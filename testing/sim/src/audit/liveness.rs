@@ -1,6 +1,7 @@
 //! Tells the checker when each job is due to get further, which is what promise 9 is judged by.
 
 use stencil_checker::JobFact;
+use stencil_protocol::JobId;
 use stencil_protocol::status::{JobState, JobStatus};
 
 use crate::{Host, MS, Micros, SECOND, World};
@@ -16,6 +17,10 @@ pub(super) struct Obligation {
     is_due: bool,
     /// When the last of its tasks that have begun will end, or its driver will stop thinking.
     pub computes_until: Micros,
+    /// For how long, since the last look, its tasks have been paused with nowhere else to run.
+    paused: Micros,
+    paused_until: Micros,
+    looked_at: Micros,
 }
 
 impl World {
@@ -39,6 +44,20 @@ impl World {
         let jobs = self.audit.jobs.iter_mut().enumerate();
         for (_, job) in jobs.filter(|(index, job)| is_it(*index, &job.name)) {
             job.obligation.computes_until = job.obligation.computes_until.max(self.now + time);
+        }
+    }
+
+    /// A task that was due to end at `due` ends now, so its worker was paused in between.
+    ///
+    /// On the cluster's only machine that counts as computing, since the task can go nowhere else.
+    /// With any other machine, the job is expected to get away from this one.
+    pub(crate) fn note_task_ended(&mut self, job: JobId, due: Micros) {
+        if self.machines.values().filter(|machine| !machine.is_scrapped).count() == 1 {
+            let obligation = &mut self.audit.jobs[job.index()].obligation;
+            // The time since the last look is credited by the next one, like any other.
+            let from = due.max(obligation.paused_until).max(obligation.computes_until);
+            obligation.paused += obligation.looked_at.saturating_sub(from);
+            obligation.paused_until = obligation.looked_at;
         }
     }
 
@@ -81,6 +100,8 @@ impl World {
         };
         let obligation = &mut self.audit.jobs[job.id.index()].obligation;
         let us = obligation.computes_until.min(self.now).saturating_sub(began);
+        let us = us + std::mem::take(&mut obligation.paused);
+        obligation.looked_at = self.now;
         if std::mem::replace(&mut obligation.is_due, is_due) != is_due {
             let due = JobFact::Due { within_us: STALL_MAX };
             self.note(job, if is_due { due } else { JobFact::Excused });

@@ -141,7 +141,11 @@ impl World {
             let time = self.task_time(pid, &core);
             let job = core.assignment().map(|assignment| assignment.job.index());
             self.note_computing(|index, _| Some(index) == job, time);
-            self.later(pid, time, move |world| world.finish_task(pid, core, time));
+            let due = self.now + time;
+            self.later(pid, time, move |world| {
+                core.assignment().into_iter().for_each(|it| world.note_task_ended(it.job, due));
+                world.finish_task(pid, core, time);
+            });
         }
         while let Some(action) = self.worker(pid).engine.poll() {
             self.perform_for_worker(pid, action);

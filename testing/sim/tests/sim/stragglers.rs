@@ -205,6 +205,28 @@ fn a_machine_is_evicted_only_if_that_makes_the_job_faster() {
     assert!(!is_evicted(1, 1, 1800 * MS, 6 * SECOND), "it is soon over");
 }
 
+/// An iteration takes 12 s of the only core, which runs for a tenth of the time. No system could commit
+/// within the bound, so the check allows for the pauses, but only while a task is held up by them.
+#[test]
+fn pauses_of_the_only_machine_excuse_a_job_only_while_it_has_a_task_to_run() {
+    let problems = |has_no_controllers| {
+        let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 1) });
+        world.run_for(2 * SECOND);
+        world.add_job(spec(NAME), ring(120, 3), false);
+        wait_for_task(&mut world, 0);
+        let host = world.machine_hosts()[0];
+        world.stutter(host, [2150 * MS, 200 * MS], FOR_EVER);
+        if has_no_controllers {
+            // Nothing is committed, so the worker runs out of tasks and the job stalls.
+            world.controller_hosts().for_each(|host| world.power_off(host));
+        }
+        world.run_calmly(1000 * SECOND);
+        world.conclude().problems
+    };
+    assert_eq!(problems(false), [""; 0]);
+    assert!(problems(true).iter().any(|problem| problem.contains("stalled")));
+}
+
 #[test]
 fn a_node_that_stutters_while_its_workers_run_is_left_alone() {
     let mut world = running(0, 1);
