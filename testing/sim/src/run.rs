@@ -6,7 +6,10 @@ use stencil_programs::{Call, Program};
 use stencil_protocol::client::{JobSpec, Request};
 
 use crate::faults::Storm;
-use crate::{DEAD_FIELD_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, MS, Report, SECOND, Setup, World};
+use crate::{
+    DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, MS, Report, SECOND, Setup,
+    World,
+};
 
 /// One seed in this many has no faults, and only operators who shuffle the placement.
 const FAULT_FREE_EVERY: u64 = 8;
@@ -97,7 +100,7 @@ impl World {
         };
         let all: u64 = self.machines.values().map(|machine| u64::from(machine.workers)).sum();
         let workers = dice.one_in(2).then(|| dice.within(1..=all));
-        let spec = JobSpec {
+        let mut spec = JobSpec {
             workers: workers.map(|count| count as u32),
             spares: dice.within(0..=(all - workers.unwrap_or(1)).min(2)) as u32,
             iterations: dice.one_in(2).then_some(Iteration(program.iterations)),
@@ -110,6 +113,10 @@ impl World {
             ..job_spec(name)
         };
         let (is_submitted, is_held) = (dice.one_in(3), dice.one_in(3));
+        if self.setup.seed % 100_000 >= DEFAULT_POLICY_SEEDS && dice.one_in(2) {
+            (spec.checkpoint_every_ms, spec.work_lost_max_ms) = (None, None);
+            self.count("a job has the default checkpoint policy");
+        }
         self.trace(crate::Pid(0), format_args!("{program:?} {spec:?}"));
         let random = || program.script().expect("a random program is valid");
         let mut calls = calls.map_or_else(random, <[_]>::to_vec);

@@ -215,6 +215,10 @@ impl World {
         self.count(describe(&event));
         if let EventKind::CheckpointSaved { checkpoint, ref left_out, .. } = event.kind {
             self.audit.packs.acknowledge(id, checkpoint, left_out);
+            let spec = &self.jobs[&self.audit.jobs[id.index()].name].spec;
+            if spec.checkpoint_every_ms.or(spec.work_lost_max_ms).is_none() {
+                self.count("a checkpoint is saved under the default policy");
+            }
             if !left_out.is_empty() {
                 self.count("a checkpoint leaves out a dead field");
             }

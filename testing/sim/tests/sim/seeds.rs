@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use stencil_sim::{DEAD_FIELD_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, Setup, run, sweep};
+use stencil_sim::{
+    DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, Setup, run, sweep,
+};
 
 /// Rare paths, and how often the seeds must reach each: about a third of what they do.
 const PATHS: &[(&str, u64)] = &[
@@ -99,6 +101,14 @@ fn checkpoints_that_leave_out_dead_fields_keep_every_promise() {
     let paths =
         [("a checkpoint leaves out a dead field", 600), ("a rollback to a checkpoint", 200)];
     check_seeds(DEAD_FIELD_SEEDS..DEAD_FIELD_SEEDS + 400, &paths);
+}
+
+#[test]
+fn the_default_checkpoint_policy_keeps_every_promise() {
+    let paths = [("a checkpoint is saved under the default policy", 30)];
+    for first in [DEFAULT_POLICY_SEEDS, GRAY_SEEDS + LONE_LOSS_SEEDS + DEFAULT_POLICY_SEEDS] {
+        check_seeds(first..first + 400, &paths);
+    }
 }
 
 #[test]
