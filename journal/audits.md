@@ -4,6 +4,24 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../docs/promises.md#the-last-audit), where the latest counts are. Each was made by someone
 who wrote none of the system. All figures are real.
 
+## Four checks, reviewed
+
+The reviewer had written neither the system of commit 46e52b2 nor these checks. The sixth audit had weakened the first three.
+
+| Check | How it was weaker | Now |
+|---|---|---|
+| A simulated job ends within 1,200 s of healing | Any run that kept computing had unlimited time, even on one core of many | The limit grows only by what the simulator's own slowing of machines cost the job, and only if the job could not move to a quicker one of its machines. A run with no such machine has exactly 1,200 s. The conditions on idle time and repeated tasks stay |
+| The excuse for a destroyed page of the record | Any destroyed page excused a wait for any other | Only the page that the driver has asked for |
+| Copies on real disks | It believed the leader about which fields were dead | The reference run says which fields are dead in each iteration, by the rule that the simulator uses |
+
+**Seed 22803698: the check was wrong.** The cluster has one machine with one core, which is paused for 2.14 s of every 2.35 s. The job committed nothing for 117 s, in which that core could run for 10 s.
+The check already allowed for the time in which a job computes, but it ended each task when it was due, although a pause had frozen it. Counted properly, a task was under way for 115 of those 117 s. No scheduler could have done better.
+
+Excusing every pause would hide a job that fails to leave a stuttering machine. So a pause counts as computing only if it holds up a task, and the cluster has no other machine.
+With that change alone, the seed plays exactly as before on 46e52b2, and passes. A scenario shows both that such a job passes, and that it fails once it has no tasks to run.
+
+The random jobs had also always had a cap on lost work. Further ranges of seeds now run the default policy; the earlier ranges play as they did.
+
 ## The sixth audit
 
 It repeats the fifth after live moves, the swap for a spare and commits by time, on one host with a load average of 30 to 430. **No answer was wrong and nothing saved was lost.
