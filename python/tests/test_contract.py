@@ -229,8 +229,6 @@ def test_reading_needs_no_declaration(job, tmp_path):
     basin = Basin()
 
     def kernel(u):
-        nonlocal level
-        level = 3 / 2 * u.ndim / 2
         u += on_disk.rain.sel(time=months[1]).values + on_disk.rain.values[0]
         u += loaded.rain.sel(time="2001-03").values + series.resample("YS").mean().iloc[0]
         u += (matrix @ u[0]) + matrix.max() + surface(points.mean(0)) + bell.cdf(level)
