@@ -117,7 +117,7 @@ class _Known:
 
     def __init__(self, kernel: Kernel, name: str, snapshot: Snapshot | None) -> None:
         self.kernel, self.name, self.snapshot = kernel, name, snapshot
-        self.is_current = snapshot.is_current if snapshot else lambda: True
+        self.is_current = snapshot.image.is_current if snapshot else lambda: True
         self.launches: dict[tuple[Any, ...], _native.Launch] = {}
 
 
@@ -168,8 +168,8 @@ class Launcher:
             launch = known.launches[tuple(key)] = self._prepare(known, *key)
         if known.snapshot:
             params += known.snapshot.words
-            if known.snapshot.files:
-                files.note(self._job, known.snapshot.files)
+            if known.snapshot.image.files:
+                files.note(self._job, known.snapshot.image.files)
         return self._job.launch(launch, params)
 
     @property
@@ -179,7 +179,7 @@ class Launcher:
 
     def add_setup(self, function: Callable[[], object]) -> None:
         """Has `function` called wherever a Python kernel that is launched from now on is loaded."""
-        self._shipper.add_setup(function)
+        self._shipper.add_setup(name_of(function), function)
         self._known.clear()
 
     def after_skipping(self) -> Launcher:
@@ -233,9 +233,7 @@ class Launcher:
         if len(self._known) > _KERNELS_MAX:
             del self._known[next(iter(self._known))]
         if self._shipper.is_due_for_sweep():
-            held = [(key, each.snapshot) for key, each in self._known.items() if each.snapshot][
-                ::-1
-            ]
+            held = [(key, it.snapshot) for key, it in reversed(self._known.items()) if it.snapshot]
             usable = self._shipper.sweep([snapshot for _, snapshot in held])
             for key, _ in itertools.compress(held, map(operator.not_, usable)):
                 del self._known[key]
@@ -264,7 +262,7 @@ class Launcher:
         elif known.snapshot:
             types = [kind.restore if type(kind) is _Parameter else None for kind in kinds]
             typed = tuple((at, np.dtype(t).name, t is bool) for at, t in enumerate(types) if t)
-            code, data = known.snapshot.fingerprint
+            code, data = known.snapshot.image.fingerprint
             launch.captured(code, data + repr(typed).encode(), len(known.snapshot.words))
             self._job.declare(launch, known.name, known.snapshot.manifest + pickle.dumps(typed, 5))
         return launch

@@ -9,10 +9,12 @@ from types import CodeType
 from typing import NamedTuple
 
 _IDENTIFIER = re.compile(r"[^\W\d]\w*")
+_NAMES_A_VARIABLE = re.compile(r"(LOAD|STORE|DELETE)_(?:FAST|NAME|GLOBAL|DEREF|CLOSURE|FROM_DICT)")
 _OUTER_LOADS = {"LOAD_DEREF", "LOAD_GLOBAL", "LOAD_NAME"}
 _ATTRIBUTE_LOADS = {"LOAD_ATTR", "LOAD_METHOD"}
 _GLOBALS = {"LOAD_GLOBAL", "LOAD_NAME", "STORE_GLOBAL", "DELETE_GLOBAL"}
 _SETTERS = {"setattr", "patch", "__dict__", "vars"}
+_CONSTANTS = {"LOAD_CONST", "LOAD_SMALL_INT"}
 _CALLS = {"PRECALL", "CALL"}
 
 
@@ -40,15 +42,36 @@ def nested(code: CodeType) -> tuple[CodeType, ...]:
 
 
 @lru_cache(maxsize=8192)
+def instructions(code: CodeType) -> list[dis.Instruction]:
+    """The instructions of `code`, without those that do nothing that a script could see."""
+    return [
+        it for it in dis.get_instructions(code) if it.opname not in ("EXTENDED_ARG", "PUSH_NULL")
+    ]
+
+
+def variables(step: dis.Instruction) -> list[tuple[bool, str]]:
+    """The variables that an instruction reads (True) and assigns (False), in order.
+
+    From Python 3.13, one instruction may name two.
+    """
+    verbs = [] if step.opname == "LOAD_FAST_AND_CLEAR" else _NAMES_A_VARIABLE.findall(step.opname)
+    names = step.argval if isinstance(step.argval, tuple) else [step.argval]
+    return [(verb != "STORE", name) for verb, name in zip(verbs, names, strict=False)]
+
+
+def _is_subscript(step: dis.Instruction) -> bool:
+    return step.opname == "BINARY_SUBSCR" or (step.opname, step.argrepr) == ("BINARY_OP", "[]")
+
+
+@lru_cache(maxsize=8192)
 def names(code: CodeType) -> Names:
     """Reads the names out of `code`."""
-    variables, words, assigned, imports, reads_any = set(), set(), set(), [], False
-    read = set()
+    outer, words, read, assigned, imports, reads_any = set(), set(), set(), set(), [], False
     for each in nested(code):
-        steps = [step for step in dis.get_instructions(each) if step.opname != "EXTENDED_ARG"]
+        steps = instructions(each)
         for at, step in enumerate(steps):
             if step.opname in _GLOBALS:
-                variables.add(step.argval)
+                outer.add(step.argval)
             if step.opname in _ATTRIBUTE_LOADS:
                 read.add(step.argval)
             if step.opname == "IMPORT_NAME":
@@ -65,14 +88,8 @@ def names(code: CodeType) -> Names:
         words.update(_identifiers(each.co_consts))
         if not _SETTERS.isdisjoint(each.co_names):
             assigned.update(_identifiers(each.co_consts))
-    return Names(
-        tuple(sorted(variables)),
-        frozenset(words),
-        frozenset(read),
-        frozenset(assigned),
-        tuple(imports),
-        reads_any,
-    )
+    sets = frozenset(words), frozenset(read), frozenset(assigned)
+    return Names(tuple(sorted(outer)), *sets, tuple(imports), reads_any)
 
 
 @lru_cache(maxsize=8192)
@@ -80,7 +97,7 @@ def numbered(code: CodeType) -> frozenset[str]:
     """The variables that `code` gives first to `enumerate` or `zip`, which rely on their order."""
     found = set()
     for each in nested(code):
-        steps = [step for step in dis.get_instructions(each) if step.opname != "EXTENDED_ARG"]
+        steps = instructions(each)
         for called, given, after in zip(steps, steps[1:], steps[2:], strict=False):
             is_whole = given.opname in _OUTER_LOADS and after.opname not in _ATTRIBUTE_LOADS
             if called.argval in ("enumerate", "zip") and is_whole:
@@ -94,12 +111,12 @@ def literal_keys(code: CodeType) -> dict[str, list[str]]:
     keys: dict[str, list[str]] = {}
     whole = set()
     for each in nested(code):
-        steps = [step for step in dis.get_instructions(each) if step.opname != "EXTENDED_ARG"]
+        steps = instructions(each)
         for at, step in enumerate(steps):
             if step.opname in _OUTER_LOADS:
                 key, *use = steps[at + 1 : at + 3]
                 is_literal = key.opname == "LOAD_CONST" and type(key.argval) is str
-                if is_literal and use and use[0].opname == "BINARY_SUBSCR":
+                if is_literal and use and _is_subscript(use[0]):
                     keys.setdefault(step.argval, []).append(key.argval)
                 else:
                     whole.add(step.argval)
@@ -117,7 +134,7 @@ def _identifiers(constants: tuple[object, ...] | frozenset[object]) -> Iterator[
 
 def _is_literal_lookup(steps: list[dis.Instruction]) -> bool:
     """Whether `steps` continue as `["NAME"]`, `.get("NAME", 1)` or `("NAME")` does."""
-    rest = [s.opname for s in steps if s.opname != "PUSH_NULL" and s.argval != "get"]
-    if rest[:2] == ["LOAD_CONST", "BINARY_SUBSCR"]:
-        return True
-    return any(rest[:n] == ["LOAD_CONST"] * n and _CALLS & {*rest[n : n + 1]} for n in (1, 2))
+    rest = [step for step in steps if step.argval != "get"]
+    literals = len([*itertools.takewhile(lambda it: it.opname in _CONSTANTS, rest)])
+    taker = rest[literals:][:1]
+    return literals > 0 and any(_is_subscript(it) or it.opname in _CALLS for it in taker)

@@ -5,32 +5,18 @@ of their own. An object of a type that is not known here is asked for its pickle
 """
 
 import copyreg
-import enum
-import functools
-import gc
 import pickle
-import re
-import sys
-import types
 import weakref
-from collections.abc import Callable, Iterable
-from contextlib import suppress
-from types import CellType, FunctionType, MemberDescriptorType, SimpleNamespace
+from collections.abc import Iterable
+from types import CellType, FunctionType
 from typing import Any
 
 import numpy as np
 
 from stencil import _native
+from stencil._capture.introspect import attributes, is_cache, is_plain, root, slots
 
-IMMUTABLE = (
-    *(np.dtype, np.number, np.bool_, np.ufunc, range, slice, re.Pattern, enum.Enum),
-    *(types.BuiltinFunctionType, types.EllipsisType, types.NotImplementedType, types.GenericAlias),
-    *(types.MethodDescriptorType, types.WrapperDescriptorType, types.MemberDescriptorType),
-    type(np.sum),
-)
-CACHED_FUNCTION: Any = type(functools.cache(print))
 _ATOMS = (str, bytes, int, bool)
-_PICKLING = {"__reduce__", "__reduce_ex__", "__getstate__", "__getnewargs__", "__getnewargs_ex__"}
 _memories: weakref.WeakValueDictionary[tuple[int, int], _native.Memory]
 _memories = weakref.WeakValueDictionary()
 
@@ -69,9 +55,11 @@ class Guards:
         if function.__kwdefaults__:
             self.items(function.__kwdefaults__)
 
-    def cell(self, cell: CellType) -> None:
-        """Guards a variable of a closure."""
-        self.attributes(cell, "cell_contents")
+    def variable(self, owner: Any, name: str = "") -> None:
+        """Guards a variable of a dictionary, a cell or an object."""
+        if type(owner) is dict:
+            return self.entry(owner, name)
+        self.attributes(owner, "cell_contents" if type(owner) is CellType else name)
 
     def layout(self, array: np.ndarray[Any, Any]) -> None:
         """Guards an array's shape and type, which can be assigned."""
@@ -79,13 +67,11 @@ class Guards:
         for name in ("shape", "strides"):
             self._native.attribute(array, name, by_value=True)
 
-    def instance(self, thing: object, names: Iterable[str] | None = None) -> None:
-        """Guards the attributes of a plain object: all of them, or only the values of `names`."""
+    def instance(self, thing: object, names: Iterable[str]) -> None:
+        """Guards which attributes a plain object has, and the values of those in `names`."""
         self.attributes(thing, "__class__", *slots(type(thing)))
         if type(thing).__dictoffset__:
             self.attributes(thing, "__dict__")
-            if names is None:
-                return self.items(vars(thing))
             self.keys(vars(thing))
             for name in names:
                 self.entry(vars(thing), name)
@@ -118,74 +104,6 @@ def copy_of(array: np.ndarray[Any, Any]) -> _native.Memory:
         is_private = root(array).flags.owndata
         memory = _memories[place] = _native.Memory(flat, is_private)
     return memory
-
-
-def root(array: np.ndarray[Any, Any]) -> np.ndarray[Any, Any]:
-    """The array that `array` is a view of, or else itself."""
-    while isinstance(array.base, np.ndarray):
-        array = array.base
-    return array
-
-
-def is_flat(array: np.ndarray[Any, Any]) -> bool:
-    """Whether an array is one run of bytes that holds no references."""
-    is_contiguous = array.flags.c_contiguous or array.flags.f_contiguous
-    return is_contiguous and array.nbytes > 0 and not array.dtype.hasobject
-
-
-def is_compiled(obj: object) -> bool:
-    """Whether `obj` is a function that Numba or JAX compiles."""
-    return is_numba(obj) or type(obj).__name__ == "PjitFunction"
-
-
-def is_numba(obj: object) -> bool:
-    """Whether `obj` is a function that Numba compiles."""
-    return isinstance(obj, getattr(sys.modules.get("numba.core.registry"), "CPUDispatcher", ()))
-
-
-def is_cache(attribute: object) -> bool:
-    """Whether a library's attribute of this name holds only what it can compute again."""
-    return isinstance(attribute, str) and attribute.startswith("_") and "cache" in attribute
-
-
-def class_scope(kind: type) -> dict[str, Any]:
-    """The dictionary behind `vars(kind)`."""
-    return gc.get_referents(vars(kind))[0]  # type: ignore[no-any-return]
-
-
-def _slots(kind: type) -> list[str]:
-    scopes = (vars(base) for base in kind.__mro__ if "__slots__" in vars(base))
-    members = (each for scope in scopes for each in scope.items())
-    return [name for name, member in members if type(member) is MemberDescriptorType]
-
-
-slots: Callable[[type], list[str]] = functools.lru_cache(maxsize=256)(_slots)
-"""The names of the slots of a class that is written in Python."""
-
-
-def is_plain(kind: type) -> bool:
-    """Whether an instance's state is just its attributes, and pickle would copy just those."""
-    if kind is SimpleNamespace:
-        return True
-    bases = kind.__mro__[:-1]
-    if kind in copyreg.dispatch_table or any(_PICKLING & vars(base).keys() for base in bases):
-        return False
-    return has_only_attributes(kind)
-
-
-def has_only_attributes(kind: type) -> bool:
-    """Whether an instance's state is just its attributes."""
-    pointers = len(slots(kind)) + (kind.__weakrefoffset__ > 0) + (kind.__dictoffset__ > 0)
-    return kind is not object and kind.__basicsize__ == object.__basicsize__ + 8 * pointers
-
-
-def attributes(thing: Any) -> dict[str, Any]:
-    """The attributes of a plain object, from its dictionary and its slots."""
-    found = dict(vars(thing)) if type(thing).__dictoffset__ else {}
-    for name in slots(type(thing)):
-        with suppress(AttributeError):
-            found[name] = object.__getattribute__(thing, name)
-    return found
 
 
 def are_equal(first: Any, second: Any) -> bool:

@@ -17,9 +17,9 @@ _LIBRARIES = (sysconfig.get_path("stdlib") + os.sep, PACKAGE_FOLDER)
 
 
 @cache
-def is_users_file(path: str) -> bool:
-    """Whether `path` lies outside the standard library and the installed packages."""
-    return not (path.startswith((*_LIBRARIES, "<frozen")) or "-packages" + os.sep in path)
+def is_users_file(path: str | None) -> bool:
+    """Whether `path` is a file outside the standard library and the installed packages."""
+    return bool(path and not path.startswith((*_LIBRARIES, "<frozen")) and "-packages/" not in path)
 
 
 def is_users(module: object) -> bool:

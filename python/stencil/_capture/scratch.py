@@ -1,6 +1,5 @@
 """The objects and variables that the script has declared to be scratch."""
 
-import dis
 import sys
 import weakref
 from collections.abc import Iterable
@@ -11,7 +10,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from stencil._capture import code_names
-from stencil._capture.guards import root
+from stencil._capture.introspect import root
 from stencil.errors import BadInput
 
 Thing = TypeVar("Thing")
@@ -86,6 +85,6 @@ def _assigned(function: FunctionType) -> set[str]:
     return {
         step.argval
         for code in code_names.nested(function.__code__)
-        for step in dis.get_instructions(code)
+        for step in code_names.instructions(code)
         if step.opname == "STORE_GLOBAL" or (step.opname == "STORE_DEREF" and step.argval in outer)
     }

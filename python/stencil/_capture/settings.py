@@ -19,7 +19,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stencil._capture import platform
-from stencil._capture.guards import Guards, is_plain
+from stencil._capture.guards import Guards
+from stencil._capture.introspect import is_plain
 
 _OF_THE_HOST = re.compile(
     r"STENCIL_.*|PYTHON.*|PYTEST_.*|LD_.*|\w+_NUM_THREADS|NPY_\w+_CPU_FEATURES|OPENBLAS_CORETYPE"

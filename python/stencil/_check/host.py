@@ -13,7 +13,7 @@ from contextlib import suppress
 from typing import Any
 
 from stencil import _native
-from stencil._capture.guards import CACHED_FUNCTION
+from stencil._capture.introspect import CACHED_FUNCTION
 from stencil._check import land, trace
 from stencil._hosting import host as hosting
 from stencil._hosting.effects import Watch

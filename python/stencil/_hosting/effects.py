@@ -6,11 +6,10 @@ they have in the driver, and those are tested after each task.
 """
 
 import functools
-import gc
 import inspect
 import random
-import sys
-from collections.abc import Collection, Iterable, Iterator
+import re
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple, NoReturn
@@ -18,45 +17,30 @@ from typing import Any, NamedTuple, NoReturn
 import numpy as np
 from numpy.random import SeedSequence
 
+from stencil._capture import introspect
 from stencil._capture.datasets import is_read_on_demand
-from stencil._capture.guards import (
-    CACHED_FUNCTION,
-    IMMUTABLE,
-    Guards,
-    are_equal,
-    attributes,
-    class_scope,
-    copy_of,
-    is_cache,
-    is_compiled,
-    is_flat,
-    is_plain,
-    root,
-    slots,
-)
+from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import SHIPPED, is_users_class
 from stencil._capture.restoring import Withheld
 from stencil._capture.scratch import EVERY_VARIABLE
 from stencil.errors import BadInput
 
-_UNSET = object()
-_SCALARS = (int, float, complex, str, bytes, np.generic)
 _STATELESS = (
     *(str, bytes, tuple, frozenset, CodeType, CellType, Withheld, functools.partial, property),
-    *(classmethod, staticmethod, functools.cached_property, *IMMUTABLE),
+    *(
+        classmethod,
+        staticmethod,
+        functools.cached_property,
+        *introspect.IMMUTABLE,
+        *introspect.CODE,
+    ),
 )
-_IMMUTABLE_MODULES = (
-    "pathlib.",
-    "logging.",
-    "jaxlib.",
-    "pandas.core.indexes.",
-    "pandas.core.arrays.",
-)
+_NO_STATE = re.compile(r"(pathlib|logging|jaxlib|pandas\.core\.(indexes|arrays))\b")
 """The objects of these modules need no guards: they are values, or only wrap arrays."""
 _GENERATORS = (np.random.BitGenerator, SeedSequence, random.Random)
 _COMPARED_BYTES_MAX = 1 << 20
 """A larger array is compared after each task only if Linux can tell which pages were written."""
-_KEEP_STATE = "Keep state in a field, and return results with reduce="
+_KEEP = "Keep state in a field, and return results with reduce="
 _DRAW = (
     "To draw random numbers, launch with the argument `stencil.random(seed)`, which gives each "
     "task a generator of its own"
@@ -74,14 +58,6 @@ class _Variable(NamedTuple):
     """The object whose attribute it is, if it is one."""
     is_scratch: bool
 
-    def now(self) -> Any:
-        if type(self.owner) is dict:
-            return self.owner.get(self.name, _UNSET)
-        with suppress(ValueError, AttributeError):
-            is_cell = type(self.owner) is CellType
-            return object.__getattribute__(self.owner, "cell_contents" if is_cell else self.name)
-        return _UNSET
-
 
 class Change(NamedTuple):
     """A change that a task has made."""
@@ -90,7 +66,7 @@ class Change(NamedTuple):
     """Completes a sentence whose subject is the kernel."""
     declaration: str
     """The argument of `stencil.scratch` that would allow it."""
-    fix: str = _KEEP_STATE
+    fix: str = _KEEP
 
 
 class Watch:
@@ -102,7 +78,7 @@ class Watch:
     """
 
     def __init__(
-        self, objects: list[Any], declared: Iterable[Any], names: Collection[tuple[str, str]]
+        self, objects: list[Any], declared: Collection[Any], names: Collection[tuple[str, str]]
     ) -> None:
         self._guards, self._large_arrays, self._names = Guards(), Guards(), names
         self._variables: list[_Variable] = []
@@ -110,14 +86,13 @@ class Watch:
         # By its id, each dictionary of variables with its holder, and the names that it may have.
         self._scopes: dict[int, tuple[Any, Collection[str]]] = {}
         objects = [each for each in objects if type(each) is not str]
-        self._scratch = _ids_of_parts((*declared, *_caches(objects)))
-        code = [each for each in objects if isinstance(each, FunctionType | ModuleType | type)]
-        for thing in code:
+        self._scratch = {*map(id, declared), *introspect.parts((*declared, *_caches(objects)))}
+        for thing in (each for each in objects if isinstance(each, introspect.CODE)):
             self._watch_code(thing)
-        self._scratch |= _ids_of_parts(it.value for it in self._variables if it.is_scratch)
-        data = {id(it): it for it in map(_whole, objects)}
-        for key in [key for key in data if key not in self._scratch]:
-            self._watch_data(data[key])
+        self._scratch.update(introspect.parts(it.value for it in self._variables if it.is_scratch))
+        for key, thing in {id(it): it for it in map(_whole, objects)}.items():
+            if key not in self._scratch:
+                self._watch_data(thing)
 
     def check(self) -> None:
         """Refuses the kernel if its last task has made a change."""
@@ -130,14 +105,9 @@ class Watch:
         """What has changed, but for what Python itself does to objects that are in use."""
         broken = self._large_arrays.take_broken()
         if not self._guards.hold():
-            for variable in self._variables:
-                if variable.is_scratch or (now := variable.now()) is variable.value:
-                    continue
-                if issubclass(type(now), _SCALARS) and are_equal(now, variable.value):
-                    # The guard knows the old object, which can take the place of an equal one.
-                    _put_back(variable)
-                else:
-                    yield self._assignment(variable.name, variable.holder)
+            for name, owner, value, holder, is_scratch in self._variables:
+                if not is_scratch and introspect.read(owner, name) is not value:
+                    yield self._assignment(name, holder)
             broken += self._guards.take_broken()
         for subject in broken:
             if id(subject) in self._scopes:
@@ -145,12 +115,13 @@ class Watch:
                 added = (it for it in subject.keys() - known if not _is_lazy(holder, it))
                 yield from (self._assignment(name, holder) for name in sorted(added))
                 self._guards.keys(subject)
-            elif isinstance(subject, _GENERATORS):
-                described, declaration = self._describe(subject)
-                yield Change(f"drew from the shared generator {described}", declaration, _DRAW)
             elif type(subject) is not CellType:
                 described, declaration = self._describe(subject)
-                yield Change(f"changed {described}", declaration)
+                is_drawn = isinstance(subject, _GENERATORS)
+                what, fix = (
+                    ("drew from the shared generator", _DRAW) if is_drawn else ("changed", _KEEP)
+                )
+                yield Change(f"{what} {described}", declaration, fix)
 
     def _watch_code(self, thing: Any) -> None:
         if isinstance(thing, ModuleType):
@@ -158,17 +129,16 @@ class Watch:
                 self._watch_scope(vars(thing), thing, thing.__name__)
         elif isinstance(thing, type):
             if is_users_class(thing):
-                self._watch_scope(class_scope(thing), thing)
+                self._watch_scope(introspect.class_scope(thing), thing)
         elif SHIPPED in thing.__globals__:
             self._watch_scope(vars(thing), thing)
             module = thing.__globals__["__name__"]
-            for name, cell in zip(thing.__code__.co_freevars, thing.__closure__ or (), strict=True):
-                if not self._note(name, cell, None, (module, name) in self._names).is_scratch:
-                    self._guards.cell(cell)
+            for name, cell in introspect.cells(thing).items():
+                self._watch_variable(name, cell, None, (module, name) in self._names)
             parameters = thing.__code__.co_varnames[: thing.__code__.co_argcount]
             defaults = dict(zip(parameters[::-1], (thing.__defaults__ or ())[::-1], strict=False))
             for name in (defaults := defaults | (thing.__kwdefaults__ or {})):
-                self._note(name, defaults, None, id(thing) in self._scratch)
+                self._watch_variable(name, defaults, None, id(thing) in self._scratch)
 
     def _watch_data(self, thing: Any) -> None:
         kind = type(thing)
@@ -180,57 +150,45 @@ class Watch:
             self._guards.inline_state(thing)
         elif isinstance(thing, SeedSequence):
             self._guards.returns(thing, lambda: thing.n_children_spawned, thing.n_children_spawned)
-        elif _needs_no_guard(thing):
-            pass
-        elif _has_variables(kind):
-            for name in slots(kind):
-                if not self._note(name, thing, thing, False).is_scratch:
-                    self._guards.attributes(thing, name)
-            if kind.__dictoffset__:
-                self._watch_scope(vars(thing), thing)
-            if not is_plain(kind) and isinstance(thing, Collection):
-                self._watch_contents(thing)
-        else:
-            self._watch_contents(thing)
+        elif _needs_guards(thing):
+            if has_variables := _has_variables(kind):
+                for name in introspect.slots(kind):
+                    self._watch_variable(name, thing, thing, False)
+                if kind.__dictoffset__:
+                    self._watch_scope(vars(thing), thing)
+            if not has_variables or (
+                isinstance(thing, Collection) and not introspect.is_plain(kind)
+            ):
+                with suppress(TypeError):
+                    self._guards.contents(thing)
 
     def _watch_array(self, thing: Any) -> None:
-        if type(thing) is np.memmap:
-            return
-        arrays = [np.asarray(thing)]
+        arrays = [] if type(thing) is np.memmap else [np.asarray(thing)]
         if hasattr(thing, "_mask"):
             self._guards.attributes(thing, "_mask")
             arrays.append(np.asarray(thing._mask))
-        for array in filter(is_flat, arrays):
+        for array in filter(introspect.is_flat, arrays):
             copy = copy_of(array)
             is_cheap = copy.is_tracked or array.nbytes <= _COMPARED_BYTES_MAX
             (self._guards if is_cheap else self._large_arrays).memory(thing, copy)
 
-    def _watch_contents(self, thing: Any) -> None:
-        with suppress(TypeError):
-            self._guards.contents(thing)
-
     def _watch_scope(self, scope: dict[str, Any], holder: Any, module: str = "") -> None:
-        if id(holder) in self._scratch or (module, EVERY_VARIABLE) in self._names:
-            for name in scope:
-                self._note(name, scope, holder, True)
-            return
+        is_declared = id(holder) in self._scratch or (module, EVERY_VARIABLE) in self._names
         holder = None if module else holder
-        known = dict.fromkeys((*scope, *(name for home, name in self._names if home == module)))
-        self._scopes[id(scope)] = holder, known.keys()
-        self._guards.keys(scope)
+        known = [*scope, *(name for home, name in self._names if home == module)]
         for name in known:
-            if not self._note(name, scope, holder, (module, name) in self._names).is_scratch:
-                self._guards.entry(scope, name)
+            self._watch_variable(name, scope, holder, is_declared or (module, name) in self._names)
+        if not is_declared:
+            self._scopes[id(scope)] = holder, known
+            self._guards.keys(scope)
 
-    def _note(self, name: str, owner: Any, holder: Any, is_declared: bool) -> _Variable:
-        """Notes a variable. One that holds a scratch object may be given another."""
-        value = _Variable(name, owner, None, holder, False).now()
-        is_data = not isinstance(
-            value, (FunctionType, ModuleType, type, CACHED_FUNCTION, *_STATELESS)
-        )
-        is_scratch = is_declared or (is_data and id(_whole(value)) in self._scratch)
-        self._variables.append(variable := _Variable(name, owner, value, holder, is_scratch))
-        return variable
+    def _watch_variable(self, name: str, owner: Any, holder: Any, is_scratch: bool) -> None:
+        value = introspect.read(owner, name)
+        # A variable that holds a scratch object may be given another.
+        is_scratch |= id(_whole(value)) in self._scratch and _needs_guards(value)
+        self._variables.append(_Variable(name, owner, value, holder, is_scratch))
+        if not is_scratch:
+            self._guards.variable(owner, name)
 
     def _assignment(self, name: str, holder: Any) -> Change:
         if holder is None:
@@ -244,7 +202,7 @@ class Watch:
             return f"`{thing.__name__}`", thing.__name__
         inner = (*inner, id(_whole(thing)))
         outer = (it for it in self._variables if id(it.holder) not in inner)
-        reaches = [(parts, it) for it in outer if inner[-1] in (parts := _ids_of_parts([it.value]))]
+        reaches = [(of, it) for it in outer if inner[-1] in (of := introspect.parts([it.value]))]
         if not reaches:
             kind = "array" if isinstance(thing, np.ndarray) else type(thing).__name__
             return f"a captured `{kind}`", f"the_{kind.lower()}"
@@ -258,9 +216,6 @@ class Watch:
 
 class GlobalGenerators:
     """Guards the generators behind `np.random.rand` and `random.random`, which kernels share."""
-
-    def __init__(self) -> None:
-        self.watch_again()
 
     def watch_again(self) -> None:
         """Takes their present state as the one to keep."""
@@ -280,7 +235,7 @@ class GlobalGenerators:
                 refuse(f"drew from the shared generator of `{module}`", module, _DRAW)
 
 
-def refuse(what: str, declaration: str, fix: str = _KEEP_STATE) -> NoReturn:
+def refuse(what: str, declaration: str, fix: str = _KEEP) -> NoReturn:
     """Fails the task, whose kernel did `what`."""
     raise BadInput(
         f"it {what}. Each process has its own copy of what a kernel captures, so that change would "
@@ -293,65 +248,38 @@ def _caches(objects: list[Any]) -> Iterator[Any]:
     """What counts as scratch without a declaration, because merely reading an object fills it."""
     for thing in objects:
         kind = type(thing)
-        if kind is CACHED_FUNCTION or is_read_on_demand(thing):
+        if kind is introspect.CACHED_FUNCTION or is_read_on_demand(thing):
             yield thing
-        elif kind is not np.ndarray and _is_librarys(kind) and not isinstance(thing, type):
-            for name, value in attributes(thing).items():
-                if is_cache(name) or (name.startswith("_") and type(value) is dict and not value):
+        elif kind.__module__ != "builtins" and not (
+            _has_variables(kind) or isinstance(thing, type)
+        ):
+            for name, value in introspect.attributes(thing).items():
+                if introspect.is_cache(name) or (
+                    name.startswith("_") and type(value) is dict and not value
+                ):
                     yield value
 
 
-def _ids_of_parts(things: Iterable[Any]) -> set[int]:
-    """The ids of `things`, and of all the data that they hold. An array stands for its memory."""
-    pending = [*things]
-    found = {id(each) for each in pending if isinstance(each, type | ModuleType | FunctionType)}
-    while pending:
-        part = pending.pop()
-        if id(part) in found or issubclass(type(part), (type, ModuleType, FunctionType, *_SCALARS)):
-            continue
-        if part is not None and part is not _UNSET:
-            found |= {id(part), id(_whole(part))}
-            pending += gc.get_referents(part)
-    return found
-
-
 def _whole(thing: Any) -> Any:
-    return root(thing) if type(thing) is np.ndarray else thing
+    return introspect.root(thing) if type(thing) is np.ndarray else thing
 
 
-def _needs_no_guard(thing: Any) -> bool:
-    """Whether `thing` cannot change, or is only made of objects that have their own guards."""
-    if isinstance(thing, (type, ModuleType, FunctionType, *_STATELESS)) or is_compiled(thing):
-        return True
-    is_generator = isinstance(thing, np.random.Generator | np.random.RandomState)
-    is_value = any(
-        f"{base.__module__}.".startswith(_IMMUTABLE_MODULES) for base in type(thing).__mro__
+def _needs_guards(thing: Any) -> bool:
+    """Whether `thing` can change, other than in objects that have guards of their own."""
+    if isinstance(thing, (*_STATELESS, np.random.Generator, np.random.RandomState)):
+        return False
+    is_value = any(_NO_STATE.match(base.__module__) for base in type(thing).__mro__)
+    return not (
+        is_value or type(thing) is introspect.CACHED_FUNCTION or introspect.is_compiled(thing)
     )
-    return is_generator or is_value
 
 
 def _is_lazy(holder: Any, name: str) -> bool:
     """Whether Python adds a variable of this name to `holder` as that is used."""
     member = inspect.getattr_static(type(holder), name, None)
-    return type(member) is functools.cached_property or (
-        name.startswith("__") and name.endswith("__")
-    )
+    return type(member) is functools.cached_property or name[:2] == name[-2:] == "__"
 
 
 def _has_variables(kind: type) -> bool:
     """Whether the attributes of its instances are the user's own variables."""
     return is_users_class(kind) or kind.__name__ in ("SimpleNamespace", "Namespace", "State")
-
-
-def _is_librarys(kind: type) -> bool:
-    return kind.__module__.partition(".")[0] not in sys.stdlib_module_names and not is_users_class(
-        kind
-    )
-
-
-def _put_back(variable: _Variable) -> None:
-    if type(variable.owner) is dict:
-        variable.owner[variable.name] = variable.value
-    else:
-        name = "cell_contents" if type(variable.owner) is CellType else variable.name
-        object.__setattr__(variable.owner, name, variable.value)

@@ -15,7 +15,8 @@ from typing import Any
 import numpy as np
 
 from stencil._capture import platform
-from stencil._capture.guards import Guards, are_equal, attributes
+from stencil._capture.guards import Guards, are_equal
+from stencil._capture.introspect import attributes
 from stencil._capture.restoring import fill_instance
 from stencil._capture.scratch import EVERY_VARIABLE
 from stencil._capture.settings import (

@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import dis
 import itertools
+import re
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
 from types import CodeType
 from typing import NamedTuple
 
-_VARIABLE_KINDS = ("FAST", "NAME", "GLOBAL", "DEREF")
+from stencil._capture import code_names
 
 
 @dataclass
@@ -100,36 +101,36 @@ class _Step(NamedTuple):
 
 def _steps(code: CodeType) -> list[_Step]:
     steps: list[_Step] = []
-    for step in dis.get_instructions(code):
+    for step in code_names.instructions(code):
         place = step.offset, step.positions and step.positions.lineno
-        words = step.opname.split("_")
-        verbs = [word for word in words if word in ("LOAD", "STORE")]
-        is_attribute = bool(verbs) and words[-1] in ("ATTR", "METHOD")
-        if is_attribute and step.argval == "append":
+        verb = _attribute_verb(step)
+        if verb and step.argval == "append":
             steps.append(_Step("APPEND", "", *place))
-        elif is_attribute and steps[-1].verb == "LOAD":
-            steps[-1] = _Step(verbs[0], f"{steps[-1].name}.{step.argval}", *place)
-        elif verbs and any(kind in step.opname for kind in _VARIABLE_KINDS):
-            variables = step.argval if isinstance(step.argval, tuple) else (step.argval,)
-            steps += (_Step(*each, *place) for each in zip(verbs, variables, strict=False))
-        elif step.opname != "EXTENDED_ARG":
-            steps.append(_Step(step.opname, step.argval if is_attribute else "", *place))
+        elif verb and steps[-1].verb == "LOAD":
+            steps[-1] = _Step(verb, f"{steps[-1].name}.{step.argval}", *place)
+        elif variables := code_names.variables(step):
+            steps += (
+                _Step("LOAD" if is_read else "STORE", it, *place) for is_read, it in variables
+            )
+        else:
+            steps.append(_Step(step.opname, step.argval if verb else "", *place))
     return steps
+
+
+def _attribute_verb(step: dis.Instruction) -> str:
+    """`LOAD` or `STORE`, if the instruction does that to an attribute."""
+    match = re.fullmatch(r"(LOAD|STORE)_(SUPER_)?(ATTR|METHOD)", step.opname)
+    return match[1] if match else ""
 
 
 def _scan(instructions: Iterable[dis.Instruction]) -> Names:
     names = Names()
-    for instruction in instructions:
-        words, argument = instruction.opname.split("_"), instruction.argval
-        verbs = [word for word in words if word in ("LOAD", "STORE")]
-        if isinstance(argument, CodeType):
-            for name in of_function(argument).read_first:
+    for step in instructions:
+        if isinstance(step.argval, CodeType):
+            for name in of_function(step.argval).read_first:
                 names.note(name, False)
-        elif verbs and words[-1] in ("ATTR", "METHOD"):
-            names.note(f".{argument}", verbs == ["STORE"])
-        elif verbs and "CLEAR" not in words and any(kind in words for kind in _VARIABLE_KINDS):
-            # From Python 3.13, one instruction may load or store two variables.
-            variables = argument if isinstance(argument, tuple) else (argument,)
-            for verb, name in zip(verbs, variables, strict=True):
-                names.note(name, verb == "STORE")
+        elif verb := _attribute_verb(step):
+            names.note(f".{step.argval}", verb == "STORE")
+        for is_read, name in code_names.variables(step):
+            names.note(name, not is_read)
     return names

@@ -23,7 +23,6 @@ import os
 import pickle
 import re
 import sys
-import sysconfig
 import types
 from collections.abc import Iterator
 from contextlib import suppress
@@ -34,48 +33,31 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from stencil._capture import datasets, scratch, settings
-from stencil._capture.origin import PACKAGE_FOLDER
+from stencil._capture import code_names, datasets, introspect, scratch, settings
+from stencil._capture.introspect import ABSENT
+from stencil._capture.origin import is_users_file
 from stencil.fields import Field
 from stencil.values import Value, Variable
 
 if TYPE_CHECKING:
     from stencil.job import Job
 
-_INSTALLED = tuple(sysconfig.get_path(name) + os.sep for name in ("stdlib", "purelib", "platlib"))
-_NAMES_A_VARIABLE = re.compile(r"(LOAD|STORE|DELETE)_(?:FAST|NAME|GLOBAL|DEREF|CLOSURE|FROM_DICT)")
 _NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)|RAISE|RERAISE")
 # Code that calls one of these can read any variable.
 _REFLECTIVE = {"eval", "exec", "globals", "locals", "vars"}
-_UNBOUND = object()
-_CACHE: Any = type(cache(len))
-
-
-def is_users(file: str | None) -> bool:
-    """Whether this file is part of the script, and not of Python or an installed package."""
-    return bool(file) and not str(file).startswith((*_INSTALLED, PACKAGE_FOLDER, "<frozen"))
-
-
-@cache
-def _instructions(code: CodeType) -> list[dis.Instruction]:
-    return [it for it in dis.get_instructions(code) if it.opname != "EXTENDED_ARG"]
 
 
 def _uses(instruction: dis.Instruction) -> list[tuple[bool, str]]:
     """The variables that an instruction reads (True) and assigns (False), in order."""
     if isinstance(instruction.argval, CodeType):
         return [(True, name) for name in globals_read(instruction.argval)]
-    verbs = _NAMES_A_VARIABLE.findall(instruction.opname)
-    names = instruction.argval if isinstance(instruction.argval, tuple) else [instruction.argval]
-    if instruction.opname == "LOAD_FAST_AND_CLEAR":
-        return []
-    return [(verb != "STORE", name) for verb, name in zip(verbs, names, strict=False)]
+    return code_names.variables(instruction)
 
 
 @cache
 def globals_read(code: CodeType) -> frozenset[str]:
     own = {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
-    uses = (use for instruction in _instructions(code) for use in _uses(instruction))
+    uses = (use for instruction in code_names.instructions(code) for use in _uses(instruction))
     return frozenset(name for is_read, name in uses if is_read and name not in own)
 
 
@@ -83,7 +65,7 @@ def globals_read(code: CodeType) -> frozenset[str]:
 def _imports(code: CodeType, after: int = -1) -> frozenset[str]:
     """The last parts of the names of the modules that `code` may import beyond an offset."""
     found: set[str] = set()
-    for it in _instructions(code):
+    for it in code_names.instructions(code):
         if isinstance(it.argval, CodeType):
             found |= _imports(it.argval)
         elif it.opname in ("IMPORT_NAME", "IMPORT_FROM") and it.offset > after:
@@ -96,7 +78,7 @@ def _users_modules(names: frozenset[str]) -> dict[str, Any]:
     named = (
         [it for it in [*sys.modules.items()] if it[0].rpartition(".")[2] in names] if names else []
     )
-    return {name: it for name, it in named if is_users(getattr(it, "__file__", None))}
+    return {name: it for name, it in named if is_users_file(getattr(it, "__file__", None))}
 
 
 @cache
@@ -105,7 +87,7 @@ def _live_after(code: CodeType, offset: int) -> frozenset[str]:
 
     If that instruction begins a round of a `for` loop, the round is taken to begin.
     """
-    instructions = _instructions(code)
+    instructions = code_names.instructions(code)
 
     def at(offset: int) -> int:
         return next(index for index, it in enumerate(instructions) if it.offset >= offset)
@@ -155,11 +137,9 @@ class _Hasher(pickle.Pickler):
         self.skipped: set[int | str] | None = None
         """If it is a set, scratch is left out, and this has the ids and names of what was."""
 
-    def skips(self, key: int | str, scope: Any = None) -> bool:
+    def skips(self, key: int | str, scope: Any) -> bool:
         """Whether to leave out the object with this id, or the variable of this name in `scope`."""
-        is_scratch = key in scratch.objects or (
-            scope and (scope.get("__name__"), key) in scratch.variables
-        )
+        is_scratch = key in scratch.objects or (scope.get("__name__"), key) in scratch.variables
         if is_scratch and self.skipped is not None:
             self.skipped.add(key)
             return True
@@ -178,7 +158,7 @@ class _Hasher(pickle.Pickler):
         # The loop may put another scratch object in its place.
         is_work_array = isinstance(item, np.ndarray) and scratch.is_declared(item)
         is_bar = isinstance(item, getattr(sys.modules.get("tqdm.std"), "tqdm", ()))
-        return "scratch" if is_work_array or is_bar or self.skips(id(item)) else None
+        return "scratch" if is_work_array or is_bar or self.skips(id(item), {}) else None
 
     def reducer_override(self, item: Any) -> Any:
         if item is object:
@@ -207,10 +187,10 @@ class _Hasher(pickle.Pickler):
         if kind.__module__.partition(".")[0] == "stencil" and kind.__name__ != "State":
             return id(item)
         if isinstance(item, types.FunctionType):
-            return self._function(item) if is_users(item.__code__.co_filename) else id(item)
+            return self._function(item) if is_users_file(item.__code__.co_filename) else id(item)
         if isinstance(item, types.ModuleType | type):
             home = item if isinstance(item, types.ModuleType) else sys.modules.get(item.__module__)
-            if not is_users(getattr(home, "__file__", None)):
+            if not is_users_file(getattr(home, "__file__", None)):
                 return id(item)
             # Dunder names are caches and bookkeeping, but for a class's methods.
             members = (each for each in vars(item).items() if not self.skips(each[0], vars(item)))
@@ -230,7 +210,7 @@ class _Hasher(pickle.Pickler):
             return _position(item)
         if isinstance(item, np.memmap) and item.mode == "r":
             return id(item)
-        if isinstance(item, _CACHE) and self._reads_what_changes(item.__wrapped__):
+        if type(item) is introspect.CACHED_FUNCTION and self._reads_what_changes(item.__wrapped__):
             # What it returns then depends on when it was first called.
             return item.__wrapped__, item.cache_info().currsize
         if (contents := datasets.contents(item)) is not None:
@@ -244,28 +224,20 @@ class _Hasher(pickle.Pickler):
         if not isinstance(function, types.FunctionType):
             return False
         named = [function.__globals__.get(name) for name in globals_read(function.__code__)]
-        named += [it for cell in function.__closure__ or () for it in _content(cell)]
+        named += map(introspect.read, function.__closure__ or ())
         return any(id(it) in self._declared or isinstance(it, Field | Value) for it in named)
 
     def _function(self, function: types.FunctionType) -> Any:
         space = function.__globals__
-        names = sorted(globals_read(function.__code__) & space.keys())
-        names = [name for name in names if not self.skips(name, space)]
+        owners = dict.fromkeys(sorted(globals_read(function.__code__) & space.keys()), space)
         read = [
-            (name, space[name]) for name in names if (id(space), name) not in self._ignored_globals
+            (name, introspect.read(owner, name))
+            for name, owner in (owners | introspect.cells(function)).items()
+            if not (self.skips(name, space) or (id(owner), name) in self._ignored_globals)
         ]
-        closure = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
-        cells = [_content(cell) for name, cell in closure if not self.skips(name, space)]
         defaults = function.__defaults__, function.__kwdefaults__
         imported = _users_modules(_imports(function.__code__))
-        return id(function.__code__), read, cells, defaults, vars(function), imported
-
-
-def _content(cell: types.CellType) -> Any:
-    try:
-        return (cell.cell_contents,)
-    except ValueError:
-        return ()
+        return id(function.__code__), read, defaults, vars(function), imported
 
 
 def _position(file: io.IOBase) -> Any:
@@ -283,11 +255,13 @@ class Surroundings:
 
     def __init__(self, caller: FrameType) -> None:
         self._caller = caller
-        following = [it for it in _instructions(caller.f_code) if it.offset > caller.f_lasti]
+        following = [
+            it for it in code_names.instructions(caller.f_code) if it.offset > caller.f_lasti
+        ]
         verbs = [it.opname for it in following]
         loop = verbs.index("FOR_ITER") if "FOR_ITER" in verbs else 0
         self._is_direct = verbs[:loop] == ["GET_ITER"]
-        self._loop = following[loop].offset
+        self._loop = range(following[loop].offset, following[loop + 1].offset) if loop else range(0)
         # As in `for step in tqdm(job.steps(...))`, which `obstacle` confirms.
         self._is_wrapped_once = loop > 0 and sum(it.startswith("CALL") for it in verbs[:loop]) == 1
         targets = _uses(following[loop + 1])[:1] if self._is_direct or self._is_wrapped_once else []
@@ -319,7 +293,7 @@ class Surroundings:
 
     def inputs(self) -> list[tuple[str, Any]]:
         """The loop's code, and the variables that the script may still read, by name."""
-        named = [(name, value) for _, name, value in self._variables() if value is not _UNBOUND]
+        named = [(name, value) for _, name, value in self._variables() if value is not ABSENT]
         return [
             ("the code around the loop", self._caller.f_code),
             *sorted(named, key=itemgetter(0)),
@@ -344,13 +318,13 @@ class Surroundings:
         while frame is not self._caller and frame.f_back:
             between.add(frame.f_globals["__name__"].partition(".")[0])
             frame = frame.f_back
-        is_that_loop = self._is_wrapped_once and self._caller.f_lasti == self._loop
+        is_that_loop = self._is_wrapped_once and self._caller.f_lasti in self._loop
         return is_that_loop and between == {"stencil", "tqdm"}
 
     def _frames(self) -> Iterator[FrameType]:
         frame: FrameType | None = self._caller
         while frame is not None:
-            if frame is self._caller or is_users(frame.f_code.co_filename):
+            if frame is self._caller or is_users_file(frame.f_code.co_filename):
                 yield frame
             frame = frame.f_back
 
@@ -363,7 +337,7 @@ class Surroundings:
                 names |= {name for name in (*own, *frame.f_globals) if name[:2] != "__"}
             for name in names:
                 is_local = name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars)
-                value = own.get(name, _UNBOUND if is_local else frame.f_globals.get(name, _UNBOUND))
+                value = own.get(name, ABSENT if is_local else frame.f_globals.get(name, ABSENT))
                 yield depth, name, value
             for name, module in _users_modules(_imports(code, frame.f_lasti)).items():
                 yield -1, name, module
@@ -389,7 +363,7 @@ class Surroundings:
     def _hash(self, name: str, value: Any, skipped: set[int | str] | None) -> bytes:
         hasher = _Hasher(self._declared, self._ignored_globals, self._on_demand)
         hasher.skipped = skipped
-        if hasher.skips(name, self._caller.f_globals) or value is _UNBOUND:
+        if hasher.skips(name, self._caller.f_globals) or value is ABSENT:
             return b""
         try:
             hasher.dump(value)

@@ -13,7 +13,8 @@ from typing import Any
 
 import numpy as np
 
-from stencil._lints.carried import globals_read, is_users
+from stencil._capture.origin import is_users_file
+from stencil._lints.carried import globals_read
 from stencil._shipping.fingerprints import without_lines
 
 _ITEMS_MAX = 2000
@@ -60,7 +61,7 @@ def changes(before: Inputs, now: Inputs, step: int) -> list[str]:
 
 
 def _text(item: Any) -> str | None:
-    if isinstance(item, types.FunctionType) and is_users(item.__code__.co_filename):
+    if isinstance(item, types.FunctionType) and is_users_file(item.__code__.co_filename):
         item = item.__code__
     if isinstance(item, types.CodeType):
         return _digest(repr(without_lines(item)).encode())
@@ -83,14 +84,14 @@ def _digest(data: bytes) -> str:
 
 def _members(path: str, item: Any) -> Iterator[tuple[str, Any]]:
     if isinstance(item, types.FunctionType):
-        if is_users(item.__code__.co_filename):
+        if is_users_file(item.__code__.co_filename):
             names = sorted(globals_read(item.__code__) & item.__globals__.keys())
             yield from ((name, item.__globals__[name]) for name in names)
     elif isinstance(item, dict | list | tuple):
         if len(item) <= _ITEMS_MAX // 10:
             members = item.items() if isinstance(item, dict) else enumerate(item)
             yield from ((f"{path}[{k!r}]", it) for k, it in members if isinstance(k, int | str))
-    elif isinstance(item, types.ModuleType) and not is_users(getattr(item, "__file__", None)):
+    elif isinstance(item, types.ModuleType) and not is_users_file(getattr(item, "__file__", None)):
         return
     elif type(item).__module__.partition(".")[0] != "stencil":
         members = getattr(item, "__dict__", {}).items()

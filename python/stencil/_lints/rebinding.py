@@ -13,40 +13,33 @@ import gc
 import itertools
 import linecache
 import os
+import pickle
 import random
 import sys
-import sysconfig
+import types
 from argparse import Namespace
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator
 from functools import lru_cache, partial
 from numbers import Number
-from types import (
-    CodeType,
-    FrameType,
-    FunctionType,
-    GeneratorType,
-    MethodType,
-    ModuleType,
-    SimpleNamespace,
-)
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil._capture.guards import Guards, copy_of, is_flat, root
-from stencil._capture.origin import PACKAGE_FOLDER
+from stencil._capture import introspect
+from stencil._capture.guards import Guards, copy_of
+from stencil._capture.introspect import ABSENT, is_flat, root
+from stencil._capture.origin import PACKAGE_FOLDER, is_users_file
 from stencil._lints import bytecode
 from stencil.errors import BadInput
 from stencil.fields import Field
 
 _HOLD_ARRAYS = ("pandas.core", "pandas.Series", "pandas.DataFrame", "xarray.core", "scipy.sparse")
 """The beginnings of the names of libraries' classes whose arrays are watched."""
-_LIBRARY_FOLDERS = tuple(sysconfig.get_path(each) for each in ("stdlib", "purelib", "platlib"))
 _IMMUTABLE = frozenset((type(None), bool, int, float, complex, str, bytes, np.float64))
 _IMPLICIT = (".__call__", ".__getitem__", ".__setitem__", ".__iter__", ".__next__", ".__iadd__")
 """Methods that code calls without naming them."""
-_ABSENT = object()
 
 
 class _Place(NamedTuple):
@@ -83,7 +76,7 @@ class Bindings:
         for name in self._names.assigned:
             for label, owner in self._foreign if name[0] == "." else ():
                 if name[1:] in vars(owner):
-                    self._add_place(label + name, name, partial(vars(owner).get, name[1:], _ABSENT))
+                    self._add_place(label + name, name, partial(vars(owner).get, name[1:], ABSENT))
 
     def rebound(self) -> str | None:
         """Describes a change that the next round would have seen, and how to do without it."""
@@ -112,7 +105,7 @@ class Bindings:
             # Storing each round's result over an older one is harmless if that was never used.
             uses = self._uses.get(id(before))
             return uses != before._uses or id(before) in moved  # type: ignore[attr-defined]
-        if before is _ABSENT:
+        if before is ABSENT:
             # A new entry is a cache or a result, unless it is a count.
             has_default = not self._names.read_first.isdisjoint((".get", ".setdefault"))
             is_count = type(now) is int or (isinstance(now, Number) and has_default)
@@ -134,15 +127,12 @@ class Bindings:
                 self._add_place(name, name, partial(_variable, frame, name))
 
     def _add_function(self, function: FunctionType) -> None:
-        code = function.__code__
-        names = bytecode.of_function(code)
+        names = bytecode.of_function(function.__code__)
         self._add_names(names)
-        cells = dict(zip(code.co_freevars, function.__closure__ or (), strict=True))
-        for name in names.read_first:
-            if name in cells:
-                self._add_place(name, name, partial(_contents, cells[name]))
-            elif name in function.__globals__:
-                self._add_place(name, name, partial(function.__globals__.get, name, _ABSENT))
+        cells = introspect.cells(function)
+        for name in names.read_first & (cells.keys() | function.__globals__.keys()):
+            owner = cells.get(name, function.__globals__)
+            self._add_place(name, name, partial(introspect.read, owner, name))
         self._pending.append((f"a default of {function.__name__}", function.__defaults__))
 
     def _add_names(self, names: bytecode.Names) -> None:
@@ -164,9 +154,9 @@ class Bindings:
     def _add_attributes(self, label: str, owner: Any) -> None:
         namespace = getattr(owner, "__dict__", {})
         for name in list(namespace):
-            self._add_place(f"{label}.{name}", f".{name}", partial(namespace.get, name, _ABSENT))
+            self._add_place(f"{label}.{name}", f".{name}", partial(namespace.get, name, ABSENT))
         for name in getattr(type(owner), "__slots__", ()):
-            self._add_place(f"{label}.{name}", f".{name}", partial(getattr, owner, name, _ABSENT))
+            self._add_place(f"{label}.{name}", f".{name}", partial(getattr, owner, name, ABSENT))
 
     def _add_array(self, label: str, array: Any) -> None:
         array = np.asarray(array)
@@ -208,12 +198,11 @@ class Bindings:
         elif module is np:
             self._add_place(f"{label}.random", ".random", lambda: np.random)
         elif module is np.random:
-            self._add_place(label, None, lambda: _flattened(np.random.get_state(legacy=False)))
+            self._add_place(label, None, lambda: pickle.dumps(np.random.get_state(legacy=False)))
 
     def _visit_object(self, label: str, thing: Any) -> None:
-        if isinstance(thing, SimpleNamespace | Namespace) or _is_own(
-            type(thing).__module__, self._package
-        ):
+        is_namespace = isinstance(thing, types.SimpleNamespace | Namespace)
+        if is_namespace or _is_own(type(thing).__module__, self._package):
             self._add_attributes(label, thing)
             self._pending.append((type(thing).__name__, type(thing)))
         elif hasattr(thing, "__dict__"):
@@ -230,7 +219,8 @@ class Bindings:
             self._add_place(label, None, guards.hold)
             self._pending += [(label, part) for part in gc.get_referents(thing)]
         elif f"{type(thing).__module__}.{type(thing).__name__}".startswith(_HOLD_ARRAYS):
-            self._pending += [(label, array) for array in _arrays_in(thing)]
+            parts = introspect.parts([thing]).values()
+            self._pending += [(label, it) for it in parts if isinstance(it, np.ndarray)]
         if isinstance(thing, defaultdict | Counter):
             self._names.read_first.add(".get")
         self._pending += [(label, part) for part in _parts(thing) if type(part) not in _IMMUTABLE]
@@ -262,7 +252,7 @@ def _named(frame: FrameType, path: str) -> Any:
     name, *attributes = path.split(".")
     found = _variable(frame, name)
     for attribute in attributes:
-        found = getattr(found, "__dict__", {}).get(attribute, _ABSENT)
+        found = getattr(found, "__dict__", {}).get(attribute, ABSENT)
     return found
 
 
@@ -311,23 +301,13 @@ def _driver_frames(frame: FrameType | None) -> Iterator[FrameType]:
 @lru_cache(maxsize=1024)
 def _is_own(module: str | None, package: str) -> bool:
     """Whether a module is the driver's own. Libraries keep caches, which may change at will."""
-    top = (module or "").partition(".")[0]
-    if top in (package, "__main__"):
-        return True
     path = getattr(sys.modules.get(module or ""), "__file__", None)
-    return top != "stencil" and path is not None and not path.startswith(_LIBRARY_FOLDERS)
+    return (module or "").partition(".")[0] in (package, "__main__") or is_users_file(path)
 
 
 def _variable(frame: FrameType, name: str) -> Any:
-    found = frame.f_locals.get(name, _ABSENT)
-    return frame.f_globals.get(name, _ABSENT) if found is _ABSENT else found
-
-
-def _contents(cell: Any) -> Any:
-    try:
-        return cell.cell_contents
-    except ValueError:
-        return _ABSENT
+    found = frame.f_locals.get(name, ABSENT)
+    return frame.f_globals.get(name, ABSENT) if found is ABSENT else found
 
 
 def _state(thing: Any) -> Any:
@@ -342,36 +322,14 @@ def _state(thing: Any) -> Any:
         return frozenset(thing)
     if isinstance(thing, bytearray):
         return bytes(thing)
-    if isinstance(thing, np.random.Generator):
-        return _state(thing.bit_generator)
-    if isinstance(thing, np.random.BitGenerator):
-        return _flattened(thing.state)
-    if isinstance(thing, np.random.RandomState):
-        return _flattened(thing.get_state(legacy=False))
+    if isinstance(thing, np.random.Generator | np.random.BitGenerator | np.random.RandomState):
+        return pickle.dumps(thing)
     if isinstance(thing, random.Random):
         return thing.getstate()
-    if isinstance(thing, GeneratorType):
+    if isinstance(thing, types.GeneratorType):
         frame = thing.gi_frame
         return (frame.f_lasti, *frame.f_locals.values()) if frame else ()
     return None
-
-
-def _arrays_in(thing: Any) -> Iterator[Any]:
-    """The arrays that a library's object is made of."""
-    pending, seen = [thing], set()
-    while pending:
-        part = pending.pop()
-        if isinstance(part, np.ndarray):
-            yield part
-        elif id(part) not in seen and not callable(part) and not isinstance(part, ModuleType):
-            seen.add(id(part))
-            pending += gc.get_referents(part)
-
-
-def _flattened(state: Any) -> Any:
-    if isinstance(state, dict):
-        return tuple(map(_flattened, state.values()))
-    return state.tobytes() if isinstance(state, np.ndarray) else state
 
 
 def _parts(thing: Any) -> Any:
@@ -382,7 +340,7 @@ def _parts(thing: Any) -> Any:
         return thing
     if isinstance(thing, partial):
         return thing.func, thing.args, thing.keywords
-    if isinstance(thing, MethodType):
+    if isinstance(thing, types.MethodType):
         return thing.__func__, thing.__self__
     if isinstance(thing, staticmethod | classmethod):
         return (thing.__func__,)
@@ -396,7 +354,7 @@ def _changes(place: _Place) -> Iterator[tuple[_Place, Any, Any]]:
         return
     pairs: Any = [(before, now)]
     if place.name is None and isinstance(before, dict):
-        pairs = ((before.get(key, _ABSENT), now.get(key, _ABSENT)) for key in before | now)
+        pairs = ((before.get(key, ABSENT), now.get(key, ABSENT)) for key in before | now)
     elif isinstance(before, list | tuple) and type(now) is type(before) and len(before) == len(now):
         pairs = zip(before, now, strict=True)
     yield from ((place, old, new) for old, new in pairs if not _same(old, new))

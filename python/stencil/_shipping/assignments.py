@@ -13,18 +13,12 @@ from typing import Any
 
 import numpy as np
 
-from stencil._capture import code_names
-from stencil._capture.guards import Guards, are_equal, attributes, class_scope
+from stencil._capture import code_names, settings
+from stencil._capture.guards import Guards, are_equal
+from stencil._capture.introspect import attributes, class_scope
 from stencil._capture.origin import is_users, is_users_class, is_users_file
 from stencil._capture.restoring import ANY_VARIABLE
-from stencil._capture.settings import (
-    KNOWN_PACKAGES,
-    SIMPLE,
-    Assignment,
-    is_fortran,
-    is_record,
-    is_sent_unasked,
-)
+from stencil._capture.settings import Assignment
 
 _RUNS_OTHER_CODE = {"subprocess", "Popen", "popen", "CDLL", "cdll", "load_library", "dlopen"}
 _CALL_DEPTH = 4
@@ -44,9 +38,11 @@ def assignments(
     found = [code_names.names(code) for code in driver]
     assigned = set().union(*(names.assigned for names in found))
     named = assigned.union(*(names.words for names in found))
-    modules = _loaded(packages) if packages - KNOWN_PACKAGES or assigned else []
+    modules = _loaded(packages) if packages - settings.KNOWN_PACKAGES or assigned else []
     unknown = [
-        module for module in modules if module.__name__.partition(".")[0] not in KNOWN_PACKAGES
+        module
+        for module in modules
+        if module.__name__.partition(".")[0] not in settings.KNOWN_PACKAGES
     ]
     for _ in range(_CALL_DEPTH):
         for names in [code_names.names(f.__code__) for f in _functions(unknown, named)]:
@@ -73,7 +69,7 @@ def _variables_in(path: str) -> frozenset[str]:
     """The strings in a compiled module that may name environment variables, if it reads any."""
     code = pathlib.Path(path).read_bytes() if path.endswith(".so") else b""
     found = re.findall(rb"[A-Z][A-Z0-9_]{2,}(?=\0)", code) if b"getenv" in code else ()
-    return frozenset(name for name in map(bytes.decode, found) if is_sent_unasked(name))
+    return frozenset(name for name in map(bytes.decode, found) if settings.is_sent_unasked(name))
 
 
 def _loaded(packages: set[str]) -> list[ModuleType]:
@@ -100,7 +96,7 @@ def _members(
     scope: dict[str, Any], named: set[str], path: tuple[str, ...], guards: Guards
 ) -> Iterator[tuple[tuple[str, ...], Any]]:
     """The named data in `scope`, and in the settings objects and classes that it holds."""
-    for name in sorted(name for name in scope if is_fortran(scope[name])):
+    for name in sorted(name for name in scope if settings.is_fortran(scope[name])):
         for variable, value in _fortran_variables(scope[name], named, guards):
             yield (*path, name, variable), value
     for name in sorted(name for name in named & scope.keys() if not name.startswith("__")):
@@ -110,11 +106,14 @@ def _members(
             yield (*path, name), value
         elif len(path) < _ATTRIBUTE_DEPTH - 1:
             owner = value if isinstance(value, type) else kind
-            if owner.__module__.partition(".")[0] in KNOWN_PACKAGES - {"types", "argparse"}:
+            if owner.__module__.partition(".")[0] in settings.KNOWN_PACKAGES - {
+                "types",
+                "argparse",
+            }:
                 continue
             if isinstance(value, type):
                 yield from _members(class_scope(value), named, (*path, name), guards)
-            elif is_record(value) and kind.__dictoffset__:
+            elif settings.is_record(value) and kind.__dictoffset__:
                 guards.keys(vars(value))
                 yield from _members(vars(value), named, (*path, name), guards)
 
@@ -136,10 +135,12 @@ def _has_value(block: Any, name: str, value: Any) -> bool:
 
 def _is_data(value: Any, depth: int) -> bool:
     """Whether `value` is plain data, or a function of the user's that replaces a package's own."""
-    if isinstance(value, SIMPLE) or (type(value) is np.ndarray and not value.dtype.hasobject):
+    if isinstance(value, settings.SIMPLE) or (
+        type(value) is np.ndarray and not value.dtype.hasobject
+    ):
         return True
     if isinstance(value, type):
-        return issubclass(value, SIMPLE) or is_users_class(value)
+        return issubclass(value, settings.SIMPLE) or is_users_class(value)
     if isinstance(value, enum.Enum | pathlib.PurePath | datetime.date | datetime.timedelta):
         return True
     if type(value) is FunctionType:
@@ -147,7 +148,7 @@ def _is_data(value: Any, depth: int) -> bool:
     if depth and type(value) in (tuple, list, set, frozenset, dict):
         items = (*value, *value.values()) if type(value) is dict else value
         return all(_is_data(item, depth - 1) for item in items)
-    if depth and is_record(value):
+    if depth and settings.is_record(value):
         fields = attributes(value).values()
         is_more_than_a_marker = bool(fields) or is_users_class(type(value))
         return is_more_than_a_marker and all(_is_data(each, depth - 1) for each in fields)

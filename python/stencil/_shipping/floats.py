@@ -8,6 +8,7 @@ from types import CellType
 from typing import Any
 
 from stencil._capture.guards import Guards
+from stencil._capture.introspect import read
 
 
 class Floats:
@@ -23,7 +24,7 @@ class Floats:
 
     def patch(self, *pickles: bytes) -> list[bytes] | None:
         """The pickles with their new values, or None, after which the guards are of no more use."""
-        changed = [(each, now) for each in self._held if (now := _read(*each[:2])) is not each[2]]
+        changed = [(each, now) for each in self._held if (now := read(*each[:2])) is not each[2]]
         if any(type(now) is not float for _, now in changed):
             return None
         if len(self._guards.take_broken()) != len(changed):
@@ -42,15 +43,8 @@ class Floats:
                     copy[at : at + len(new)] = new
         for each, now in changed:
             owner, name, each[2] = *each[:2], now
-            self._guards.cell(owner) if type(owner) is CellType else self._guards.entry(owner, name)
+            self._guards.variable(owner, name)
         return [*map(bytes, patched)]
-
-
-def _read(owner: Any, name: str) -> Any:
-    try:
-        return owner.cell_contents if type(owner) is CellType else owner.get(name)
-    except ValueError:
-        return None
 
 
 def _pickled(value: float) -> bytes:

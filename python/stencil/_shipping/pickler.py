@@ -35,25 +35,12 @@ import cloudpickle
 import numpy as np
 
 from stencil import _native
-from stencil._capture import caches, code_names, datasets, restoring, scratch
-from stencil._capture.guards import (
-    CACHED_FUNCTION,
-    IMMUTABLE,
-    Guards,
-    attributes,
-    class_scope,
-    copy_of,
-    has_only_attributes,
-    is_compiled,
-    is_flat,
-    is_numba,
-    is_plain,
-    root,
-)
+from stencil._capture import caches, code_names, datasets, introspect, restoring, scratch
+from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import is_importable, is_users, is_users_class
 from stencil._capture.settings import is_fortran
 from stencil._shipping import mapped
-from stencil._shipping.fingerprints import BEGIN, END, Fingerprint
+from stencil._shipping.fingerprints import BEGIN, END
 from stencil._shipping.floats import Floats
 
 INLINE_BYTES_MAX = 4096
@@ -113,7 +100,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.floats = Floats(self.guards)
         self.trace: list[Any] = []
         """Every object that has been visited, for the kernel's fingerprint."""
-        self.fingerprint = Fingerprint(b"", b"")
         self.has_caches = False
         """Whether it has met a cache that holds anything."""
         self.source: dict[str, dict[int, str]] = {}
@@ -132,9 +118,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Each function that Numba or JAX compiles, with a digest of all that it reaches."""
         self.modules: dict[str, ModuleType] = {}
         self.globals: list[dict[str, Any]] = []
-        self.files: frozenset[str] = frozenset()
-        self.is_complete = False
-        """Whether the kernel has been pickled, and only facts about it follow."""
         self.has_classes = False
         self.reach, self._ship, self._is_nested = reach, ship, guards is not None
         self._left_out: set[str] = set()
@@ -188,7 +171,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return None
         if scratch.objects and scratch.is_declared(obj):
             self.scratch[id(obj)] = obj
-        if kind is str and "{" in obj and obj not in self._strings and not self.is_complete:
+        if kind is str and "{" in obj and obj not in self._strings:
             # A format string may name attributes.
             self.reach.words.update(re.findall(r"(?<=\w\.)\w+", obj))
         if kind is str or kind is bytes:
@@ -235,7 +218,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             bare = _Call(self.dispatch_table[CodeType](obj.replace(co_filename="")))
             return restoring.code, (_no_data(bare), self._read(obj))
         if kind is CellType:
-            self.guards.cell(obj)
+            self.guards.variable(obj)
             with suppress(ValueError):
                 self.floats.add(obj, [("", obj.cell_contents)])
                 return restoring.cell, (), (obj.cell_contents,), None, None, restoring.fill_cell
@@ -245,16 +228,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return parts if obj.flags.writeable else (*parts, True, None, None, restoring.protect)
         if kind is functools.partial:
             return obj.__reduce__()
-        if isinstance(obj, IMMUTABLE):
-            return self._immutable(obj)
+        if isinstance(obj, introspect.IMMUTABLE):
+            is_function = isinstance(getattr(obj, "__self__", 0), ModuleType | None)
+            return self._by_name(obj) if is_function else NotImplemented
         if is_importable(obj):
             return self._by_name(obj)
         return self._object(obj)
-
-    def _immutable(self, obj: Any) -> Any:
-        if isinstance(obj, types.BuiltinFunctionType) and not _is_method(obj):
-            self._by_name(obj)
-        return NotImplemented
 
     def _by_name(self, obj: Any) -> Any:
         self.packages.add((obj.__module__ or "").partition(".")[0])
@@ -268,7 +247,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if obj is os.environ:
             self.reach.words.add(restoring.ANY_VARIABLE)
             return restoring.installed, ("os", "environ")
-        if kind is CACHED_FUNCTION:
+        if kind is introspect.CACHED_FUNCTION:
             return self._cached(obj)
         if is_fortran(obj) and (home := _fortran_home(obj)):
             self.packages.add(home[0].partition(".")[0])
@@ -279,21 +258,21 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return restoring.itself, (stored,)
         if kind is functools.cached_property:
             return restoring.cached_property, (obj.func, obj.attrname)
-        if is_numba(obj):
+        if introspect.is_numba(obj):
             self.numerics.add("numba")
             if obj.targetoptions.get("fastmath"):
                 self.numerics.add("fastmath")
             fixed = () if obj._can_compile else tuple(obj.nopython_signatures)
             options = (tuple(obj.targetoptions.items()), tuple(obj.locals.items()))
             return self._compiled(obj, (restoring.numba_jit, (obj.py_func, *options, fixed)))
-        if is_compiled(obj):
+        if introspect.is_compiled(obj):
             self.numerics.add("jax")
             return self._compiled(obj, (restoring.jax_jit, (kind, obj.__getstate__())))
         if kind in _VIEWS:
             return self.guards.reduced(obj, self._dispatch_table[kind])
         if kind in self._dispatch_table:
             return NotImplemented
-        if is_plain(kind) or self._needs_no_own_pickling(obj):
+        if introspect.is_plain(kind) or self._needs_no_own_pickling(obj):
             return self._instance(obj)
         if isinstance(obj, np.ndarray) and is_users_class(kind) and kind.__dictoffset__:
             # NumPy would drop the attributes of a subclass.
@@ -308,7 +287,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _needs_no_own_pickling(self, obj: Any) -> bool:
         """Whether a user's object can be copied exactly, which its `__getstate__` may not do."""
         kind = type(obj)
-        if self._is_trial or not (_is_all_users(kind) and has_only_attributes(kind)):
+        if self._is_trial or not (_is_all_users(kind) and introspect.has_only_attributes(kind)):
             return False
         return bool(kind.__dictoffset__) and all(map(self.can_pickle, vars(obj).values()))
 
@@ -335,7 +314,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.guards.layout(array)
         if array.dtype.kind == "c":
             self.numerics.add("complex")
-        base = root(array)
+        base = introspect.root(array)
         if path := mapped.file_of(base, self.guards):
             checksum = restoring.sampled_checksum(base.ravel("K").view(np.uint8))
             file = _Call((restoring.mapped, (path, vars(base)["offset"], base.nbytes, checksum)))
@@ -343,15 +322,15 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return restoring.view, (file, offset, array.dtype, array.shape, array.strides)
         if self._views.setdefault(id(base), id(array)) != id(array):
             self.reach.shared_bases.add(id(base))
-        if base is not array and is_flat(base) and type(base) in (np.ndarray, np.memmap):
+        if base is not array and introspect.is_flat(base) and type(base) in (np.ndarray, np.memmap):
             is_cheap = base.nbytes <= max(4 * array.nbytes, _WHOLE_BASE_BYTES)
             # An array that was restored from a restart point is a view of all of its base.
-            is_whole = is_flat(array) and base.nbytes == array.nbytes
+            is_whole = introspect.is_flat(array) and base.nbytes == array.nbytes
             if (is_cheap and not is_whole) or id(base) in self.reach.shared_bases:
                 offset = _address(array) - _address(base)
                 return restoring.view, (base, offset, array.dtype, array.shape, array.strides)
             self._copied.add(id(base))
-        if is_flat(array):
+        if introspect.is_flat(array):
             memory, strides = copy_of(array), array.strides
             self.guards.memory(array, memory)
         else:
@@ -373,9 +352,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.reach.words |= names.words
         if names.reads_any_variable:
             self.reach.words.add(restoring.ANY_VARIABLE)
-        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
-            with suppress(ValueError):
-                self.variables.append((name, cell.cell_contents))
+        closure = introspect.cells(function)
+        self.variables += [(name, introspect.read(cell)) for name, cell in closure.items()]
         home = sys.modules.get(scope.get("__name__", ""))
         variables: tuple[tuple[str, Any], ...] = ()
         if home is None or vars(home) is not scope or is_users(home):
@@ -394,8 +372,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         cells = function.__closure__
         if self._is_for_digest:
             variables = tuple((name, _as_read(code, name, value)) for name, value in variables)
-            named = zip(code.co_freevars, cells or (), strict=True)
-            cells = tuple(_as_read(code, name, cell) for name, cell in named)
+            cells = tuple(_as_read(code, name, cell) for name, cell in closure.items())
         state = (variables, tuple(own), imported)
         made = (code, home, cells)
         return restoring.function, made, state, None, None, restoring.fill_function
@@ -408,9 +385,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 name = importlib.util.resolve_name("." * level + name, scope.get("__package__"))
                 wanted += [name, *(f"{name}.{member}" for member in members)]
         if names.words & _ANY_MODULE:
-            wanted += sorted(
-                n for n, m in [*sys.modules.items()] if n != "__main__" and is_users(m)
-            )
+            wanted += sorted({n for n, m in [*sys.modules.items()] if is_users(m)} - {"__main__"})
         found = []
         for name in wanted:
             package = name.partition(".")[0]
@@ -432,9 +407,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.globals.append(scope)
             name = scope.get("__name__", "")
             package = scope.get("__package__") or ""
-            self._scopes[id(scope)] = _Call(
-                (restoring.module, (name, package, "__path__" in scope))
-            )
+            made = name, package, "__path__" in scope
+            self._scopes[id(scope)] = _Call((restoring.module, made))
         return self._scopes[id(scope)]
 
     def _module(self, module: ModuleType) -> Any:
@@ -468,11 +442,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             if reduced is NotImplemented or len(reduced) == 2:
                 return reduced
         self.has_classes = True
-        make, arguments, (members, extra), *rest = cloudpickle.cloudpickle._dynamic_class_reduce(
-            kind
-        )
+        reduced = cloudpickle.cloudpickle._dynamic_class_reduce(kind)
+        make, arguments, (members, extra), *rest = reduced
         arguments = tuple(None if type(a) is str and _RANDOM_ID.match(a) else a for a in arguments)
-        scope = class_scope(kind)
+        scope = introspect.class_scope(kind)
         self.guards.keys(scope)
         members = {name: members[name] for name in members if name not in _CLASS_CACHES}
         if not members.get("__annotations__"):
@@ -498,7 +471,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _instance(self, thing: Any) -> Any:
         kind = type(thing)
-        state = self._select(attributes(thing), is_whole=not _is_all_users(kind), of_instance=True)
+        state = self._select(
+            introspect.attributes(thing), is_whole=not _is_all_users(kind), of_instance=True
+        )
         self.guards.instance(thing, [name for name, value in state if type(value) is not _Call])
         if kind.__dictoffset__:
             self.floats.add(vars(thing), (each for each in state if each[0] in vars(thing)))
@@ -586,20 +561,14 @@ def _in_order(members: Any) -> list[Any]:
 def _as_read(code: CodeType, name: str, variable: Any) -> Any:
     """A variable or its cell, but of a dictionary only the entries that `code` can read."""
     keys = code_names.literal_keys(code).get(name)
-    with suppress(ValueError):
-        value = variable.cell_contents if type(variable) is CellType else variable
-        if keys and type(value) is dict:
-            return tuple(value.get(key) for key in keys)
-    return variable
+    value = introspect.read(variable) if type(variable) is CellType else variable
+    return tuple(map(value.get, keys)) if keys and type(value) is dict else variable
 
 
 def _refuse_numbered_sets(function: FunctionType) -> None:
     """The order of a set of strings differs from process to process."""
-    cells = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
     for name in sorted(code_names.numbered(function.__code__)):
-        value = function.__globals__.get(name)
-        with suppress(KeyError, ValueError):
-            value = cells[name].cell_contents
+        value = introspect.read(introspect.cells(function).get(name, function.__globals__), name)
         if isinstance(value, set | frozenset) and sum(type(each) is str for each in value) > 1:
             raise TypeError(
                 f"it relies on the order of the set `{name}`, which is another in each process; "
@@ -620,10 +589,6 @@ def _fortran_home(wrapped: Any) -> tuple[str, str] | None:
 
 def _is_special(name: object) -> bool:
     return not isinstance(name, str) or name == "_abc_impl" or name[:2] == name[-2:] == "__"
-
-
-def _is_method(function: types.BuiltinFunctionType) -> bool:
-    return function.__self__ is not None and not isinstance(function.__self__, ModuleType)
 
 
 def _is_all_users(kind: type) -> bool:

@@ -7,13 +7,13 @@ that changes at every step declares nothing, and the step's template is used aga
 """
 
 import functools
-import os
 import pickle
 import re
 import weakref
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from types import CodeType
 from typing import Any, NamedTuple
@@ -51,26 +51,36 @@ _FILE_WORDS = re.compile(r"open.*|load.*|save.*|.*file|.*txt|fromregex|memmap|du
 """The names by which such packages are asked to."""
 
 
+Setup = tuple[Callable[[], object], bytes]
+"""A function that was given to `job.setup`, and a digest of all that it reached at that time."""
+
+
+class Image(NamedTuple):
+    """A pickled kernel, and what the driver must know about it."""
+
+    data: bytes
+    fingerprint: Fingerprint
+    code: int
+    """A checksum of its functions. Hosts share large arrays only among images that have one."""
+    files: frozenset[str]
+    """The names, without their folders, of the files that it may open."""
+    is_current: Callable[[], bool]
+    floats: Floats | None
+
+
 class Snapshot(NamedTuple):
-    """A kernel as it was at one launch."""
+    """A kernel as it was at one launch, as the job holds it."""
 
     name: str
+    image: Image
+    arrays: frozenset[bytes]
+    """The hashes of the pieces that hold its arrays."""
+    pieces: frozenset[bytes]
+    """The hashes of all the pieces that it needs."""
     manifest: bytes
     """What the job declares as the kernel's code: a pickled `Manifest`."""
     words: list[int]
     """The extra parameters of its launches."""
-    code: int
-    """A checksum of its functions. Hosts share large arrays only among snapshots that have one."""
-    pieces: frozenset[bytes]
-    """The hashes of all the pieces that it needs."""
-    is_current: Callable[[], bool]
-    files: frozenset[str]
-    """The names, without their folders, of the files that it may open."""
-    image: bytes
-    arrays: frozenset[bytes]
-    """Those of its pieces that hold arrays."""
-    floats: Floats | None
-    fingerprint: Fingerprint
 
 
 @dataclass
@@ -80,14 +90,6 @@ class _Family:
     base: Any
     pieces: list[bytes]
     offsets: Any = field(default_factory=lambda: np.zeros(0, np.intp))
-
-
-class Setup(NamedTuple):
-    """A function that was given to `job.setup`."""
-
-    function: Callable[[], object]
-    digest: bytes
-    """Of all that it reached at that time."""
 
 
 class Shipper:
@@ -113,85 +115,55 @@ class Shipper:
         words, codes = self._reached.get(code, (Reach().words, None))
         used: set[bytes] = set()
         ship = functools.partial(self._ship_array, name, used)
-        try:
-            image, pickler = image_of(kernel, reach := Reach(set(words)), ship, self.setups)
-            if codes not in (None, pickler.codes):
-                # What is sent must not depend on code that only an earlier snapshot reached.
-                image, pickler = image_of(kernel, reach := Reach(), ship, self.setups)
-        except _Unpicklable as error:
-            raise BadInput(f"cannot ship the kernel `{name}`: {error}") from error.__cause__
+        image, pickler = image_of(name, kernel, reach := Reach(set(words)), ship, self.setups)
+        if codes not in (None, pickler.codes):
+            # What is sent must not depend on code that only an earlier snapshot reached.
+            image, pickler = image_of(name, kernel, reach := Reach(), ship, self.setups)
         if code is not None:
             self._reached[code] = reach.words, pickler.codes
-        # The digest of a compiled or set-up function depends on the floats that it reaches.
-        floats = None if pickler.compiled or self.setups else pickler.floats
-        checksum = zlib.crc32(
-            b"".join([name.encode(), *sorted(it.co_code for it in pickler.codes)])
-        )
-        blank = Snapshot(
-            name,
-            b"",
-            [],
-            checksum,
-            frozenset(),
-            pickler.guards.hold,
-            pickler.files,
-            image,
-            frozenset(used),
-            floats,
-            pickler.fingerprint,
-        )
-        return self._send(blank)
+        return self._send(name, image, frozenset(used))
 
-    def add_setup(self, function: Callable[[], object]) -> None:
+    def add_setup(self, name: str, function: Callable[[], object]) -> None:
         """Makes every later snapshot carry `function`, which has just been called."""
-        ship = functools.partial(self._ship_array, "a set-up function", set())
-        try:
-            pickler = _pickle(function, Reach(), ship).pickler
-        except _Unpicklable as error:
-            raise BadInput(f"cannot ship the set-up function: {error}") from error.__cause__
-        self.setups.append(Setup(function, pickler.digest(function)[0]))
+        ship = functools.partial(self._ship_array, name, set())
+        self.setups.append(
+            (function, _pickle(name, function, Reach(), ship)[0].digest(function)[0])
+        )
 
     def refresh(self, stale: Snapshot) -> Snapshot | None:
         """A current snapshot, if that takes only new values of floats. `stale` is used up."""
-        patched = stale.floats and stale.floats.patch(stale.image, stale.fingerprint.data)
-        if not patched:
+        old = stale.image
+        if not (new := old.floats and old.floats.patch(old.data, old.fingerprint.data)):
             return None
-        current = Fingerprint(stale.fingerprint.code, patched[1])
-        return self._send(stale._replace(image=patched[0], fingerprint=current))
+        image = old._replace(data=new[0], fingerprint=old.fingerprint._replace(data=new[1]))
+        return self._send(stale.name, image, stale.arrays)
 
-    def _send(self, snapshot: Snapshot) -> Snapshot:
-        image = snapshot.image
-        words = np.frombuffer(image + bytes(-len(image) % 8), np.int64)
-        family = self._family(snapshot, words)
+    def _send(self, name: str, image: Image, arrays: frozenset[bytes]) -> Snapshot:
+        words = np.frombuffer(image.data + bytes(-len(image.data) % 8), np.int64)
+        family = self._family(name, image.code, words)
         offsets, pieces = tuple(family.offsets.tolist()), [*family.pieces]
-        manifest = Manifest(PYTHON, snapshot.code, b"".join(pieces), offsets)
-        parameters, declared = words[family.offsets].tolist(), self._manifests[snapshot.code]
+        manifest = Manifest(PYTHON, image.code, b"".join(pieces), offsets)
+        parameters, declared = words[family.offsets].tolist(), self._manifests[image.code]
         if len(declared) < _MANIFESTS_MAX:
             declared.add(manifest)
         if manifest not in declared:
             # A kernel whose image keeps changing its length, as with a growing list, gets here.
             # Its manifest becomes a piece like any other, which a sweep can discard.
-            pieces += self._ship(snapshot.name, pickle.dumps(tuple(manifest), 5))
+            pieces += self._ship(name, pickle.dumps(tuple(manifest), 5))
             parameters = [*np.frombuffer(pieces[-1], np.int64).tolist(), *parameters]
             manifest = manifest._replace(pieces=b"", offsets=(0,) * len(parameters))
-        return snapshot._replace(
-            manifest=pickle.dumps(tuple(manifest), 5),
-            words=parameters,
-            pieces=snapshot.arrays.union(pieces),
-        )
+        code = pickle.dumps(tuple(manifest), 5)
+        return Snapshot(name, image, arrays, arrays.union(pieces), code, parameters)
 
-    def _family(self, snapshot: Snapshot, words: Any) -> _Family:
-        family = self._families.get((snapshot.code, len(words)))
-        if family is not None:
+    def _family(self, name: str, code: int, words: Any) -> _Family:
+        if family := self._families.get((code, len(words))):
             differs = family.base != words
             differs[family.offsets] = True
-            offsets = np.flatnonzero(differs)
-            if len(offsets) <= _WORDS_MAX:
+            if len(offsets := np.flatnonzero(differs)) <= _WORDS_MAX:
                 family.offsets = offsets
                 return family
-        family = _Family(words, self._ship(snapshot.name, words.tobytes()))
-        self._families[snapshot.code, len(words)] = family
-        return family
+        self._families[code, len(words)] = _Family(words, self._ship(name, words.tobytes()))
+        return self._families[code, len(words)]
 
     def _ship_array(self, name: str, used: set[bytes], memory: _native.Memory) -> bytes:
         if memory not in self._arrays:
@@ -247,68 +219,71 @@ class Shipper:
 
 
 def image_of(
-    kernel: Callable[..., Any], reach: Reach, ship: Ship, setups: Sequence[Setup] = ()
-) -> tuple[bytes, Pickler]:
+    name: str, kernel: Callable[..., Any], reach: Reach, ship: Ship, setups: Sequence[Setup] = ()
+) -> tuple[Image, Pickler]:
     """Pickles the working directory, the settings, and the kernel with what its host must know."""
-    roots = kernel, tuple(setup.function for setup in setups)
-    pickler, driver, words = _pickle_for_libraries(roots, reach, ship)
+    roots = kernel, tuple(function for function, _ in setups)
+    pickler, driver, words = _pickle_for_libraries(name, roots, reach, ship)
     trace = [*pickler.trace]
     if pickler.has_caches:
         # What a cache holds depends on the steps that the driver has skipped.
-        trace = _pickle_for_libraries(roots, Reach(sends_caches=False), ship).pickler.trace
+        trace = _pickle_for_libraries(name, roots, Reach(sends_caches=False), ship)[0].trace
     frozen.check(pickler.compiled, driver)
-    keys = tuple(_key(setup, pickler) for setup in setups)
-    if pickler.packages - _ARITHMETIC or any(map(_FILE_WORDS.fullmatch, words)):
-        pickler.files = pickler.file_names()
-    pickler.is_complete = True
+    may_use_files = pickler.packages - _ARITHMETIC or any(map(_FILE_WORDS.fullmatch, words))
+    files = pickler.file_names() if may_use_files else frozenset()
+    uses = platform.Uses(pickler.reach.words | pickler.numerics, pickler.packages, pickler.codes)
+    read = surroundings.read(words, pickler.packages, pickler.guards)
+    header = Pickler(Reach(), ship, Guards())
+    header.dump(tuple(read._replace(machine=platform.facts(uses))))
+    _add_facts(pickler, words, setups)
+    data = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue()
+    # A driver may be run again from another folder, so that is no part of the fingerprint.
+    marks = fingerprint(trace, header.out.getvalue())
+    code = zlib.crc32(b"".join([name.encode(), *sorted(it.co_code for it in pickler.codes)]))
+    # The digest of a compiled or set-up function depends on the floats that it reaches.
+    floats = None if pickler.compiled or setups else pickler.floats
+    return Image(pickle.dumps(data, 5), marks, code, files, pickler.guards.hold, floats), pickler
+
+
+def _add_facts(pickler: Pickler, words: set[str], setups: Sequence[Setup]) -> None:
+    """Pickles the kernel's source lines and modules, its scratch, and the keys of its set-ups."""
     source = tuple((file, *sorted(lines.items())) for file, lines in pickler.source.items())
     declared = tuple(pickler.scratch.values()), tuple(sorted(scratch.variables))
+    keys = tuple(_key(*setup, pickler) for setup in setups)
+    # The lines are no format strings, so they must not add to what the kernel can name.
+    pickler.reach = Reach()
     pickler.dump((source, tuple(pickler.modules.values()), *declared, keys))
     scratch.captured.update(pickler.scratch, (name for _, name in declared[1] if name in words))
     pickler.guards.keys(scratch.objects)
     pickler.guards.items(scratch.variables)
-    pickler.guards.returns(os, os.getcwd, os.getcwd())
-    header = Pickler(Reach(), ship, Guards())
-    uses = platform.Uses(pickler.reach.words | pickler.numerics, pickler.packages, pickler.codes)
-    read = surroundings.read(words, pickler.packages, pickler.guards)
-    header.dump(tuple(read._replace(machine=platform.facts(uses))))
-    # A driver may be run again from another folder, so that is no part of the fingerprint.
-    pickler.fingerprint = fingerprint(trace, header.out.getvalue())
-    parts = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue()
-    return pickle.dumps(parts, 5), pickler
 
 
-class _Pickled(NamedTuple):
-    pickler: Pickler
-    driver: set[CodeType]
-    """The user's code that the driver may run."""
-    words: set[str]
-    """Those of the kernel, and of the installed functions that it calls."""
+_Pickled = tuple[Pickler, set[CodeType], set[str]]
+"""A finished pickler; the user's code that the driver may run; and the words of the kernel, with
+those of the installed functions that it calls."""
 
 
-def _pickle_for_libraries(roots: Any, reach: Reach, ship: Ship) -> _Pickled:
+def _pickle_for_libraries(name: str, roots: Any, reach: Reach, ship: Ship) -> _Pickled:
     """Like `_pickle`, but with the members of the user's classes that only a library could use.
 
     A member that the driver's code names, and the kernel's does not, stays with the driver. It
     would bring along the histories and timers that a model's object has for the driver's sake.
     """
-    done = _pickle(roots, reach, ship)
-    while done.pickler.packages - _ARITHMETIC:
-        named = set().union(*(code_names.names(code).read for code in done.driver))
-        withheld, words = done.pickler.withheld_members, done.pickler.reach.words
-        more = {
-            it for it in withheld.keys() - named - words if done.pickler.can_pickle(withheld[it])
-        }
-        if not more:
-            break
-        try:
-            done = _pickle(roots, Reach(words | more, sends_caches=reach.sends_caches), ship)
-        except _Unpicklable:
-            break
-    return done
+    pickler, driver, words = _pickle(name, roots, reach, ship)
+    with suppress(BadInput):
+        while pickler.packages - _ARITHMETIC:
+            named = pickler.reach.words.union(*(code_names.names(code).read for code in driver))
+            withheld = pickler.withheld_members
+            if not (
+                more := {n for n in withheld.keys() - named if pickler.can_pickle(withheld[n])}
+            ):
+                break
+            wider = Reach(pickler.reach.words | more, sends_caches=reach.sends_caches)
+            pickler, driver, words = _pickle(name, roots, wider, ship)
+    return pickler, driver, words
 
 
-def _pickle(roots: Any, reach: Reach, ship: Ship) -> _Pickled:
+def _pickle(name: str, roots: Any, reach: Reach, ship: Ship) -> _Pickled:
     """Pickles `roots` and the variables of installed packages, until `reach` stops growing."""
     while True:
         pickler = Pickler(reach, ship)
@@ -321,16 +296,12 @@ def _pickle(roots: Any, reach: Reach, ship: Ship) -> _Pickled:
         except Error:
             raise
         except Exception as error:
-            raise _Unpicklable(_explain(error, pickler)) from error
+            raise BadInput(f"cannot ship the kernel `{name}`: {_why(error, pickler)}") from error
         if pickler.is_final():
-            return _Pickled(pickler, driver, words | reach.words)
+            return pickler, driver, words | reach.words
 
 
-class _Unpicklable(Exception):
-    pass
-
-
-def _explain(error: Exception, pickler: Pickler) -> str:
+def _why(error: Exception, pickler: Pickler) -> str:
     # Stencil's own objects say what to do instead.
     if str(error).startswith("it ") or not (name := pickler.unpicklable_variable()):
         return str(error)
@@ -340,13 +311,12 @@ def _explain(error: Exception, pickler: Pickler) -> str:
     )
 
 
-def _key(setup: Setup, pickler: Pickler) -> bytes | None:
+def _key(function: Callable[[], object], was: bytes, pickler: Pickler) -> bytes | None:
     """What a host knows a set-up function by; or None, if it must run for each copy of a class."""
-    digest, has_classes = pickler.digest(setup.function)
-    if digest != setup.digest:
+    digest, has_classes = pickler.digest(function)
+    if digest != was:
         raise BadInput(
-            f"something that `{getattr(setup.function, '__name__', 'a function')}` reads has "
-            "changed since it was given to job.setup, so workers could not repeat that call; "
-            "bind its inputs with functools.partial"
+            "something that a set-up function reads has changed since it was given to job.setup, "
+            "so workers could not repeat that call; bind its inputs with functools.partial"
         )
     return None if has_classes else digest

@@ -10,36 +10,32 @@ from typing import Any
 
 import numpy as np
 
+from stencil._capture import settings
 from stencil._capture.guards import Guards
 from stencil._capture.origin import is_users_file
 from stencil._capture.restoring import ANY_VARIABLE
-from stencil._capture.settings import (
-    ALWAYS_SENT,
-    KNOWN_PACKAGES,
-    LIBRARIES,
-    Settings,
-    guard_those_always_sent,
-    is_sent_unasked,
-    module_of,
-)
+from stencil._capture.settings import Settings
 
 
 def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
     """The settings for a kernel whose code has these words and uses these installed packages."""
-    guard_those_always_sent(guards)
+    settings.guard_those_always_sent(guards)
     guards.attributes(time, "tzname")
-    may_use_any = bool(packages - KNOWN_PACKAGES)
+    guards.returns(os, os.getcwd, os.getcwd())
+    may_use_any = bool(packages - settings.KNOWN_PACKAGES)
     libraries = []
-    for name, library in LIBRARIES.items():
+    for name, library in settings.LIBRARIES.items():
         if name == "sys.argv":
             is_used = not words.isdisjoint(("argv", "parse_args", "parse_known_args"))
         else:
-            is_used = name in ALWAYS_SENT or may_use_any or name.partition(".")[0] in packages
+            is_used = (
+                name in settings.ALWAYS_SENT or may_use_any or name.partition(".")[0] in packages
+            )
         if is_used:
-            guards.entry(sys.modules, module_of(name))
-        if is_used and (module := sys.modules.get(module_of(name))):
+            guards.entry(sys.modules, settings.module_of(name))
+        if is_used and (module := sys.modules.get(settings.module_of(name))):
             libraries.append((name, library.read(module)))
-            if name not in ALWAYS_SENT:
+            if name not in settings.ALWAYS_SENT:
                 library.guard(module, guards)
     variables = tuple(vars(os.environ)["_data"].items())
     environment = _environment(frozenset(words), frozenset(packages), variables)
@@ -69,7 +65,7 @@ def _environment(
     for name in os.environ.keys() | inherited.keys():
         is_changed = os.environ.get(name) != inherited.get(name)
         is_wanted = is_changed or ANY_VARIABLE in words or name.startswith(prefixes) or name == "TZ"
-        if is_wanted and is_sent_unasked(name):
+        if is_wanted and settings.is_sent_unasked(name):
             names.add(name)
     # Each worker sets this one for itself.
     return tuple((name, os.environ.get(name)) for name in sorted(names - {"STENCIL_WORKER"}))
@@ -78,7 +74,7 @@ def _environment(
 def _extensions(packages: set[str]) -> tuple[tuple[str, Any], ...]:
     """The compiled modules in these packages that are not installed, with their bytes."""
     paths = {}
-    for package in packages - KNOWN_PACKAGES - {""}:
+    for package in packages - settings.KNOWN_PACKAGES - {""}:
         if package not in sys.modules:
             paths[package] = getattr(importlib.util.find_spec(package), "origin", None)
         for name, module in [*sys.modules.items()]:

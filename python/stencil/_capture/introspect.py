@@ -1,0 +1,118 @@
+"""What Python objects are made of, without calling any code of theirs."""
+
+import copyreg
+import enum
+import functools
+import gc
+import re
+import sys
+import types
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from types import CellType, FunctionType, MemberDescriptorType, ModuleType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+
+ABSENT: Any = object()
+"""Stands for the value of a variable that is not set."""
+CODE = (FunctionType, ModuleType, type)
+IMMUTABLE = (
+    *(np.dtype, np.number, np.bool_, np.ufunc, range, slice, re.Pattern, enum.Enum),
+    *(types.BuiltinFunctionType, types.EllipsisType, types.NotImplementedType, types.GenericAlias),
+    *(types.MethodDescriptorType, types.WrapperDescriptorType, types.MemberDescriptorType),
+    type(np.sum),
+)
+CACHED_FUNCTION: Any = type(functools.cache(print))
+_PICKLING = {"__reduce__", "__reduce_ex__", "__getstate__", "__getnewargs__", "__getnewargs_ex__"}
+
+
+def root(array: np.ndarray[Any, Any]) -> np.ndarray[Any, Any]:
+    """The array that `array` is a view of, or else itself."""
+    while isinstance(array.base, np.ndarray):
+        array = array.base
+    return array
+
+
+def is_flat(array: np.ndarray[Any, Any]) -> bool:
+    """Whether an array is one run of bytes that holds no references."""
+    is_contiguous = array.flags.c_contiguous or array.flags.f_contiguous
+    return is_contiguous and array.nbytes > 0 and not array.dtype.hasobject
+
+
+def is_compiled(obj: object) -> bool:
+    """Whether `obj` is a function that Numba or JAX compiles."""
+    return is_numba(obj) or type(obj).__name__ == "PjitFunction"
+
+
+def is_numba(obj: object) -> bool:
+    """Whether `obj` is a function that Numba compiles."""
+    return isinstance(obj, getattr(sys.modules.get("numba.core.registry"), "CPUDispatcher", ()))
+
+
+def is_cache(attribute: object) -> bool:
+    """Whether a library's attribute of this name holds only what it can compute again."""
+    return isinstance(attribute, str) and attribute.startswith("_") and "cache" in attribute
+
+
+def class_scope(kind: type) -> dict[str, Any]:
+    """The dictionary behind `vars(kind)`."""
+    return gc.get_referents(vars(kind))[0]  # type: ignore[no-any-return]
+
+
+def _slots(kind: type) -> list[str]:
+    scopes = (vars(base) for base in kind.__mro__ if "__slots__" in vars(base))
+    members = (each for scope in scopes for each in scope.items())
+    return [name for name, member in members if type(member) is MemberDescriptorType]
+
+
+slots: Callable[[type], list[str]] = functools.lru_cache(maxsize=256)(_slots)
+"""The names of the slots of a class that is written in Python."""
+
+
+def is_plain(kind: type) -> bool:
+    """Whether an instance's state is just its attributes, and pickle would copy just those."""
+    if kind is SimpleNamespace:
+        return True
+    bases = kind.__mro__[:-1]
+    if kind in copyreg.dispatch_table or any(_PICKLING & vars(base).keys() for base in bases):
+        return False
+    return has_only_attributes(kind)
+
+
+def has_only_attributes(kind: type) -> bool:
+    """Whether an instance's state is just its attributes."""
+    pointers = len(slots(kind)) + (kind.__weakrefoffset__ > 0) + (kind.__dictoffset__ > 0)
+    return kind is not object and kind.__basicsize__ == object.__basicsize__ + 8 * pointers
+
+
+def attributes(thing: Any) -> dict[str, Any]:
+    """The attributes of a plain object, from its dictionary and its slots."""
+    found = dict(vars(thing)) if type(thing).__dictoffset__ else {}
+    return found | {n: it for n in slots(type(thing)) if (it := read(thing, n)) is not ABSENT}
+
+
+def read(owner: Any, name: str = "") -> Any:
+    """The variable `name` of a dictionary, a cell or an object; or else `ABSENT`."""
+    if type(owner) is dict:
+        return owner.get(name, ABSENT)
+    with suppress(ValueError, AttributeError):
+        return object.__getattribute__(owner, "cell_contents" if type(owner) is CellType else name)
+    return ABSENT
+
+
+def cells(function: FunctionType) -> dict[str, CellType]:
+    """The variables that `function` has from the functions around it."""
+    return dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
+
+
+def parts(things: Iterable[Any]) -> dict[int, Any]:
+    """By id, those of `things` that are not code, and all the data that they hold."""
+    found, pending = {}, [*things]
+    while pending:
+        part = pending.pop()
+        is_data = not issubclass(type(part), (*CODE, str, bytes, int, float, type(None)))
+        if is_data and part is not ABSENT and id(part) not in found:
+            found[id(part)] = part
+            pending += [root(part)] if type(part) is np.ndarray else gc.get_referents(part)
+    return found
