@@ -5,13 +5,14 @@ from __future__ import annotations
 import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
 from stencil._driver import venue
+from stencil._driver.core import JobCore
 from stencil._io import input
 from stencil._io.axes import Labels
 from stencil._lints import stalls
@@ -19,7 +20,6 @@ from stencil.errors import BadInput
 from stencil.task import WHOLE_TASK, Array, List, converted, unmasked
 
 if TYPE_CHECKING:
-    from stencil.job import Job
     from stencil.launches import Argument
     from stencil.topologies import Grid, Topology
     from stencil.values import Value
@@ -53,7 +53,7 @@ class Field:
     _handle: _native.Field
     _topology: Topology | None = None
 
-    def __init__(self, job: Job, name: str, dtype: DTypeLike) -> None:
+    def __init__(self, job: JobCore, name: str, dtype: DTypeLike) -> None:
         self._job = job
         self.name = name
         """What messages and output call it."""
@@ -204,15 +204,15 @@ class TiledField(Field):
 
     def sum(self) -> Value:
         """The exact sum of its items at sea, as a `Value`. A sum of floats is rounded once."""
-        return self._job.launch(items, self, reduce="sum")
+        return cast("Value", self._job.launch(items, self, reduce="sum"))
 
     def min(self) -> Value:
         """Its least item, as a `Value`."""
-        return self._job.launch(items, self, reduce="min")
+        return cast("Value", self._job.launch(items, self, reduce="min"))
 
     def max(self) -> Value:
         """Its greatest item, as a `Value`."""
-        return self._job.launch(items, self, reduce="max")
+        return cast("Value", self._job.launch(items, self, reduce="max"))
 
 
 class LocalField(Field):
@@ -220,7 +220,7 @@ class LocalField(Field):
 
     def __init__(
         self,
-        job: Job,
+        job: JobCore,
         name: str,
         dtype: DTypeLike,
         shape: tuple[int, ...] | None,

@@ -17,11 +17,12 @@ from numpy.typing import ArrayLike, DTypeLike
 from stencil import _native
 from stencil._capture import log_records
 from stencil._driver import unfinished, venue
+from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
 from stencil._io.tiling import Tiling
 from stencil._lints import stalls
 from stencil.errors import BadInput, Error
-from stencil.fields import Field, LocalField, TiledField, swap
+from stencil.fields import LocalField, TiledField, swap
 from stencil.launches import Argument, Kernel, Launcher, write
 from stencil.output import Output
 from stencil.state import State, resumable_steps
@@ -31,7 +32,7 @@ from stencil.values import Loop, Value, Variable
 Reduce: TypeAlias = Literal["sum", "min", "max"]
 
 
-class Job:
+class Job(JobCore):
     """One run of a model. Use it in a `with` block, whose end waits for it and finishes it.
 
     It runs where `stencil run` or `stencil submit` says. Under plain `python` it runs on the
@@ -93,13 +94,10 @@ class Job:
             )
             self._native = self._cluster.open(spec)
         self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
-        self._outputs: builtins.list[Output] = []
-        self._grids: builtins.list[Grid] = []
-        self._fields: dict[str, Field] = {}
+        self._outputs, self._grids, self._fields = [], [], {}
         self._subsets: dict[frozenset[int], Subset] = {}
         self._axes: dict[tuple[int, ...], Axes] = {}  # Grids of one shape share them.
         self._loop_copies: builtins.list[Any] = []
-        self._tiles = 0  # In the grid that has most.
         self._is_open = True
         unfinished.add(self)
         stalls.begin_job()
@@ -345,30 +343,6 @@ class Job:
         self._outputs.append(output)
         return output
 
-    @property
-    def partitions(self) -> builtins.list[int]:
-        """The ids of the partitions, in order."""
-        return self._native.partitions()
-
-    @property
-    def iteration(self) -> int:
-        """How many iterations the driver has ended. The workers may be far behind."""
-        return self._native.iteration()
-
-    @property
-    def committed(self) -> int:
-        """How many iterations every worker has finished. It never falls."""
-        return self._native.committed()
-
-    @property
-    def is_catching_up(self) -> bool:
-        """Whether an earlier driver of this job got further than this one has yet."""
-        return self._native.is_catching_up()
-
-    def wait(self) -> None:
-        """Waits until the workers have done everything so far."""
-        self._native.wait()
-
     def finish(self) -> None:
         """Waits for everything, output included, and ends the job. Fetch its fields first."""
         if not self._is_open:
@@ -381,14 +355,6 @@ class Job:
             self._leave(error)
             raise
         self._leave(None)
-
-    def _edit(self, gone: Any, remove: Any, add: Any, new: Any) -> None:
-        if min((*remove, *add, *(min(edge[1:]) for edge in gone + new)), default=0) < 0:
-            raise BadInput("the ids of partitions start at 0")
-        if remove or add:
-            for output in self._outputs:
-                output._before_edit()
-        self._native.edit(gone, remove, add, new)
 
     def _leave(self, error: BaseException | None) -> None:
         if not self._is_open:

@@ -14,21 +14,19 @@ from collections import deque
 from collections.abc import Mapping, Sequence
 from datetime import date
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike
 
+from stencil._driver.core import JobCore
 from stencil._io import records, store
 from stencil._io.axes import Labels
 from stencil.errors import BadInput, Error
-from stencil.fields import TiledField
+from stencil.fields import LocalField, TiledField
 from stencil.launches import write
 from stencil.task import WHOLE_TASK
 from stencil.values import Value
-
-if TYPE_CHECKING:
-    from stencil.job import Job
 
 _PUBLISH_EVERY_S = 0.1
 
@@ -42,7 +40,7 @@ class Output:
 
     def __init__(
         self,
-        job: Job,
+        job: JobCore,
         path: str,
         fields: Sequence[TiledField],
         dims: Sequence[str] | None,
@@ -134,7 +132,8 @@ class Output:
     def _declare_stages(self, identity: str) -> None:
         """Their names put the store's owner and fields into the job's record."""
         prefix, axes = f"output {len(self._job._outputs)}", len(self._grid.shape)
-        self._stamp = self._job.array(f"{prefix} record of {identity}", records.STAMP_ITEMS)
+        stamp = f"{prefix} record of {identity}"
+        self._stamp = LocalField(self._job, stamp, np.float64, (records.STAMP_ITEMS,), False)
         self._staged = [
             TiledField(self._grid, f"{prefix}: {field.name}", field.dtype, field.shape[axes:])
             for field in self._fields

@@ -13,19 +13,17 @@ from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from functools import cache, partial
 from types import FrameType, SimpleNamespace
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import Any, NoReturn
 
 import numpy as np
 
+from stencil._driver.core import JobCore
 from stencil._lints import edits
 from stencil._lints.carried import Surroundings
 from stencil._shipping import files
 from stencil.errors import BadInput
 from stencil.fields import Field, TiledField
 from stencil.values import Value, Variable
-
-if TYPE_CHECKING:
-    from stencil.job import Job
 
 # Restart points are this far apart in the workers' time, or take this share of it.
 _PERIOD_S = 0.25
@@ -181,7 +179,7 @@ class _SharedMemory(Exception):
 class _Codec:
     """Turns a state into bytes and scalars, and back."""
 
-    def __init__(self, job: Job, state: State, around: Surroundings) -> None:
+    def __init__(self, job: JobCore, state: State, around: Surroundings) -> None:
         self._job, self._state = job, state
         self._restorable = _restorable(vars(state).items())
         self.holders = {name: it for name, it in self._restorable.items() if name in vars(state)}
@@ -323,7 +321,7 @@ class _Unpickler(pickle.Unpickler):
 class _Pacer:
     """Spaces restart points evenly in the workers' time, although the driver runs far ahead."""
 
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: JobCore) -> None:
         self._job = job
         self._start_s, self._first = time.monotonic(), job.iteration
         self._next_step, self._next_s = 0, 0.0
@@ -339,14 +337,16 @@ class _Pacer:
         self._next_step, self._next_s = step + max(1, int(rate * period_s)), now_s + 4 * period_s
 
 
-def resumable_steps(job: Job, count: int | None, state: State, caller: FrameType) -> Iterator[int]:
+def resumable_steps(
+    job: JobCore, count: int | None, state: State, caller: FrameType
+) -> Iterator[int]:
     """The steps of a loop with restart points. `caller` is the frame that asked for them."""
     if not isinstance(state, State):
         raise BadInput(f"steps takes a stencil.State, not {type(state).__name__}")
     return _steps(job, count, state, Surroundings(caller))
 
 
-def _steps(job: Job, count: int | None, state: State, around: Surroundings) -> Iterator[int]:
+def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) -> Iterator[int]:
     native, codec = job._native, _Codec(job, state, around)
     for output in job._outputs:
         output._settle()

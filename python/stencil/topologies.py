@@ -5,20 +5,18 @@ from __future__ import annotations
 from collections.abc import Iterable, Sequence
 from functools import cached_property
 from math import prod
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
+from stencil._driver.core import JobCore
 from stencil._io.axes import Axes, Labels
 from stencil._io.tiling import Tiling
 from stencil.errors import BadInput
 from stencil.fields import Messages, TiledField
 from stencil.task import Array, unmasked
-
-if TYPE_CHECKING:
-    from stencil.job import Job
 
 Edges: TypeAlias = Iterable[tuple[int, int]]
 """Pairs `(source, reader)`."""
@@ -27,14 +25,14 @@ Edges: TypeAlias = Iterable[tuple[int, int]]
 class Subset:
     """Some partitions, to launch `over`. `Job.subset` makes one."""
 
-    def __init__(self, job: Job, partitions: Iterable[int]) -> None:
+    def __init__(self, job: JobCore, partitions: Iterable[int]) -> None:
         self._handle = job._native.subset(list(partitions))
 
 
 class Topology:
     """A grid or a graph."""
 
-    _job: Job
+    _job: JobCore
     _handle: _native.Topology
 
     @cached_property
@@ -52,7 +50,7 @@ class Grid(Topology):
 
     def __init__(
         self,
-        job: Job,
+        job: JobCore,
         tiling: Tiling,
         halo: int,
         periodic: bool | Sequence[bool],
@@ -194,7 +192,7 @@ class Grid(Topology):
 class Graph(Topology):
     """A directed graph of partitions. `Job.graph` makes one."""
 
-    def __init__(self, job: Job, partitions: Iterable[int], edges: Edges) -> None:
+    def __init__(self, job: JobCore, partitions: Iterable[int], edges: Edges) -> None:
         self._job, self._handle = job, job._native.graph()
         self.edit(add=sorted(set(partitions) - set(job.partitions)), connect=edges)
 

@@ -61,6 +61,11 @@ class Guards:
             return self.entry(owner, name)
         self.attributes(owner, "cell_contents" if type(owner) is CellType else name)
 
+    def equals(self, subject: object, owner: object, name: str, value: Any = None) -> None:
+        """Guards that an attribute stays equal to `value`, or else to what it is now."""
+        value = getattr(owner, name, None) if value is None else value
+        self.returns(subject, lambda: are_equal(getattr(owner, name, None), value), True)
+
     def layout(self, array: np.ndarray[Any, Any]) -> None:
         """Guards an array's shape and type, which can be assigned."""
         self.attributes(array, "dtype")

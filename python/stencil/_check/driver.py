@@ -10,21 +10,19 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from numbers import Number
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 
 from stencil import _native
 from stencil._check import trace
 from stencil._driver import run, venue
+from stencil._driver.core import JobCore
 from stencil._hosting import host
 from stencil._io.tiling import Tiling
 from stencil.fields import TiledField
 from stencil.launches import Kernel, Launcher, name_of
 from stencil.library import NativeKernel
-
-if TYPE_CHECKING:
-    from stencil.job import Job
 
 Pieces = list[tuple[int, bytes]]
 
@@ -49,7 +47,7 @@ class Plan:
 class Recorder:
     """Makes the native half of one job, which calls the `on_` methods as it runs statements."""
 
-    def __init__(self, plan: Plan, job: Job) -> None:
+    def __init__(self, plan: Plan, job: JobCore) -> None:
         self._plan, self._job, self._outputs = plan, job, 0
         self._tiles: dict[tuple[int, ...], Tiling] = {}
         self._changed: set[str] = set()

@@ -1,16 +1,14 @@
 """Ends the jobs that a script leaves open, as the end of a `with` block would."""
 
-from __future__ import annotations
-
 import atexit
 import os
 import sys
-from typing import TYPE_CHECKING
+from contextlib import AbstractContextManager
+from typing import Any
 
 from stencil.errors import Error
 
-if TYPE_CHECKING:
-    from stencil.job import Job
+Job = AbstractContextManager[Any]
 
 _opened_by: dict[Job, int] = {}
 """The id of the process that opened each job, since a forked child must not end it."""

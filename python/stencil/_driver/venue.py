@@ -9,17 +9,13 @@ import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import Any
 
 from stencil import _native
 from stencil.errors import Refused
 
-if TYPE_CHECKING:
-    from stencil._check.driver import Recorder
-    from stencil.job import Job
-
 _named = itertools.count(1)
-recorder: "Callable[[Job], Recorder] | None" = None
+recorder: Callable[[Any], Any] | None = None
 """Makes the recorder of each job, in a run of `stencil run --check`."""
 
 

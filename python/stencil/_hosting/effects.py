@@ -27,13 +27,8 @@ from stencil.errors import BadInput
 
 _STATELESS = (
     *(str, bytes, tuple, frozenset, CodeType, CellType, Withheld, functools.partial, property),
-    *(
-        classmethod,
-        staticmethod,
-        functools.cached_property,
-        *introspect.IMMUTABLE,
-        *introspect.CODE,
-    ),
+    *(classmethod, staticmethod, functools.cached_property, introspect.CACHED_FUNCTION),
+    *(np.random.Generator, np.random.RandomState, *introspect.IMMUTABLE, *introspect.CODE),
 )
 _NO_STATE = re.compile(r"(pathlib|logging|jaxlib|pandas\.core\.(indexes|arrays))\b")
 """The objects of these modules need no guards: they are values, or only wrap arrays."""
@@ -115,13 +110,12 @@ class Watch:
                 added = (it for it in subject.keys() - known if not _is_lazy(holder, it))
                 yield from (self._assignment(name, holder) for name in sorted(added))
                 self._guards.keys(subject)
+            elif isinstance(subject, _GENERATORS):
+                described, declaration = self._describe(subject)
+                yield Change(f"drew from the shared generator {described}", declaration, _DRAW)
             elif type(subject) is not CellType:
                 described, declaration = self._describe(subject)
-                is_drawn = isinstance(subject, _GENERATORS)
-                what, fix = (
-                    ("drew from the shared generator", _DRAW) if is_drawn else ("changed", _KEEP)
-                )
-                yield Change(f"{what} {described}", declaration, fix)
+                yield Change(f"changed {described}", declaration)
 
     def _watch_code(self, thing: Any) -> None:
         if isinstance(thing, ModuleType):
@@ -156,9 +150,8 @@ class Watch:
                     self._watch_variable(name, thing, thing, False)
                 if kind.__dictoffset__:
                     self._watch_scope(vars(thing), thing)
-            if not has_variables or (
-                isinstance(thing, Collection) and not introspect.is_plain(kind)
-            ):
+            is_container = isinstance(thing, Collection) and not introspect.is_plain(kind)
+            if is_container or not has_variables:
                 with suppress(TypeError):
                     self._guards.contents(thing)
 
@@ -250,13 +243,10 @@ def _caches(objects: list[Any]) -> Iterator[Any]:
         kind = type(thing)
         if kind is introspect.CACHED_FUNCTION or is_read_on_demand(thing):
             yield thing
-        elif kind.__module__ != "builtins" and not (
-            _has_variables(kind) or isinstance(thing, type)
-        ):
+        elif not (kind.__module__ == "builtins" or isinstance(thing, type) or _has_variables(kind)):
             for name, value in introspect.attributes(thing).items():
-                if introspect.is_cache(name) or (
-                    name.startswith("_") and type(value) is dict and not value
-                ):
+                is_unfilled = name.startswith("_") and type(value) is dict and not value
+                if is_unfilled or introspect.is_cache(name):
                     yield value
 
 
@@ -266,12 +256,9 @@ def _whole(thing: Any) -> Any:
 
 def _needs_guards(thing: Any) -> bool:
     """Whether `thing` can change, other than in objects that have guards of their own."""
-    if isinstance(thing, (*_STATELESS, np.random.Generator, np.random.RandomState)):
+    if isinstance(thing, _STATELESS) or introspect.is_compiled(thing):
         return False
-    is_value = any(_NO_STATE.match(base.__module__) for base in type(thing).__mro__)
-    return not (
-        is_value or type(thing) is introspect.CACHED_FUNCTION or introspect.is_compiled(thing)
-    )
+    return not any(_NO_STATE.match(base.__module__) for base in type(thing).__mro__)
 
 
 def _is_lazy(holder: Any, name: str) -> bool:

@@ -46,8 +46,8 @@ class Loaded:
         """The variables that are declared to be scratch, each with the name of its module."""
         self.own_setups = [it for key, it in zip(keys, setups, strict=True) if key is None]
         """The set-up functions that reach this snapshot's copies of the user's classes."""
-        self.shared_setups = [it for it in zip(keys, setups, strict=True) if it[0] is not None]
-        """The others, whose effects serve every snapshot that has the same ones, with digests."""
+        self.shared_setups = {key: it for key, it in zip(keys, setups, strict=True) if key}
+        """The others, whose effects serve every snapshot that has the same ones, by key."""
 
     def watch_again(self) -> None:
         """Takes the present state of its objects as the one that tasks must keep."""
@@ -188,15 +188,15 @@ class Kernels:
         self._process.folder.enter(loaded.folder)
         self._process.adopt(loaded.settings)
         self._packages.assign(loaded.assignments, loaded.scratch_names)
-        if is_new or (loaded.shared_setups and self._setups_done != _keys(loaded)):
+        if is_new or (loaded.shared_setups and self._setups_done != [*loaded.shared_setups]):
             self._set_up(loaded, is_new)
 
     def _set_up(self, loaded: Loaded, is_new: bool) -> None:
         """Calls the set-up functions that the process lacks, and then sets the guards."""
-        keys, done = _keys(loaded), len(self._setups_done)
+        keys, done = [*loaded.shared_setups], len(self._setups_done)
         # A task may run after others that were launched later, with set-up calls in between.
-        due = loaded.shared_setups[done if keys[:done] == self._setups_done else 0 :]
-        functions = [function for _, function in due] + (loaded.own_setups if is_new else [])
+        due = [*loaded.shared_setups.values()][done if keys[:done] == self._setups_done else 0 :]
+        functions = due + (loaded.own_setups if is_new else [])
         for function in functions:
             function()
         if functions:
@@ -205,7 +205,3 @@ class Kernels:
             self._packages.assign(loaded.assignments, loaded.scratch_names)
         self._generators.watch_again()
         loaded.watch_again()
-
-
-def _keys(loaded: Loaded) -> list[Any]:
-    return [key for key, _ in loaded.shared_setups]

@@ -1,7 +1,6 @@
 """Gives a host the settings of each kernel's driver, and undoes what a task does to them."""
 
 import copy
-import functools
 import importlib
 import importlib.machinery
 import importlib.util
@@ -14,22 +13,12 @@ from typing import Any
 
 import numpy as np
 
-from stencil._capture import platform
+from stencil._capture import platform, settings
 from stencil._capture.guards import Guards, are_equal
 from stencil._capture.introspect import attributes
 from stencil._capture.restoring import fill_instance
 from stencil._capture.scratch import EVERY_VARIABLE
-from stencil._capture.settings import (
-    ALWAYS_SENT,
-    LIBRARIES,
-    Assignment,
-    Settings,
-    guard_those_always_sent,
-    is_fortran,
-    is_record,
-    is_sent_unasked,
-    module_of,
-)
+from stencil._capture.settings import LIBRARIES, Assignment, Settings, module_of
 from stencil._hosting.effects import refuse
 from stencil._hosting.folder import WorkingDirectory
 
@@ -48,31 +37,31 @@ class Process:
         self._checked: set[platform.Facts] = set()
         self._guards = Guards()
 
-    def adopt(self, settings: Settings) -> None:
+    def adopt(self, new: Settings) -> None:
         """Writes only what differs, since a process changes kernels at nearly every task."""
-        if settings is self._settings:
+        if new is self._settings:
             return
-        has_written = settings[:2] != self._settings[:2]
+        has_written = new[:2] != self._settings[:2]
         if has_written:
             kept = self._inherited.items()
-            if settings.is_whole_environment:
-                kept = {name: it for name, it in kept if not is_sent_unasked(name)}.items()
-            wanted = dict((*kept, *settings.environment))
+            if new.is_whole_environment:
+                kept = {name: it for name, it in kept if not settings.is_sent_unasked(name)}.items()
+            wanted = dict((*kept, *new.environment))
             self._variables = {name: it for name, it in wanted.items() if it is not None}
             self._write_variables()
-        self._settings = Settings(*settings[:2], ())
-        for name, code in settings.extensions:
+        self._settings = Settings(*new[:2], ())
+        for name, code in new.extensions:
             _load_extension(name, code)
-        for name, value in settings.libraries:
+        for name, value in new.libraries:
             if name not in self._given or self._given[name] != value:
                 self._write_library(name, value)
                 has_written = True
         if has_written:
             self._guard()
-        if settings.machine not in self._checked:
-            platform.check(settings.machine)
-            self._checked.add(settings.machine)
-        self._settings = settings
+        if new.machine not in self._checked:
+            platform.check(new.machine)
+            self._checked.add(new.machine)
+        self._settings = new
 
     def restore(self) -> list[str]:
         """Undoes what a task or an import has changed, and describes the settings concerned."""
@@ -106,8 +95,8 @@ class Process:
 
     def _guard(self) -> None:
         guards = self._guards = Guards()
-        guard_those_always_sent(guards)
-        for name in self._given.keys() - ALWAYS_SENT:
+        settings.guard_those_always_sent(guards)
+        for name in self._given.keys() - settings.ALWAYS_SENT:
             LIBRARIES[name].guard(sys.modules[module_of(name)], guards)
 
 
@@ -130,7 +119,7 @@ class PackageVariables:
             owner: Any = importlib.import_module(module)
             for step in path:
                 owner = getattr(owner, step, None)
-            if is_fortran(owner):
+            if settings.is_fortran(owner):
                 # A Fortran parameter cannot be written, but it never differs either.
                 if not np.array_equal(getattr(owner, name), value):
                     setattr(owner, name, value)
@@ -138,8 +127,7 @@ class PackageVariables:
             elif hasattr(owner, "__dict__"):
                 self._assign(owner, name, value)
                 if not is_scratch(assignment, scratch):
-                    is_same = functools.partial(_is_same, owner, name, vars(owner).get(name))
-                    self._guards.returns((module, name), is_same, True)
+                    self._guards.equals((module, name), owner, name)
 
     def check(self) -> None:
         """Refuses a task that has assigned to one of them."""
@@ -149,7 +137,7 @@ class PackageVariables:
 
     def _assign(self, owner: Any, name: str, value: Any) -> None:
         present: Any = vars(owner).get(name)
-        is_mutable = type(value) in (dict, list, set) or is_record(value)
+        is_mutable = type(value) in (dict, list, set) or settings.is_record(value)
         if type(present) is type(value) and is_mutable:
             # Other modules may have imported this very object.
             if not are_equal(present, value):
@@ -167,13 +155,9 @@ def is_scratch(assignment: Assignment, declared: Collection[Any]) -> bool:
     return (module, EVERY_VARIABLE) in declared or any(name.startswith("_") for name in path)
 
 
-def _is_same(owner: Any, name: str, value: Any) -> bool:
-    return are_equal(vars(owner).get(name), value)
-
-
 def _set(owner: Any, name: str, value: Any) -> None:
     """Sets an attribute of `owner`, or with no name, all its contents."""
-    if not name and is_record(owner):
+    if not name and settings.is_record(owner):
         fill_instance(owner, tuple(attributes(value).items()))
     elif not name:
         contents = value.copy()

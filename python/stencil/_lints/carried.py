@@ -29,18 +29,16 @@ from contextlib import suppress
 from functools import cache
 from operator import itemgetter
 from types import CodeType, FrameType
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 
 from stencil._capture import code_names, datasets, introspect, scratch, settings
 from stencil._capture.introspect import ABSENT
 from stencil._capture.origin import is_users_file
+from stencil._driver.core import JobCore
 from stencil.fields import Field
 from stencil.values import Value, Variable
-
-if TYPE_CHECKING:
-    from stencil.job import Job
 
 _NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)|RAISE|RERAISE")
 # Code that calls one of these can read any variable.
@@ -272,7 +270,7 @@ class Surroundings:
         self._on_demand: dict[int, Any] = {}
         self._before: dict[tuple[int, str], tuple[bytes, ...]] = {}
 
-    def remember(self, job: Job, declared: list[Any]) -> None:
+    def remember(self, job: JobCore, declared: list[Any]) -> None:
         """Notes the variables as the loop begins. Restart points save the `declared` objects."""
         self._job, self._declared = job, {id(item) for item in declared}
         self._libraries = settings.libraries_with_settings()

@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 
 from stencil._capture import code_names, settings
-from stencil._capture.guards import Guards, are_equal
+from stencil._capture.guards import Guards
 from stencil._capture.introspect import attributes, class_scope
 from stencil._capture.origin import is_users, is_users_class, is_users_file
 from stencil._capture.restoring import ANY_VARIABLE
@@ -23,6 +23,7 @@ from stencil._capture.settings import Assignment
 _RUNS_OTHER_CODE = {"subprocess", "Popen", "popen", "CDLL", "cdll", "load_library", "dlopen"}
 _CALL_DEPTH = 4
 _ATTRIBUTE_DEPTH = 3
+_VALUES = (*settings.SIMPLE, enum.Enum, pathlib.PurePath, datetime.date, datetime.timedelta)
 _WRAPPERS = (classmethod, staticmethod)
 
 
@@ -35,15 +36,12 @@ def assignments(
     the words of the packages' functions that the kernel calls to `words`.
     """
     packages = packages - {"stencil", "builtins", "cloudpickle", "sys", "os", ""}
+    known = settings.KNOWN_PACKAGES
     found = [code_names.names(code) for code in driver]
     assigned = set().union(*(names.assigned for names in found))
     named = assigned.union(*(names.words for names in found))
-    modules = _loaded(packages) if packages - settings.KNOWN_PACKAGES or assigned else []
-    unknown = [
-        module
-        for module in modules
-        if module.__name__.partition(".")[0] not in settings.KNOWN_PACKAGES
-    ]
+    modules = _loaded(packages) if packages - known or assigned else []
+    unknown = [it for it in modules if it.__name__.partition(".")[0] not in known]
     for _ in range(_CALL_DEPTH):
         for names in [code_names.names(f.__code__) for f in _functions(unknown, named)]:
             named |= names.words | names.assigned
@@ -73,10 +71,9 @@ def _variables_in(path: str) -> frozenset[str]:
 
 
 def _loaded(packages: set[str]) -> list[ModuleType]:
-    found = [(n, m) for n, m in [*sys.modules.items()] if n.partition(".")[0] in packages]
-    return [
-        m for n, m in sorted(found) if type(m) is ModuleType and m.__name__ == n and not is_users(m)
-    ]
+    named = [(n, m) for n, m in [*sys.modules.items()] if n.partition(".")[0] in packages]
+    found = [(n, m) for n, m in named if type(m) is ModuleType]
+    return [m for n, m in sorted(found) if m.__name__ == n and not is_users(m)]
 
 
 def _functions(modules: list[ModuleType], named: set[str]) -> Iterator[FunctionType]:
@@ -125,23 +122,17 @@ def _fortran_variables(block: Any, named: set[str], guards: Guards) -> Iterator[
         value = getattr(block, name, block)
         if value is None or isinstance(value, np.ndarray):
             kept = None if value is None else value.copy("K")
-            guards.returns(block, functools.partial(_has_value, block, name, kept), True)
+            guards.equals(block, block, name, kept)
             yield name, kept
-
-
-def _has_value(block: Any, name: str, value: Any) -> bool:
-    return are_equal(getattr(block, name), value)
 
 
 def _is_data(value: Any, depth: int) -> bool:
     """Whether `value` is plain data, or a function of the user's that replaces a package's own."""
-    if isinstance(value, settings.SIMPLE) or (
-        type(value) is np.ndarray and not value.dtype.hasobject
-    ):
-        return True
+    if type(value) is np.ndarray:
+        return not value.dtype.hasobject
     if isinstance(value, type):
         return issubclass(value, settings.SIMPLE) or is_users_class(value)
-    if isinstance(value, enum.Enum | pathlib.PurePath | datetime.date | datetime.timedelta):
+    if isinstance(value, _VALUES):
         return True
     if type(value) is FunctionType:
         return is_users_file(value.__code__.co_filename) and value.__code__.co_filename[0] != "<"

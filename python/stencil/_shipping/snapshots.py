@@ -126,9 +126,8 @@ class Shipper:
     def add_setup(self, name: str, function: Callable[[], object]) -> None:
         """Makes every later snapshot carry `function`, which has just been called."""
         ship = functools.partial(self._ship_array, name, set())
-        self.setups.append(
-            (function, _pickle(name, function, Reach(), ship)[0].digest(function)[0])
-        )
+        pickler, _, _ = _pickle(name, function, Reach(), ship)
+        self.setups.append((function, pickler.digest(function)[0]))
 
     def refresh(self, stale: Snapshot) -> Snapshot | None:
         """A current snapshot, if that takes only new values of floats. `stale` is used up."""
@@ -249,7 +248,7 @@ def _add_facts(pickler: Pickler, words: set[str], setups: Sequence[Setup]) -> No
     """Pickles the kernel's source lines and modules, its scratch, and the keys of its set-ups."""
     source = tuple((file, *sorted(lines.items())) for file, lines in pickler.source.items())
     declared = tuple(pickler.scratch.values()), tuple(sorted(scratch.variables))
-    keys = tuple(_key(*setup, pickler) for setup in setups)
+    keys = tuple(_key(at, *setup, pickler) for at, setup in enumerate(setups))
     # The lines are no format strings, so they must not add to what the kernel can name.
     pickler.reach = Reach()
     pickler.dump((source, tuple(pickler.modules.values()), *declared, keys))
@@ -274,9 +273,8 @@ def _pickle_for_libraries(name: str, roots: Any, reach: Reach, ship: Ship) -> _P
         while pickler.packages - _ARITHMETIC:
             named = pickler.reach.words.union(*(code_names.names(code).read for code in driver))
             withheld = pickler.withheld_members
-            if not (
-                more := {n for n in withheld.keys() - named if pickler.can_pickle(withheld[n])}
-            ):
+            more = {it for it in withheld.keys() - named if pickler.can_pickle(withheld[it])}
+            if not more:
                 break
             wider = Reach(pickler.reach.words | more, sends_caches=reach.sends_caches)
             pickler, driver, words = _pickle(name, roots, wider, ship)
@@ -311,7 +309,7 @@ def _why(error: Exception, pickler: Pickler) -> str:
     )
 
 
-def _key(function: Callable[[], object], was: bytes, pickler: Pickler) -> bytes | None:
+def _key(position: int, function: Callable[[], object], was: bytes, pickler: Pickler) -> Any:
     """What a host knows a set-up function by; or None, if it must run for each copy of a class."""
     digest, has_classes = pickler.digest(function)
     if digest != was:
@@ -319,4 +317,4 @@ def _key(function: Callable[[], object], was: bytes, pickler: Pickler) -> bytes 
             "something that a set-up function reads has changed since it was given to job.setup, "
             "so workers could not repeat that call; bind its inputs with functools.partial"
         )
-    return None if has_classes else digest
+    return None if has_classes else (position, digest)

@@ -28,9 +28,7 @@ def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
         if name == "sys.argv":
             is_used = not words.isdisjoint(("argv", "parse_args", "parse_known_args"))
         else:
-            is_used = (
-                name in settings.ALWAYS_SENT or may_use_any or name.partition(".")[0] in packages
-            )
+            is_used = may_use_any or name.partition(".")[0] in (*packages, *settings.ALWAYS_SENT)
         if is_used:
             guards.entry(sys.modules, settings.module_of(name))
         if is_used and (module := sys.modules.get(settings.module_of(name))):
@@ -54,13 +52,9 @@ def _environment(
     words: frozenset[str], packages: frozenset[str], _present: object
 ) -> tuple[tuple[str, str | None], ...]:
     """The variables that the kernel names, that the script has changed, or that a package owns."""
-    prefixes = tuple(
-        f"{name.upper()}_" for name in packages | ({"xla"} if "jax" in packages else set())
-    )
-    names = {
-        word for word in words if word in os.environ or (word.isupper() and "environ" in words)
-    }
-    names |= {word for word in words if word.isupper() and "getenv" in words}
+    prefixes = (*(f"{name.upper()}_" for name in packages), *["XLA_"] * ("jax" in packages))
+    looks_up = not words.isdisjoint(("environ", "getenv"))
+    names = {word for word in words if word in os.environ or (looks_up and word.isupper())}
     inherited = _inherited()
     for name in os.environ.keys() | inherited.keys():
         is_changed = os.environ.get(name) != inherited.get(name)
