@@ -300,6 +300,35 @@ def test_relative_paths_start_in_the_working_directory_of_each_launch(job, tmp_p
     assert set(u.fetch()) == {123}
 
 
+LOOKS_FOR_A_FILE = {
+    "c": """#include <stdio.h>
+#include "stencil.h"
+int look(stencil_task *task) {
+  FILE *file = fopen("rates.nml", "r");
+  if (file) fclose(file);
+  return STENCIL_OK;
+}""",
+    "f90": """integer(c_int) function look(task) bind(C)
+  use stencil
+  type(stencil_task) :: task
+  logical :: is_there
+  inquire(file="rates.nml", exist=is_there)
+  look = STENCIL_OK
+end function""",
+}
+
+
+@pytest.mark.parametrize("language", LOOKS_FOR_A_FILE)
+def test_a_relative_path_fails_where_the_folder_is_missing(
+    cluster, tmp_path, monkeypatch, language
+):
+    (source := tmp_path / f"look.{language}").write_text(LOOKS_FOR_A_FILE[language])
+    monkeypatch.setenv("STENCIL_SUBMITTED_FROM", "/only/on/the/login/node")
+    refusal = pytest.raises(stencil.JobFailed, match=r"`rates\.nml`.*lacks.*/only/on/the/login")
+    with refusal, stencil.Job(cluster=cluster.folder) as job:
+        job.launch(stencil.build(source).look, line(job))
+
+
 def test_tasks_that_split_strings_at_once_do_not_disturb_each_other(job, tmp_path):
     body = """char text[8000] = ""; for (int i = 0; i < 7998; i++) text[i] = "1,"[i % 2];
         for (char *t = strtok(text, ","); t; t = strtok(NULL, ",")) *x += atof(t)"""

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::relative_paths::MISSING_FOLDER;
 use crate::Role;
 
 const WORKER: &str = "STENCIL_WORKER";
@@ -78,7 +79,10 @@ impl Environment {
             // SAFETY: this gives the thread a working directory of its own. Where it is forbidden, the
             // whole worker moves, and that is restarted after the job.
             unsafe { libc::unshare(libc::CLONE_FS) };
-            _ = enter().or_else(|_| std::env::set_current_dir("/proc/self/ns"));
+            MISSING_FOLDER.set(enter().is_err().then_some(folder));
+            if MISSING_FOLDER.get().is_some() {
+                _ = std::env::set_current_dir("/proc/self/ns");
+            }
         }
         action()
     }

@@ -23,6 +23,7 @@ use super::context::Environment;
 use super::elf::Elf;
 use super::muted;
 use super::redirect::{self, OwnVariables};
+use super::relative_paths;
 use super::statics::{self, Statics};
 use crate::Signature;
 use crate::float_modes::StartingModes;
@@ -115,10 +116,11 @@ impl Image {
         {
             let own_path = path(file);
             let path_of = |name: &str| paths.get(name).map(String::as_str);
-            let address_of = |name: &str| match voice {
-                Voice::Heard => redirect::address_of(name),
-                Voice::Muted => redirect::address_of(name).or_else(|| muted::address_of(name)),
+            let of_voice = match voice {
+                Voice::Heard => relative_paths::address_of,
+                Voice::Muted => muted::address_of,
             };
+            let address_of = |name: &str| redirect::address_of(name).or_else(|| of_voice(name));
             let relinked = elf.relinked(&own_path, path_of, address_of);
             file.write_all(&relinked.ok_or("it has over 4 GiB of static variables")?)?;
         }
@@ -249,6 +251,7 @@ impl Instance {
             // SAFETY: it is the user's code.
             instance.process.set_up(environment, || unsafe { init() });
         }
+        relative_paths::check()?;
         Ok(instance)
     }
 
@@ -296,7 +299,9 @@ impl Instance {
         task: &mut Task<'_>,
     ) -> Result<(), KernelError> {
         let entry = self.prepare(function);
-        match self.process.run(environment, || calls::call(entry, signature, task)) {
+        let outcome = self.process.run(environment, || calls::call(entry, signature, task));
+        relative_paths::check()?;
+        match outcome {
             (Ok(()), true) => {
                 Err("it drew from `rand` or a relative without seeding it first, so the \
                 numbers would depend on earlier tasks; seed it in every task, from the partition \
@@ -316,7 +321,8 @@ impl Instance {
         task: &mut Task<'_>,
     ) -> Result<(), KernelError> {
         let entry = self.prepare(function);
-        self.process.set_up(environment, || calls::call(entry, signature, task)).0
+        let (result, _) = self.process.set_up(environment, || calls::call(entry, signature, task));
+        relative_paths::check().and(result)
     }
 
     fn prepare(&self, function: Function) -> Entry {

@@ -13,6 +13,7 @@ mod last_words;
 mod library;
 mod muted;
 mod redirect;
+mod relative_paths;
 mod setup;
 mod statics;
 
