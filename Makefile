@@ -45,14 +45,13 @@ test-python: python
 		cargo test --workspace --locked --test faults -- machines::workers_are_killed
 
 # Runs the package's tests under another interpreter, as in `make test-python-under PYTHON=python3.13`.
-# The native half has a stable ABI, so all interpreters share the one that `python` builds.
 test-python-under: OTHER = target/venv-$(shell $(PYTHON) -c 'import sys; print(sys.implementation.cache_tag)')
-test-python-under: python
+test-python-under: toolchain gfortran
 	@test -n "$(PYTHON)" || { echo "Name the interpreter: make $@ PYTHON=python3.13"; exit 1; }
 	$(PYTHON) -m venv $(OTHER)
 	$(OTHER)/bin/pip install -q "pip>=25.1"
-	$(OTHER)/bin/pip install -q --group dev "cloudpickle>=3,<4"
-	echo "$(CURDIR)/python" > "$$($(OTHER)/bin/python -c 'import site; print(site.getsitepackages()[0])')/stencil.pth"
+	$(OTHER)/bin/pip install -q --group dev
+	. $(OTHER)/bin/activate && maturin develop --locked
 	$(OTHER)/bin/pytest -q --numprocesses auto --maxprocesses 6 --dist worksteal
 
 test-dashboard: debug-build chromium .venv/ready

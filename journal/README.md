@@ -70,6 +70,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [replay-checksums.md](replay-checksums.md): a checksum is an ordinary reduction, so the record of values checks fetches, outputs and input files.
 - [python-kernels.md](python-kernels.md): a process for each core on shared memory; yielding beats spinning and sleeping.
 - [numpy-answers.md](numpy-answers.md): corners, land, named axes, integers, messages, loops and random numbers; which to make right, and which to refuse.
+- [kernel-contract.md](kernel-contract.md): guessing whether a kernel's change matters corrupted files and erred both ways; refuse every undeclared change instead.
 - [snapshots.md](snapshots.md): what a Python kernel sees; guards from the pickler, written pages against comparing, and changed words as parameters.
 - [zarr-output.md](zarr-output.md): stage, settle, then publish; writes that need only be repeatable.
 

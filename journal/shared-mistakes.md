@@ -113,43 +113,31 @@ Four reasonable scripts are no longer refused: a count of calls that nothing rea
 The 238 Python tests of 80b0278, apart from its fault tests, were run against the new package, and 12 fail. Four expected wrong answers about corners and masks, two expected a refusal, two use private functions,
 two expected NumPy scalars to arrive as `int` and `float`, and two expected Numba to see a changed constant, which plain Python does not. The hunt also found [a slow switch between kernels](snapshots.md#changing-kernels).
 
-## Wrong answers that are still known
+## What became of the known wrong answers
 
-This is the one list. Each gives no error.
+The hunts ended with fourteen kinds of silent wrong answer, and each hunt had found more. They were replaced by [a contract](kernel-contract.md), under which each kind is
+a bug that has been fixed, a breach that `stencil run --check` finds, or a [documented deviation](../docs/kernel-contract.md#deviations-from-plain-python). The reruns and
+trials in the tables above are gone.
 
-**Checks that are samples**
-
-1. State in a captured array or cache that only the kernel reads, or in a native library's variables, and that matters in few tasks.
-2. With `tiles="auto"`, a kernel that depends on its tile only at a rare step.
-3. Land in a subtotal: of a C or Fortran kernel that has a field which is zero there; of a Python kernel that takes lists, messages or a generator; of a task that is not sampled; or a count such as `u.size`.
-   Also sea cells that are selected with a captured mask and happen to have the tile's shape.
-
-**What kernels share**
-
-4. What one kernel leaves in a setting or a shared array, if no process runs both it and the kernel that depends on it, or if the driver reads that setting.
-5. A cache that a *kernel* filled starts empty after the driver changes what it was computed from. Plain Python would keep the stale entry.
-6. A plain `for` over a set of strings has another order in a kernel than in the driver, and so may a set of numbers from which some were removed.
-7. Files that compiled code opens, as NetCDF does, neither wait for kernels nor are spared by reruns.
-8. Settings that [an installed package hides](snapshots.md#what-remains). A native library that the driver configures through `ctypes`, or that
-   falls back on a default where [a worker lacks the working directory](hunt-native-restart.md#what-remains).
-
-**Values and loops**
-
-9. Workers have no boolean type. So the minimum or maximum of a kernel's booleans reaches another kernel as an `int`; `~` is logical for 0 and 1, and inside `repeat`; and `&` and `|` are logical if one side is a comparison.
-10. Values have 64 bits whatever the field, and the minimum of no terms is infinity where NumPy raises. Scripts for 80b0278 may rely on both.
-11. A variable is changed in place by `+=`, like an array. An alias is noticed only in the function that sets it.
-12. `break` in a `repeat` block ends the recording, and not the workers' loop.
-
-**Labels and restarts**
-
-13. DataFrames, uploads to a `job.array`, results of `map_overlap`, and axes with unrelated names and no coordinates go by position. An output gives levels names of its own.
-14. Under declared state, [an edited initial value of a field is ignored, and some objects lose their identity](hunt-native-restart.md).
-
-Still refused, though they worked in 80b0278: a flag or a timer that a kernel sets, a `defaultdict` or an unsorted sparse matrix that reading alters and that the driver uses later,
-and a changed constant of a Numba function. Captures beyond 224 MiB are refused too.
+| Kind | Now |
+|---|---|
+| 1. State in a captured array or cache that only the kernel reads | Refused at the task that changes it. In declared scratch, a cache of `functools` or a native library, it is a breach |
+| 2. With automatic tiles, a kernel that depends on its tile only at a rare step | A breach |
+| 3. Land in a subtotal | A Python subtotal must take `TASK`. Counting land all the same is a breach |
+| 4. What one kernel leaves in a setting or a shared array for another | A setting ends with its task, and the array is refused. Relying on either is a breach |
+| 5. A cache that a kernel filled, after the driver has changed what it was computed from | A breach |
+| 6. The order of a set of strings | A breach |
+| 7. Files that compiled code opens | No Python kernel is rerun, so none is written twice. Changing an input before `job.wait()` is a breach |
+| 8. Settings that a package hides, or a library that the driver configures through `ctypes` | A breach; use `job.setup`. A missing working directory fails by name |
+| 9. Workers had no boolean type | Fixed |
+| 10. Values have 64 bits, and the minimum of no terms is infinity | A deviation |
+| 11. `+=` changes a variable in place | A deviation |
+| 12. `break` in a `repeat` block | Refused |
+| 13. Some labelled data goes by position | A deviation |
+| 14. Under declared state, an edited initial value is ignored, and some objects lose their identity | The first is a deviation, and the second a breach |
 
 ## What remains
 
 - The watch over what kernels capture, and processes that outlived their jobs, [have been replaced](snapshots.md).
 - A kernel's own assignments follow NumPy's casts. Loops, integers, corners and masks [were fixed later](numpy-answers.md).
-- Each search found more, so there are likely to be others.
+- A wrong answer from a script that keeps the contract, or that passes the check, is a bug like any other.

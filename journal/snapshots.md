@@ -61,6 +61,8 @@ only floats in variables have changed, their bytes are patched in the image (`_s
 
 ## Kernels that change what they captured
 
+*The reruns in this section, and the guess about the working directory in the next, were [replaced by a contract](kernel-contract.md).*
+
 A kernel's process uses the same guards after each task. A change is refused if other code can read that object, or if a number was
 rebound. Otherwise the task is run again on the used copy and on a fresh one, and must give the same results. Making captures
 read-only would have been simpler, but scratch buffers and caches are ordinary NumPy style. One wrong guess: that reading changes
@@ -92,12 +94,7 @@ So the target of 5 us is met in the driver, and missed for the whole launch, in 
 
 ## What remains
 
-- Reruns, and checks that take over 20 us, happen on a kernel's first 2 to 8 tasks in each process, at each new change, and then for
-  0.5% of that kernel's own time for each of four kinds of check. State in an
-  array or cache that only the kernel reads, and that rarely affects a result, can be missed.
 - Settings that an installed package keeps in compiled code, or deeper than three attributes, are sent only for the libraries
   listed in `_capture/settings.py`. An inherited environment variable that only compiled code reads is sent if an extension module holds its
   name, or the kernel uses `subprocess` or `ctypes`.
 - A job's kernels can capture 224 MiB at once, because a joining worker gets the schema in one message.
-- A captured container that keeps growing declares a small kernel for each length, and those are never dropped.
-- [One list](shared-mistakes.md#wrong-answers-that-are-still-known) has the wrong answers that are known.
