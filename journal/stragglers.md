@@ -13,7 +13,7 @@ The first version noticed what died or fell silent for 3 s, and nothing else. An
 
 Each has an innocent twin: a long kernel, a noisy neighbour, a congested link, an operator's kill. So for each we looked for evidence
 that the twin cannot produce, and where there is none, for a rule whose mistakes cost a bounded amount. The alternatives below were
-rejected by reasoning and were not built. The settings are in `controller/src/leader/tolerances.rs`.
+rejected by reasoning and were not built. The time limits are in `controller/src/leader/tolerances.rs`.
 
 ## Stuck tasks
 

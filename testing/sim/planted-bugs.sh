@@ -65,7 +65,7 @@ never_hold_back() {
 # Every answer is still right once the link heals, so only the check of liveness can tell.
 keep_a_machine_whose_link_is_broken() {
     expected='stalled for' first_seed=2000000
-    plant controller/src/leader/health.rs 'take(known.len() + 1)' 'take(known.len())'
+    plant controller/src/leader/health/incidents.rs 'take(known.len() + 1)' 'take(known.len())'
 }
 
 bear_with_a_stuck_task_for_long() {

@@ -156,7 +156,12 @@ impl JobCoordinator {
                 && job.allocation.ranks_on(&machine).next().is_some()
                 && !checkpoints.cut_off.insert(machine.clone())
             {
-                scene.leave_out_cut_off(machine);
+                scene.health.quarantine_unreachable(
+                    machine,
+                    scene.state,
+                    scene.registry,
+                    scene.out,
+                );
             }
         }
     }

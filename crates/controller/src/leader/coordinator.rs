@@ -13,11 +13,11 @@ use super::driver::Session;
 use super::driver_absence::DriverAbsence;
 use super::fault_set::FaultSet;
 use super::grants::Assignments;
-use super::health::Health;
+use super::health::{Health, JobNeeds};
 use super::hosting::Hosting;
 use super::ledger::Ledger;
 use super::memory_admission::MemoryAdmission;
-use super::notices::Notices;
+use super::notices::{Notices, Topic};
 use super::overruns::Overruns;
 use super::pace::Pacer;
 use super::printing::Transcript;
@@ -160,6 +160,11 @@ impl JobCoordinator {
             self.mention_setbacks(scene.job);
             self.balance(scene);
         }
+    }
+
+    pub fn needs(&self) -> JobNeeds {
+        let lacks_workers = self.notices.get(Topic::Workers).is_some();
+        JobNeeds { state_bytes: self.view.assignments.state_bytes, lacks_workers }
     }
 
     pub fn traffic(&self, job: &Job, out: &Output) -> Traffic {

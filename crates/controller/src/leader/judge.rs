@@ -79,17 +79,10 @@ impl Leader {
         }
         for job in state.live.values().filter(|job| job.started) {
             let leaving = job.allocation.ranks_on(&machine).count();
-            let spares = job.allocation.spares().filter_map(|name| self.registry.usable(name));
-            let others = spares.chain(self.registry.idle(state)).filter(|w| stays(&w.name.machine));
-            let kept = job
-                .allocation
-                .staying()
-                .map(|(_, worker)| worker)
-                .filter(|w| stays(&w.name.machine));
-            let memory = kept
-                .chain(others.take(leaving))
-                .map(|w| w.memory_bytes)
-                .reduce(u64::saturating_add);
+            let others = self.registry.replacements(job, state).filter(|w| stays(&w.name.machine));
+            let present = job.allocation.staying().map(|(_, worker)| worker);
+            let after = present.filter(|w| stays(&w.name.machine)).chain(others.take(leaving));
+            let memory = after.map(|worker| worker.memory_bytes).reduce(u64::saturating_add);
             let needed = self.jobs.get(&job.id).map_or(0, |job| job.view.assignments.state_bytes);
             if leaving > 0 && memory < Some(needed) {
                 let name = &job.spec.name;

@@ -21,7 +21,6 @@ mod hosting;
 mod judge;
 mod ledger;
 mod limits;
-mod links;
 mod memory_admission;
 mod nodes;
 mod notices;
@@ -29,8 +28,6 @@ mod output;
 mod overruns;
 mod pace;
 mod printing;
-mod probation;
-mod quarantine;
 mod record;
 mod recovery;
 mod registry;
@@ -38,7 +35,6 @@ mod requests;
 mod slow_eviction;
 mod status;
 mod status_snapshot;
-mod stutter;
 mod tolerances;
 mod traces;
 mod used_workers;
@@ -104,7 +100,7 @@ impl Leader {
             out: Output::new(term, now.wall_ms),
             registry: registry::Registry::new(timeouts),
             inventory: Inventory::new(0, timeouts),
-            health: health::Health::new(tolerances::Tolerances::new(timeouts)),
+            health: health::Health::new(timeouts),
             allocator: Default::default(),
             requests: Default::default(),
             exports: Default::default(),
@@ -153,9 +149,7 @@ impl Leader {
                     }
                     self.allocator.hurry();
                     self.jobs.entry(assignment.job).and_modify(|job| job.unassign(assignment));
-                    let conn = self.registry.session(&worker);
-                    conn.into_iter()
-                        .for_each(|c| self.out.tell_worker(c, ToWorker::Leave(assignment)));
+                    self.registry.tell_worker(&mut self.out, &worker, ToWorker::Leave(assignment));
                 }
                 Effect::Strayed { job: id, key, refusal } => {
                     self.coordinate(state, id, |job, scene| {
@@ -225,7 +219,9 @@ impl Leader {
     fn review(&mut self, state: &State) {
         self.drop_silent_machines(state);
         self.restart_used_workers(state);
-        self.review_quarantines(state);
+        let needs = |id| self.jobs.get(&id).map(JobCoordinator::needs).unwrap_or_default();
+        let (registry, now_ms, out) = (&self.registry, self.now_ms(), &mut self.out);
+        self.health.review(health::Review { state, registry, needs: &needs, out, now_ms });
         let ended = self.drivers.values().filter(|id| !state.live.contains_key(id));
         self.dirty.extend(ended);
         for &id in state.live.keys() {

@@ -20,7 +20,7 @@ impl Leader {
         };
         let now = self.now_ms();
         self.inventory.on_message(&machine, &message, now);
-        self.health.stutter.on_heard(&machine, now);
+        self.health.on_heard(&machine, None, now);
         let Some(node) = self.registry.nodes.get_mut(&machine) else { return };
         node.heard_ms = now;
         match message {
@@ -93,7 +93,7 @@ impl Leader {
         }
         self.inventory.connect(&hello);
         self.inventory.set_drained(&machine, state.is_drained(&machine));
-        self.health.stutter.on_connected(&machine, now);
+        self.health.on_connected(&machine, now);
         self.registry.add_node(conn, hello, now);
         self.drop_ended_workers(state, &machine);
     }

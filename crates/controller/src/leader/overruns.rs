@@ -12,6 +12,11 @@ use stencil_protocol::{RankId, Tick};
 
 use super::tolerances::Tolerances;
 
+/// A task may run this many times as long as the longest task of its kernel so far.
+const LONGEST_FACTOR: u64 = 4;
+/// Its limit is multiplied by this for each sign that it may simply be long.
+const LENIENCY: u64 = 20;
+
 /// What the probes of one job have found. It outlasts rollbacks.
 #[derive(Default)]
 pub(super) struct Overruns {
@@ -100,7 +105,7 @@ impl Overruns {
         // A kernel that was restarted and then proved to be long shows that this job has long tasks.
         let restarted = self.restarts.keys().filter_map(|(other, _)| self.longest_ms.get(other));
         let longest_ms = restarted.fold(self.longest_ms.get(kernel)?, Ord::max);
-        let usual = longest_ms.saturating_mul(tolerances.task_factor);
+        let usual = longest_ms.saturating_mul(LONGEST_FACTOR);
         let limit = Some(usual.max(tolerances.task_min_ms)).filter(|&limit| age_ms >= limit)?;
         let has_company = self.running.values().flatten().any(|other| {
             other.kernel == *kernel
@@ -109,7 +114,7 @@ impl Overruns {
         });
         let restarts = self.restarts.get(&(*kernel, *iteration)).copied().unwrap_or(0);
         let signs = restarts + u32::from(has_company || task.is_cold);
-        Some(limit.saturating_mul(tolerances.task_leniency.saturating_pow(signs)))
+        Some(limit.saturating_mul(LENIENCY.saturating_pow(signs)))
     }
 }
 

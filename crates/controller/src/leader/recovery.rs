@@ -170,7 +170,7 @@ impl JobCoordinator {
             self.notices.set(Topic::Workers, self.has_heard_all(scene).then_some(&text));
             return false;
         };
-        scene.record(incident, verdict);
+        scene.health.record(incident, verdict, scene.state, scene.out);
         let rollback = AttemptOp::Rollback(Box::new(rollback));
         self.rearranging = scene.out.propose_for_attempt(scene.job, rollback);
         true
@@ -214,11 +214,10 @@ impl JobCoordinator {
                 && !job.unlike.contains_key(machine)
                 && !scene.state.excluded.contains_key(machine)
         };
-        let spares = job.allocation.spares().filter_map(|name| registry.usable(name));
         // Only a commit or this rollback frees those, so nothing else would offer them.
         let leavers = job.allocation.iter().filter(|(_, rank)| rank.left.is_some());
         let leavers = leavers.filter_map(|(_, rank)| registry.usable(&rank.info.name));
-        let mut others = spares.chain(registry.idle(scene.state)).chain(leavers).filter(is_fit);
+        let mut others = registry.replacements(job, scene.state).chain(leavers).filter(is_fit);
         let (mut gone, mut new_workers, mut memory) = (BTreeSet::new(), Vec::new(), 0_u64);
         for (id, worker) in job.allocation.staying() {
             let is_kept = !lost.contains_key(&id)

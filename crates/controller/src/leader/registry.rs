@@ -5,10 +5,12 @@ use std::net::SocketAddr;
 
 use stencil_protocol::client::Resources;
 use stencil_protocol::node::{Hello, WorkerProcess};
-use stencil_protocol::worker::{self, WorkerInfo};
+use stencil_protocol::worker::{self, ToWorker, WorkerInfo};
 use stencil_protocol::{Incarnation, JobId, MachineName, Timeouts, WorkerName};
 
+use super::Output;
 use super::used_workers::UsedWorkers;
+use crate::state::Job;
 use crate::{ConnId, State};
 
 /// A node, as of its latest session.
@@ -130,6 +132,11 @@ impl Registry {
         self.sessions.get(&worker.name)?.get(&worker.incarnation).copied()
     }
 
+    /// Sends a message to this very run of a worker, if it is connected.
+    pub fn tell_worker(&self, out: &mut Output, worker: &WorkerInfo, message: ToWorker) {
+        self.session(worker).into_iter().for_each(|conn| out.tell_worker(conn, message.clone()));
+    }
+
     pub fn has_session(&self, name: &WorkerName, incarnation: Incarnation) -> bool {
         self.sessions.get(name).is_some_and(|runs| runs.contains_key(&incarnation))
     }
@@ -187,6 +194,15 @@ impl Registry {
     /// In order of name, so that one machine's workers get neighbouring partitions.
     pub fn all_usable(&self) -> impl Iterator<Item = &WorkerInfo> {
         self.sessions.keys().filter_map(|name| self.usable(name))
+    }
+
+    /// The workers that could take the place of one of a job's ranks: its spares, and then idle ones.
+    pub fn replacements<'a>(
+        &'a self,
+        job: &'a Job,
+        state: &'a State,
+    ) -> impl Iterator<Item = &'a WorkerInfo> {
+        job.allocation.spares().filter_map(|name| self.usable(name)).chain(self.idle(state))
     }
 
     /// The usable workers that may be given work, and that no job holds.

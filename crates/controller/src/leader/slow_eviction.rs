@@ -13,6 +13,8 @@ use super::Scene;
 use super::grants::Assignments;
 use super::tolerances::Tolerances;
 
+/// What a rollback is taken to cost beside the work that it undoes.
+const ROLLBACK_OVERHEAD_MS: u64 = 15_000;
 /// The rate at which a machine is expected to send its partitions.
 const MOVE_BYTES_PER_SECOND: f64 = 100e6;
 
@@ -40,8 +42,7 @@ impl SlowEviction {
                 job.allocation.ranks_on(machine).filter_map(|worker| job.allocation.rank(worker));
             ranks.filter_map(|rank| job.allocation.get(rank)).any(|rank| rank.left.is_some())
         });
-        let shares =
-            leaving.map(|machine| (machine, scene.health.stutter.latest_share(machine, now)));
+        let shares = leaving.map(|machine| (machine, scene.health.lost_share(machine, now)));
         let Some((machine, share)) = shares.max_by(|a, b| a.1.total_cmp(&b.1)) else {
             self.0 = None;
             return None;
@@ -58,7 +59,7 @@ impl SlowEviction {
         wait.stalled_ms = if has_committed { 0.0 } else { wait.stalled_ms + lost_ms };
 
         let tolerances = Tolerances::new(scene.timeouts);
-        let rollback_ms = wait.unsaved_ms + tolerances.rollback_overhead_ms;
+        let rollback_ms = wait.unsaved_ms + ROLLBACK_OVERHEAD_MS;
         let hosted =
             job.allocation.ranks_on(machine).filter_map(|worker| job.allocation.rank(worker));
         let bytes: f64 = hosted.map(|rank| ranks.state_bytes_of(rank) as f64).sum();

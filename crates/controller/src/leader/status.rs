@@ -82,7 +82,7 @@ impl Leader {
             DrainState::Unknown
         } else if self.registry.node_conn(machine).is_none() {
             DrainState::Absent
-        } else if jobs().any(|job| job.allocation.ranks_on(machine).next().is_some()) {
+        } else if jobs().any(|job| job.allocation.has_ranks_on(machine)) {
             DrainState::Working
         } else if !is_needed {
             DrainState::Safe

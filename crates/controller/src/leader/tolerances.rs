@@ -2,37 +2,23 @@
 
 use stencil_protocol::Timeouts;
 
-/// The settings of straggler detection. Times scale with the cluster's [`Timeouts`], and the figures
+/// The times of straggler detection. They scale with the cluster's [`Timeouts`], and the figures
 /// in the comments are for the default ones.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Tolerances {
     /// How often the workers of a job that is not advancing are asked what they are doing: 5 s.
     pub probe_every_ms: u64,
     /// A task may always run this long after a probe first finds it: 15 s.
     pub task_min_ms: u64,
-    /// It may also run this many times as long as the longest task of its kernel so far.
-    pub task_factor: u64,
-    /// Its limit is multiplied by this for each sign that it may simply be long.
-    pub task_leniency: u64,
 
     /// A machine stutters if it loses too much of three consecutive windows of this length: 6 s.
     pub stutter_window_ms: u64,
-    /// The least share of a window that counts as too much, beyond what a typical machine loses.
-    pub stutter_share_min: f64,
-    /// How much more than the cost of doing without the machine that share must also be.
-    pub stutter_margin: f64,
-    /// A machine that loses less than this share is steady.
-    pub steady_share_max: f64,
-    /// What a rollback is taken to cost beside the work that it undoes: 15 s.
-    pub rollback_overhead_ms: u64,
     /// What a job may lose to an evicted machine between two commits, beside moving data: 12 s.
     pub eviction_stall_ms: u64,
     /// The shortest gap between a machine's messages that counts as lost time: 0.8 s.
     pub gap_min_ms: u64,
     /// The part of such a gap that may be ordinary delay: 0.4 s.
     pub gap_allowance_ms: u64,
-    /// The weight of a gap beside a pause. It is lower, since heavy traffic also causes gaps.
-    pub gap_weight: f64,
 
     /// How long a rollback is held against a machine: 5 min.
     pub incident_memory_ms: u64,
@@ -42,6 +28,10 @@ pub(super) struct Tolerances {
     pub link_batch_ms: u64,
     /// How often the links of a quarantined machine are tested: 1 s.
     pub link_test_every_ms: u64,
+    /// How long a successful test counts. One test may be late, but not two: 2.5 s.
+    pub link_test_valid_ms: u64,
+    /// How long machines may take to find a new leader, which until then readmits none: 3 s.
+    pub reconnection_ms: u64,
     /// How long a machine must be healthy to end its first quarantine: 2 s.
     pub probation_first_ms: u64,
     /// The same for its second, which doubles with each further one: 30 s.
@@ -56,21 +46,16 @@ impl Tolerances {
         Self {
             probe_every_ms: 5 * failure / 3,
             task_min_ms: 5 * failure,
-            task_factor: 4,
-            task_leniency: 20,
             stutter_window_ms: 2 * failure,
-            stutter_share_min: 0.25,
-            stutter_margin: 0.15,
-            steady_share_max: 0.1,
-            rollback_overhead_ms: 15_000,
             eviction_stall_ms: 4 * failure,
             gap_min_ms: 4 * heartbeat,
             gap_allowance_ms: 2 * heartbeat,
-            gap_weight: 0.75,
             incident_memory_ms: 100 * failure,
             quarantine_ms: 40 * failure,
             link_batch_ms: (failure / 2).max(1500),
             link_test_every_ms: failure / 3,
+            link_test_valid_ms: 5 * (failure / 3) / 2,
+            reconnection_ms: failure,
             probation_first_ms: 2 * failure / 3,
             probation_second_ms: 10 * failure,
             probation_max_ms: 320 * failure,

@@ -18,12 +18,15 @@ impl Leader {
             return self.out.close(conn);
         };
         let machine = &worker.name.machine;
-        self.health.stutter.on_heard(machine, now);
+        let pause_ms = if let FromWorker::Paused { ms } = message { Some(ms) } else { None };
+        self.health.on_heard(machine, pause_ms, now);
         let assignment = match &mut message {
-            FromWorker::Hello(_) | FromWorker::Pong => return,
-            FromWorker::Paused { ms } => return self.health.stutter.on_paused(machine, *ms, now),
+            FromWorker::Hello(_) | FromWorker::Pong | FromWorker::Paused { .. } => return,
             FromWorker::LinkWorks { address } => {
-                return self.on_link_works(machine.clone(), *address);
+                let to = self.registry.all_usable().find(|worker| worker.address == *address);
+                return to
+                    .iter()
+                    .for_each(|to| self.health.on_link_works(machine, &to.name.machine, now));
             }
             FromWorker::Traced(number, trace) => {
                 return self.on_traced(conn, *number, std::mem::take(trace));

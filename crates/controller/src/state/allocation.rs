@@ -51,6 +51,10 @@ impl Allocation {
         self.ids.range(name(0)..=name(u32::MAX)).map(|(_, id)| &self.ranks[id].info)
     }
 
+    pub fn has_ranks_on(&self, machine: &MachineName) -> bool {
+        self.ranks_on(machine).next().is_some()
+    }
+
     /// The ranks that no patch takes out.
     pub fn staying(&self) -> impl Iterator<Item = (RankId, &WorkerInfo)> {
         self.iter().filter(|(_, m)| m.left.is_none()).map(|(id, rank)| (id, &rank.info))

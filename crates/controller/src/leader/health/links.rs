@@ -58,8 +58,8 @@ impl<'a> BrokenLinks<'a> {
         self
     }
 
-    pub fn touch(&self, machine: &MachineName) -> bool {
-        self.ends.contains_key(machine)
+    pub fn machines(&self) -> impl Iterator<Item = &'a MachineName> {
+        self.ends.keys().copied()
     }
 
     pub fn others(&self, machine: &'a MachineName) -> &BTreeSet<&'a MachineName> {
@@ -78,9 +78,12 @@ impl<'a> BrokenLinks<'a> {
         cover
     }
 
-    /// One that is another's only trouble, which is never a mistake; or else the one in the most
-    /// broken pairs; and of two, the one that is leaving, since it could never hand its partitions over
-    /// to the other; or else the one that cannot be reached.
+    /// The machine to leave out next. The criteria are, in order:
+    ///
+    /// 1. It is at the other end of some machine's only broken link. A smallest cover can include it.
+    /// 2. It has the most broken links.
+    /// 3. It is leaving anyway, and could never hand its partitions over across that link.
+    /// 4. It was most often the one that could not be reached.
     fn worst(&self) -> Option<&'a MachineName> {
         let rank = |end: &End| {
             let is_sole_fault = end.others.iter().any(|other| self.ends[other].others.len() == 1);

@@ -1,0 +1,95 @@
+//! Finds the machines that do more harm than good, keeps work off them, and lets them back
+//! (`journal/stragglers.md`).
+//!
+//! A machine is quarantined for one of four reasons: it stutters, it has caused several rollbacks,
+//! its links are broken, or its checkpoints reach no store. The quarantine itself is in the log. The
+//! evidence for it is kept here, and is lost with the leader.
+//!
+//! - `machine`: what is known of one machine.
+//! - `incidents`: quarantines that follow from rollbacks. `links` chooses the end of a broken link.
+//! - `quarantine`: the periodic review, which evicts machines that stutter and ends quarantines.
+
+mod incidents;
+mod links;
+mod machine;
+mod quarantine;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use stencil_protocol::{MachineName, Timeouts};
+
+pub(super) use self::incidents::{Incident, MachineActions};
+use self::machine::MachineRecord;
+pub(super) use self::quarantine::{JobNeeds, Review};
+use super::Proposal;
+use super::tolerances::Tolerances;
+
+/// What this leader has seen of the machines' health.
+#[derive(Default)]
+pub(super) struct Health {
+    tolerances: Tolerances,
+    machines: BTreeMap<MachineName, MachineRecord>,
+    /// The recent rollbacks, oldest first.
+    incidents: VecDeque<Incident>,
+    /// When a test last got through from the first machine to the second.
+    tested_links: BTreeMap<(MachineName, MachineName), u64>,
+    /// The latest eviction or readmission.
+    proposal: Proposal,
+    next_review_ms: u64,
+}
+
+impl Health {
+    pub fn new(timeouts: Timeouts) -> Self {
+        Self { tolerances: Tolerances::new(timeouts), ..Self::default() }
+    }
+
+    /// The machine's node has connected. Its absence until now was a failure, and not a stutter.
+    pub fn on_connected(&mut self, machine: &MachineName, now_ms: u64) {
+        self.record_of(machine).on_connected(now_ms);
+    }
+
+    /// The machine's node, or one of its workers, has sent a message. That may tell of a pause from
+    /// which the worker has just woken.
+    pub fn on_heard(&mut self, machine: &MachineName, pause_ms: Option<u64>, now_ms: u64) {
+        if let Some(record) = self.machines.get_mut(machine) {
+            record.on_heard(pause_ms, now_ms, &self.tolerances);
+        }
+    }
+
+    /// A test of the link from one machine to another has got through.
+    pub fn on_link_works(&mut self, from: &MachineName, to: &MachineName, now_ms: u64) {
+        self.tested_links.retain(|_, at_ms| *at_ms + self.tolerances.link_test_valid_ms > now_ms);
+        self.tested_links.insert((from.clone(), to.clone()), now_ms);
+    }
+
+    /// The share of the latest window in which a machine did not run.
+    pub fn lost_share(&self, machine: &MachineName, now_ms: u64) -> f64 {
+        self.machines.get(machine).map_or(0.0, |it| it.lost_share(1, now_ms, &self.tolerances))
+    }
+
+    /// Whether recent tests got through in both directions.
+    fn link_works(&self, one: &MachineName, other: &MachineName, now_ms: u64) -> bool {
+        [(one, other), (other, one)].into_iter().all(|(from, to)| {
+            let at_ms = self.tested_links.get(&(from.clone(), to.clone()));
+            at_ms.is_some_and(|at_ms| at_ms + self.tolerances.link_test_valid_ms > now_ms)
+        })
+    }
+
+    fn record_of(&mut self, machine: &MachineName) -> &mut MachineRecord {
+        self.machines.entry(machine.clone()).or_default()
+    }
+
+    /// Begins a probation, and returns for how long the machine must be healthy to pass it. That
+    /// grows each time, so that a fault which comes and goes does not cost a rollback each time.
+    fn begin_probation(&mut self, machine: &MachineName, now_ms: u64) -> u64 {
+        let Tolerances { probation_first_ms, probation_second_ms, probation_max_ms, .. } =
+            self.tolerances;
+        for record in self.machines.values_mut() {
+            record.probations.take_if(|it| it.latest_ms + 2 * probation_max_ms <= now_ms);
+        }
+        match self.record_of(machine).begin_probation(now_ms).checked_sub(2) {
+            None => probation_first_ms,
+            Some(doublings) => (probation_second_ms << doublings.min(16)).min(probation_max_ms),
+        }
+    }
+}

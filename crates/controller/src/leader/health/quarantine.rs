@@ -1,0 +1,177 @@
+//! The periodic review, which evicts machines that stutter and ends quarantines.
+
+use stencil_protocol::worker::{ToWorker, WorkerInfo};
+use stencil_protocol::{JobId, MachineName};
+
+use super::Health;
+use super::machine::STUTTER_WINDOWS;
+use crate::State;
+use crate::leader::Output;
+use crate::leader::registry::Registry;
+use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
+
+/// A machine stutters if it loses this share of its time, beyond what a typical machine loses.
+const STUTTER_SHARE_MIN: f64 = 0.25;
+/// It is evicted only if that share also exceeds the cost of doing without it by this much.
+const STUTTER_MARGIN: f64 = 0.15;
+/// A machine that loses less than this share is steady.
+const STEADY_SHARE_MAX: f64 = 0.1;
+/// The most machines to which one quarantined machine's links are tested.
+const TESTED_PEERS_MAX: usize = 8;
+
+/// What a job needs of the cluster, beyond what the log says.
+#[derive(Default)]
+pub struct JobNeeds {
+    pub state_bytes: u64,
+    pub lacks_workers: bool,
+}
+
+/// What one review reads, and where its proposals and messages go.
+pub struct Review<'a> {
+    pub state: &'a State,
+    pub registry: &'a Registry,
+    pub needs: &'a dyn Fn(JobId) -> JobNeeds,
+    pub out: &'a mut Output,
+    pub now_ms: u64,
+}
+
+impl Health {
+    /// Quarantines or readmits at most one machine, since each decision bears on the next.
+    pub fn review(&mut self, mut review: Review) {
+        let Review { registry, now_ms, .. } = review;
+        // A node that is held up by itself holds no job up. Its workers' answers show that.
+        for (machine, record) in &mut self.machines {
+            if record.take_ping(self.tolerances.gap_allowance_ms, now_ms)
+                && let Some(worker) = registry.usable_on(machine)
+            {
+                registry.tell_worker(review.out, worker, ToWorker::Ping);
+            }
+        }
+        if !review.out.is_applied(self.proposal) || now_ms < self.next_review_ms {
+            return;
+        }
+        self.next_review_ms = now_ms + self.tolerances.link_test_every_ms;
+        if let Some(op) = self.readmission(&mut review).or_else(|| self.eviction(&review)) {
+            (self.proposal, self.next_review_ms) = (review.out.propose(op), now_ms);
+        }
+    }
+
+    /// Quarantines the worst stuttering machine whose jobs would be faster without it. Its
+    /// partitions then move off it with no rollback.
+    fn eviction(&mut self, review: &Review) -> Option<Op> {
+        let Review { state, registry, now_ms, .. } = *review;
+        let is_worth_evicting = |&(machine, lost): &(&MachineName, f64)| {
+            let hosted = state.live.values().filter(|job| job.allocation.has_ranks_on(machine));
+            let costs = hosted.map(|job| cost_of_losing(machine, job, review));
+            let is_repaid = |cost| lost >= cost + STUTTER_MARGIN;
+            lost >= STUTTER_SHARE_MIN
+                && !state.excluded.contains_key(machine)
+                && costs.reduce(f64::max).is_some_and(is_repaid)
+        };
+        let losses = self.excess_losses(STUTTER_WINDOWS, review);
+        let worst = losses.into_iter().rfind(is_worth_evicting);
+        let (machine, lost) = worst.filter(|_| registry.quarantine_room(state) > 0)?;
+        let reason = format!("it keeps stalling, for {:.0}% of the time", lost * 100.0);
+        let healthy_ms = self.begin_probation(machine, now_ms);
+        let until = QuarantineEnd::Probation { healthy_ms, peers: Vec::new() };
+        Some(Op::Quarantine(machine.clone(), Quarantine { reason, until }))
+    }
+
+    /// Tests the machines that are on probation, and finds a quarantine that should end.
+    fn readmission(&mut self, review: &mut Review) -> Option<Op> {
+        let Review { state, registry, needs, now_ms, .. } = *review;
+        if state.excluded.is_empty() || now_ms <= self.tolerances.reconnection_ms {
+            return None;
+        }
+        // A queued job counts only if none is running, since it may just be waiting its turn.
+        let any_runs = state.live.values().any(|job| job.started);
+        let is_short = |job: &Job| (job.started || !any_runs) && needs(job.id).lacks_workers;
+        let is_needed =
+            registry.all_usable().all(|it| state.excluded.contains_key(&it.name.machine))
+                || state.live.values().any(is_short);
+        // An end that is too far off was set by a clock that was ahead of this one.
+        let to_come =
+            review.out.wall_ms + 1..review.out.wall_ms + 2 * self.tolerances.quarantine_ms;
+        let mut unsteady = self.excess_losses(1, review);
+        unsteady.retain(|(_, lost)| *lost >= STEADY_SHARE_MAX);
+        for (machine, exclusion) in &state.excluded {
+            let Exclusion::Quarantined(quarantine) = exclusion else { continue };
+            let ended = match &quarantine.until {
+                QuarantineEnd::Time { wall_ms } => {
+                    (!to_come.contains(wall_ms)).then_some("its quarantine has run out")
+                }
+                QuarantineEnd::Probation { healthy_ms, peers } => {
+                    let is_healthy = self.test_links(machine, peers, review)
+                        && unsteady.iter().all(|(other, _)| *other != machine);
+                    let so_far_ms = self.record_of(machine).observe_probation(is_healthy, now_ms);
+                    (so_far_ms >= *healthy_ms).then_some("it is healthy again")
+                }
+            };
+            if let Some(reason) =
+                ended.or(is_needed.then_some("a job has too few workers without it"))
+            {
+                self.on_readmitted(machine, now_ms);
+                return Some(Op::Readmit { machine: machine.clone(), reason: reason.into() });
+            }
+        }
+        None
+    }
+
+    /// Forgets the broken links that have been seen to work again.
+    fn on_readmitted(&mut self, machine: &MachineName, now_ms: u64) {
+        self.record_of(machine).is_cut_off = false;
+        let mut incidents = std::mem::take(&mut self.incidents);
+        incidents
+            .iter_mut()
+            .for_each(|it| it.links.retain(|(a, b)| !self.link_works(a, b, now_ms)));
+        self.incidents = incidents;
+    }
+
+    /// Starts a test of each link between a machine and those of `peers` that may have work. Returns
+    /// whether the machine is there, and the latest tests all got through.
+    fn test_links(
+        &self,
+        machine: &MachineName,
+        peers: &[MachineName],
+        review: &mut Review,
+    ) -> bool {
+        let Review { state, registry, now_ms, .. } = *review;
+        let Some(own) = registry.usable_on(machine) else { return false };
+        let peers = peers.iter().filter(|peer| !state.excluded.contains_key(peer));
+        let mut all_work = true;
+        for other in peers.filter_map(|peer| registry.usable_on(peer)).take(TESTED_PEERS_MAX) {
+            registry.tell_worker(review.out, own, ToWorker::TestLink { address: other.address });
+            registry.tell_worker(review.out, other, ToWorker::TestLink { address: own.address });
+            all_work &= self.link_works(machine, &other.name.machine, now_ms);
+        }
+        all_work
+    }
+
+    /// The share of time that each machine with workers has lost in all of the latest few `windows`,
+    /// in rising order. What a typical machine loses is held against none.
+    fn excess_losses<'a>(&self, windows: u64, review: &Review<'a>) -> Vec<(&'a MachineName, f64)> {
+        let Review { registry, now_ms, .. } = *review;
+        let lost = |name| self.machines[name].lost_share(windows, now_ms, &self.tolerances);
+        let mut shares: Vec<_> = registry.worker_machines().map(|it| (it, lost(it))).collect();
+        shares.sort_by(|a, b| a.1.total_cmp(&b.1));
+        let median = shares.get(shares.len().saturating_sub(1) / 2).map_or(0.0, |median| median.1);
+        shares.iter_mut().for_each(|(_, share)| *share -= median);
+        shares
+    }
+}
+
+/// The share of its speed that a job would lose with a machine's cores, after replacements. It is
+/// all of it if the job would not fit in the memory that is left.
+fn cost_of_losing(machine: &MachineName, job: &Job, review: &Review) -> f64 {
+    let Review { state, registry, needs, .. } = *review;
+    let stays = |worker: &&WorkerInfo| {
+        worker.name.machine != *machine && !state.excluded.contains_key(&worker.name.machine)
+    };
+    let present = || job.allocation.staying().map(|(_, worker)| worker);
+    let after = present().chain(registry.replacements(job, state)).filter(stays);
+    let after: Vec<_> = after.take(present().count()).collect();
+    let cores = |worker: &WorkerInfo| f64::from(worker.cores);
+    let kept = after.iter().copied().map(cores).sum::<f64>() / present().map(cores).sum::<f64>();
+    let memory: f64 = after.iter().map(|worker| worker.memory_bytes as f64).sum();
+    if memory < needs(job.id).state_bytes as f64 { 1.0 } else { (1.0 - kept).max(0.0) }
+}
