@@ -176,11 +176,7 @@ impl JobCoordinator {
 
     /// Whether the job has its shares and all its ranks, and no change to them is in flight.
     pub fn is_steady(&self, scene: &Scene) -> bool {
-        scene.job.run.placed
-            && self.view.assignments.absent.is_empty()
-            && self.view.assignments.held_back.is_empty()
-            && !self.view.fault_set.is_raised()
-            && scene.out.is_applied(self.rearranging)
+        scene.job.run.placed && self.is_sound() && scene.out.is_applied(self.rearranging)
     }
 
     fn plan_allocation(

@@ -11,21 +11,18 @@ use super::checkpoints::Checkpoints;
 use super::commit::Watermark;
 use super::driver::Session;
 use super::driver_absence::DriverAbsence;
-use super::fault_set::FaultSet;
 use super::grants::Assignments;
 use super::health::{Health, JobNeeds};
 use super::hosting::Hosting;
 use super::ledger::Ledger;
 use super::memory_admission::MemoryAdmission;
 use super::notices::{Notices, Topic};
-use super::overruns::Overruns;
 use super::pace::Pacer;
 use super::printing::Transcript;
 use super::record::{Archiver, PageRepair};
+use super::recovery::{FaultSet, Overruns, SlowEviction, Watchdog};
 use super::registry::Registry;
-use super::slow_eviction::SlowEviction;
 use super::status_snapshot::LoadCache;
-use super::watchdog::Watchdog;
 use super::{Output, Proposal};
 use crate::State;
 use crate::state::Job;
@@ -79,7 +76,7 @@ pub(super) struct JobCoordinator {
     pub view: View,
 }
 
-/// What a rollback replaces.
+/// Per-attempt leader state. It is discarded when the job rolls back.
 #[derive(Default)]
 pub(super) struct View {
     /// `None` unless the job is running.
@@ -152,12 +149,7 @@ impl JobCoordinator {
         self.memory_admission.review(scene);
         if self.view.attempt.is_some() {
             self.review_checkpoints(scene);
-            self.watch_for_hang(scene);
-            if let Some(reason) = self.view.slow_eviction.review(scene, &self.view.assignments) {
-                self.view.fault_set.raise(reason);
-            }
-            self.recover(scene);
-            self.mention_setbacks(scene.job);
+            self.review_recovery(scene);
             self.balance(scene);
         }
     }

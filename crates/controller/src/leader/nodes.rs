@@ -135,7 +135,7 @@ impl Leader {
     fn drop_ended_workers(&mut self, state: &State, machine: &MachineName) {
         self.allocator.mark_dirty();
         let ranks = state.live.values().flat_map(|job| job.allocation.ranks_on(machine));
-        for worker in ranks {
+        for worker in ranks.map(|(_, rank)| &rank.info) {
             if let Some(conn) =
                 self.registry.session(worker).filter(|_| self.registry.has_ended(worker))
             {

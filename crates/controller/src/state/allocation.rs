@@ -46,9 +46,9 @@ impl Allocation {
         self.ranks.range(first..).map(|(id, rank)| (*id, rank))
     }
 
-    pub fn ranks_on(&self, machine: &MachineName) -> impl Iterator<Item = &WorkerInfo> {
+    pub fn ranks_on(&self, machine: &MachineName) -> impl Iterator<Item = (RankId, &Rank)> {
         let name = |index| WorkerName { machine: machine.clone(), index };
-        self.ids.range(name(0)..=name(u32::MAX)).map(|(_, id)| &self.ranks[id].info)
+        self.ids.range(name(0)..=name(u32::MAX)).map(|(_, id)| (*id, &self.ranks[id]))
     }
 
     pub fn has_ranks_on(&self, machine: &MachineName) -> bool {

@@ -10,7 +10,7 @@ use stencil_model::{Iteration, KernelId, Place};
 use stencil_protocol::worker::ProbeReply;
 use stencil_protocol::{RankId, Tick};
 
-use super::tolerances::Tolerances;
+use crate::leader::tolerances::Tolerances;
 
 /// A task may run this many times as long as the longest task of its kernel so far.
 const LONGEST_FACTOR: u64 = 4;
@@ -19,7 +19,7 @@ const LENIENCY: u64 = 20;
 
 /// What the probes of one job have found. It outlasts rollbacks.
 #[derive(Default)]
-pub(super) struct Overruns {
+pub struct Overruns {
     /// The longest finished task of each kernel, in milliseconds.
     longest_ms: BTreeMap<KernelId, u64>,
     /// The iteration by which each kernel had been launched twice. Until then it has no history.

@@ -9,9 +9,9 @@
 
 use stencil_model::Iteration;
 
-use super::Scene;
-use super::grants::Assignments;
-use super::tolerances::Tolerances;
+use crate::leader::Scene;
+use crate::leader::grants::Assignments;
+use crate::leader::tolerances::Tolerances;
 
 /// What a rollback is taken to cost beside the work that it undoes.
 const ROLLBACK_OVERHEAD_MS: u64 = 15_000;
@@ -20,7 +20,7 @@ const MOVE_BYTES_PER_SECOND: f64 = 100e6;
 
 /// What one attempt has lost while it waits for a stuttering machine to leave.
 #[derive(Default)]
-pub(super) struct SlowEviction(Option<Wait>);
+pub struct SlowEviction(Option<Wait>);
 
 struct Wait {
     /// The work that a rollback would have undone when the wait began.
@@ -37,11 +37,8 @@ impl SlowEviction {
     pub fn review(&mut self, scene: &Scene, ranks: &Assignments) -> Option<String> {
         let (job, now) = (scene.job, scene.now_ms);
         let quarantined = scene.state.excluded.keys().filter(|name| !scene.state.is_drained(name));
-        let leaving = quarantined.filter(|machine| {
-            let ranks =
-                job.allocation.ranks_on(machine).filter_map(|worker| job.allocation.rank(worker));
-            ranks.filter_map(|rank| job.allocation.get(rank)).any(|rank| rank.left.is_some())
-        });
+        let leaving = quarantined
+            .filter(|machine| job.allocation.ranks_on(machine).any(|(_, it)| it.left.is_some()));
         let shares = leaving.map(|machine| (machine, scene.health.lost_share(machine, now)));
         let Some((machine, share)) = shares.max_by(|a, b| a.1.total_cmp(&b.1)) else {
             self.0 = None;
@@ -58,14 +55,13 @@ impl SlowEviction {
         wait.lost_ms += lost_ms;
         wait.stalled_ms = if has_committed { 0.0 } else { wait.stalled_ms + lost_ms };
 
-        let tolerances = Tolerances::new(scene.timeouts);
         let rollback_ms = wait.unsaved_ms + ROLLBACK_OVERHEAD_MS;
-        let hosted =
-            job.allocation.ranks_on(machine).filter_map(|worker| job.allocation.rank(worker));
-        let bytes: f64 = hosted.map(|rank| ranks.state_bytes_of(rank) as f64).sum();
+        let hosted = job.allocation.ranks_on(machine);
+        let bytes: f64 = hosted.map(|(rank, _)| ranks.state_bytes_of(rank) as f64).sum();
         let move_ms = bytes * 1000.0 / MOVE_BYTES_PER_SECOND;
         let is_too_slow = wait.lost_ms >= rollback_ms as f64
-            || wait.stalled_ms >= tolerances.eviction_stall_ms as f64 + move_ms;
+            || wait.stalled_ms
+                >= Tolerances::new(scene.timeouts).eviction_stall_ms as f64 + move_ms;
         (is_too_slow && scene.can_roll_back()).then(|| {
             format!("{machine} keeps stalling, and was too slow to hand over its partitions")
         })

@@ -1,0 +1,50 @@
+//! Chooses the workers of a job's next attempt.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stencil_protocol::worker::WorkerInfo;
+use stencil_protocol::{MachineName, RankId};
+
+use crate::leader::Scene;
+use crate::state::Rollback;
+
+/// Replaces the ranks that are `lost`, or are on `unfit` machines. A rank's place goes to its own
+/// machine's new worker, or else to a spare or an idle worker. If there is none, the job shrinks.
+///
+/// Returns `None` if the workers that are left could not hold `state_bytes`.
+pub fn plan_rollback(
+    scene: &Scene,
+    lost: &BTreeMap<RankId, String>,
+    unfit: &BTreeMap<MachineName, String>,
+    mut reason: String,
+    state_bytes: u64,
+) -> Option<Rollback> {
+    let (job, state, registry) = (scene.job, scene.state, &*scene.registry);
+    let suits = |machine: &_| !unfit.contains_key(machine) && !job.unlike.contains_key(machine);
+    let is_fit = |it: &&WorkerInfo| {
+        suits(&it.name.machine) && !state.excluded.contains_key(&it.name.machine)
+    };
+    // A rank that is leaving is freed only by a commit or by this rollback, so it is not idle yet.
+    let leavers = job.allocation.iter().filter(|(_, rank)| rank.left.is_some());
+    let leavers = leavers.filter_map(|(_, rank)| registry.usable(&rank.info.name));
+    let mut others = registry.replacements(job, state).chain(leavers).filter(is_fit);
+    let (mut gone, mut new_workers, mut memory) = (BTreeSet::new(), Vec::new(), 0_u64);
+    for (id, worker) in job.allocation.staying() {
+        // A drained machine is sound, so it keeps its ranks until a patch moves them.
+        let machine = &worker.name.machine;
+        let may_stay = is_fit(&worker) || (suits(machine) && state.is_drained(machine));
+        let mut successor = Some(worker);
+        if lost.contains_key(&id) || !may_stay {
+            successor = registry.usable(&worker.name).filter(is_fit).or_else(|| others.next());
+            gone.insert(id);
+            new_workers.extend(successor.cloned());
+        }
+        memory = memory.saturating_add(successor.map_or(0, |worker| worker.memory_bytes));
+    }
+    let has_ranks = gone.len() < job.allocation.staying().count() || !new_workers.is_empty();
+    let fits = new_workers.len() == gone.len() || memory >= state_bytes;
+    for (machine, why) in unfit {
+        reason += &format!("; {machine} is quarantined, since {why}");
+    }
+    (has_ranks && fits).then_some(Rollback { lost: gone, new_workers, reason })
+}
