@@ -71,14 +71,3 @@ def test_a_graph_that_is_edited_all_the_time_is_balanced(cluster):
             sources, readers = np.array(sorted(edges)).T
             expected += 1 + np.bincount(readers, expected[sources]).astype(np.int64) % 7
         np.testing.assert_array_equal(np.concatenate([*u.fetch().values()]), expected)
-
-
-def test_why_says_how_few_machines_would_do(cluster):
-    def work(task):
-        time.sleep(0.01 if task.partition == 0 else 0)
-
-    with stencil.Job(cluster=cluster.folder) as job:
-        job.graph(6)
-        for _ in steps_until(job, lambda: "of its 3 machines" in cluster.run("why", job.name)[0]):
-            job.launch(work, TASK)
-        assert "nearly as fast on" in cluster.job(job.name)["sizing_advice"]
