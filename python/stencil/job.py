@@ -56,6 +56,9 @@ class Job(JobCore):
         driver_grace: If this script is gone for so many seconds, the job saves a checkpoint and
             releases its workers until the script is run again under its name; 60 by default.
         balance: Whether partitions may move to even out measured load.
+        placement: "compact" gives each worker a connected region. "scattered" gives each a sample
+            of every region, which suits loads that move, on a fast network. "auto" begins compact,
+            and scatters an uneven job if its halos are measured to be cheap.
     """
 
     def __init__(
@@ -71,7 +74,10 @@ class Job(JobCore):
         work_lost_max: float | None = None,
         driver_grace: float | None = None,
         balance: bool = True,
+        placement: Literal["auto", "compact", "scattered"] = "auto",
     ) -> None:
+        if placement not in ("auto", "compact", "scattered"):
+            raise BadInput(f'`placement` is "auto", "compact" or "scattered", not {placement!r}')
         if min(work_lost_max or 0, checkpoint_every or 0, driver_grace or 0) < 0:
             raise BadInput(
                 "`work_lost_max`, `checkpoint_every` and `driver_grace` cannot be negative"
@@ -89,9 +95,8 @@ class Job(JobCore):
         else:
             lost_ms = None if work_lost_max is None else round(work_lost_max * 1000)
             grace_ms = None if driver_grace is None else round(driver_grace * 1000)
-            spec = venue.Spec(
-                self.name, workers, spares, iterations, every_ms, lost_ms, grace_ms, balance
-            )
+            times_ms = every_ms, lost_ms, grace_ms
+            spec = venue.Spec(self.name, workers, spares, iterations, *times_ms, balance, placement)
             self._native = self._cluster.open(spec)
         self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
         self._outputs, self._grids, self._fields = [], [], {}
@@ -164,9 +169,12 @@ class Job(JobCore):
             shared = axes
             axes = Axes.declared(tiling.shape, dims or tuple(coords or ()), coords or {})
             shared.dims = shared.dims or axes.dims
+        is_first = not self.partitions
         grid = Grid(self, tiling, halo, periodic, corners, star, mask, axes)
         if cost is not None:
             grid._hint_costs(cost)
+        elif grid._land is not None and is_first and "BAL_nosea" not in __import__("os").environ:
+            grid._hint_costs(np.where(grid._land, np.float32(0.25), np.float32(1)))
         return grid
 
     def graph(

@@ -1,5 +1,6 @@
-"""First placement, the balancer and its advice, as a driver and an operator see them."""
+"""First placement and the balancer, as a driver and an operator see them."""
 
+import os
 import time
 
 import numpy as np
@@ -39,6 +40,34 @@ def test_hints_guide_the_first_placement(cluster, form):
         u.upload(cost[:, None])
         np.testing.assert_array_equal(np.concatenate([*u.fetch().values()]), cost)
         assert held(cluster, job) == [2, 8, 8]
+
+
+def test_tiles_that_are_mostly_land_count_for_less(cluster):
+    sea = np.arange(18 * 8) % 8 == 0
+    sea[: 3 * 8] = True
+    with stencil.Job(cluster=cluster.folder, balance=False) as job:
+        assert float(job.grid(sea.shape, (18,), mask=sea).field("u").sum()) == 0
+        assert held(cluster, job) == [3, 7, 8]
+
+
+@pytest.mark.parametrize(("placement", "changes"), [("compact", 2), ("auto", 2), ("scattered", 12)])
+def test_the_placement_decides_whether_neighbours_share_a_worker(cluster, placement, changes):
+    def where(u):
+        u[:] = int(os.environ["STENCIL_WORKER"].split("/")[0].lstrip("m"))
+
+    with stencil.Job(cluster=cluster.folder, placement=placement) as job:
+        job.graph(18, [(p, p + 1) for p in range(17)])
+        u = job.array("u", 1)
+        job.launch(where, write(u))
+        machines = np.concatenate([*u.fetch().values()])
+        assert held(cluster, job) == [6, 6, 6]
+    seen = np.count_nonzero(np.diff(machines))
+    assert seen >= changes if placement == "scattered" else seen == changes
+
+
+def test_an_unknown_placement_is_refused():
+    with pytest.raises(stencil.BadInput, match="not 'cyclic'"):
+        stencil.Job(reference=True, placement="cyclic")
 
 
 def test_bad_hints_are_refused(job):

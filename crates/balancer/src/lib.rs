@@ -1,34 +1,36 @@
-//! Measures what partitions cost, and decides which to move.
+//! Moves partitions so that every rank takes the same wall-clock time for an iteration.
 //!
-//! The [`Balancer`] is the leader's own, does no I/O, and is deterministic. It has three parts.
+//! The [`Balancer`] belongs to the leader, does no I/O, and is deterministic. It works in five
+//! steps, each in its own module:
 //!
-//! - `measure` compares the ranks over the same iterations, using only the reports that they send
-//!   anyway. When the job loses time, it *surveys* what each partition costs in each stage, and
-//!   separates that from the speed of its machine and from the CPU time that others took.
-//! - `search` predicts the time of an iteration under any placement, and improves three starting
-//!   points: the present placement, a compact one and a scattered one.
-//! - `policy` moves partitions only if that saves more time than the move takes. It then checks the
-//!   result against the clock, and makes no further move until the last one has paid for itself.
+//! 1. `window` compares the ranks' task time over the same iterations, from the reports that they
+//!    send anyway. An even job never gets beyond this step.
+//! 2. `sample` collects what each partition costs, once an imbalance has lasted long enough.
+//! 3. `speed` separates slow machines from costly partitions.
+//! 4. `plan` hands compact groups of partitions from the busiest ranks to those with room.
+//! 5. `policy` makes the patch if it saves more time than it takes, and `trial` undoes it if the
+//!    job has become slower.
 //!
-//! Every tuning constant is in [`Config`]. `journal/measured-balancer.md` has the evidence for them.
+//! `journal/refining-balancer.md` has the measurements behind the design and its constants.
 
-mod config;
-mod measure;
+mod plan;
 mod policy;
-mod search;
+mod sample;
+mod speed;
+mod trial;
+mod window;
 
-pub use config::Config;
-pub use policy::{Advice, Balancer, Situation, Width};
+pub use policy::{Advice, Balancer, Situation};
 
-/// The value that this share of `values` lie below.
-fn quantile(values: impl IntoIterator<Item = f64>, share: f64) -> Option<f64> {
-    let mut values = Vec::from_iter(values);
-    let index = (values.len().checked_sub(1)? as f64 * share).round() as usize;
-    Some(*values.select_nth_unstable_by(index, f64::total_cmp).1)
+/// EXPERIMENT
+pub fn knob(name: &str, default: f64) -> f64 {
+    std::env::var(format!("BAL_{name}")).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
 }
-
-/// The mean of `values`, or zero if there are none.
-fn mean(values: impl IntoIterator<Item = f64>) -> f64 {
-    let (sum, count) = values.into_iter().fold((0.0, 0.0), |(sum, n), x| (sum + x, n + 1.0));
-    if count > 0.0 { sum / count } else { 0.0 }
+/// EXPERIMENT
+pub(crate) fn dump(line: impl FnOnce() -> String) {
+    use std::io::Write;
+    let Ok(path) = std::env::var("BAL_dump") else { return };
+    if let Ok(mut f) = std::fs::OpenOptions::new().append(true).create(true).open(path) {
+        let _ = f.write_all((line() + "\n").as_bytes());
+    }
 }

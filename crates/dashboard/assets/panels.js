@@ -104,7 +104,6 @@ export function showLostTime(job) {
       element("td", "number dim", isOver(job) ? "–" : percent(share(job.recent, key))));
   });
   fill($("lost").tBodies[0], rows);
-  say("sizing", job.sizing);
 }
 
 export function showEvents(job) {

@@ -57,7 +57,6 @@ pub(crate) fn job(cached: &Cached<Record>) -> Value {
         "checkpoint": job.checkpoint,
         "unsaved_since": job.unsaved_since_ms,
         "policy": job.checkpoint_policy,
-        "sizing": job.sizing_advice,
         "total": parts(job.traffic.core_time),
         "recent": parts(status_snapshot.recent),
         "progress": record.progress,

@@ -53,7 +53,7 @@ impl Placement {
             return;
         }
         let plan = if self.owners.is_empty() {
-            layout::first(structure, self)
+            layout::first(structure, self, self.is_scattered)
         } else {
             let mut draft = Draft::new(self.planner(structure, &|_| 0));
             draft.adopt(orphans).expect("a partition of no known size fits anywhere");

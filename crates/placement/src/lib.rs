@@ -19,7 +19,7 @@ mod tree;
 
 pub use error::PlacementError;
 pub use graph::{Graph, neighbours};
-pub use layout::{divide, scatter};
+pub use layout::divide;
 pub use placement::{Capacity, Patches, Placement, Ranks};
 pub use plan::Planner;
 pub use rearrange::{Move, Rearrangement};

@@ -55,6 +55,7 @@ pub struct Placement {
     pub(crate) by_level: BTreeSet<(u64, RankId)>,
     pub(crate) cores: u64,
     pub(crate) tree: Tree,
+    pub(crate) is_scattered: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +79,17 @@ impl Rank {
 }
 
 impl Placement {
+    /// A placement with no ranks yet, in which each rank will hold an even sample of every region.
+    /// In the default one, each holds a compact region.
+    pub fn scattered() -> Self {
+        Self { is_scattered: true, ..Self::default() }
+    }
+
+    /// Whether neighbours are kept on different ranks, rather than together.
+    pub fn is_scattered(&self) -> bool {
+        self.is_scattered
+    }
+
     /// How many patches there have been.
     pub fn epoch(&self) -> Epoch {
         self.epoch

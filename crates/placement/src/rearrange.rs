@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use stencil_model::{PartitionId, Structure};
 
-use crate::{Patches, Placement, PlacementError, RankId, Ranks, Reroute};
+use crate::{Patches, Placement, PlacementError, RankId, Ranks, Reroute, layout};
 
 /// One partition's new owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub struct Rearrangement {
     /// Whether the moves even out measured load. Their ranks then count as fairly loaded,
     /// however many partitions they hold. Such a plan is applied even if the graph has changed since.
     pub measured: bool,
+    /// Whether the placement [is scattered](Placement::is_scattered) afterwards, if that changes.
+    pub scatters: Option<bool>,
 }
 
 impl Placement {
@@ -38,6 +40,7 @@ impl Placement {
         plan: &Rearrangement,
     ) -> Result<Patches, PlacementError> {
         let moved = self.check(plan)?;
+        self.is_scattered = plan.scatters.unwrap_or(self.is_scattered);
         let (mut patches, mut branches) = (Patches::new(), BTreeSet::new());
         plan.join.iter().for_each(|(&id, &capacity)| self.admit(id, capacity, &mut branches));
         let sources = self.assign_all(&moved);
@@ -68,6 +71,24 @@ impl Placement {
             patches.entry(rank).or_default().branch = Some(self.tree.branch(rank));
         }
         Ok(self.seal(patches))
+    }
+
+    /// A plan that gives each rank an even sample of every region. It moves nearly every partition.
+    pub fn scatter(&self, structure: &Structure) -> Rearrangement {
+        let mut plan = layout::first(structure, self, true);
+        plan.moves.retain(|step| self.owner(step.partition) != Some(step.to));
+        Rearrangement { measured: true, scatters: Some(true), ..plan }
+    }
+
+    /// The plan that takes the moves of `plan` back, once they have been made.
+    pub fn reversal(&self, plan: &Rearrangement) -> Rearrangement {
+        let back = |step: &Move| Some(Move { to: self.owner(step.partition)?, ..*step });
+        Rearrangement {
+            moves: plan.moves.iter().filter_map(back).collect(),
+            measured: true,
+            scatters: plan.scatters.map(|_| self.is_scattered),
+            ..Rearrangement::default()
+        }
     }
 
     /// Notes that `rank` has its fair share of the work, however many partitions it holds.

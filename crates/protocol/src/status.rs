@@ -125,8 +125,6 @@ pub struct JobStatus {
     pub unsaved_since_ms: u64,
     /// How often it checkpoints and why, or why it cannot.
     pub checkpoint_policy: String,
-    /// A sentence that says on how many machines it would run nearly as fast, if that is fewer.
-    pub sizing_advice: Option<String>,
     /// Its traffic under this leader.
     pub traffic: Traffic,
     /// What has become of its driver, if the cluster runs that. It may go on after the job finishes.

@@ -23,6 +23,7 @@ pub struct Spec {
     work_lost_max_ms: Option<u64>,
     driver_grace_ms: Option<u64>,
     balance: bool,
+    placement: String,
 }
 
 #[pyclass]
@@ -66,6 +67,8 @@ impl Cluster {
         spec.work_lost_max_ms = asked.work_lost_max_ms;
         spec.driver_grace_ms = asked.driver_grace_ms;
         spec.balance = asked.balance;
+        spec.placement =
+            asked.placement.parse().map_err(pyo3::exceptions::PyValueError::new_err)?;
         Ok(Job::new(&asked.name, blocking(py, || self.cluster.open(spec))?))
     }
 

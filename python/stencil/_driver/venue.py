@@ -31,6 +31,7 @@ class Spec:
     work_lost_max_ms: int | None
     driver_grace_ms: int | None
     balance: bool
+    placement: str
 
 
 def job_name(asked: str | None) -> str:

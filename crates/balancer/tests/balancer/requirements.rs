@@ -1,7 +1,6 @@
 //! What the balancer must do. Each bound comes from the requirement that `docs/balancing.md` lists
 //! under the same number, and not from what the code happens to reach.
 
-use stencil_balancer::Config;
 use stencil_model::{Change, PartitionId};
 use stencil_placement::RankId;
 
@@ -9,7 +8,7 @@ use crate::run::Run;
 use crate::world::World;
 
 fn start(name: &str, workers: u32) -> Run {
-    Run::new(World::named(name, workers, 1), Config::default())
+    Run::new(World::named(name, workers, 1))
 }
 
 fn unbalanced(name: &str, workers: u32) -> Run {
@@ -40,7 +39,7 @@ fn r1_a_hot_region_that_jumps_loses_under_8_percent_after_the_first_400_steps() 
 fn r1_every_worker_gets_its_share_of_each_coupled_component() {
     let mut world = World::named("coupled", 8, 1);
     world.structure.apply(&Change::Set((0..80).map(PartitionId).collect()));
-    let mut run = Run::new(world, Config::default());
+    let mut run = Run::new(world);
     run.until(400);
     for rank in run.placement.ranks() {
         let of_first = run.placement.partitions(rank).iter().filter(|p| p.0 < 80).count();
@@ -87,7 +86,7 @@ fn r4_checkpoints_and_stolen_time_move_nothing_in_an_even_job() {
 fn r5_a_rollback_is_not_followed_by_a_rebalance() {
     let mut run = start("ocean+shared", 8);
     let patches = run.until(600).patches.len();
-    run.balancer.on_recovery();
+    run.balancer.on_rollback();
     // Much later, a machine begins to lose CPU time, and that does move partitions.
     assert_eq!(run.until(900).patches.len(), patches, "{:?}", run.patches);
 }
@@ -119,7 +118,7 @@ fn r7_moves_that_cannot_pay_before_the_end_are_not_made() {
 fn r7_no_worker_is_filled_beyond_its_memory() {
     let mut world = World::named("ocean", 8, 1);
     world.memory_bytes = 21 * world.partition_bytes;
-    let mut run = Run::new(world, Config::default());
+    let mut run = Run::new(world);
     assert!(run.until(400).moves() > 0);
     assert!(run.placement.ranks().all(|rank| run.placement.partitions(rank).len() <= 21));
 }
@@ -145,4 +144,38 @@ fn r8_one_slow_machine_in_a_large_job_costs_one_sample_and_a_small_patch() {
         assert!(run.committed < 100, "the slow machine was not relieved");
     }
     assert!(run.surveyed <= 20 * 400 && run.moves() <= 48, "{} {}", run.surveyed, run.moves());
+}
+
+#[test]
+fn r2_the_first_correction_takes_effect_within_16_iterations() {
+    let mut run = start("ocean+shared", 8);
+    assert_eq!(run.until(16).patches.len(), 1);
+    assert!(run.patched <= 16, "{}", run.patched);
+}
+
+#[test]
+fn r3_a_patch_that_does_harm_is_undone() {
+    // Cut links cost far more here than anything that the workers report.
+    let mut run = start("storms+wide", 8);
+    let shares = |run: &Run| {
+        Vec::from_iter(run.placement.ranks().map(|rank| run.placement.partitions(rank).clone()))
+    };
+    let first = shares(&run);
+    assert_ne!(shares(run.until(16)), first);
+    run.until(200);
+    assert!(run.patches[1].2.contains("undoing"), "{:?}", run.patches);
+    assert_eq!((shares(&run), run.placement.is_scattered()), (first, false));
+}
+
+#[test]
+fn r6_one_patch_gives_machines_that_differ_from_the_start_shares_by_their_speed() {
+    let mut run = start("ring+unlike+large", 16);
+    run.world.iterations = 40_000;
+    assert_eq!(run.until(100).patches.len(), 1);
+    let slowness = |rank: RankId| (run.world.slowness)(rank.index(), 0.0);
+    let speed: f64 = run.placement.ranks().map(|rank| 1.0 / slowness(rank)).sum();
+    for rank in run.placement.ranks() {
+        let time = run.placement.partitions(rank).len() as f64 * slowness(rank);
+        assert!(time < 1.2 * 320.0 / speed, "{rank} takes {time}");
+    }
 }

@@ -3,16 +3,18 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use stencil_balancer::{Advice, Balancer, Config, Situation};
-use stencil_model::{KernelId, PartitionId};
+use stencil_balancer::{Advice, Balancer, Situation};
+use stencil_model::PartitionId;
 use stencil_placement::{Capacity, Placement, RankId, neighbours};
-use stencil_protocol::worker::{Loads, PartitionLoad, Report, Stage, StageLoads};
+use stencil_protocol::worker::{Loads, PartitionLoad, Report};
 use stencil_protocol::{Assignment, Attempt, JobId, Position};
 
 use crate::world::{CORES, STAGES, World, chance};
 
 const GRANT: u64 = 8;
-const AHEAD: u64 = 3 * GRANT;
+/// The size of a grant while the balancer expects a patch.
+const SHORT_GRANT: u64 = 2;
+const GRANTS_AHEAD: u64 = 3;
 const TICK_MS: f64 = 10.0;
 /// How long a stolen CPU stays away.
 const STALL_MS: f64 = 9.0;
@@ -70,19 +72,24 @@ pub struct Run {
     workers: Vec<Worker>,
     events: BinaryHeap<Reverse<(u64, Event)>>,
     /// The iteration at which the latest patch takes effect.
-    patched: u64,
+    pub patched: u64,
+    /// The iterations before this may run.
+    granted: u64,
+    grant: u64,
     /// How many partitions have finished each step that is not over, and how many steps are over.
     finished: BTreeMap<u64, usize>,
     steps_over: u64,
-    /// Each worker's task time in each grant that is not committed.
+    /// Each worker's task time in each iteration that is not committed.
     busy_ms: BTreeMap<u64, Vec<f64>>,
+    /// Each worker's task time up to the last multiple of [`GRANT`] iterations.
+    compared_ms: Vec<f64>,
     work_ms: f64,
     /// The sums over the grants of the mean and of the highest task time of a worker.
     mean_and_peak_ms: (f64, f64),
 }
 
 impl Run {
-    pub fn new(world: World, config: Config) -> Self {
+    pub fn new(world: World) -> Self {
         let capacity = |id: u32| Capacity {
             cores: CORES,
             memory_bytes: world.memory_bytes,
@@ -100,16 +107,19 @@ impl Run {
             partitions: world.structure.partitions().iter().map(partition).collect(),
             workers: vec![Worker::default(); world.workers as usize],
             events: [Reverse((0, Event::Tick))].into(),
-            balancer: Balancer::new(config),
+            balancer: Balancer::default(),
             is_balanced: true,
             now_ms: 0.0,
             committed: 0,
             patches: Vec::new(),
             surveyed: 0,
             patched: 0,
+            grant: SHORT_GRANT,
+            granted: GRANTS_AHEAD * SHORT_GRANT,
             finished: BTreeMap::new(),
             steps_over: 0,
             busy_ms: BTreeMap::new(),
+            compared_ms: vec![0.0; world.workers as usize],
             work_ms: 0.0,
             mean_and_peak_ms: (0.0, 0.0),
             placement,
@@ -184,7 +194,7 @@ impl Run {
         let (step, iteration) = (partition.step, partition.step / STAGES as u64);
         if partition.is_taken
             || partition.halos[step as usize % 2] < partition.neighbours.len()
-            || iteration >= self.committed + AHEAD
+            || iteration >= self.granted
             || (self.world.has_barriers && step > self.steps_over)
         {
             return;
@@ -227,8 +237,7 @@ impl Run {
             let task_ms = own_ms + smooth_ms + stalls * STALL_MS;
             self.work_ms += declared_ms;
             let workers = self.workers.len();
-            self.busy_ms.entry(iteration / GRANT).or_insert_with(|| vec![0.0; workers])[worker] +=
-                task_ms;
+            self.busy_ms.entry(iteration).or_insert_with(|| vec![0.0; workers])[worker] += task_ms;
             if declared_ms > 0.0 {
                 let Partition { average_ms, runs, last_run, gaps, .. } = &mut self.partitions[p];
                 average_ms[stage] +=
@@ -269,9 +278,12 @@ impl Run {
         *count += 1;
         if *count == self.partitions.len() {
             (self.steps_over, _) = (step, self.finished.remove(&step));
-            let ends_grant = step.is_multiple_of(GRANT * STAGES as u64);
+            let ends_grant = step.is_multiple_of(self.grant * STAGES as u64);
             if ends_grant {
-                self.commit();
+                self.commit(step / STAGES as u64);
+                let is_short = self.is_balanced && self.balancer.expects_patch();
+                self.grant = if is_short { SHORT_GRANT } else { GRANT };
+                self.granted = self.granted.max(self.committed + GRANTS_AHEAD * self.grant);
             }
             if ends_grant || self.world.has_barriers {
                 self.offer_all();
@@ -279,15 +291,23 @@ impl Run {
         }
     }
 
-    fn commit(&mut self) {
-        let (_, busy_ms) = self.busy_ms.pop_first().unwrap();
-        self.mean_and_peak_ms.0 += busy_ms.iter().sum::<f64>() / busy_ms.len() as f64;
-        self.mean_and_peak_ms.1 += busy_ms.iter().copied().fold(0.0, f64::max);
-        for ((id, worker), more_ms) in (0..).zip(&mut self.workers).zip(busy_ms) {
-            worker.busy_ms += more_ms;
+    fn commit(&mut self, until: u64) {
+        for _ in self.committed..until {
+            let (_, busy_ms) = self.busy_ms.pop_first().unwrap();
+            self.workers.iter_mut().zip(busy_ms).for_each(|(worker, ms)| worker.busy_ms += ms);
+        }
+        if until.is_multiple_of(GRANT) {
+            let totals = self.workers.iter().zip(&mut self.compared_ms);
+            let spent =
+                totals.map(|(it, before)| it.busy_ms - std::mem::replace(before, it.busy_ms));
+            let spent: Vec<_> = spent.collect();
+            self.mean_and_peak_ms.0 += spent.iter().sum::<f64>() / spent.len() as f64;
+            self.mean_and_peak_ms.1 += spent.iter().copied().fold(0.0, f64::max);
+        }
+        for (id, worker) in (0..).zip(&self.workers) {
             let report = Report {
                 assignment: Assignment { job: JobId(0), attempt: Attempt(0), rank: RankId(id) },
-                done: Position(self.committed + GRANT),
+                done: Position(until),
                 values: Vec::new(),
                 busy_us: (worker.busy_ms * 1e3) as u64,
                 ungranted_us: 0,
@@ -295,42 +315,40 @@ impl Run {
             };
             self.balancer.on_report(&report, Position(self.committed));
         }
-        self.committed += GRANT;
+        self.committed = until;
     }
 
     fn on_tick(&mut self) {
         self.at(self.now_ms + TICK_MS, Event::Tick);
-        let last_patch =
-            if self.world.is_edited { self.committed + AHEAD } else { self.patched + 1 };
         let now = Situation {
             time_ms: self.now_ms,
             structure: &self.world.structure,
             placement: &self.placement,
             committed: Position(self.committed),
-            patched: Position(last_patch.max(self.patched + 1)),
+            placed_at: self.patched,
             iterations: self.committed,
             iterations_left: self.world.iterations.checked_sub(self.committed),
             is_steady: true,
-            checkpoint_share: self.world.checkpoint_share(),
+            may_scatter: !self.placement.is_scattered(),
             is_saving: self.world.is_saving(self.now_ms / 1e3),
             state_bytes: self.world.partition_bytes * self.partitions.len() as u64,
         };
         if !self.is_balanced {
-            return self.balancer.observe(&now);
+            return;
         }
         match self.balancer.poll(&now) {
             None => {}
-            Some(Advice::Survey(ranks)) => {
+            Some(Advice::Sample) => {
                 self.balancer.set_round_trip(if self.world.is_shared { 1.3 } else { 0.02 });
-                for rank in ranks {
+                for rank in self.placement.ranks() {
                     let loads = self.loads(rank);
                     self.surveyed += loads.partitions.len();
-                    self.balancer.on_loads(rank, loads);
+                    self.balancer.on_loads(rank, &loads, &now);
                 }
             }
             Some(Advice::Rearrange { plan, reason }) => {
                 self.placement.rearrange(&self.world.structure, &plan).unwrap();
-                self.patched = self.committed + AHEAD;
+                self.patched = self.granted;
                 self.patches.push((self.now_ms / 1e3, plan.moves.len(), reason));
             }
         }
@@ -346,16 +364,11 @@ impl Run {
             iteration_ns: (0..STAGES).map(|stage| ns(p, stage)).sum(),
             state_bytes: self.world.partition_bytes,
         };
-        let stage = |stage: usize| StageLoads {
-            stage: Stage { kernel: KernelId(stage as u32), over: None },
-            iteration_ns: held().map(|(_, p)| ns(p, stage)).collect(),
-        };
         Loads {
             partitions: held().map(load).collect(),
-            stages: (0..if self.world.has_barriers { STAGES } else { 0 }).map(stage).collect(),
             exchanges_per_mille: 1000 * STAGES as u32,
+            probe_us: 0,
             exchange_bytes: self.world.exchange_bytes,
-            stolen_per_mille: (self.world.stolen(rank.index(), self.now_ms / 1e3).1 * 1e3) as u16,
         }
     }
 }

@@ -1,7 +1,5 @@
 //! Prints the tables in `journal/measured-balancer.md`. Run these with `--release -- --ignored --nocapture`.
 
-use stencil_balancer::Config;
-
 use crate::run::Run;
 use crate::world::World;
 
@@ -11,31 +9,6 @@ fn setting(name: &str, default: &str) -> Vec<String> {
 
 fn numbers(name: &str, default: &str) -> Vec<u64> {
     setting(name, default).iter().map(|word| word.parse().unwrap()).collect()
-}
-
-/// The configuration with one heuristic switched off.
-fn without(heuristic: &str) -> Config {
-    let mut config = Config::default();
-    match heuristic {
-        "nothing" | "balancer" => {}
-        "stages" => config.balances_stages = false,
-        "speed" => config.infers_speed = false,
-        "borders" => config.infers_speed_from_borders = false,
-        "stolen" => config.subtracts_stolen = false,
-        "compact" => config.tries_compact = false,
-        "scattered" => config.tries_scattered = false,
-        "tight" => config.tight_link_surcharge = 0.0,
-        "crowding" => config.crowding_delay = 0.0,
-        "latency" => config.delay_per_round_trip = 0.0,
-        "saving" => config.gain_min_while_saving = 0.0,
-        "stolen-margin" => config.stolen_error = 0.0,
-        "proof" => config.proof_per_stall = 0.0,
-        "drift" => config.drift_tolerated = f64::INFINITY,
-        "pause" => config.waste_max = f64::MAX,
-        "reversal" => config.harm_min = f64::MAX,
-        _ => panic!("no heuristic is called {heuristic}"),
-    }
-    config
 }
 
 /// One line for each of `WORLDS`, `WORKERS` and `WITHOUT`, with means over `SEEDS`.
@@ -50,7 +23,7 @@ fn study() {
                 for &seed in &seeds {
                     let mut world = World::named(&name, workers as u32, seed);
                     world.iterations = numbers("ITERATIONS", "2000")[0];
-                    let mut run = Run::new(world, without(&heuristic));
+                    let mut run = Run::new(world);
                     run.is_balanced = heuristic != "balancer";
                     run.finish();
                     let counts = [run.patches.len(), run.moves(), run.surveyed].map(|n| n as f64);
@@ -68,7 +41,6 @@ fn study() {
                         run.patches
                             .iter()
                             .for_each(|(s, _, why)| println!("  {seed} {s:5.1} s: {why}"));
-                        println!("  {seed} {:.3} {:?}", run.goodput(), run.balancer.width());
                     }
                 }
                 let [goodput, imbalance, patches, moves, border, surveys] = means;

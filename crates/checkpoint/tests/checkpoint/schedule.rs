@@ -16,6 +16,7 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
         work_lost_max_ms: Some(work_lost_max_ms),
         templates: true,
         balance: false,
+        placement: Default::default(),
         driver_grace_ms: None,
         record_page_bytes: stencil_protocol::record::PAGE_BYTES,
         submission: None,

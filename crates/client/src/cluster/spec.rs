@@ -15,6 +15,7 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         work_lost_max_ms: None,
         templates: true,
         balance: true,
+        placement: Default::default(),
         driver_grace_ms: None,
         record_page_bytes: stencil_protocol::record::PAGE_BYTES,
         submission: None,

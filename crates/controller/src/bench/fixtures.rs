@@ -74,6 +74,7 @@ pub(crate) fn spec(name: &str) -> JobSpec {
         work_lost_max_ms: Some(3_600_000),
         templates: true,
         balance: true,
+        placement: Default::default(),
         // Stand-in drivers send no heartbeats.
         driver_grace_ms: Some(u64::MAX),
         record_page_bytes: stencil_protocol::record::PAGE_BYTES,

@@ -1,56 +1,26 @@
 //! Tells the balancer how a job stands, and carries out its advice.
 
-use std::collections::BTreeSet;
-
-use stencil_balancer::{Advice, Situation, Width};
-use stencil_protocol::worker::ToWorker;
+use stencil_balancer::{Advice, Situation};
+use stencil_protocol::RankId;
+use stencil_protocol::client::PlacementStyle;
+use stencil_protocol::worker::{Loads, ToWorker};
 
 use super::{JobCoordinator, Scene};
-use crate::state::{AttemptOp, Job, PlannedPatch};
-
-/// A sentence that says on how few machines `job` would run nearly as fast.
-pub(super) fn sizing_advice(job: &Job, width: Option<Width>) -> Option<String> {
-    let Width { workers: enough, slowdown_percent } = width.filter(|_| job.is_running())?;
-    let machines =
-        BTreeSet::from_iter(job.allocation.staying().map(|(_, info)| &info.name.machine)).len();
-    let workers = job.allocation.staying().count();
-    let fewer = (enough as usize * machines).div_ceil(workers.max(1));
-    (fewer < machines).then(|| {
-        format!(
-            "The job's cores are often idle, so it would run nearly as fast on {fewer} of its \
-             {machines} machines: with `--workers {enough}`, an iteration should take about \
-             {slowdown_percent}% longer."
-        )
-    })
-}
+use crate::state::{AttemptOp, PlannedPatch};
 
 impl JobCoordinator {
     pub fn balance(&mut self, scene: &mut Scene) {
-        let (job, run, is_steady) = (scene.job, &scene.job.run, self.is_steady(scene));
-        let iterations = run.committed_mark.iteration.0;
-        let now = Situation {
-            time_ms: scene.now_us as f64 / 1e3,
-            structure: &run.structure,
-            placement: &job.placement,
-            committed: run.committed,
-            patched: run.patched,
-            iterations,
-            iterations_left: job.spec.iterations.map(|all| all.0.saturating_sub(iterations)),
-            is_steady,
-            is_saving: run.pending.is_some(),
-            checkpoint_share: self.checkpoints.schedule.as_ref().map_or(0.0, |s| s.cost_share()),
-            state_bytes: self.view.assignments.state_bytes,
-        };
+        let job = scene.job;
         if !job.spec.balance {
-            return self.balancer.observe(&now);
+            return;
         }
-        match self.balancer.poll(&now) {
+        match self.balancer.poll(&self.situation(scene)) {
             None => {}
-            Some(Advice::Survey(ranks)) => {
+            Some(Advice::Sample) => {
                 let resources =
                     scene.registry.resources(job.allocation.staying().map(|(_, info)| info));
                 self.balancer.set_round_trip(f64::from(resources.round_trip_us) / 1e3);
-                for rank in ranks {
+                for rank in job.placement.ranks() {
                     self.tell_rank(scene, rank, ToWorker::Measure(job.assignment(rank), u32::MAX));
                 }
             }
@@ -59,6 +29,31 @@ impl JobCoordinator {
                 let patch = Box::new(PlannedPatch { base, plan, new_workers: Vec::new(), reason });
                 self.rearranging = scene.out.propose_for_attempt(job, AttemptOp::Patch(patch));
             }
+        }
+    }
+
+    /// Takes a rank's account of what its partitions cost.
+    pub fn on_loads(&mut self, scene: &Scene, rank: RankId, loads: &Loads) {
+        self.load_cache.on_loads(rank, loads, scene.now_ms);
+        self.balancer.on_loads(rank, loads, &self.situation(scene));
+    }
+
+    fn situation<'a>(&self, scene: &Scene<'a>) -> Situation<'a> {
+        let (job, run) = (scene.job, &scene.job.run);
+        let iterations = run.committed_mark.iteration.0;
+        Situation {
+            time_ms: scene.now_us as f64 / 1e3,
+            structure: &run.structure,
+            placement: &job.placement,
+            placed_at: run.placed_at.0,
+            committed: run.committed,
+            iterations,
+            iterations_left: job.spec.iterations.map(|all| all.0.saturating_sub(iterations)),
+            is_steady: self.is_steady(scene),
+            may_scatter: job.spec.placement == PlacementStyle::Auto
+                && !job.placement.is_scattered(),
+            is_saving: run.pending.is_some(),
+            state_bytes: self.view.assignments.state_bytes,
         }
     }
 }

@@ -123,6 +123,8 @@ impl JobCoordinator {
         let values = std::mem::replace(&mut mark.values, later).into_iter().collect();
         (mark.proposed, mark.values_proposed) = (until, reached.value);
         mark.has_advanced |= reached.statement > job.history.base.statement;
-        Some(Advance { values, horizon: pacer.advance(job, scene.now_us, reached.blocks) })
+        let expects_patch = job.spec.balance && self.balancer.expects_patch();
+        let horizon = pacer.advance(job, scene.now_us, reached.blocks, expects_patch);
+        Some(Advance { values, horizon })
     }
 }

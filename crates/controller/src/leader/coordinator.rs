@@ -111,7 +111,7 @@ impl JobCoordinator {
                 false => UnsavedWork::default(),
             };
             if self.view.attempt.is_some() {
-                self.balancer.on_recovery();
+                self.balancer.on_rollback();
             }
             self.view = View { attempt, unsaved_work, ..View::default() };
             self.refetch();

@@ -14,6 +14,9 @@ const GRANT_BLOCKS_MAX: u64 = 64;
 const WORKERS_PER_GRANT_BLOCK: u64 = 50;
 /// Patches and checkpoints wait for every outstanding grant, so slow blocks get smaller ones.
 const GRANT_US_MAX: u64 = 2_000_000;
+/// While a patch is expected, grants last this long, but shrink by no more than this factor.
+const SHORT_GRANT_US: u64 = 50_000;
+const SHORT_GRANT_DIVISOR: u64 = 4;
 /// Workers hold this many grants and this much work at least, so that they never wait for the log.
 const GRANTS_AHEAD_MIN: u64 = 3;
 const AHEAD_US_MIN: u64 = 200_000;
@@ -76,8 +79,9 @@ impl Pacer {
         is_early || self.reserve_blocks.is_some_and(|reserve| left >= reserve)
     }
 
-    /// The horizon to log with a commit that reaches this count of blocks.
-    pub fn advance(&mut self, job: &Job, now_us: u64, blocks: u64) -> Horizon {
+    /// The horizon to log with a commit that reaches this count of blocks. It is short if the
+    /// caller `expects_patch`.
+    pub fn advance(&mut self, job: &Job, now_us: u64, blocks: u64, expects_patch: bool) -> Horizon {
         if self.horizon.is_none() && job.run.horizon.is_some() {
             self.doubted = COMMITS_DOUBTED;
         }
@@ -97,6 +101,9 @@ impl Pacer {
             (workers / WORKERS_PER_GRANT_BLOCK).clamp(GRANT_BLOCKS_MIN, GRANT_BLOCKS_MAX);
         let grant_us = GRANT_US_MAX
             .min(job.spec.work_lost_max_ms.unwrap_or(u64::MAX).saturating_mul(1000) / 12);
+        let short = (SHORT_GRANT_US / block_us).max(by_count / SHORT_GRANT_DIVISOR);
+        let expects_patch = expects_patch && stencil_balancer::knob("short", 1.0) > 0.0; // EXPERIMENT
+        let by_count = if expects_patch { by_count.min(short) } else { by_count };
         let grant = by_count.min(grant_us / block_us).max(1);
         let by_time = AHEAD_US_MIN.max(4 * self.log_latency_us) / block_us;
         let reserve_us = (AHEAD_US_MIN - COMMIT_INTERVAL_US).max(4 * self.log_latency_us);

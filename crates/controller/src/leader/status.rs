@@ -4,7 +4,6 @@ use stencil_protocol::MachineName;
 use stencil_protocol::status::{ClusterStatus, DrainState, JobStatus, Process, Role, ScriptState};
 
 use super::Leader;
-use super::balance::sizing_advice;
 use crate::State;
 use crate::state::{Exclusion, Job, Quarantine};
 
@@ -104,7 +103,6 @@ impl Leader {
         else {
             return;
         };
-        status.sizing_advice = sizing_advice(job, coordinator.balancer.width());
         status.traffic = coordinator.traffic(job, &self.out);
         if let Some(schedule) =
             coordinator.checkpoints.schedule.as_ref().filter(|_| job.why_not_saved().is_none())

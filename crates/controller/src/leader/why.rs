@@ -6,7 +6,6 @@ use stencil_protocol::client::{Outcome, Reply};
 use stencil_protocol::worker::{Cause, ToWorker, Wait};
 use stencil_protocol::{Assignment, JobId, RankId};
 
-use super::balance::sizing_advice;
 use super::notices::Topic;
 use super::{JobCoordinator, Leader, Scene, list};
 use crate::state::Job;
@@ -49,7 +48,7 @@ impl Leader {
             None => Ok(job.ask_hindmost(scene)),
         });
         match asked.unwrap_or(Ok(BTreeSet::new())) {
-            Err(reason) => self.answer(conn, Reply::Why(self.with_remarks(job, reason))),
+            Err(reason) => self.answer(conn, Reply::Why(with_setbacks(job, reason))),
             Ok(silent) => {
                 let until_ms = self.now_ms() + TIMEOUT_MS;
                 self.requests
@@ -57,13 +56,6 @@ impl Leader {
                     .insert(conn, Inquiry { job: job.id, until_ms, silent, best: None });
             }
         }
-    }
-
-    /// Adds what one moment does not show: repeated rollbacks, and machines that are not needed.
-    fn with_remarks(&self, job: &Job, now: String) -> String {
-        let width = self.jobs.get(&job.id).and_then(|job| job.balancer.width());
-        let remarks = [job.setbacks().map(|clause| sentence(&clause)), sizing_advice(job, width)];
-        remarks.into_iter().flatten().fold(now, |text, remark| format!("{text} {remark}"))
     }
 
     pub(super) fn on_waits(&mut self, assignment: Assignment, waits: Vec<Wait>) {
@@ -83,8 +75,7 @@ impl Leader {
         let is_over =
             |_: &ConnId, each: &mut Inquiry| each.silent.is_empty() || now >= each.until_ms;
         for (conn, inquiry) in self.requests.inquiries.extract_if(.., is_over).collect::<Vec<_>>() {
-            let text =
-                state.job(inquiry.job).map(|job| self.with_remarks(job, inquiry.sum_up(job)));
+            let text = state.job(inquiry.job).map(|job| with_setbacks(job, inquiry.sum_up(job)));
             self.answer(conn, Reply::Why(text.unwrap_or_else(|| "The job has ended.".into())));
         }
     }
@@ -150,6 +141,11 @@ impl JobCoordinator {
         }
         hindmost
     }
+}
+
+/// Adds repeated rollbacks, which one moment does not show.
+fn with_setbacks(job: &Job, now: String) -> String {
+    job.setbacks().into_iter().fold(now, |text, clause| format!("{text} {}", sentence(&clause)))
 }
 
 /// Every clause begins with "the".

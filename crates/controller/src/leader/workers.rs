@@ -63,11 +63,10 @@ impl Leader {
                 }
                 FromWorker::WorkerFault(_, fault) => job.on_fault(scene, assignment.rank, fault),
                 FromWorker::Loads(_, mut loads) => {
-                    job.load_cache.on_loads(assignment.rank, &loads, scene.now_ms);
                     for load in &mut loads.partitions {
                         load.state_bytes = load.state_bytes.min(MEASURE_MAX);
                     }
-                    job.balancer.on_loads(assignment.rank, loads);
+                    job.on_loads(scene, assignment.rank, &loads);
                 }
                 FromWorker::Hello(_)
                 | FromWorker::Pong

@@ -55,6 +55,7 @@ impl Job {
                 work_lost_max_ms: asked.work_lost_max_ms.or(spec.work_lost_max_ms),
                 templates: asked.templates && spec.templates,
                 balance: asked.balance && spec.balance,
+                placement: spec.placement,
                 driver_grace_ms: asked.driver_grace_ms.or(spec.driver_grace_ms),
                 record_page_bytes: asked.record_page_bytes,
                 name: spec.name,

@@ -162,7 +162,6 @@ impl Job {
             checkpoint: saved.map(|cut| cut.mark.iteration),
             unsaved_since_ms: saved.map_or(self.started_ms, |cut| cut.began_ms),
             checkpoint_policy: self.why_not_saved().unwrap_or(&self.policy).into(),
-            sizing_advice: None,
             traffic: self.traffic,
             script,
         }

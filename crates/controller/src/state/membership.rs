@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use stencil_model::Failure;
-use stencil_placement::Ranks;
+use stencil_placement::{Placement, Ranks};
 use stencil_protocol::RankId;
+use stencil_protocol::client::PlacementStyle;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::WorkerInfo;
 
@@ -34,6 +35,9 @@ impl Job {
 
     /// Gives every rank its whole share, as the attempt's first order.
     pub(super) fn place(&mut self, cx: &Applying) {
+        if self.spec.placement == PlacementStyle::Scattered && self.placement.root().is_none() {
+            self.placement = Placement::scattered();
+        }
         let lost = self.placement.ranks().filter(|&id| self.allocation.get(id).is_none()).collect();
         let fresh = self.allocation.staying().filter(|(id, _)| !self.placement.contains(*id));
         let fresh: Ranks = fresh.map(|(id, worker)| (id, capacity(worker))).collect();

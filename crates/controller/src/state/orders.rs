@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Schema, Structure, ValueId};
+use stencil_model::{Iteration, Schema, Structure, ValueId};
 use stencil_protocol::worker::{Entry, Grant, Order};
 use stencil_protocol::{Assignment, Epoch, Position, RankId};
 use stencil_template::{Cache, CurrentHalos, Template};
@@ -31,6 +31,8 @@ pub(crate) struct Run {
     pub batches: VecDeque<Arc<Batch>>,
     /// The end of the latest patch.
     pub patched: Position,
+    /// The iteration in which partitions last moved, or in which the attempt began.
+    pub placed_at: Iteration,
     /// The checkpoint that is being written.
     pub pending: Option<CheckpointPosition>,
     /// How many of the next checkpoints must not rely on later statements.
@@ -49,7 +51,8 @@ pub(crate) struct Run {
 
 impl Run {
     pub(super) fn starting_at(mark: Mark, structure: Arc<Structure>) -> Self {
-        Self { sequenced: mark, committed_mark: mark, structure, ..Self::default() }
+        let placed_at = mark.iteration;
+        Self { sequenced: mark, committed_mark: mark, placed_at, structure, ..Self::default() }
     }
 
     /// The batches with orders that end after `position`.

@@ -13,7 +13,9 @@ impl Job {
         let PlannedPatch { base, mut plan, new_workers, reason } = patch;
         if plan.measured {
             // A driver may edit its graph more often than a plan can reach the log.
-            plan.moves.retain(|step| self.placement.owner(step.partition).is_some());
+            let placement = &self.placement;
+            plan.moves
+                .retain(|it| placement.owner(it.partition).is_some() && placement.contains(it.to));
         }
         let current = self.run.placed
             && (plan.measured || base == self.placement.epoch())
@@ -28,6 +30,7 @@ impl Job {
         if patches.is_empty() {
             return true;
         }
+        self.run.placed_at = self.run.sequenced.iteration;
         let mut batch = self.open_batch();
         if !new_workers.is_empty() {
             new_workers.into_iter().for_each(|worker| self.allocation.add(worker, batch.from));

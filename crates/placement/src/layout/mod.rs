@@ -16,10 +16,10 @@ use crate::{Move, Placement, Rearrangement};
 
 /// Places every partition of `structure`. Each rank gets a part of the estimated work of each
 /// component, in proportion to its cores. The plan is `measured` if partitions differ in weight.
-pub(crate) fn first(structure: &Structure, placement: &Placement) -> Rearrangement {
+pub(crate) fn first(structure: &Structure, placement: &Placement, scatters: bool) -> Rearrangement {
     let mut plan = Rearrangement::default();
     for component in estimates::components(structure, placement.ranks().len()) {
-        place(structure, component, placement, &mut plan);
+        place(structure, component, placement, scatters, &mut plan);
     }
     plan
 }
@@ -28,6 +28,7 @@ fn place(
     structure: &Structure,
     partitions: Vec<PartitionId>,
     placement: &Placement,
+    scatters: bool,
     plan: &mut Rearrangement,
 ) {
     let graph = Graph::new(structure, partitions);
@@ -38,10 +39,13 @@ fn place(
     plan.measured |= weights.is_some();
     let weights = weights.unwrap_or_else(|| vec![1; graph.len()]);
     let demand = Demand::new(&weights, &shares);
-    let division = best_division(&graph, tiles.as_ref(), has_graph(structure), &demand);
+    let division = match scatters {
+        true => demand.cut(scatter(structure, &graph, shares.len()).concat()),
+        false => best_division(&graph, tiles.as_ref(), has_graph(structure), &demand),
+    };
     let mut runs: Vec<_> = division.runs().collect();
     let are_alike = shares.iter().all(|&share| share == shares[0]);
-    if are_alike && (2..ranks.len()).contains(&machines.len()) {
+    if !scatters && are_alike && (2..ranks.len()).contains(&machines.len()) {
         let dealt = machines::arrange(&graph, tiles.as_ref(), &runs, &machines);
         runs = dealt.into_iter().map(|run| runs[run]).collect();
     }
@@ -65,7 +69,7 @@ pub fn divide(
 
 /// Divides the vertices of `graph` into `ranks` groups, each of which has an even sample of every
 /// region. Their sizes are only about equal.
-pub fn scatter(structure: &Structure, graph: &Graph, ranks: usize) -> Vec<Vec<usize>> {
+fn scatter(structure: &Structure, graph: &Graph, ranks: usize) -> Vec<Vec<usize>> {
     let mut groups = vec![Vec::new(); ranks];
     if let Some(tiles) = tiles(structure, graph) {
         (0..).zip(tiles.lattice(ranks)).for_each(|(vertex, owner)| groups[owner].push(vertex));

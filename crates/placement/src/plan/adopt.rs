@@ -37,6 +37,13 @@ impl Draft<'_> {
     /// Assigns `orphans`, which have no owner or one that is leaving.
     pub fn adopt(&mut self, orphans: &BTreeSet<PartitionId>) -> Result<(), PlacementError> {
         let structure = self.planner.structure;
+        if self.planner.placement.is_scattered {
+            for &orphan in orphans {
+                let Move { partition, to } = self.anywhere(orphan)?;
+                self.assign(partition, to);
+            }
+            return Ok(());
+        }
         let (level, mut places_at_level) = self.water_level(orphans.len());
         let mut frontier = Frontier::default();
         for &orphan in orphans {

@@ -19,7 +19,7 @@ fn an_unsound_plan_is_refused_and_changes_nothing() {
     let mut refusal = |moves: &[(u32, u32)], join, leave| {
         let to_move = |&(p, to): &_| Move { partition: PartitionId(p), to: RankId(to) };
         let moves = moves.iter().map(to_move).collect();
-        let plan = Rearrangement { moves, join: ranks(join), leave, measured: false };
+        let plan = Rearrangement { moves, join: ranks(join), leave, ..Rearrangement::default() };
         job.placement.rearrange(&job.structure, &plan).unwrap_err()
     };
     assert_eq!(refusal(&[(0, 1), (9, 1)], 5..6, ids([])), UnknownPartition(PartitionId(9)));

@@ -19,7 +19,7 @@ pub use driver::{
     Bookmark, FromDriver, LoggedPoint, Opened, Origin, Outcome, PIECE_BYTES_MAX, Past, Progress,
     RUN_AHEAD_MAX, Resources, ToDriver,
 };
-pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec};
+pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec, PlacementStyle};
 
 /// Makes a request safe to repeat: it is applied once, and a repeat gets the first reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

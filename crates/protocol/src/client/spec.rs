@@ -8,6 +8,33 @@ use crate::*;
 /// How long a job keeps its workers without a driver, unless it asks for another time.
 pub const DRIVER_GRACE_DEFAULT_MS: u64 = 60_000;
 
+/// How a job's partitions are dealt to its workers. Results never depend on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PlacementStyle {
+    /// Compact, until the load is found to be uneven. The job is then scattered if the measured
+    /// round trip and the size of its halos make that cheap.
+    #[default]
+    Auto,
+    /// Each worker holds a connected region, so that few halos cross the network.
+    Compact,
+    /// Each worker holds an even sample of every region, which keeps moving loads even. New
+    /// partitions go to the worker that holds fewest.
+    Scattered,
+}
+
+impl std::str::FromStr for PlacementStyle {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "auto" => Ok(Self::Auto),
+            "compact" => Ok(Self::Compact),
+            "scattered" => Ok(Self::Scattered),
+            _ => Err("write `auto`, `compact` or `scattered`"),
+        }
+    }
+}
+
 /// What a job asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobSpec {
@@ -28,6 +55,8 @@ pub struct JobSpec {
     pub templates: bool,
     /// Whether partitions move to even out measured load.
     pub balance: bool,
+    /// How its partitions are dealt to the workers.
+    pub placement: PlacementStyle,
     /// How long the driver may be gone or frozen before the job saves a checkpoint and releases its
     /// workers. If `None`, [`DRIVER_GRACE_DEFAULT_MS`].
     pub driver_grace_ms: Option<u64>,

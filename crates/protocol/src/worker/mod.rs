@@ -10,5 +10,5 @@ pub use orders::{
 };
 pub use reports::{
     Cause, FromWorker, Hello, KernelHistory, Loads, PartitionLoad, ProbeReply, Report, RunningTask,
-    Stage, StageLoads, Wait, WorkerFault, WorkerInfo,
+    Wait, WorkerFault, WorkerInfo,
 };

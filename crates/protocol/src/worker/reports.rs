@@ -3,9 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{
-    Failure, Iteration, KernelId, PartitionId, Pieces, Place, Scalar, SetId, ValueId,
-};
+use stencil_model::{Failure, Iteration, KernelId, PartitionId, Pieces, Place, Scalar, ValueId};
 
 use crate::trace::Trace;
 use crate::*;
@@ -174,32 +172,12 @@ pub enum WorkerFault {
 pub struct Loads {
     /// The costliest first.
     pub partitions: Vec<PartitionLoad>,
-    /// How their time divides among the worker's costliest stages.
-    pub stages: Vec<StageLoads>,
     /// How many times an average partition sends halos in a thousand iterations.
     pub exchanges_per_mille: u32,
     /// How many bytes it sends to all its neighbours each time.
     pub exchange_bytes: u64,
-    /// The thousandths of these times that went to other programs or virtual machines.
-    pub stolen_per_mille: u16,
-}
-
-/// The launches of one kernel over one set of partitions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stage {
-    /// The kernel.
-    pub kernel: KernelId,
-    /// The set, or `None` for all partitions.
-    pub over: Option<SetId>,
-}
-
-/// What one stage costs on one worker.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StageLoads {
-    /// The stage.
-    pub stage: Stage,
-    /// For each of [`Loads::partitions`], its time in an average iteration, in nanoseconds.
-    pub iteration_ns: Vec<u64>,
+    /// EXPERIMENT: how long the probe took when the worker joined.
+    pub probe_us: u64,
 }
 
 /// What one partition costs.

@@ -15,7 +15,6 @@ mod report_pace;
 mod session;
 mod shared;
 mod spin_policy;
-mod stolen;
 mod tracer;
 mod transfers;
 
@@ -121,7 +120,6 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         let (shared, observer, pins) = (shared.clone(), tracer.clone(), pins.clone());
         let cpu = config.cpus.get(index).copied();
         spawn(format!("core-{index}"), move || {
-            shared.stolen.lock().add_this_thread();
             cpu.into_iter().for_each(|cpu| pins.pin(cpu));
             compute::run(&shared, index, cpu.is_some(), &*observer)
         })?;

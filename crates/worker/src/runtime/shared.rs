@@ -15,7 +15,6 @@ use tokio::sync::mpsc::UnboundedSender;
 use super::coalesce::Coalescer;
 use super::links::{Links, Unflushed};
 use super::mail::Mail;
-use super::stolen::Stolen;
 use super::transfers::Transfers;
 use crate::{Action, Engine};
 
@@ -32,7 +31,6 @@ pub struct Shared {
     is_assigned: CachePadded<AtomicBool>,
     mail: CachePadded<Mutex<Mail>>,
     mesh: Mesh,
-    pub stolen: Mutex<Stolen>,
 }
 
 /// Aligned so that it shares no cache line with its lock, which waiting cores read constantly.
@@ -86,7 +84,6 @@ impl Shared {
             is_assigned: CachePadded::default(),
             mail: CachePadded::default(),
             mesh,
-            stolen: Mutex::default(),
         })
     }
 

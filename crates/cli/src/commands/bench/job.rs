@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use stencil_client::{Cluster, Interrupt, job_spec};
-use stencil_protocol::client::JobSpec;
+use stencil_protocol::client::{JobSpec, PlacementStyle};
 
 use crate::commands::options::{DriverGraceArg, amount};
 use crate::{Context, Exit, JobCluster, Result, Target};
@@ -31,6 +31,9 @@ pub(crate) struct JobArgs {
     /// Never move partitions to even out the load
     #[arg(long)]
     no_balance: bool,
+    /// How partitions are dealt to workers: `auto`, `compact` or `scattered`
+    #[arg(long, value_name = "STYLE", default_value = "auto")]
+    placement: PlacementStyle,
     /// Wait for this many workers and use no more [default: all that are idle]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     use_workers: Option<u32>,
@@ -71,6 +74,7 @@ impl JobArgs {
             work_lost_max_ms: self.work_lost_max.0.map(|seconds| (seconds * 1e3).ceil() as u64),
             templates: !self.no_templates,
             balance: !self.no_balance,
+            placement: self.placement,
             driver_grace_ms: self.grace.ms(),
             ..job_spec(self.name.clone().unwrap_or_else(unique))
         }

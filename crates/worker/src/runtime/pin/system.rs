@@ -56,15 +56,6 @@ pub fn usage(thread: Pid) -> Usage {
     })
 }
 
-/// How long a thread and each of its processes have run, and have waited for a CPU.
-pub fn ran_and_waited(thread: Pid) -> impl Iterator<Item = (Duration, Duration)> {
-    family(thread).filter_map(|process| {
-        let counts = read(process, "schedstat");
-        let mut times = counts.split(' ').map(|ns| ns.parse().ok().map(Duration::from_nanos));
-        times.next()?.zip(times.next()?)
-    })
-}
-
 /// A thread, and the processes that it started to run its Python kernels.
 fn family(thread: Pid) -> impl Iterator<Item = Pid> {
     let children = read(thread, "children");

@@ -1,8 +1,0 @@
-//! What ranks and partitions cost.
-
-mod costs;
-mod speed;
-mod watch;
-
-pub(crate) use costs::{Costs, Sample};
-pub(crate) use watch::{Watch, Window};

@@ -1,0 +1,224 @@
+//! Compares the ranks' task time over the same iterations, from their reports alone.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use stencil_protocol::worker::Report;
+use stencil_protocol::{Position, RankId};
+
+use crate::Situation;
+
+/// The shortest window. One also lasts at least as long as a grant.
+const WINDOW_MS: f64 = 50.0;
+
+/// Totals over some consecutive iterations.
+#[derive(Clone, Default)]
+pub(crate) struct Window {
+    pub iterations: f64,
+    pub wall_ms: f64,
+    /// The time for which even the best supplied rank had nothing granted.
+    ungranted_ms: f64,
+    /// Each rank's task time, divided by its cores.
+    busy_ms: BTreeMap<RankId, f64>,
+    /// The job's task time, divided by all its cores.
+    mean_ms: f64,
+    /// Whether a checkpoint was being written at any time.
+    pub has_saved: bool,
+    /// It was merged from 2^level of the shortest windows.
+    pub level: u32,
+}
+
+impl Window {
+    /// The time of an iteration, without the time that the job waited for its driver.
+    pub fn iteration_ms(&self) -> f64 {
+        (self.wall_ms - self.ungranted_ms).max(self.mean_ms) / self.iterations
+    }
+
+    /// The time of an iteration by the clock.
+    pub fn period_ms(&self) -> f64 {
+        self.wall_ms / self.iterations
+    }
+
+    /// The task time of an average core in an iteration.
+    pub fn mean_load_ms(&self) -> f64 {
+        self.mean_ms / self.iterations
+    }
+
+    /// The task time of one of `rank`'s cores in an iteration.
+    pub fn load_ms(&self, rank: RankId) -> f64 {
+        self.busy_ms.get(&rank).unwrap_or(&self.mean_ms) / self.iterations
+    }
+
+    /// The load of `rank` over the mean load.
+    fn relative_load(&self, rank: RankId) -> f64 {
+        self.load_ms(rank) / self.mean_load_ms()
+    }
+
+    fn merged(mut self, later: &Self) -> Self {
+        for (rank, busy_ms) in &mut self.busy_ms {
+            *busy_ms += later.load_ms(*rank) * later.iterations;
+        }
+        Self {
+            iterations: self.iterations + later.iterations,
+            wall_ms: self.wall_ms + later.wall_ms,
+            ungranted_ms: self.ungranted_ms + later.ungranted_ms,
+            busy_ms: self.busy_ms,
+            mean_ms: self.mean_ms + later.mean_ms,
+            has_saved: self.has_saved || later.has_saved,
+            level: self.level + 1,
+        }
+    }
+}
+
+/// A stretch of time that has just ended, and the imbalance that lasted through all of it.
+pub(crate) struct Span {
+    pub whole: Window,
+    /// Its second half, which is the best guide to what comes next.
+    pub recent: Window,
+    /// The rank that exceeded the mean by most in both halves and in the newest window.
+    pub busiest: RankId,
+    /// The least share by which it did so.
+    pub excess: f64,
+    /// The typical change in a rank's relative load from one half to the other.
+    pub noise: f64,
+    /// Whether it covers all that has been measured under the present placement.
+    pub is_everything: bool,
+}
+
+impl Span {
+    /// The busiest rank's lasting load.
+    pub fn peak_ms(&self) -> f64 {
+        self.recent.mean_load_ms() * (1.0 + self.excess)
+    }
+}
+
+/// The windows since the placement last changed. Two of one level are merged into one of the next,
+/// as in a binary counter. So every time scale is examined, a large imbalance is seen within two
+/// windows, and a small one once enough windows have averaged the noise away.
+#[derive(Default)]
+pub(crate) struct History {
+    /// The oldest and longest first.
+    windows: Vec<Window>,
+}
+
+impl History {
+    /// Adds a window, and returns the spans that it completes, the shortest first. Costs O(ranks)
+    /// on average.
+    pub fn add(&mut self, newest: &Window) -> Vec<Span> {
+        let (mut spans, mut recent) = (Vec::new(), newest.clone());
+        while let Some(early) = self.windows.pop_if(|early| early.level == recent.level) {
+            let (mut busiest, mut peak, mut squares) = (RankId::default(), 0.0, 0.0);
+            for &rank in recent.busy_ms.keys() {
+                let [first, second, last] =
+                    [&early, &recent, newest].map(|w| w.relative_load(rank));
+                squares += (first - second).powi(2);
+                if first.min(second).min(last) > peak {
+                    (busiest, peak) = (rank, first.min(second).min(last));
+                }
+            }
+            let noise = (squares / recent.busy_ms.len() as f64).sqrt();
+            let (whole, is_everything) = (early.merged(&recent), self.windows.is_empty());
+            let recent = std::mem::replace(&mut recent, whole.clone());
+            spans.push(Span { whole, recent, busiest, excess: peak - 1.0, noise, is_everything });
+        }
+        self.windows.push(recent);
+        spans
+    }
+}
+
+/// Cuts a job's progress into [`Window`]s. A window ends at a committed position and not at a
+/// moment, so a rank that runs ahead of the others does not look busier.
+#[derive(Default)]
+pub(crate) struct Watch {
+    ranks: BTreeMap<RankId, Marks>,
+    /// When the current window opened, and the count of committed iterations then.
+    opened: Option<(f64, u64)>,
+    iterations_seen: u64,
+    has_saved: bool,
+}
+
+#[derive(Default)]
+struct Marks {
+    at_opening: Option<Mark>,
+    /// The last committed report, and those after it.
+    reports: VecDeque<Mark>,
+}
+
+/// A rank's totals up to a position.
+#[derive(Clone, Copy)]
+struct Mark {
+    done: Position,
+    busy_us: u64,
+    ungranted_us: u64,
+}
+
+impl Marks {
+    /// The last report at or before `committed`. Earlier ones are dropped.
+    fn as_of(&mut self, committed: Position) -> Option<Mark> {
+        while self.reports.get(1).is_some_and(|next| next.done <= committed) {
+            self.reports.pop_front();
+        }
+        self.reports.front().copied().filter(|mark| mark.done <= committed)
+    }
+}
+
+impl Watch {
+    /// Takes a report. Costs O(log ranks).
+    pub fn on_report(&mut self, report: &Report, committed: Position) {
+        let marks = self.ranks.entry(report.assignment.rank).or_default();
+        let ungranted_before = marks.reports.back().map_or(0, |mark| mark.ungranted_us);
+        let ungranted_us = ungranted_before.saturating_add(report.ungranted_us);
+        marks.reports.pop_back_if(|mark| mark.done >= report.done);
+        marks.reports.push_back(Mark { done: report.done, busy_us: report.busy_us, ungranted_us });
+        marks.as_of(committed);
+    }
+
+    /// Drops the current window, because something other than the job's own work is taking time.
+    pub fn interrupt(&mut self, iterations: u64) {
+        (self.opened, self.iterations_seen) = (None, iterations);
+    }
+
+    /// Closes the current window if it is due, and opens the next. That costs O(ranks).
+    pub fn poll(&mut self, now: &Situation) -> Option<Window> {
+        self.has_saved |= now.is_saving;
+        let has_advanced = now.iterations > self.iterations_seen;
+        self.iterations_seen = now.iterations;
+        if !has_advanced || self.opened.is_some_and(|(at_ms, _)| now.time_ms < at_ms + WINDOW_MS) {
+            return None;
+        }
+        let opened = self.opened.replace((now.time_ms, now.iterations));
+        let has_saved = std::mem::replace(&mut self.has_saved, now.is_saving);
+        let mut window = Window { has_saved, ungranted_ms: f64::MAX, ..Window::default() };
+        let mut all_cores = 0.0;
+        self.ranks.retain(|&rank, _| now.placement.contains(rank));
+        for (&rank, marks) in &mut self.ranks {
+            let last = marks.as_of(now.committed);
+            let first = std::mem::replace(&mut marks.at_opening, last);
+            let Some((first, last)) = first.zip(last) else { continue };
+            let cores = now.placement.capacity(rank).weight() as f64;
+            let busy_ms = last.busy_us.saturating_sub(first.busy_us) as f64 / 1e3;
+            let ungranted_ms = last.ungranted_us.saturating_sub(first.ungranted_us) as f64 / 1e3;
+            window.busy_ms.insert(rank, busy_ms / cores);
+            window.ungranted_ms = window.ungranted_ms.min(ungranted_ms);
+            window.mean_ms += busy_ms;
+            all_cores += cores;
+        }
+        let (opened_ms, first_iteration) = opened?;
+        window.iterations = now.iterations.checked_sub(first_iteration)? as f64;
+        window.wall_ms = now.time_ms - opened_ms;
+        window.mean_ms /= all_cores;
+        crate::dump(|| {
+            format!(
+                "W {:.0} {} {} {:.1} {:.1} {} {:.1?}",
+                now.time_ms,
+                now.iterations,
+                window.iterations,
+                window.period_ms(),
+                window.iteration_ms(),
+                u8::from(has_saved),
+                Vec::from_iter(window.busy_ms.keys().map(|&r| window.load_ms(r)))
+            )
+        }); // EXPERIMENT
+        let is_complete = window.busy_ms.len() == now.placement.ranks().len();
+        (is_complete && window.mean_ms > 0.0).then_some(window)
+    }
+}
