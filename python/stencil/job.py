@@ -173,7 +173,8 @@ class Job(JobCore):
         grid = Grid(self, tiling, halo, periodic, corners, star, mask, axes)
         if cost is not None:
             grid._hint_costs(cost)
-        elif grid._land is not None and is_first and "BAL_nosea" not in __import__("os").environ:
+        elif grid._land is not None and is_first:
+            # Most kernels skip land, but it still costs memory, halos and some of their time.
             grid._hint_costs(np.where(grid._land, np.float32(0.25), np.float32(1)))
         return grid
 

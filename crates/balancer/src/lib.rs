@@ -21,16 +21,3 @@ mod trial;
 mod window;
 
 pub use policy::{Advice, Balancer, Situation};
-
-/// EXPERIMENT
-pub fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(format!("BAL_{name}")).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
-}
-/// EXPERIMENT
-pub(crate) fn dump(line: impl FnOnce() -> String) {
-    use std::io::Write;
-    let Ok(path) = std::env::var("BAL_dump") else { return };
-    if let Ok(mut f) = std::fs::OpenOptions::new().append(true).create(true).open(path) {
-        let _ = f.write_all((line() + "\n").as_bytes());
-    }
-}

@@ -7,37 +7,40 @@ use stencil_placement::{Placement, Rearrangement};
 use stencil_protocol::worker::{Loads, Report};
 use stencil_protocol::{Position, RankId};
 
-use crate::plan::Planner;
-use crate::sample::Sample;
-use crate::speed::Speeds;
+use crate::plan::{Plan, Planner};
 use crate::trial::Trial;
 use crate::window::{History, Span, Watch, Window};
 
-/// A patch must promise to save at least this share of each iteration.
+/// A patch must promise to save at least this share of each iteration,
 const GAIN_MIN: f64 = 0.02;
-/// While a checkpoint is written, ranks do uneven work for it. An excess must then be this much larger.
-const SAVING_MARGIN: f64 = 0.25;
-/// A patch must promise to save this many times its stall, since it may have to be undone.
+/// and this many times its stall, since predictions are hopeful and it may have to be undone.
 const PAYBACK: f64 = 2.0;
+/// Ranks do uneven work for a checkpoint, so during one an excess must be this much larger.
+const SAVING_MARGIN: f64 = 0.25;
 /// An imbalance is expected to last this many times as long as it has been seen.
 const PERSISTENCE: f64 = 2.0;
 /// The same for one that a job has had from its start, and for what its first patches leave of that.
-const PERSISTENCE_FROM_START: [f64; 3] = [64.0, 16.0, 4.0];
-/// After its first patch, an imbalance must last for at least this many iterations.
-const PROOF_ITERATIONS_MIN: f64 = 16.0;
-/// The time that it must last halves once this many times as long has passed with no patch.
+const PERSISTENCE_FROM_START: [f64; 3] = [24.0, 16.0, 4.0];
+/// After the first patch, an imbalance must have lasted this many iterations.
+const PROOF_ITERATIONS: f64 = 16.0;
+/// In a scattered job it must have lasted this many, since most pass by themselves there.
+const PROOF_ITERATIONS_SCATTERED: f64 = 64.0;
+/// The number that is needed halves once this many times as many have passed with no patch.
 const QUIET_PROOFS: f64 = 8.0;
 /// After a sample that led to nothing, a rise of the highest load by this factor justifies another.
 const NEW_LOAD: f64 = 1.1;
 /// A job is scattered only if that adds at most this share to its time, and moving everything takes
-/// at most this many iterations. Both grow with each patch, since loads that need many are moving.
-const SCATTER_OVERHEAD_MAX: f64 = 0.04;
-const SCATTER_ITERATIONS_MAX: f64 = 4.0;
-/// Grants stay short for this many windows under a new placement.
-const YOUNG_WINDOWS: u32 = 16;
+/// at most this many iterations.
+const SCATTER_OVERHEAD_MAX: f64 = 0.035;
+const SCATTER_ITERATIONS_MAX: f64 = 8.0;
+/// Grants stay short for this many windows under a new placement, unless the highest load is below
+/// this multiple of the mean.
+const YOUNG_WINDOWS: u32 = 32;
+const EVEN_PEAK: f64 = 1.1;
 /// A sample that is not complete in this time is dropped.
 const SAMPLE_TIMEOUT_MS: f64 = 5e3;
-const ASSUMED_BYTES_PER_MS: f64 = 250e3;
+/// The rate of a transfer until one has been measured. It has the network and the cores to itself.
+const TRANSFER_BYTES_PER_MS: f64 = 200e3;
 
 /// What the leader knows of a job at one moment.
 #[derive(Clone, Copy)]
@@ -84,7 +87,6 @@ pub enum Advice {
 #[derive(Default)]
 pub struct Balancer {
     watch: Watch,
-    speeds: Speeds,
     placed: Placed,
     /// The last patch, until it has taken effect,
     transfer: Option<Transfer>,
@@ -99,7 +101,6 @@ pub struct Balancer {
     has_scattered: bool,
     /// The rate at which a rank sends or receives partitions, once a patch has shown it.
     bytes_per_ms: Option<f64>,
-    round_trip_ms: f64,
 }
 
 /// What has been learnt under one placement. It is discarded when partitions move.
@@ -108,26 +109,21 @@ struct Placed {
     iteration: u64,
     history: History,
     windows: u32,
-    phase: Phase,
-    /// The highest level of span, and the highest load, for which a sample has led to no patch.
+    /// Whether it has been seen to be even, or is no longer young.
+    is_settled: bool,
+    inquiry: Option<Inquiry>,
+    /// The highest level of span, and the highest load, for which a sample has been taken.
     /// The next sample needs a longer span or a higher load, so futile samples become ever rarer.
-    declined: Option<(u32, f64)>,
+    sampled: Option<(u32, f64)>,
 }
 
-#[derive(Default)]
-enum Phase {
-    #[default]
-    Watching,
-    Sampling {
-        span: Box<Span>,
-        since_ms: f64,
-        awaited: BTreeSet<RankId>,
-        sample: Sample,
-    },
-    Planning {
-        span: Box<Span>,
-        planner: Box<Planner>,
-    },
+/// A sample that is being taken or planned with.
+struct Inquiry {
+    /// The imbalance that it is about.
+    span: Span,
+    since_ms: f64,
+    awaited: BTreeSet<RankId>,
+    planner: Planner,
 }
 
 /// A patch that has been advised, and what the job was doing then.
@@ -146,17 +142,18 @@ impl Balancer {
 
     /// Takes a rank's answer to [`Advice::Sample`].
     pub fn on_loads(&mut self, rank: RankId, loads: &Loads, now: &Situation) {
-        if let Phase::Sampling { span, awaited, sample, .. } = &mut self.placed.phase
+        if let Some(Inquiry { span, awaited, planner, .. }) = &mut self.placed.inquiry
             && now.placement.contains(rank)
             && awaited.remove(&rank)
         {
-            sample.add(rank, loads, &span.recent, now);
+            planner.add(rank, loads, &span.recent, now);
         }
     }
 
-    /// Takes the least round trip between two typical machines of the job.
+    /// Takes the least round trip between two typical machines of the job, after [`Advice::Sample`].
     pub fn set_round_trip(&mut self, round_trip_ms: f64) {
-        self.round_trip_ms = round_trip_ms;
+        let Some(inquiry) = &mut self.placed.inquiry else { return };
+        inquiry.planner.sample.round_trip_ms = round_trip_ms;
     }
 
     /// Learns of a rollback, after which only what is known of the machines still holds.
@@ -167,17 +164,14 @@ impl Balancer {
     /// Whether a patch may follow soon. It would wait behind all that has been granted, so the
     /// leader should grant little meanwhile.
     pub fn expects_patch(&self) -> bool {
-        let is_watching = matches!(self.placed.phase, Phase::Watching);
-        self.placed.windows < YOUNG_WINDOWS || !is_watching
+        !self.placed.is_settled || self.placed.inquiry.is_some()
     }
 
     /// What to do now, if anything. It costs O(ranks) for each window, and a fixed effort while a
     /// plan is being made.
     pub fn poll(&mut self, now: &Situation) -> Option<Advice> {
-        if !now.is_steady
-            || now.iterations <= now.placed_at
-            || now.placed_at != self.placed.iteration
-        {
+        let has_moved = now.placed_at != self.placed.iteration;
+        if has_moved || now.iterations <= now.placed_at || !now.is_steady {
             self.placed = Placed { iteration: now.placed_at, ..Placed::default() };
             self.watch.interrupt(now.iterations);
             return None;
@@ -185,118 +179,87 @@ impl Balancer {
         if let Some(transfer) = self.transfer.take() {
             self.measure_rate(&transfer, now);
         }
-        if let Some(window) = self.watch.poll(now) {
-            self.placed.windows = self.placed.windows.saturating_add(1);
-            let reversal = self.trial.as_mut().and_then(|trial| trial.on_window(&window));
-            if let Some((plan, reason)) = reversal {
-                crate::dump(|| format!("U {reason}")); // EXPERIMENT
-                self.proof_iterations *= 4.0;
-                return Some(Advice::Rearrange { plan, reason });
-            }
-            self.trial.take_if(|trial| trial.is_over());
-            // The longest span is the least noisy.
-            let spans = self.placed.history.add(&window).into_iter().rev();
-            if let Some(advice) = spans.into_iter().find_map(|span| self.on_span(span, now)) {
-                return Some(advice);
-            }
-        }
-        self.placed.phase = match std::mem::take(&mut self.placed.phase) {
-            Phase::Sampling { span, awaited, sample, .. } if awaited.is_empty() => {
-                Phase::Planning {
-                    span,
-                    planner: Box::new(Planner::new(sample, self.round_trip_ms)),
-                }
-            }
-            Phase::Sampling { since_ms, .. } if now.time_ms > since_ms + SAMPLE_TIMEOUT_MS => {
-                Phase::Watching
-            }
-            phase => phase,
-        };
-        if let Phase::Planning { planner, .. } = &mut self.placed.phase
-            && planner.advance(&mut self.speeds, now)
-            && let Phase::Planning { span, planner } = std::mem::take(&mut self.placed.phase)
-        {
-            return self.decide(*span, &planner, now);
-        }
-        None
+        self.placed.is_settled |= self.placed.windows == 0 && now.iterations > now.placed_at + 4;
+        let advice = self.watch.poll(now).and_then(|window| self.on_window(&window, now));
+        advice.or_else(|| self.advance_plan(now))
     }
 
-    fn on_span(&mut self, span: Span, now: &Situation) -> Option<Advice> {
-        let load_ms = span.peak_ms();
-        if span.is_everything && span.whole.iterations > QUIET_PROOFS * self.proof_iterations {
-            self.proof_iterations /= 2.0;
+    fn on_window(&mut self, window: &Window, now: &Situation) -> Option<Advice> {
+        self.placed.windows = self.placed.windows.saturating_add(1);
+        self.placed.is_settled = self.placed.windows > YOUNG_WINDOWS || window.peak() < EVEN_PEAK;
+        if let Some((plan, reason)) = self.trial.as_mut().and_then(|it| it.on_window(window)) {
+            self.proof_iterations *= 4.0;
+            return Some(Advice::Rearrange { plan, reason });
         }
-        let is_resting = span.whole.iterations < self.proof_iterations;
-        let is_resting =
-            is_resting | self.trial.as_mut().is_some_and(|trial| !trial.is_outdated(load_ms));
-        let is_declined = self.placed.declined.is_some_and(|(level, declined_ms)| {
-            span.whole.level <= level && load_ms < declined_ms * NEW_LOAD
-        });
-        let margin = span.noise + if span.whole.has_saved { SAVING_MARGIN } else { 0.0 };
-        // At best the busiest rank sheds exactly its excess, and every rank then has the mean load.
-        let held = now.placement.partitions(span.busiest).len() as f64;
-        let held_bytes = now.state_bytes as f64 * held / now.structure.partitions().len() as f64;
-        let stall_ms = self.stall_ms(held_bytes * span.excess / (1.0 + span.excess), &span.recent);
-        let gain = gain(&span.recent, load_ms, span.recent.mean_load_ms());
-        if self.patches as f64 >= crate::knob("patches", 1e9) {
-            return None;
-        } // EXPERIMENT
-        let is_watching = matches!(self.placed.phase, Phase::Watching);
-        let is_promising = span.excess > GAIN_MIN + margin && self.pays(gain, stall_ms, &span, now);
-        if !is_watching || is_resting || is_declined || !is_promising {
-            return None;
-        }
-        let (level, declined_ms) = self.placed.declined.unwrap_or_default();
-        self.placed.declined = Some((level.max(span.whole.level), declined_ms.max(load_ms)));
-        let (awaited, sample) = (now.placement.ranks().collect(), Sample::new(now));
-        let (span, since_ms) = (Box::new(span), now.time_ms);
-        self.placed.phase = Phase::Sampling { span, since_ms, awaited, sample };
+        self.trial.take_if(|trial| trial.is_over());
+        // The longest span is the least noisy.
+        let mut spans = self.placed.history.add(window).into_iter().rev();
+        let span = spans.find(|span| self.is_worth_a_sample(span, now))?;
+        let (level, load_ms) = self.placed.sampled.unwrap_or_default();
+        self.placed.sampled = Some((level.max(span.whole.level), load_ms.max(span.peak_ms())));
+        let (awaited, planner) = (now.placement.ranks().collect(), Planner::default());
+        self.placed.inquiry = Some(Inquiry { span, since_ms: now.time_ms, awaited, planner });
         Some(Advice::Sample)
     }
 
+    /// Whether the best imaginable patch for the imbalance of `span` would be made.
+    fn is_worth_a_sample(&mut self, span: &Span, now: &Situation) -> bool {
+        let (window, load_ms) = (&span.recent, span.peak_ms());
+        if span.is_everything && span.whole.iterations > QUIET_PROOFS * self.proof_iterations {
+            self.proof_iterations /= 2.0;
+        }
+        let scattered = if now.placement.is_scattered() { PROOF_ITERATIONS_SCATTERED } else { 0.0 };
+        let margin = GAIN_MIN + span.noise + SAVING_MARGIN * f64::from(span.whole.has_saved);
+        let is_proven = span.whole.iterations >= self.proof_iterations.max(scattered);
+        let is_free = self.trial.as_ref().is_none_or(|trial| trial.is_outdated(load_ms))
+            && self.placed.inquiry.is_none();
+        let is_new = self.placed.sampled.is_none_or(|(level, sampled_ms)| {
+            span.whole.level > level || load_ms > NEW_LOAD * sampled_ms
+        });
+        // At best the busiest rank sheds exactly its excess, and every rank then has the mean load.
+        let held = now.placement.partitions(span.busiest).len() as f64;
+        let held_bytes = now.state_bytes as f64 * held / now.structure.partitions().len() as f64;
+        let stall_ms = self.stall_ms(held_bytes * span.excess / (1.0 + span.excess), window);
+        let gain = span.gain(load_ms, window.mean_load_ms());
+        span.excess > margin
+            && is_proven
+            && is_free
+            && is_new
+            && self.pays(gain, stall_ms, span, now)
+    }
+
+    fn advance_plan(&mut self, now: &Situation) -> Option<Advice> {
+        let is_late = |since_ms| now.time_ms > since_ms + SAMPLE_TIMEOUT_MS;
+        self.placed.inquiry.take_if(|it| !it.awaited.is_empty() && is_late(it.since_ms));
+        let inquiry = self.placed.inquiry.as_mut().filter(|it| it.awaited.is_empty())?;
+        let plan = inquiry.planner.advance()?;
+        let Inquiry { span, .. } = self.placed.inquiry.take()?;
+        self.decide(span, plan, now)
+    }
+
     /// Advises a patch if one pays: scattering if that is cheap, and otherwise the planner's moves.
-    fn decide(&mut self, span: Span, planner: &Planner, now: &Situation) -> Option<Advice> {
-        let (refinement, window) = (planner.plan(), &span.recent);
-        let mut gain = gain(window, refinement.before_ms, refinement.after_ms);
-        let mut bytes = refinement.transfer_bytes as f64;
-        crate::dump(|| {
-            format!(
-                "P {:.0} it {} level {} excess {:.2} noise {:.2} moves {} before {:.1} after {:.1} gain {gain:.3} bytes {bytes:.0} rtt {:.2} rate {:?} scatter {:.3}",
-                now.time_ms,
-                now.iterations,
-                span.whole.level,
-                span.excess,
-                span.noise,
-                refinement.moves.len(),
-                refinement.before_ms,
-                refinement.after_ms,
-                self.round_trip_ms,
-                self.bytes_per_ms,
-                planner.scattering_overhead()
-            )
-        }); // EXPERIMENT
-        let (overhead, leeway) = (planner.scattering_overhead(), 1.0 + self.patches as f64);
-        let scattered_gain =
-            self::gain(window, refinement.before_ms, refinement.scattered_ms) - overhead;
-        let rank_bytes = now.state_bytes as f64 / now.placement.ranks().len() as f64;
+    fn decide(&mut self, span: Span, plan: Plan, now: &Situation) -> Option<Advice> {
+        let window = &span.recent;
+        let refined = (span.gain(plan.before_ms, plan.after_ms), plan.transfer_bytes as f64);
+        let scattered = (
+            span.gain(plan.before_ms, plan.scattered_ms) - plan.scattering_overhead,
+            now.state_bytes as f64 / now.placement.ranks().len() as f64,
+        );
         let scatters = now.may_scatter
             && !self.has_scattered
-            && overhead < SCATTER_OVERHEAD_MAX * leeway
-            && scattered_gain > gain / 2.0
-            && self.stall_ms(rank_bytes, window)
-                < SCATTER_ITERATIONS_MAX * leeway * window.period_ms();
-        if scatters {
-            (gain, bytes) = (scattered_gain, rank_bytes);
-        }
-        let stall_ms = self.stall_ms(bytes, window);
+            && scattered.0 > refined.0 / 2.0
+            && plan.scattering_overhead < SCATTER_OVERHEAD_MAX
+            && self.stall_ms(scattered.1, window) < SCATTER_ITERATIONS_MAX * window.period_ms();
+        let expected_ms = if scatters { plan.scattered_ms } else { plan.after_ms };
+        let (gain, bytes) = if scatters { scattered } else { refined };
+        let (stall_ms, period_ms) = (self.stall_ms(bytes, window), window.period_ms());
         if !self.pays(gain, stall_ms, &span, now) {
             return None;
         }
         let plan = if scatters {
             now.placement.scatter(now.structure)
         } else {
-            planner.calibrate(&mut self.speeds);
-            Rearrangement { moves: refinement.moves, measured: true, ..Rearrangement::default() }
+            Rearrangement { moves: plan.moves, measured: true, ..Rearrangement::default() }
         };
         let reason = format!(
             "balancing: the busiest worker had {:.0}% more to do than the mean; {} moves{} should \
@@ -307,13 +270,11 @@ impl Balancer {
             gain * 100.0,
         );
         self.patches += 1;
-        self.proof_iterations = (2.0 * self.proof_iterations).max(PROOF_ITERATIONS_MIN);
         self.has_scattered |= scatters;
-        let (since_ms, since_iteration, period_ms) =
-            (now.time_ms, now.iterations, window.period_ms());
+        self.proof_iterations = (2.0 * self.proof_iterations).max(PROOF_ITERATIONS);
+        let (since_ms, since_iteration) = (now.time_ms, now.iterations);
         self.transfer = Some(Transfer { bytes, since_ms, since_iteration, period_ms });
-        let (load_ms, reversal) = (span.peak_ms(), now.placement.reversal(&plan));
-        self.trial = Some(Trial::new(span.whole, load_ms, reversal, stall_ms));
+        self.trial = Some(Trial::new(span, expected_ms, now.placement.reversal(&plan), stall_ms));
         Some(Advice::Rearrange { plan, reason })
     }
 
@@ -327,34 +288,18 @@ impl Balancer {
 
     /// How long the job stands still for a patch in which one rank sends or receives `bytes`.
     fn stall_ms(&self, bytes: f64, window: &Window) -> f64 {
-        bytes / self.bytes_per_ms.unwrap_or(ASSUMED_BYTES_PER_MS) + window.iteration_ms() / 2.0
+        bytes / self.bytes_per_ms.unwrap_or(TRANSFER_BYTES_PER_MS) + window.iteration_ms() / 2.0
     }
 
     /// Learns the rate of transfer from a patch that has just taken effect.
     fn measure_rate(&mut self, transfer: &Transfer, now: &Situation) {
         let iterations = now.iterations.saturating_sub(transfer.since_iteration);
         let working_ms = iterations as f64 * transfer.period_ms;
-        let (bytes, stall_ms) = (transfer.bytes, now.time_ms - transfer.since_ms - working_ms);
-        crate::dump(|| {
-            format!(
-                "M {:.0} placed_at {} bytes {bytes} stall {stall_ms:.0} working {working_ms:.0}",
-                now.time_ms, now.placed_at
-            )
-        }); // EXPERIMENT
+        let stall_ms = now.time_ms - transfer.since_ms - working_ms;
         // A short transfer is lost in the noise of the iterations around it.
-        if bytes / ASSUMED_BYTES_PER_MS > working_ms / 2.0 {
-            self.bytes_per_ms = Some(bytes / stall_ms.max(working_ms / 8.0));
+        if transfer.bytes / TRANSFER_BYTES_PER_MS > working_ms / 2.0 {
+            self.bytes_per_ms = Some(transfer.bytes / stall_ms.max(working_ms / 8.0));
+            self.trial.iter_mut().for_each(|trial| trial.stall_ms = trial.stall_ms.max(stall_ms));
         }
     }
-}
-
-/// The share of the job's time that is saved if the busiest rank's time falls as given.
-///
-/// Computing and waiting for halos overlap in part, so an iteration is modelled as the 3-norm of
-/// the two. A job that mostly waits therefore gains little from balance.
-fn gain(window: &Window, before_ms: f64, after_ms: f64) -> f64 {
-    let iteration_ms = window.iteration_ms();
-    let busy = (before_ms / iteration_ms).min(1.0).powi(3);
-    let left = (1.0 - busy + busy * (after_ms / before_ms).powi(3)).cbrt();
-    (1.0 - left) * (iteration_ms / window.period_ms()).min(1.0)
 }

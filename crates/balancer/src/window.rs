@@ -48,6 +48,11 @@ impl Window {
         self.busy_ms.get(&rank).unwrap_or(&self.mean_ms) / self.iterations
     }
 
+    /// The highest load over the mean load.
+    pub fn peak(&self) -> f64 {
+        self.busy_ms.values().copied().fold(0.0, f64::max) / self.mean_ms
+    }
+
     /// The load of `rank` over the mean load.
     fn relative_load(&self, rank: RankId) -> f64 {
         self.load_ms(rank) / self.mean_load_ms()
@@ -57,22 +62,18 @@ impl Window {
         for (rank, busy_ms) in &mut self.busy_ms {
             *busy_ms += later.load_ms(*rank) * later.iterations;
         }
-        Self {
-            iterations: self.iterations + later.iterations,
-            wall_ms: self.wall_ms + later.wall_ms,
-            ungranted_ms: self.ungranted_ms + later.ungranted_ms,
-            busy_ms: self.busy_ms,
-            mean_ms: self.mean_ms + later.mean_ms,
-            has_saved: self.has_saved || later.has_saved,
-            level: self.level + 1,
-        }
+        self.iterations += later.iterations;
+        self.wall_ms += later.wall_ms;
+        self.ungranted_ms += later.ungranted_ms;
+        self.mean_ms += later.mean_ms;
+        Self { has_saved: self.has_saved || later.has_saved, level: self.level + 1, ..self }
     }
 }
 
 /// A stretch of time that has just ended, and the imbalance that lasted through all of it.
 pub(crate) struct Span {
     pub whole: Window,
-    /// Its second half, which is the best guide to what comes next.
+    /// The best guide to what comes next: its second half, or all of it if `is_everything`.
     pub recent: Window,
     /// The rank that exceeded the mean by most in both halves and in the newest window.
     pub busiest: RankId,
@@ -88,6 +89,18 @@ impl Span {
     /// The busiest rank's lasting load.
     pub fn peak_ms(&self) -> f64 {
         self.recent.mean_load_ms() * (1.0 + self.excess)
+    }
+
+    /// The share of the job's time that is saved if the busiest rank's time falls as given.
+    ///
+    /// Computing and waiting for halos overlap in part, so an iteration is modelled as the 3-norm
+    /// of the two. A job that mostly waits therefore gains little from balance. Nor does one whose
+    /// machines waver, since some rank will still be slow at each moment.
+    pub fn gain(&self, before_ms: f64, after_ms: f64) -> f64 {
+        let (iteration_ms, after_ms) = (self.recent.iteration_ms(), after_ms * (1.0 + self.noise));
+        let busy = (before_ms / iteration_ms).min(1.0).powi(3);
+        let left = (1.0 - busy + busy * (after_ms / before_ms).powi(3)).cbrt();
+        (1.0 - left) * (iteration_ms / self.recent.period_ms()).min(1.0)
     }
 }
 
@@ -117,7 +130,8 @@ impl History {
             }
             let noise = (squares / recent.busy_ms.len() as f64).sqrt();
             let (whole, is_everything) = (early.merged(&recent), self.windows.is_empty());
-            let recent = std::mem::replace(&mut recent, whole.clone());
+            let half = std::mem::replace(&mut recent, whole.clone());
+            let recent = if is_everything { whole.clone() } else { half };
             spans.push(Span { whole, recent, busiest, excess: peak - 1.0, noise, is_everything });
         }
         self.windows.push(recent);
@@ -206,18 +220,6 @@ impl Watch {
         window.iterations = now.iterations.checked_sub(first_iteration)? as f64;
         window.wall_ms = now.time_ms - opened_ms;
         window.mean_ms /= all_cores;
-        crate::dump(|| {
-            format!(
-                "W {:.0} {} {} {:.1} {:.1} {} {:.1?}",
-                now.time_ms,
-                now.iterations,
-                window.iterations,
-                window.period_ms(),
-                window.iteration_ms(),
-                u8::from(has_saved),
-                Vec::from_iter(window.busy_ms.keys().map(|&r| window.load_ms(r)))
-            )
-        }); // EXPERIMENT
         let is_complete = window.busy_ms.len() == now.placement.ranks().len();
         (is_complete && window.mean_ms > 0.0).then_some(window)
     }

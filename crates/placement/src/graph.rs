@@ -36,7 +36,7 @@ pub(crate) fn visit_nearby(
 
 /// The links among some partitions, which it numbers from zero as *vertices*.
 #[derive(Clone)]
-pub struct Graph {
+pub(crate) struct Graph {
     /// By vertex, in ascending order.
     pub partitions: Vec<PartitionId>,
     starts: Vec<usize>,
@@ -74,11 +74,6 @@ impl Graph {
     /// The number of vertices.
     pub fn len(&self) -> usize {
         self.starts.len() - 1
-    }
-
-    /// Whether there are no vertices.
-    pub fn is_empty(&self) -> bool {
-        self.len() == 0
     }
 
     /// The other end of each link of `vertex`.

@@ -2,8 +2,7 @@
 //!
 //! A [`Placement`] is replicated state. Each operation on it returns [`Patches`]: what to tell the
 //! ranks that it touches, at a cost in proportion to the change. A [`Planner`] chooses moves for
-//! an operator's request, and [`divide`] cuts a weighted [`Graph`] into compact regions. All of it
-//! is deterministic and free of I/O.
+//! an operator's request. All of it is deterministic and free of I/O.
 
 mod error;
 mod follow;
@@ -18,8 +17,7 @@ mod share;
 mod tree;
 
 pub use error::PlacementError;
-pub use graph::{Graph, neighbours};
-pub use layout::divide;
+pub use graph::neighbours;
 pub use placement::{Capacity, Patches, Placement, Ranks};
 pub use plan::Planner;
 pub use rearrange::{Move, Rearrangement};

@@ -10,7 +10,7 @@ use crate::tree::Tree;
 use crate::{Arrival, Epoch, Move, RankId, Routes, SharePatch};
 
 /// What a worker offers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capacity {
     /// How many tasks it runs at once.
     pub cores: u32,

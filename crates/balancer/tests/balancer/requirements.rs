@@ -53,7 +53,6 @@ fn r2_the_ocean_keeps_its_cores_95_percent_busy_once_balanced() {
     assert!(run.finish().goodput() >= 0.95, "{}", run.goodput());
 }
 
-/// `blast+bulky` and some other worlds do not meet this yet. The journal lists them.
 #[test]
 fn r3_it_never_does_over_2_percent_worse_than_being_off() {
     for name in

@@ -367,7 +367,6 @@ impl Run {
         Loads {
             partitions: held().map(load).collect(),
             exchanges_per_mille: 1000 * STAGES as u32,
-            probe_us: 0,
             exchange_bytes: self.world.exchange_bytes,
         }
     }

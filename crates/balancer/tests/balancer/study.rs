@@ -1,4 +1,4 @@
-//! Prints the tables in `journal/measured-balancer.md`. Run these with `--release -- --ignored --nocapture`.
+//! Prints how the balancer does on any worlds of the model. Run it with `--release -- --ignored --nocapture`.
 
 use crate::run::Run;
 use crate::world::World;

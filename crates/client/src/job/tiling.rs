@@ -71,7 +71,6 @@ impl Chooser<'_> {
         let (Resources { workers, cores, round_trip_us }, tuning) = (self.resources, &self.tuning);
         let per_core = (f64::from(round_trip_us) / tuning.round_trip_us_per_tile)
             .clamp(tuning.tiles_per_core_min, tuning.tiles_per_core_max);
-        let per_core = std::env::var("BAL_per_core").map_or(per_core, |it| it.parse().unwrap()); // EXPERIMENT
         let to_balance =
             if workers > 1 { f64::from(workers) * tuning.tiles_per_worker_min } else { 0.0 };
         let narrowest = self.width as f64 * tuning.halos_across_min;

@@ -17,9 +17,9 @@ impl JobCoordinator {
         match self.balancer.poll(&self.situation(scene)) {
             None => {}
             Some(Advice::Sample) => {
-                let resources =
-                    scene.registry.resources(job.allocation.staying().map(|(_, info)| info));
-                self.balancer.set_round_trip(f64::from(resources.round_trip_us) / 1e3);
+                let workers = job.allocation.staying().map(|(_, info)| info);
+                let round_trip_us = scene.registry.resources(workers).round_trip_us;
+                self.balancer.set_round_trip(f64::from(round_trip_us) / 1e3);
                 for rank in job.placement.ranks() {
                     self.tell_rank(scene, rank, ToWorker::Measure(job.assignment(rank), u32::MAX));
                 }

@@ -102,7 +102,6 @@ impl Pacer {
         let grant_us = GRANT_US_MAX
             .min(job.spec.work_lost_max_ms.unwrap_or(u64::MAX).saturating_mul(1000) / 12);
         let short = (SHORT_GRANT_US / block_us).max(by_count / SHORT_GRANT_DIVISOR);
-        let expects_patch = expects_patch && stencil_balancer::knob("short", 1.0) > 0.0; // EXPERIMENT
         let by_count = if expects_patch { by_count.min(short) } else { by_count };
         let grant = by_count.min(grant_us / block_us).max(1);
         let by_time = AHEAD_US_MIN.max(4 * self.log_latency_us) / block_us;

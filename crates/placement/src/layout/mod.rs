@@ -54,19 +54,6 @@ fn place(
     }
 }
 
-/// Divides the vertices of `graph`, which have these positive `weights`, into compact regions
-/// whose weights are in proportion to `shares`. Costs O(n log² n) for n vertices.
-pub fn divide(
-    structure: &Structure,
-    graph: &Graph,
-    weights: &[u64],
-    shares: &[u64],
-) -> Vec<Vec<usize>> {
-    let (tiles, demand) = (tiles(structure, graph), Demand::new(weights, shares));
-    let division = best_division(graph, tiles.as_ref(), has_graph(structure), &demand);
-    division.runs().map(<[_]>::to_vec).collect()
-}
-
 /// Divides the vertices of `graph` into `ranks` groups, each of which has an even sample of every
 /// region. Their sizes are only about equal.
 fn scatter(structure: &Structure, graph: &Graph, ranks: usize) -> Vec<Vec<usize>> {
@@ -77,8 +64,10 @@ fn scatter(structure: &Structure, graph: &Graph, ranks: usize) -> Vec<Vec<usize>
     }
     // Each small, compact block has one vertex for each rank.
     let sizes = (0..graph.len()).step_by(ranks).map(|at| ranks.min(graph.len() - at) as u64);
-    for block in divide(structure, graph, &vec![1; graph.len()], &Vec::from_iter(sizes)) {
-        block.into_iter().enumerate().for_each(|(at, vertex)| groups[at % ranks].push(vertex));
+    let weights = vec![1; graph.len()];
+    let demand = Demand::new(&weights, &Vec::from_iter(sizes));
+    for block in best_division(graph, None, true, &demand).runs() {
+        block.iter().enumerate().for_each(|(at, &vertex)| groups[at % ranks].push(vertex));
     }
     groups
 }

@@ -148,3 +148,28 @@ fn every_worker_gets_a_share_of_each_component_but_small_subsets_change_nothing(
     assert_eq!(with((0..20).collect()).placement, plain);
     assert_eq!(with((0..320).filter(|p| (p + p / 20) % 2 == 0).collect()).placement, plain);
 }
+
+#[test]
+fn a_scattered_job_gives_every_rank_a_sample_of_each_region_and_of_new_partitions() {
+    let mut job = Job::grid(&[16, 16], 8);
+    let (compact, plan) = (job.placement.clone(), job.placement.scatter(&job.structure));
+    let reversal = job.placement.reversal(&plan);
+    job.apply(&plan);
+    assert_eq!(job.counts(), (32, 32));
+    let is_in_corner = |id: &&PartitionId| id.0 % 16 < 8 && id.0 / 16 < 8;
+    for rank in job.placement.ranks() {
+        assert_eq!(job.placement.partitions(rank).iter().filter(is_in_corner).count(), 8);
+    }
+
+    let mut grown = Job { structure: job.structure.clone(), placement: job.placement.clone() };
+    let row = || (0..16).map(PartitionId).collect();
+    for edit in [Edit { remove: row(), ..Edit::default() }, Edit { add: row(), ..Edit::default() }]
+    {
+        grown.placement.follow(&mut grown.structure, &Change::Edit(edit));
+    }
+    assert_eq!(grown.counts(), (32, 32));
+
+    job.apply(&reversal);
+    assert!(!job.placement.is_scattered());
+    assert!(compact.ranks().all(|rank| compact.partitions(rank) == job.placement.partitions(rank)));
+}

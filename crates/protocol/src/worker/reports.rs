@@ -176,8 +176,6 @@ pub struct Loads {
     pub exchanges_per_mille: u32,
     /// How many bytes it sends to all its neighbours each time.
     pub exchange_bytes: u64,
-    /// EXPERIMENT: how long the probe took when the worker joined.
-    pub probe_us: u64,
 }
 
 /// What one partition costs.

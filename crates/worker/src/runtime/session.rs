@@ -107,9 +107,6 @@ fn complete(message: &mut FromWorker, shared: &Shared, grant_wait: &Mutex<GrantW
         FromWorker::Report(report) => {
             report.ungranted_us = grant_wait.lock().on_report(report.done).as_micros() as u64;
         }
-        FromWorker::Loads(_, loads) => {
-            loads.probe_us = PROBE_US.load(std::sync::atomic::Ordering::Relaxed)
-        }
         // One large frame on a slow link is progress too.
         FromWorker::ProbeReply(_, probe_reply) => probe_reply.unsent_bytes = shared.unsent_bytes(),
         _ => {}
@@ -142,12 +139,6 @@ async fn read(
         if let ToWorker::Trace { job, trace: number, window, tasks_max: spans_max } = message {
             tracer.start(job, number, window, spans_max);
         }
-        if matches!(message, ToWorker::Join(_)) && std::env::var("BAL_probe").is_ok() {
-            PROBE_US.store(
-                tokio::task::spawn_blocking(probe).await.unwrap(),
-                std::sync::atomic::Ordering::Relaxed,
-            );
-        }
         if let ToWorker::TestLink { address } = message {
             tokio::spawn(test_link(shared.clone(), access.clone(), address));
         }
@@ -160,26 +151,4 @@ async fn test_link(shared: Arc<Shared>, access: Access, address: std::net::Socke
     if stencil_net::connect(&address.to_string(), &access, Service::Peer).await.is_ok() {
         shared.tell_leader(FromWorker::LinkWorks { address });
     }
-}
-
-static PROBE_US: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-
-/// EXPERIMENT: streams through memory on all cores at once, and returns the mean time that took.
-fn probe() -> u64 {
-    const CORES: usize = 8;
-    let barrier = std::sync::Barrier::new(CORES);
-    let one = || {
-        let (mut a, b) = (vec![1.0_f64; 4 << 20], vec![2.0_f64; 4 << 20]);
-        barrier.wait();
-        let began = Instant::now();
-        for _ in 0..6 {
-            a.iter_mut().zip(&b).for_each(|(a, b)| *a = *a * 0.5 + b);
-            std::hint::black_box(&mut a);
-        }
-        began.elapsed().as_micros() as u64
-    };
-    std::thread::scope(|scope| {
-        let threads = Vec::from_iter((0..CORES).map(|_| scope.spawn(one)));
-        threads.into_iter().map(|it| it.join().unwrap()).sum::<u64>() / CORES as u64
-    })
 }

@@ -30,7 +30,7 @@ impl Run {
             exchange_bytes += times.bytes_per_exchange() / partitions.len() as u64;
         }
         let exchanges_per_mille = (exchanges * 1e3) as u32;
-        let loads = Loads { partitions, exchanges_per_mille, exchange_bytes, probe_us: 0 };
+        let loads = Loads { partitions, exchanges_per_mille, exchange_bytes };
         self.tell(FromWorker::Loads(self.assignment(), loads));
     }
 
