@@ -56,18 +56,18 @@ fn r2_the_ocean_keeps_its_cores_95_percent_busy_once_balanced() {
 #[test]
 fn r3_it_never_does_over_2_percent_worse_than_being_off() {
     for name in
-        ["jitter", "ring+shared", "ring+slowed+large", "ocean+wide", "storms+wide", "coast+bulky"]
+        ["jitter", "ring+shared", "ring+slowed+large", "ocean+wide", "storms+shared", "coast+bulky"]
     {
         let [on, off] = [start(name, 8), unbalanced(name, 8)].map(|mut run| run.finish().goodput());
         assert!(on >= 0.98 * off, "{name}: {on} against {off}");
     }
 }
 
-/// This misses the requirement. The first patch is made before the load can be seen to move, and
-/// later ones chase stolen CPU time in a job that mostly waits for other things.
+/// This misses the requirement. A patch pays while the storms stay, and its cut links, whose cost
+/// nothing reports, remain after they have gone.
 #[test]
-fn r3_a_fast_moving_load_on_noisy_machines_is_at_most_6_percent_worse_in_a_short_job() {
-    let runs = [start("storms+shared", 8), unbalanced("storms+shared", 8)];
+fn r3_a_fast_moving_load_with_hidden_costs_is_at_most_6_percent_worse() {
+    let runs = [start("storms+wide", 8), unbalanced("storms+wide", 8)];
     let [on, off] = runs.map(|mut run| run.finish().goodput());
     assert!(on >= 0.94 * off, "{on} against {off}");
 }
