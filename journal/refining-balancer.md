@@ -75,7 +75,10 @@ Partitions moved at 210 to 490 MB/s a worker on one cluster and at 70 to 200 on 
 - **Chasing moving loads** (in the model of `crates/balancer/tests`): 24 patches in a minute left ragged regions and ran 10% slower than with no balancer. Each patch now doubles the evidence that the next needs.
 - **Emptying a slow machine** hid its speed, so it was refilled and emptied again. It now keeps partitions that take up to a tenth longer than the target.
 
-## Not done
+## Misses
+
+**The aim of never being 2% worse than with no balancer is missed.** In the model, a fast-moving load whose halos have costs that nothing reports is 4% worse, and
+its test allows 6%. On real machines, before the prediction allowed for noise, a tracer job of 17 s lost 3 s to a patch that gained nothing.
 
 `placement="auto"` does not choose from the round trip before the first launch. Whether scattering is cheap depends on how long tasks take, which is not known then, and
 an even ring of short tasks must stay compact. It decides after about ten iterations instead, which a job of a hundred iterations notices.
