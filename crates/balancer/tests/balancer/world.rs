@@ -267,11 +267,6 @@ impl World {
         (steal + saving, steal * (0.8 + 0.4 * draw(13, 0.3)) + saving / 2.0)
     }
 
-    /// The share of the time that checkpoints take, at about half of the time that they last.
-    pub fn checkpoint_share(&self) -> f64 {
-        self.saving_s / 120.0
-    }
-
     pub fn is_saving(&self, seconds: f64) -> bool {
         self.saving_s >= 60.0 || (seconds + 50.0) % 60.0 < self.saving_s && seconds > 10.0
     }
