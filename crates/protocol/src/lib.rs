@@ -1,4 +1,7 @@
-//! The messages that Stencil's processes exchange, and the stamps on them. Data only: no logic.
+//! The messages that Stencil's processes exchange, and the stamps on them.
+//!
+//! It also holds what both ends of a connection must compute alike: the encodings of records and
+//! exports, the cluster's timeouts, and the wording of events. It does no I/O.
 //!
 //! There is one module for each kind of connection. A connection delivers in order until it breaks,
 //! and every protocol starts afresh on a new one.

@@ -276,8 +276,8 @@ impl Instance {
     pub fn find(&self, name: &str) -> Result<Function, KernelError> {
         let address = self.own_symbol(name).ok_or_else(|| {
             format!(
-                "its library has no symbol `{name}`; check the spelling, and use bind(C) in Fortran \
-                 or extern \"C\" in C++"
+                "its library has no symbol `{name}`; check the spelling, and use extern \"C\" in \
+                 C++, or bind(C) in Fortran, which makes the name lower case"
             )
         })?;
         Ok(Function(address - self.base))
