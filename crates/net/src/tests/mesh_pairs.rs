@@ -184,5 +184,7 @@ fn a_link_breaks_if_its_peer_pauses_as_it_takes_the_peers_connection() {
     }
     let a = Polled::start(a);
     a.send(b.local_addr(), &pattern(48 << 20));
-    assert_eq!(a.next(), Seen::Broken(b.local_addr()));
+    // It takes 8 s. With the long timeout it would take 34 s.
+    let seen = a.seen.recv_timeout(crate::socket::SILENCE_MAX);
+    assert_eq!(seen, Ok(Seen::Broken(b.local_addr())));
 }
