@@ -2,6 +2,7 @@
 
 mod access;
 mod admission;
+mod attacks;
 mod connection;
 mod decoders;
 mod mesh;
