@@ -63,7 +63,11 @@ fn main() -> ExitCode {
         Trial::ignorable_test("running_out_of_memory_fails_the_job_by_name", || {
             Ok(hogs_are_named())
         }),
-        trial("a_stuck_task_is_restarted".into(), Box::new(stuck_task_is_restarted)),
+        trial("a_stuck_task_is_restarted".into(), Box::new(|| stuck_task_is_restarted(12))),
+        trial(
+            "a_stuck_task_is_told_from_the_rest_of_its_batch".into(),
+            Box::new(|| stuck_task_is_restarted(1200)),
+        ),
         trial("a_frozen_process_is_restarted".into(), Box::new(frozen_process_is_restarted)),
         trial(
             "a_job_with_a_long_history_and_no_saved_checkpoint_survives_restarts".into(),
@@ -305,12 +309,12 @@ fn kills_blame_no_kernel() {
 }
 
 /// Runs a job in which one task misbehaves the first time, and returns why the job rolled back.
-fn recover_from(misbehaviour: &str) -> String {
+fn recover_from(misbehaviour: &str, partitions: u32) -> String {
     let cluster = start(3);
     let (lab, marker) = (Lab(cluster.folder()), cluster.folder().join(misbehaviour));
     std::fs::write(&marker, "").unwrap();
     let mut job = Cluster::connect(lab.0).unwrap().open(job_spec("once")).unwrap();
-    job.grid(Grid::new(&[12])).unwrap();
+    job.grid(Grid::new(&[partitions])).unwrap();
     let field = job.array("x", Dtype::F64, &[1]).unwrap();
     let kernel = job.builtin_with("once", marker.display().to_string()).unwrap();
     for _ in 0..10 {
@@ -318,18 +322,19 @@ fn recover_from(misbehaviour: &str) -> String {
         job.end_iteration().unwrap();
     }
     let pieces = job.fetch(field).unwrap();
-    assert!(pieces.len() == 12 && pieces.iter().all(|piece| *piece.1 == 10_f64.to_le_bytes()));
+    assert_eq!(pieces.len(), partitions as usize);
+    assert!(pieces.iter().all(|piece| *piece.1 == 10_f64.to_le_bytes()));
     job.finish().unwrap();
     lab.events("once", "resumed").iter().map(|event| event["reason"].to_string()).collect()
 }
 
-fn stuck_task_is_restarted() {
-    let reason = recover_from("sleep");
+fn stuck_task_is_restarted(partitions: u32) {
+    let reason = recover_from("sleep", partitions);
     assert!(reason.contains("kernel `once` in partition 5 at iteration 3 had run for"), "{reason}");
 }
 
 fn frozen_process_is_restarted() {
-    let reason = recover_from("freeze");
+    let reason = recover_from("freeze", 12);
     assert!(reason.contains("was frozen for"), "{reason}");
 }
 

@@ -31,7 +31,7 @@ use stencil_protocol::{Assignment, CheckpointId, JobId, PackId, Term};
 pub use self::core::{Core, TaskKind};
 use self::frame::Payload;
 use self::kernel_history::Abandoned;
-pub(crate) use self::run::Affinity;
+pub use self::run::Affinity;
 use self::run::Run;
 use self::waiting_room::WaitingRoom;
 

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use stencil_net::Link;
 
 use super::TaskObserver;
+use super::batch::{Batch, BatchedTask};
 use super::coalesce;
 use super::links::Unflushed;
 use super::mail::Mail;
@@ -17,10 +18,8 @@ use super::spin_policy::SpinPolicy;
 use crate::Core;
 use crate::engine::Affinity;
 
-/// A busy core looks at the network no more often than this, and waits as long again for each task
-/// that is ready: the more work is waiting, the less a new halo can change what runs next.
+/// Between short tasks, a busy core looks at the network no more often than this.
 const POLL_INTERVAL: Duration = Duration::from_micros(10);
-const POLL_INTERVAL_MAX: Duration = Duration::from_millis(1);
 
 /// How long a core leaves a ready task for the idle core that ran its partition last. That core may
 /// have lost its CPU, so the task then goes to whichever asks.
@@ -33,11 +32,10 @@ struct Thread<'a> {
     shared: &'a Arc<Shared>,
     index: usize,
     observer: &'a dyn TaskObserver,
-    core: Core,
     /// The links that this thread has used under `wiring`; `None` if the assignment was gone by then.
     links: FxHashMap<SocketAddr, Option<Arc<Link>>>,
     wiring: u64,
-    /// The workers that the current task has sent to.
+    /// The workers that the current batch has sent to.
     fed: Vec<SocketAddr>,
     unflushed: Unflushed,
     polled: Instant,
@@ -51,7 +49,6 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
         shared,
         index,
         observer,
-        core: Core::default(),
         links: FxHashMap::default(),
         wiring: 0,
         fed: Vec::new(),
@@ -61,38 +58,43 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
         spin_policy: SpinPolicy::new(),
     };
     let mut state = shared.lock();
+    let mut batch = Batch::new(state.is_spinning.len());
     loop {
-        thread.take_task(state);
-        let (ended, elapsed) = thread.execute();
-        let slack = thread.core.slack(elapsed);
-        state = shared.lock_with(thread.look_for_mail(ended));
-        let due = ended + coalesce::wait_allowed(slack, thread.core.is_tight());
-        state.coalescer.on_ended(index, due, thread.fed.drain(..));
-        if owns_cpu {
-            thread.spin_policy.on_task_ended(slack);
-            if thread.core.is_tight() {
-                state.tight_task_ended = Some(ended);
+        thread.take_tasks(state, &mut batch);
+        let (mut due, mut is_tight) = (None, false);
+        for BatchedTask { core, elapsed } in batch.tasks() {
+            *elapsed = thread.execute(core);
+            let slack = core.slack(*elapsed);
+            let allowed = thread.idle_since + coalesce::wait_allowed(slack, core.is_tight());
+            due = Some(allowed.min(due.unwrap_or(allowed)));
+            is_tight |= core.is_tight();
+            if owns_cpu {
+                thread.spin_policy.on_task_ended(slack);
             }
         }
-        state.engine.finish(&mut thread.core, elapsed);
+        state = shared.lock_with(thread.look_for_mail());
+        state.coalescer.on_ended(index, due.expect("a batch has a task"), thread.fed.drain(..));
+        if owns_cpu && is_tight {
+            state.tight_task_ended = Some(thread.idle_since);
+        }
+        batch.tasks().iter_mut().for_each(|task| state.engine.finish(&mut task.core, task.elapsed));
     }
 }
 
 impl<'a> Thread<'a> {
-    /// Waits until the core has a task.
-    fn take_task(&mut self, mut state: MutexGuard<'a, State>) {
+    /// Waits until `batch` has a task.
+    fn take_tasks(&mut self, mut state: MutexGuard<'a, State>, batch: &mut Batch) {
         let (mut is_awake, mut has_left_task) = (true, false);
         loop {
             let State { engine, is_spinning, .. } = &mut *state;
             let idle = if has_left_task { &[][..] } else { is_spinning };
-            let started =
-                engine.start_near(&mut self.core, Some(Affinity { core: self.index, idle }));
+            let started = batch.refill(engine, Affinity { core: self.index, idle });
             has_left_task = !started && engine.ready() > 0;
             self.shared.dispatch(&mut state, &mut self.unflushed);
             let now = Instant::now();
             if started {
-                let ends = self.core.forecast().map(|length| now + length);
-                state.coalescer.on_started(self.index, ends, self.core.destinations());
+                let ends = batch.forecast().map(|length| now + length);
+                state.coalescer.on_started(self.index, ends, batch.destinations());
             }
             state.release_halos(now, &mut self.unflushed);
             if started {
@@ -149,30 +151,28 @@ impl<'a> Thread<'a> {
         (true, None)
     }
 
-    fn look_for_mail(&mut self, now: Instant) -> Option<MutexGuard<'a, Mail>> {
-        if now - self.polled
-            < POLL_INTERVAL_MAX.min(POLL_INTERVAL * (1 + self.shared.ready() as u32))
-        {
+    fn look_for_mail(&mut self) -> Option<MutexGuard<'a, Mail>> {
+        if self.idle_since - self.polled < POLL_INTERVAL {
             return None;
         }
-        self.polled = now;
+        self.polled = self.idle_since;
         self.shared.collect(false)
     }
 
-    /// Runs the task and queues its halos. Returns when it ended, and how long it took.
-    fn execute(&mut self) -> (Instant, Duration) {
-        let assignment = self.core.assignment();
-        if self.wiring != self.core.wiring() {
-            self.wiring = self.core.wiring();
+    /// Runs a task and queues its halos. Returns how long that took.
+    fn execute(&mut self, core: &mut Core) -> Duration {
+        let assignment = core.assignment();
+        if self.wiring != core.wiring() {
+            self.wiring = core.wiring();
             self.links.clear();
         }
-        if let (Some(assignment), Some((kernel, partition, iteration))) =
-            (assignment, self.core.place())
+        if let (Some(assignment), Some((kernel, partition, iteration))) = (assignment, core.place())
         {
+            self.shared.note_running(self.index, partition);
             self.observer.begin(self.index, assignment.job, kernel, partition, iteration);
         }
         let began = Instant::now();
-        self.core.execute(|address, header, payload| {
+        core.execute(|address, header, payload| {
             if let Some(link) =
                 self.links.entry(address).or_insert_with(|| self.shared.link(assignment, address))
             {
@@ -185,8 +185,8 @@ impl<'a> Thread<'a> {
         });
         let ended = Instant::now();
         self.observer.end(self.index);
-        self.core.set_waited(began - std::mem::replace(&mut self.idle_since, ended));
-        (ended, ended - began)
+        core.set_waited(began - std::mem::replace(&mut self.idle_since, ended));
+        ended - began
     }
 }
 

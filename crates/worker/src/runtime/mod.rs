@@ -3,6 +3,7 @@
 //! One lock guards the engine. The threads that compute also drive the network between their
 //! tasks, as MPI ranks do, so a halo never waits for another thread to be scheduled.
 
+mod batch;
 mod coalesce;
 mod compute;
 mod grant_wait;
@@ -28,6 +29,7 @@ use stencil_protocol::worker::{FromWorker, WorkerInfo};
 use stencil_protocol::{Incarnation, JobId, WorkerName};
 use tokio::sync::watch;
 
+pub use self::batch::{Batch, BatchedTask};
 use self::shared::Shared;
 use self::transfers::Transfers;
 use crate::Engine;

@@ -107,8 +107,12 @@ fn complete(message: &mut FromWorker, shared: &Shared, grant_wait: &Mutex<GrantW
         FromWorker::Report(report) => {
             report.ungranted_us = grant_wait.lock().on_report(report.done).as_micros() as u64;
         }
-        // One large frame on a slow link is progress too.
-        FromWorker::ProbeReply(_, probe_reply) => probe_reply.unsent_bytes = shared.unsent_bytes(),
+        FromWorker::ProbeReply(_, probe_reply) => {
+            // One large frame on a slow link is progress too.
+            probe_reply.unsent_bytes = shared.unsent_bytes();
+            let is_running = |partition| shared.is_running(partition);
+            probe_reply.running.retain(|task| task.place.partition.is_some_and(is_running));
+        }
         _ => {}
     }
 }

@@ -2,11 +2,12 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use stencil_model::PartitionId;
 use stencil_net::{Link, Mesh};
 use stencil_protocol::Assignment;
 use stencil_protocol::worker::FromWorker;
@@ -29,6 +30,8 @@ pub struct Shared {
     ready: CachePadded<AtomicUsize>,
     /// Whether [`Engine::assignment`] is one. Only the leader's messages change that.
     is_assigned: CachePadded<AtomicBool>,
+    /// By core, the partition of its latest kernel.
+    running: Vec<CachePadded<AtomicU32>>,
     mail: CachePadded<Mutex<Mail>>,
     mesh: Mesh,
 }
@@ -82,6 +85,7 @@ impl Shared {
             idle: Condvar::new(),
             ready: CachePadded::default(),
             is_assigned: CachePadded::default(),
+            running: (0..cores).map(|_| AtomicU32::new(u32::MAX).into()).collect(),
             mail: CachePadded::default(),
             mesh,
         })
@@ -151,9 +155,15 @@ impl Shared {
         self.idle.wait(state);
     }
 
-    /// About how many tasks wait for a core. It takes no lock.
-    pub fn ready(&self) -> usize {
-        self.ready.load(Ordering::Relaxed)
+    /// Notes that a core is about to run a kernel in this partition.
+    pub fn note_running(&self, core: usize, partition: PartitionId) {
+        self.running[core].store(partition.0, Ordering::Relaxed);
+    }
+
+    /// Whether some core's latest kernel is this partition's. The engine also counts as running the
+    /// tasks that only wait their turn in a batch.
+    pub fn is_running(&self, partition: PartitionId) -> bool {
+        self.running.iter().any(|running| running.load(Ordering::Relaxed) == partition.0)
     }
 
     /// Whether there is a ready task that no other idle core is on its way to.
