@@ -28,7 +28,7 @@ use crate::{Error, socket};
 const REDIAL_DELAY: Duration = Duration::from_millis(200);
 /// A link breaks after this many connections in a row have opened and then carried nothing.
 const FRUITLESS_MAX: u32 = 5;
-/// A peer's link is remembered for this many times as long as it would try to reconnect.
+/// A peer's link stays open for this many times as long as it would try to reconnect.
 const STREAM_LIFETIMES: u32 = 20;
 
 pub(super) struct MeshConnections {
@@ -184,7 +184,8 @@ impl MeshConnections {
         Introduction { mesh: peer, number: received, has_link }: Introduction,
     ) -> Result<(), Error> {
         let Some(route) = self.routes.get_mut(&link.token) else { return Ok(()) };
-        if *route.peer.get_or_insert(peer) != peer || route.fruitless >= FRUITLESS_MAX {
+        let is_forgotten = *route.peer.get_or_insert(peer) != peer || received > link.sent();
+        if is_forgotten || route.fruitless >= FRUITLESS_MAX {
             link.fail(&Error::Closed);
             return Err(Error::Closed);
         }
@@ -209,8 +210,11 @@ impl MeshConnections {
     }
 
     fn retire(&mut self, token: Token) {
-        if self.all.get_mut(&token).is_some_and(|connection| connection.retire().unwrap_or(true)) {
-            self.remove(token);
+        match self.all.get_mut(&token).map(MeshConnection::retire) {
+            Some(Ok(true)) => drop(self.remove(token)),
+            // The event that this causes has it read to its end first, like any that fails.
+            Some(Err(_)) => self.all[&token].wire.shut_down(),
+            Some(Ok(false)) | None => {}
         }
     }
 

@@ -3,7 +3,7 @@
 //! A direction of a connection starts with a preamble, which names the link and gives the number of
 //! the record that follows. Records that another connection has already brought are skipped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use mio::Token;
@@ -20,9 +20,21 @@ pub(crate) fn preamble(link: Token, first_record: u64) -> Record {
     record
 }
 
-/// Every stream that some connection carries, or carried lately.
+/// Names a link: the mesh that sends on it, and its number there.
+type LinkId = (MeshId, u64);
+
+/// What a listener says that it has received of a link that it has closed. No sender has sent that
+/// much, so the link breaks.
+const CLOSED: u64 = u64::MAX;
+
 #[derive(Default)]
-pub(crate) struct Streams(BTreeMap<(MeshId, u64), Stream>);
+pub(crate) struct Streams {
+    /// The streams that some connection carries, or carried lately.
+    open: BTreeMap<LinkId, Stream>,
+    /// Those that said goodbye or had no connection for too long. They are remembered for good, at
+    /// 24 bytes each, since an old connection or a paused sender may bring their records at any time.
+    closed: BTreeSet<LinkId>,
+}
 
 struct Stream {
     deframer: Deframer,
@@ -36,15 +48,18 @@ struct Stream {
 /// How far one connection has come in the stream that it carries.
 #[derive(Default)]
 pub(crate) struct Cursor {
-    stream: Option<(MeshId, u64)>,
+    stream: Option<LinkId>,
     next_record: u64,
     pub heard_goodbye: bool,
 }
 
 impl Streams {
-    /// How many records of a peer's link have arrived.
+    /// How many records of a peer's link have arrived, or [`CLOSED`].
     pub fn received(&self, peer: MeshId, link: u64) -> u64 {
-        self.0.get(&(peer, link)).map_or(0, |stream| stream.received)
+        if self.closed.contains(&(peer, link)) {
+            return CLOSED;
+        }
+        self.open.get(&(peer, link)).map_or(0, |stream| stream.received)
     }
 
     /// Takes a connection's next record, and delivers the frames that it completes.
@@ -55,16 +70,19 @@ impl Streams {
         record: &mut Record,
         deliver: &mut impl FnMut(Event<'_>),
     ) -> Result<(), Error> {
-        let stream = cursor.stream.and_then(|key| self.0.get_mut(&key));
         if std::mem::replace(&mut cursor.heard_goodbye, record.len() == 0) {
             return Err(garbage("data after a goodbye"));
         }
-        match stream {
+        match cursor.stream {
             None if cursor.heard_goodbye => {}
             None => self.on_preamble(peer, cursor, record)?,
-            // The link has been closed, so this frees any frame that it abandoned halfway.
-            Some(stream) if cursor.heard_goodbye => stream.deframer = deframer(),
-            Some(stream) => {
+            // This also frees any frame that the link abandoned halfway.
+            Some(link) if cursor.heard_goodbye => {
+                self.open.remove(&link);
+                self.closed.insert(link);
+            }
+            Some(link) => {
+                let stream = self.open.get_mut(&link).ok_or(Error::Closed)?;
                 if cursor.next_record == stream.received {
                     stream.deliver(record, deliver)?;
                 }
@@ -74,12 +92,14 @@ impl Streams {
         Ok(())
     }
 
-    /// Notes that a connection is gone, and forgets the streams that have had none for `lifetime`.
+    /// Notes that a connection is gone, and closes the streams that have had none for `lifetime`.
     pub fn release(&mut self, cursor: &Cursor, lifetime: Duration) {
-        let Some(stream) = cursor.stream.and_then(|key| self.0.get_mut(&key)) else { return };
         let now = Instant::now();
-        (stream.connections, stream.released) = (stream.connections - 1, now);
-        self.0.retain(|_, stream| stream.connections > 0 || now - stream.released < lifetime);
+        if let Some(stream) = cursor.stream.and_then(|link| self.open.get_mut(&link)) {
+            (stream.connections, stream.released) = (stream.connections - 1, now);
+        }
+        let is_expired = |it: &Stream| it.connections == 0 && now - it.released >= lifetime;
+        self.closed.extend(self.open.extract_if(.., |_, it| is_expired(it)).map(|(link, _)| link));
     }
 
     fn on_preamble(
@@ -91,13 +111,15 @@ impl Streams {
         let words = record.contents().0.try_into().map_err(|_| garbage("no preamble"))?;
         let words = u128::from_le_bytes(words);
         let (link, first_record) = (words as u64, (words >> 64) as u64);
-        if first_record > self.received(peer, link) {
-            return Err(garbage("a link skipped some of its records"));
+        match self.received(peer, link) {
+            CLOSED => return Err(Error::Closed),
+            received if first_record > received => return Err(garbage("a link skipped records")),
+            _ => {}
         }
         (cursor.stream, cursor.next_record) = (Some((peer, link)), first_record);
-        let released = Instant::now();
-        let new = || Stream { deframer: deframer(), received: 0, connections: 0, released };
-        self.0.entry((peer, link)).or_insert_with(new).connections += 1;
+        let (deframer, released) = (Deframer::new(1 + MESH_FRAME_LIMIT), Instant::now());
+        let new = Stream { deframer, received: 0, connections: 0, released };
+        self.open.entry((peer, link)).or_insert(new).connections += 1;
         Ok(())
     }
 }
@@ -122,10 +144,6 @@ impl Stream {
             Ok(())
         })
     }
-}
-
-fn deframer() -> Deframer {
-    Deframer::new(1 + MESH_FRAME_LIMIT)
 }
 
 fn garbage(what: &str) -> Error {

@@ -7,9 +7,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use mio::Token;
 use parking_lot::Mutex;
 
+use super::records::written;
 use super::{Polled, Seen, any_port, cluster, pattern, wait_until};
+use crate::fuzzing::joined;
+use crate::mesh::cipher::{Opener, Sealer};
+use crate::mesh::inbound::{Cursor, Streams, preamble};
+use crate::mesh::opening::MeshId;
+use crate::mesh::queue::Queue;
+use crate::mesh::record::{Record, RecordReader, RecordWriter};
+use crate::{Event, LinkTimeouts, Mesh};
 
 /// One connection through a [`Tap`]. Index 0 is the dialer's end, or what it sent.
 struct Tapped {
@@ -140,14 +149,78 @@ fn bytes_that_are_replayed_reflected_or_spliced_deliver_nothing() {
     b.expect_nothing();
 }
 
+/// The bytes of a connection that carries these records of one link, from number `first` on.
+fn sealed(secret: u8, first: u64, records: impl IntoIterator<Item = Record>) -> Vec<u8> {
+    let mut writer = RecordWriter::new(Sealer::new(&[secret; 32]));
+    writer.push(preamble(Token(5), first), false);
+    records.into_iter().for_each(|record| writer.push(record, false));
+    written(&mut writer)
+}
+
+/// A link loses its connection, resends the start of a frame on another, and is closed. The first
+/// connection's bytes come only then. The frame's contents must not be taken for frames.
+#[test]
+fn nothing_of_a_link_is_delivered_after_its_goodbye() {
+    let records = || {
+        let (mut queue, mut frame) = (Queue::default(), vec![9; (128 << 10) - 5]);
+        frame.extend([7, 0, 0, 0, 0].iter().chain(b"forged"));
+        queue.push(&[&frame], None);
+        std::iter::from_fn(move || queue.pop())
+    };
+    let old = sealed(1, 0, records());
+    let new = sealed(2, 0, records().take(1).chain([Record::default()]));
+    let (mut streams, mut frames) = (Streams::default(), Vec::new());
+    for (secret, mut bytes) in [(2, &new[..]), (1, &old[..])] {
+        let (mut reader, mut cursor) =
+            (RecordReader::new(Opener::new(&[secret; 32])), Cursor::default());
+        let mut deliver = |event: Event<'_>| frames.extend(joined(event));
+        while !bytes.is_empty() {
+            let read = reader.read(
+                |slices| Ok(bytes.read_vectored(slices)?),
+                |record| streams.on_record(MeshId::default(), &mut cursor, record, &mut deliver),
+            );
+            if read.is_err() {
+                break;
+            }
+        }
+    }
+    assert!(!frames.contains(&b"forged".to_vec()), "part of a frame was taken for a frame");
+}
+
+/// The sender is paused for longer than the receiver remembers its link, and has kept every record.
+#[test]
+fn a_link_that_its_peer_has_forgotten_repeats_no_frame() {
+    let access = cluster();
+    let [a, mut b, c] = [(); 3].map(|()| Mesh::bind(any_port(), &access).unwrap());
+    let (link, mut frames) = (a.link(b.local_addr()), Vec::new());
+    let mut run = |senders: &[&Mesh], b: &Mesh, done: &dyn Fn(&[Vec<u8>]) -> bool| {
+        wait_until(|| {
+            senders.iter().for_each(|mesh| mesh.poll(Some(Duration::ZERO), &mut |_| {}));
+            b.poll(Some(Duration::ZERO), &mut |event| frames.extend(joined(event)));
+            done(&frames)
+        });
+        frames.clone()
+    };
+    link.push(&[b"once"]);
+    c.link(b.local_addr()).push(&[b"once"]);
+    run(&[&a, &c], &b, &|frames| frames.len() == 2);
+    // With no time to reconnect, links are forgotten as soon as their connections end.
+    b.set_timeouts(LinkTimeouts { reconnect: Duration::ZERO, ..Default::default() });
+    b.sever_all();
+    (0..3).for_each(|_| b.poll(Some(Duration::from_millis(10)), &mut |_| {}));
+    b.set_timeouts(LinkTimeouts::default());
+    link.push(&[b"last"]);
+    let frames = run(&[&a], &b, &|frames| link.is_broken() || frames.last().unwrap() == b"last");
+    assert_eq!(frames.iter().filter(|frame| *frame == b"once").count(), 2);
+}
+
 /// Three threads send each way while both ends are cut at random moments, also during openings.
 #[test]
 fn frames_from_many_threads_arrive_once_under_constant_cuts() {
     const SIZES: [usize; 7] = [9, 4095, 4096, 70_000, 131_067, 1 << 20, (1 << 20) + 1];
     let (access, bytes) = (cluster(), pattern(2 << 20));
     let frame = |thread: usize, n: usize| {
-        [&[thread as u8], &bytes[n..n + SIZES[if n.is_multiple_of(8) { n % 7 } else { n % 3 }]]]
-            .concat()
+        [&[thread as u8], &bytes[n..n + SIZES[if n % 8 == 0 { n % 7 } else { n % 3 }]]].concat()
     };
     let (a, b) = (Polled::new(&access), Polled::new(&access));
     let links = [a.mesh.link(b.addr()), b.mesh.link(a.addr())];
