@@ -1,5 +1,7 @@
 # The halo transport has no thread, and one connection for both directions
 
+The record layer and the way in which links share a connection have since been [replaced](four-copies.md).
+
 **The problem.** Halos are the only traffic that grows with tasks, and a worker has no core to spare for it: every
 microsecond of transport is taken from goodput. The traffic must still be authenticated and encrypted.
 

@@ -1,5 +1,7 @@
 # A link outlives its connection
 
+A link now counts records rather than bytes, and keeps [the sealed records themselves](four-copies.md) rather than a copy.
+
 ## The problem
 
 A link between two workers was one TCP connection. If the peer took nothing for 4 s, or the connection was reset, the link

@@ -1,5 +1,7 @@
 # Tasks of microseconds: the lock, the packets, and staying awake
 
+The rules for the loopback and for brief tasks have since [been removed](one-policy.md).
+
 **Problem.** How short can a task be? The measure is METG, the length at which efficiency falls to 50%,
 on the ring with 16 cores: as 2 workers of 8 cores (*2x8*, 8x5 partitions) and as 16 workers of one
 (*16x1*, 8x6), where every halo that leaves a core goes through a socket.

@@ -220,7 +220,8 @@ fn frames_from_many_threads_arrive_once_under_constant_cuts() {
     const SIZES: [usize; 7] = [9, 4095, 4096, 70_000, 131_067, 1 << 20, (1 << 20) + 1];
     let (access, bytes) = (cluster(), pattern(2 << 20));
     let frame = |thread: usize, n: usize| {
-        [&[thread as u8], &bytes[n..n + SIZES[if n % 8 == 0 { n % 7 } else { n % 3 }]]].concat()
+        [&[thread as u8], &bytes[n..n + SIZES[if n.is_multiple_of(8) { n % 7 } else { n % 3 }]]]
+            .concat()
     };
     let (a, b) = (Polled::new(&access), Polled::new(&access));
     let links = [a.mesh.link(b.addr()), b.mesh.link(a.addr())];

@@ -1,4 +1,4 @@
-//! The loop of one core: run a task, tend the network, take the next task.
+//! The loop of one core: run some tasks, poll the network, and take the next ones.
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -1,10 +1,11 @@
-//! How long an idle core stays awake (`journal/small-tasks.md`).
+//! How long an idle core stays awake (`journal/one-policy.md`).
 //!
-//! Sleeping is dear: the core wakes tens of microseconds late, and whoever wakes it pays too. Staying
-//! awake is free only while no other thread wants the CPU, so that is what the length adapts to.
+//! A core that sleeps wakes tens of microseconds late, and whoever wakes it pays too. Staying awake is
+//! free only while no other thread wants the CPU. So an idle core yields now and then, and shortens
+//! its waits if another thread takes the CPU.
 //!
-//! On a virtual machine a sleeping CPU can take milliseconds to wake, for whoever needs it. So while
-//! a late halo would hold the job up, cores keep their own CPUs awake (`journal/giving-way.md`).
+//! On a virtual machine a sleeping CPU can take milliseconds to wake. So pinned cores stay awake
+//! while a late halo would hold the job up, and sleep at once while it would not.
 
 use std::time::{Duration, Instant};
 
