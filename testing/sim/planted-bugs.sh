@@ -73,6 +73,11 @@ bear_with_a_stuck_task_for_long() {
     plant controller/src/leader/tolerances.rs 'task_min_ms: 5 *' 'task_min_ms: 25 *'
 }
 
+keep_a_pending_checkpoint_through_a_rollback() {
+    expected='an invariant of the state is broken'
+    plant controller/src/state/membership.rs 'self.manifest.roll_back();' ''
+}
+
 # plant FILE OLD NEW
 plant() {
     local file=$copy/crates/$1 text
@@ -97,7 +102,7 @@ printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/testing/
 
 [[ $# -gt 0 ]] || set -- no_stamp_check acknowledge_at_two_copies no_sync \
     resume_from_the_older_checkpoint \
-    announce_a_replayed_iteration never_hold_back \
+    announce_a_replayed_iteration never_hold_back keep_a_pending_checkpoint_through_a_rollback \
     keep_a_machine_whose_link_is_broken bear_with_a_stuck_task_for_long
 for bug; do
     planted=() first_seed=0

@@ -79,6 +79,11 @@ impl Controller {
         self.state.clone()
     }
 
+    /// The first invariant of the state that does not hold, for tests to call after each command.
+    pub fn broken_invariant(&self) -> Option<&'static str> {
+        self.state.live.values().find_map(|job| job.broken_invariant(&self.state))
+    }
+
     /// A job's events from this index on, as far as this controller has applied the log.
     pub fn events(&self, job: JobId, from: u64) -> Vec<Event> {
         self.state.job(job).map_or_else(Vec::new, |job| job.events.since(from))

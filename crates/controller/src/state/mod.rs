@@ -12,6 +12,7 @@ mod events;
 mod exports;
 mod footprint;
 mod history;
+mod invariants;
 mod job;
 mod keys;
 mod membership;

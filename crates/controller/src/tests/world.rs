@@ -99,6 +99,7 @@ impl World {
             let bytes = postcard::to_stdvec(&command).unwrap();
             self.follower.on_apply(postcard::from_bytes(&bytes).unwrap());
             self.controller.on_apply(command);
+            assert_eq!(self.controller.broken_invariant(), None);
         }
     }
 

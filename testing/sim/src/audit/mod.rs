@@ -156,6 +156,9 @@ impl World {
         } else {
             self.audit.observer.on_apply(command);
         }
+        if let Some(invariant) = self.audit.observer.broken_invariant() {
+            self.complain(format!("an invariant of the state is broken: {invariant}"));
+        }
         for id in (0..self.audit.jobs.len() as u64).map(JobId) {
             let events = self.audit.observer.events(id, self.audit.jobs[id.index()].next_event);
             events.into_iter().for_each(|event| self.audit_event(id, event));
