@@ -190,10 +190,8 @@ impl JobCoordinator {
         let planner = job.placement.planner(&job.run.structure, &held);
         let joining = job.allocation.capacities(&new_workers);
         let (plan, reason) = if evicted.is_empty() {
-            (
-                planner.grow(&joining),
-                format!("{} joined", list(new_workers.iter().map(|w| &w.name))),
-            )
+            let names = list(new_workers.iter().map(|worker| &worker.name));
+            (planner.grow(&joining), format!("{names} joined"))
         } else {
             let machines =
                 evicted.iter().filter_map(|&id| Some(&job.allocation.get(id)?.info.name.machine));

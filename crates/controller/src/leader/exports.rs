@@ -154,11 +154,7 @@ impl Leader {
         };
         match (step, work) {
             (Step::Continue(orders), work) => {
-                for (machine, order) in orders {
-                    if let Some(conn) = self.registry.node_conn(&machine) {
-                        self.out.tell_node(conn, order);
-                    }
-                }
+                self.registry.tell_nodes(&mut self.out, orders);
                 work
             }
             (Step::Done(outcome), Work::Exporting { request, written, .. }) => {

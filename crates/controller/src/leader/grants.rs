@@ -59,13 +59,9 @@ impl Assignments {
 impl JobCoordinator {
     /// Whether the assignment is one of this attempt's, and its worker speaks on this connection.
     pub fn is_assigned(&self, assignment: Assignment, conn: ConnId) -> bool {
+        let view = self.view.assignments.all.get(&assignment.rank);
         self.view.attempt == Some(assignment.attempt)
-            && self
-                .view
-                .assignments
-                .all
-                .get(&assignment.rank)
-                .is_some_and(|view| view.conn == Some(conn))
+            && view.is_some_and(|it| it.conn == Some(conn))
     }
 
     /// Keeps one view for each rank.

@@ -29,28 +29,23 @@ impl Leader {
             Moves::Count(count) => planner.count(count),
             Moves::Named(partitions, None) => planner.named(&partitions, None),
             Moves::Named(partitions, Some(worker)) => {
-                let why =
-                    match job.allocation.id_of(&worker).filter(|&id| job.placement.contains(id)) {
-                        None => Err("is not one of the job's workers; `stencil status` lists them"),
-                        Some(id) if assignments.absent.contains_key(&id) => {
-                            Err("is not alive; pick another")
-                        }
-                        Some(_) if state.excluded.contains_key(&worker.machine) => {
-                            Err("is on a machine that gets no work; pick another")
-                        }
-                        Some(id) => Ok(id),
-                    };
-                let to = why.map_err(|why| Refusal::Invalid(format!("worker {worker} {why}")))?;
+                let refuse = |why: &str| Err(Refusal::Invalid(format!("worker {worker} {why}")));
+                let rank = job.allocation.id_of(&worker).filter(|&id| job.placement.contains(id));
+                let Some(to) = rank else {
+                    return refuse("is not one of the job's workers; `stencil status` lists them");
+                };
+                if assignments.absent.contains_key(&to) {
+                    return refuse("is not alive; pick another");
+                } else if state.excluded.contains_key(&worker.machine) {
+                    return refuse("is on a machine that gets no work; pick another");
+                }
                 planner.named(&partitions, Some(to))
             }
         };
         let plan = plan.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let (base, reason) = (job.placement.epoch(), "a user asked for it".into());
-        Ok(Ask::Move {
-            job: job.id,
-            attempt: job.attempt,
-            patch: PlannedPatch { base, plan, new_workers: Vec::new(), reason },
-        })
+        let patch = PlannedPatch { base, plan, new_workers: Vec::new(), reason };
+        Ok(Ask::Move { job: job.id, attempt: job.attempt, patch })
     }
 
     pub(super) fn judge_drain(

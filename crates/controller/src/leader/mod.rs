@@ -109,10 +109,9 @@ impl Leader {
         if !state.live.is_empty() {
             leader.out.propose(Op::Lead(term));
         }
-        state
-            .live
-            .keys()
-            .for_each(|&id| _ = leader.coordinate(state, id, JobCoordinator::follow_state));
+        for &id in state.live.keys() {
+            leader.coordinate(state, id, JobCoordinator::follow_state);
+        }
         leader
     }
 

@@ -118,12 +118,8 @@ impl Leader {
 
     /// Has packs rebuilt and deleted.
     pub(super) fn reconcile_stores(&mut self, state: &State) {
-        let owner = |id| state.owner(id);
-        for (machine, message) in self.inventory.reconcile(self.now_ms(), owner) {
-            if let Some(conn) = self.registry.node_conn(&machine) {
-                self.out.tell_node(conn, message);
-            }
-        }
+        let orders = self.inventory.reconcile(self.now_ms(), |id| state.owner(id));
+        self.registry.tell_nodes(&mut self.out, orders);
         let mut repaired = self.inventory.take_repaired();
         repaired.sort();
         for copies in repaired.chunk_by(|a, b| a.0.job == b.0.job) {
@@ -134,11 +130,9 @@ impl Leader {
     /// Ends the sessions of ranks that their node no longer lists.
     fn drop_ended_workers(&mut self, state: &State, machine: &MachineName) {
         self.allocator.mark_dirty();
-        let ranks = state.live.values().flat_map(|job| job.allocation.ranks_on(machine));
-        for worker in ranks.map(|(_, rank)| &rank.info) {
-            if let Some(conn) =
-                self.registry.session(worker).filter(|_| self.registry.has_ended(worker))
-            {
+        for (_, rank) in state.live.values().flat_map(|job| job.allocation.ranks_on(machine)) {
+            let conn = self.registry.session(&rank.info);
+            if let Some(conn) = conn.filter(|_| self.registry.has_ended(&rank.info)) {
                 self.hang_up(state, conn);
             }
         }
@@ -147,11 +141,10 @@ impl Leader {
     fn on_worker_ended(&mut self, state: &State, machine: &MachineName, end: WorkerEnd) {
         self.drop_ended_workers(state, machine);
         let name = WorkerName { machine: machine.clone(), index: end.process.index };
-        let Some(id) = end.suspects.first().map(|s| s.0).or(state.holder(&name).map(|job| job.id))
-        else {
-            return;
-        };
-        self.coordinate(state, id, |job, scene| job.on_worker_ended(scene, name, end));
+        let suspect = end.suspects.first().map(|(job, _)| *job);
+        if let Some(id) = suspect.or(state.holder(&name).map(|job| job.id)) {
+            self.coordinate(state, id, |job, scene| job.on_worker_ended(scene, name, end));
+        }
     }
 }
 

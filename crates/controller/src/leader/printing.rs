@@ -49,13 +49,7 @@ impl Transcript {
 }
 
 impl Leader {
-    pub(super) fn on_printed(
-        &mut self,
-        state: &State,
-        machine: MachineName,
-        by: Printer,
-        text: String,
-    ) {
+    pub fn on_printed(&mut self, state: &State, machine: MachineName, by: Printer, text: String) {
         let (id, source) = match by {
             Printer::Driver(id) => (Some(id), None),
             Printer::Worker(index) => {

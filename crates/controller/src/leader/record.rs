@@ -5,9 +5,8 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use stencil_checkpoint::pages::{PageReader, PageWriter, missing_pages};
+use stencil_protocol::PackId;
 use stencil_protocol::client::ToDriver;
-use stencil_protocol::node::ToNode;
-use stencil_protocol::{MachineName, PackId};
 
 use super::{Output, Proposal, Scene};
 use crate::ConnId;
@@ -40,7 +39,7 @@ impl Archiver {
             let pages = record.waiting_pages().take_while(|(number, _)| !skipped.contains(number));
             let pages = pages.map(|(number, bytes)| (job.manifest.page(number), bytes));
             let storing = self.writer.poll(pages, scene.inventory, scene.now_ms);
-            storing.orders.into_iter().for_each(|order| tell(scene, order));
+            scene.registry.tell_nodes(scene.out, storing.orders);
             let is_crowded = record.waiting_bytes() > UNDER_REPLICATED_BYTES;
             first + if is_crowded { storing.placed } else { storing.safe }
         };
@@ -76,7 +75,7 @@ impl PageRepair {
         if let (Some((number, _)), Some(copy)) = (self.missing, &self.copy) {
             let page = [(job.manifest.page(number), copy)].into_iter();
             let storing = self.writer.poll(page, scene.inventory, now_ms);
-            storing.orders.into_iter().for_each(|order| tell(scene, order));
+            scene.registry.tell_nodes(scene.out, storing.orders);
             if storing.placed == 0 && !job.manifest.skipped_pages().contains(&number) {
                 return;
             }
@@ -143,7 +142,7 @@ impl Reading {
             self.reader.poll(self.page(scene.job), scene.inventory, scene.now_ms)
         {
             self.reachable_ms = scene.now_ms;
-            tell(scene, order);
+            scene.registry.tell_nodes(scene.out, [order]);
         }
         false
     }
@@ -165,11 +164,5 @@ impl Reading {
 
     fn page(&self, job: &Job) -> PackId {
         job.manifest.page(self.offset / job.history.record.page_bytes())
-    }
-}
-
-fn tell(scene: &mut Scene, (machine, order): (MachineName, ToNode)) {
-    if let Some(conn) = scene.registry.node_conn(&machine) {
-        scene.out.tell_node(conn, order);
     }
 }

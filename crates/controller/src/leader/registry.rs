@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use stencil_protocol::client::Resources;
-use stencil_protocol::node::{Hello, WorkerProcess};
+use stencil_protocol::node::{Hello, ToNode, WorkerProcess};
 use stencil_protocol::worker::{self, ToWorker, WorkerInfo};
 use stencil_protocol::{Incarnation, JobId, MachineName, Timeouts, WorkerName};
 
@@ -12,6 +12,9 @@ use super::Output;
 use super::used_workers::UsedWorkers;
 use crate::state::Job;
 use crate::{ConnId, State};
+
+/// An order, and the machine that it is for.
+type NodeOrder = (MachineName, ToNode);
 
 /// A node, as of its latest session.
 pub(super) struct Node {
@@ -111,10 +114,6 @@ impl Registry {
         self.workers.get(&conn)
     }
 
-    pub fn has_worker_on(&self, conn: ConnId) -> bool {
-        self.workers.contains_key(&conn)
-    }
-
     pub fn node_conns(&self) -> impl ExactSizeIterator<Item = ConnId> {
         self.machines.keys().copied()
     }
@@ -125,6 +124,12 @@ impl Registry {
 
     pub fn node_conn(&self, machine: &MachineName) -> Option<ConnId> {
         self.nodes.get(machine)?.conn
+    }
+
+    /// Sends each order to its machine's node, if that is connected.
+    pub fn tell_nodes(&self, out: &mut Output, orders: impl IntoIterator<Item = NodeOrder>) {
+        let sendable = orders.into_iter().filter_map(|(to, it)| Some((self.node_conn(&to)?, it)));
+        sendable.for_each(|(conn, order)| out.tell_node(conn, order));
     }
 
     /// The connection of this very run of a worker.

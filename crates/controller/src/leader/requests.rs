@@ -205,19 +205,13 @@ impl Leader {
                 Request::Submit { spec, driver, .. } => Ok(Ask::Submit(spec, driver)),
                 Request::Retry(_, name) => Ok(Ask::Retry(name)),
                 Request::Cancel(_, name) => Ok(Ask::Cancel(name)),
-                Request::Export { name, folder, how: when, .. } => {
-                    Ok(Ask::Export { name, folder, how: when })
-                }
+                Request::Export { name, folder, how, .. } => Ok(Ask::Export { name, folder, how }),
                 Request::Resume { spec, origin, .. } => Ok(Ask::Resume(spec, origin)),
                 Request::Move { name, moves, .. } => self.plan_move(state, &name, moves),
                 Request::Drain { machine, drained, .. } => {
                     self.judge_drain(state, machine, drained)
                 }
-                Request::Status | Request::Events { .. } | Request::Why(_) => return,
-                Request::Logs(..)
-                | Request::ReplaceController(..)
-                | Request::CannotReach { .. } => return,
-                Request::StatusSnapshot(..) | Request::Trace { .. } => return,
+                _ => return, // Only a request with a key is proposed.
             };
             let hasty =
                 matches!(ask, Err(Refusal::Invalid(_))) || matches!(ask, Ok(Ask::Drain(_, true)));

@@ -33,13 +33,9 @@ impl Leader {
             format!("the job `{name}` has no such workers running; `stencil status` lists them")
         } else {
             let window = Window { duration_ms: window.duration_ms.min(TRACE_MS_MAX), ..window };
-            let spans_max = (SPANS_MAX / awaited.len() as u32).max(1);
-            for &worker in awaited.keys() {
-                self.out.tell_worker(
-                    worker,
-                    ToWorker::Trace { job: job.id, trace: conn.0, window, tasks_max: spans_max },
-                );
-            }
+            let tasks_max = (SPANS_MAX / awaited.len() as u32).max(1);
+            let start = ToWorker::Trace { job: job.id, trace: conn.0, window, tasks_max };
+            awaited.keys().for_each(|&worker| self.out.tell_worker(worker, start.clone()));
             self.out.reply(conn, Reply::Tracing(awaited.values().cloned().collect()));
             self.traces.insert(conn, Tracing { job: job.id, awaited });
             return;
@@ -57,16 +53,12 @@ impl Leader {
     /// Ends the traces that no connected worker owes, and those whose clients have gone.
     pub(super) fn review_traces(&mut self) {
         self.traces.retain(|&conn, Tracing { job, awaited }| {
-            awaited.retain(|&worker, _| self.registry.has_worker_on(worker));
+            awaited.retain(|&worker, _| self.registry.worker_on(worker).is_some());
             if !awaited.is_empty() && self.requests.is_awaited(conn) {
                 return true;
             }
-            let stop = ToWorker::Trace {
-                job: *job,
-                trace: conn.0,
-                window: Window::default(),
-                tasks_max: 0,
-            };
+            let window = Window::default();
+            let stop = ToWorker::Trace { job: *job, trace: conn.0, window, tasks_max: 0 };
             awaited.keys().for_each(|&worker| self.out.tell_worker(worker, stop.clone()));
             self.requests.forget(conn);
             self.out.close(conn);

@@ -68,12 +68,7 @@ impl Leader {
                     }
                     job.on_loads(scene, assignment.rank, &loads);
                 }
-                FromWorker::Hello(_)
-                | FromWorker::Pong
-                | FromWorker::Paused { .. }
-                | FromWorker::LinkWorks { .. }
-                | FromWorker::Waits(..)
-                | FromWorker::Traced(..) => {}
+                _ => {} // The others were taken above.
             }
         });
     }
@@ -83,7 +78,7 @@ impl Leader {
         let machine = &worker.name.machine;
         let abandoned =
             self.registry.nodes.contains_key(machine) && self.registry.is_silent(machine, now);
-        if abandoned || worker.cores == 0 || self.registry.has_worker_on(conn) {
+        if abandoned || worker.cores == 0 || self.registry.worker_on(conn).is_some() {
             return self.hang_up(state, conn);
         }
         if let Some(earlier) = self.registry.session(worker) {
