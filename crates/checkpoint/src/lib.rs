@@ -22,11 +22,11 @@ mod schedule;
 mod store;
 mod transfer;
 
-pub use copysets::Copysets;
+pub use copysets::{Copysets, Sender};
 pub use disk::{Disk, Folder, MemoryDisk};
 pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, Safety};
 pub use manifest::Manifest;
-pub use schedule::{Load, Policy, Schedule, binding_cap_ms, span};
+pub use schedule::{Demand, Load, Policy, Schedule, binding_cap_ms, span};
 pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError};
 pub use transfer::{StoreServer, WriteError, lower_priority, read_packs, write_shard};
 

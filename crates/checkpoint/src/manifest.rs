@@ -167,7 +167,8 @@ impl Manifest {
             let (machines, holders) = copysets.of(machine).cloned().unzip();
             cut.holders.push(machines);
             let fields = fields.iter().copied().collect();
-            Some(ShardWrite { checkpoint, shard, fields, holders, deadline_ms })
+            let is_relayed = copysets.is_relayed(machine);
+            Some(ShardWrite { checkpoint, shard, fields, holders, is_relayed, deadline_ms })
         };
         let writes = ranks
             .into_iter()
@@ -231,6 +232,12 @@ impl Manifest {
     /// Every pack of the saved checkpoint.
     pub fn saved_packs(&self) -> impl Iterator<Item = PackId> {
         self.sources.iter().flat_map(|(&field, &checkpoint)| self.packs(field, checkpoint))
+    }
+
+    /// The packs that the pending checkpoint writes.
+    pub(crate) fn written_packs(&self) -> impl Iterator<Item = PackId> {
+        let pending = self.pending.iter();
+        pending.flat_map(|(id, fields)| fields.iter().flat_map(|&field| self.packs(field, *id)))
     }
 
     /// The packs of the saved checkpoint that the pending one uses too. None if none is pending.

@@ -29,6 +29,9 @@ pub use ids::*;
 pub use stencil_placement::{Epoch, RankId};
 pub use timeouts::{InvalidTimeouts, Timeouts};
 
+/// How fast one machine is assumed to send to another, until that has been measured.
+pub const ASSUMED_BYTES_PER_MS: u64 = 100_000;
+
 /// The size of a message on the wire, without framing.
 pub fn encoded_len(message: &impl serde::Serialize) -> usize {
     postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default()).unwrap_or(0)

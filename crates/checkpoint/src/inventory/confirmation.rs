@@ -41,7 +41,7 @@ impl ReplicaConfirmation {
 
 impl Inventory {
     /// Begins a replica confirmation, once [`Inventory::safety`] has found every copy. It costs O(packs).
-    pub fn call_roll(&mut self, manifest: &Manifest) -> ReplicaConfirmation {
+    pub fn begin_confirmation(&mut self, manifest: &Manifest) -> ReplicaConfirmation {
         self.confirmation = self.confirmation.next();
         let sources = manifest.pending_sources().into_iter().flatten();
         let packs = sources.flat_map(|(field, id)| manifest.packs(field, id));

@@ -30,6 +30,8 @@ struct Group {
 #[derive(Clone, Debug, Default)]
 pub struct Entry {
     pub bytes: u64,
+    /// When the first copy was reported.
+    pub stored_ms: u64,
     pub holders: BTreeSet<MachineName>,
 }
 
@@ -40,6 +42,10 @@ fn group_of(pack: PackId) -> GroupId {
 impl Copies {
     pub fn get(&self, pack: PackId) -> Option<&Entry> {
         self.groups.get(&group_of(pack))?.packs.get(&pack.shard)
+    }
+
+    pub fn pack_count(&self, group: GroupId) -> usize {
+        self.groups.get(&group).map_or(0, |group| group.packs.len())
     }
 
     pub fn full_count(&self, group: GroupId) -> usize {
@@ -60,8 +66,18 @@ impl Copies {
         self.away.iter().filter(|(_, held)| !held.is_disjoint(packs)).map(|(name, _)| name)
     }
 
-    pub fn add(&mut self, pack: PackId, bytes: u64, holder: &MachineName, repair_at_ms: u64) {
+    pub fn add(
+        &mut self,
+        pack: PackId,
+        bytes: u64,
+        holder: &MachineName,
+        now_ms: u64,
+        repair_at_ms: u64,
+    ) {
         self.edit(pack, repair_at_ms, |entry| {
+            if entry.holders.is_empty() {
+                entry.stored_ms = now_ms;
+            }
             entry.bytes = bytes;
             entry.holders.insert(holder.clone());
         });

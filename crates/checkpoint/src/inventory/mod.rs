@@ -5,13 +5,14 @@ mod copies;
 mod drain;
 mod reconcile;
 mod restore;
+mod send_rates;
 mod verify;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use stencil_protocol::node::{FromNode, Hello};
-use stencil_protocol::{ConfirmationId, MachineName, PackId, Timeouts};
+use stencil_protocol::{ASSUMED_BYTES_PER_MS, ConfirmationId, MachineName, PackId, Timeouts};
 
 pub use self::confirmation::{ConfirmationStatus, ReplicaConfirmation};
 use self::copies::{Copies, GroupId};
@@ -20,8 +21,6 @@ use self::reconcile::Repair;
 use self::verify::Verification;
 use crate::{COPIES, Copysets, Manifest};
 
-/// The grace for a copy that is still being written grows by a millisecond for this many bytes.
-const SYNC_BYTES_PER_MS: u64 = 100_000;
 /// How long a machine that failed to store a pack is passed over.
 const SHUN_MS: u64 = 120_000;
 
@@ -40,6 +39,8 @@ pub struct Inventory {
     /// When each machine last failed to store a pack.
     failed_at_ms: BTreeMap<MachineName, u64>,
     drained: BTreeSet<MachineName>,
+    /// See [`Inventory::send_rate`].
+    send_rates: BTreeMap<MachineName, u64>,
     copies: Copies,
     /// What exports and drivers are reading.
     kept: BTreeSet<GroupId>,
@@ -79,6 +80,7 @@ impl Inventory {
             machines: BTreeMap::new(),
             failed_at_ms: BTreeMap::new(),
             drained: BTreeSet::new(),
+            send_rates: BTreeMap::new(),
             copies: Copies::default(),
             kept: BTreeSet::new(),
             sessions: 0,
@@ -93,7 +95,7 @@ impl Inventory {
         let name = &hello.machine;
         self.disconnect(name, self.now_ms);
         for &(pack, bytes) in &hello.packs {
-            self.copies.add(pack, bytes, name, self.now_ms + self.grace_ms);
+            self.copies.add(pack, bytes, name, self.now_ms, self.now_ms + self.grace_ms);
         }
         self.copies.forget_away(name);
         let packs = hello.packs.iter().map(|&(pack, _)| pack).collect();
@@ -119,9 +121,10 @@ impl Inventory {
             FromNode::Stored(pack, bytes) => {
                 machine.packs.insert(pack);
                 let was_repair = self.finish_repair(pack, name);
+                // The other copies may still be on their way.
                 let grace_ms =
-                    if was_repair { 0 } else { self.grace_ms + bytes / SYNC_BYTES_PER_MS };
-                self.copies.add(pack, bytes, name, now_ms + grace_ms);
+                    if was_repair { 0 } else { self.grace_ms + bytes / ASSUMED_BYTES_PER_MS };
+                self.copies.add(pack, bytes, name, now_ms, now_ms + grace_ms);
             }
             FromNode::Lost(pack) => {
                 machine.packs.remove(&pack);

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use stencil_model::FieldId;
 use stencil_protocol::node::ToNode;
 use stencil_protocol::{CheckpointId, MachineName, PackId};
 
@@ -20,11 +21,21 @@ pub(super) struct Verification {
 }
 
 impl Inventory {
-    /// Asks each holder of an inherited pack to verify it, once for each pending checkpoint.
-    pub fn request_verification(&mut self, manifest: &Manifest) -> Vec<(MachineName, ToNode)> {
+    /// The inherited packs of which too few copies have been verified for the pending checkpoint.
+    /// It costs O(inherited packs).
+    pub fn unverified(&self, manifest: &Manifest) -> Vec<PackId> {
+        manifest.inherited_packs().filter(|&pack| !self.is_verified(manifest, pack)).collect()
+    }
+
+    /// Asks each holder of these packs to verify them, once for each pending checkpoint.
+    pub fn request_verification(
+        &mut self,
+        manifest: &Manifest,
+        packs: &[PackId],
+    ) -> Vec<(MachineName, ToNode)> {
         let Some(checkpoint) = manifest.pending() else { return Vec::new() };
         let mut requests = BTreeMap::<MachineName, Vec<PackId>>::new();
-        for pack in manifest.inherited_packs() {
+        for &pack in packs {
             for name in self.copies.get(pack).into_iter().flat_map(|entry| &entry.holders) {
                 let Some(machine) = self.machines.get_mut(name) else { continue };
                 if machine.verifications.get(&pack).is_none_or(|v| v.checkpoint != checkpoint) {
@@ -38,21 +49,28 @@ impl Inventory {
         requests.into_iter().map(request).collect()
     }
 
-    /// Whether enough copies of each inherited pack have been verified for the pending checkpoint.
-    pub fn is_verified(&self, manifest: &Manifest) -> bool {
+    /// Whether enough copies of this pack have been verified for the pending checkpoint.
+    pub fn is_verified(&self, manifest: &Manifest, pack: PackId) -> bool {
         let passed =
             manifest.pending().map(|checkpoint| Verification { checkpoint, is_passed: true });
-        manifest.inherited_packs().all(|pack| {
-            let has_passed = |name: &&MachineName| {
-                self.machines[name].verifications.get(&pack) == passed.as_ref()
-            };
-            self.holders(pack).filter(has_passed).count() >= COPIES
-        })
+        let has_passed =
+            |name: &&MachineName| self.machines[name].verifications.get(&pack) == passed.as_ref();
+        self.holders(pack).filter(has_passed).count() >= COPIES
     }
 
-    /// Whether the pending checkpoint inherits a pack that no connected machine holds. It can then
-    /// only be replaced by one that inherits nothing.
+    /// Whether some pack of the saved checkpoint is on no connected machine. It costs O(fields).
+    pub fn lacks_saved(&self, manifest: &Manifest) -> bool {
+        manifest.sources().iter().any(|(&field, &id)| self.lacks(manifest, field, id))
+    }
+
+    /// Whether the pending checkpoint inherits such a pack. It can then only be replaced by one that
+    /// inherits nothing. It costs O(fields).
     pub fn lacks_inherited(&self, manifest: &Manifest) -> bool {
-        manifest.inherited_packs().any(|pack| self.copies.get(pack).is_none())
+        let mut sources = manifest.pending_sources().into_iter().flatten();
+        sources.any(|(field, id)| Some(id) != manifest.pending() && self.lacks(manifest, field, id))
+    }
+
+    fn lacks(&self, manifest: &Manifest, field: FieldId, id: CheckpointId) -> bool {
+        self.copies.pack_count((manifest.job(), id, field)) < manifest.cut(id).shard_count()
     }
 }

@@ -1,23 +1,23 @@
-//! When to checkpoint.
+//! Decides when a job checkpoints, and keeps count of the work that a failure would undo.
 
 mod cost;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::Iteration;
+use stencil_protocol::ASSUMED_BYTES_PER_MS;
 use stencil_protocol::client::JobSpec;
 
 use self::cost::CostMeter;
 
 /// A machine is presumed to fail once a month, until the job shows worse.
 const MACHINE_MTBF_MS: f64 = 30.0 * 24.0 * 3_600_000.0;
-/// How many observed failures that presumption is worth.
-const PRIOR_WEIGHT: f64 = 0.01;
+/// That presumption counts as this much observation, so one early failure does not overturn it.
+const PRIOR_OBSERVED_MS: f64 = 900_000.0;
 /// The least that a checkpoint is taken to cost: this, and this much of one core for each GiB.
 const COST_FIXED_MS: f64 = 50.0;
 const COST_CORE_MS_PER_GIB: f64 = 4_000.0;
-/// A guess at the first checkpoint's duration: a machine that sends its state twice at 1.6 Gbit/s.
+/// The first checkpoint is expected to take this long, besides the time for its bytes.
 const SAVE_FIXED_MS: u64 = 1_000;
-const SAVE_BYTES_PER_MS: u64 = 96 << 10;
 /// Until it is measured, a checkpoint is taken to cost this share of the time that its bytes take.
 const COST_GUESS_SHARE: f64 = 0.25;
 /// A machine sends its state at least this fast, however busy the network is.
@@ -35,6 +35,10 @@ const WARNING_COST_SHARE: f64 = 0.05;
 const INTERVAL_MIN_MS: u64 = 100;
 const TIMEOUT_MIN_MS: u64 = 30_000;
 const RETRY_MS: u64 = 500;
+/// After this many failed checkpoints in a row, nothing waits for the next.
+const MISSES_MAX: u32 = 2;
+/// A large history brings a checkpoint at most this often.
+const EARLY_GAP_MS: u64 = 2000;
 
 /// The size and progress of a job.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,8 +55,24 @@ pub struct Load {
     pub iterations: Iteration,
     /// How long its workers take to reach an order that is sequenced now.
     pub lag_ms: u64,
-    /// Whether it is held back until a checkpoint is saved.
-    pub is_held: bool,
+}
+
+/// The reasons to begin a checkpoint before its interval is over.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Demand {
+    /// No connected machine has some part of the saved checkpoint.
+    pub is_saved_lost: bool,
+    /// The job's driver is gone, and the job will release its workers once its work is saved.
+    pub is_suspending: bool,
+    /// An export needs a checkpoint here.
+    pub is_exporting: bool,
+    /// The size of the statements that the controllers must keep until the next checkpoint.
+    pub history_bytes: u64,
+}
+
+impl Demand {
+    /// A history this large is worth a checkpoint before one is due.
+    pub const HISTORY_BYTES_EARLY: u64 = 256 << 20;
 }
 
 /// How often a job checkpoints, and why.
@@ -76,22 +96,29 @@ pub fn binding_cap_ms(spec: &JobSpec) -> Option<u64> {
 /// Times one job's checkpoints: at the user's interval, or else at Young and Daly's, shortened so
 /// that each is saved before the one before it is as old as the most work that may be lost.
 ///
-/// Work done during a save is unsaved until the next one ends, so two saves must fit in a cap. If
-/// they do not, the job is held back in any case. It is then usually faster when it runs for the
-/// whole cap and pauses for each save.
+/// Work done during a save is unsaved until the next one ends, so a job that runs beside its saves
+/// must fit two of them in its cap. Whenever that would be slower, the job runs for the whole cap
+/// instead, and is then held back for the whole save.
+///
+/// The cap bounds *progress*: time in which workers had orders to run (`journal/lost-work-cap.md`).
+/// The interval goes by the clock, so that the last work of an idle job is saved too.
 #[derive(Clone, Debug)]
 pub struct Schedule {
     fixed_ms: Option<u64>,
     cap_ms: Option<u64>,
     load: Load,
     created_ms: u64,
-    /// Since when the job's progress is unsaved. That may be before the clock's zero.
-    unsaved_since_ms: i128,
-    pending_began_ms: Option<u64>,
-    /// Whether the job was meant to pause for the pending checkpoint.
-    is_pausing: bool,
-    /// How long the job has been held back since the latest checkpoint began.
-    held_ms: u64,
+    /// When the interval began, which may be before the clock's zero.
+    interval_began_ms: i128,
+    /// The progress since the saved checkpoint was ordered.
+    unsaved_ms: u64,
+    /// The leader's own clock and the wall clock, as last read, if the workers had orders then.
+    working_since: Option<(u64, u64)>,
+    /// Whether finished work waits for a checkpoint.
+    is_held: bool,
+    pending: Option<Pending>,
+    /// When the latest checkpoint began, whatever became of it.
+    latest_began_ms: u64,
     /// For the latest checkpoints: how long each took beside the running job, or would have, and
     /// what the fullest machine held.
     recent: [Option<(u64, u64)>; 3],
@@ -105,21 +132,35 @@ pub struct Schedule {
     meter: CostMeter,
 }
 
+/// The checkpoint that is being written.
+#[derive(Clone, Copy, Debug)]
+struct Pending {
+    began_ms: u64,
+    /// Whether the job was meant to pause for it.
+    is_pausing: bool,
+    /// How long the job has been held back since it began.
+    held_ms: u64,
+    /// The progress since it began, which will still be unsaved once it is saved.
+    progress_ms: u64,
+}
+
 impl Schedule {
-    /// A schedule for a job with `unsaved_ms` of progress since its saved checkpoint or its start.
-    pub fn new(spec: &JobSpec, now_ms: u64, unsaved_ms: u64) -> Self {
+    /// A schedule for a job whose saved checkpoint, or else whose start, is `age_ms` old.
+    pub fn new(spec: &JobSpec, now_ms: u64, age_ms: u64) -> Self {
         Self {
             fixed_ms: spec.checkpoint_every_ms,
             cap_ms: binding_cap_ms(spec),
             load: Load::default(),
             created_ms: now_ms,
-            unsaved_since_ms: i128::from(now_ms) - i128::from(unsaved_ms),
-            pending_began_ms: None,
+            interval_began_ms: i128::from(now_ms) - i128::from(age_ms),
+            unsaved_ms: 0,
+            working_since: None,
+            is_held: false,
+            pending: None,
+            latest_began_ms: 0,
             recent: [None; 3],
             misses: 0,
             retry_at_ms: 0,
-            is_pausing: false,
-            held_ms: 0,
             rollbacks: 0,
             rollbacks_unsaved: 0,
             now_ms,
@@ -127,90 +168,140 @@ impl Schedule {
         }
     }
 
-    /// Takes in the job's state. Call it regularly.
+    /// Takes over an attempt from another leader, with the progress since its saved checkpoint and
+    /// since its pending one, if any. `has_missed` says whether its latest checkpoint failed.
+    pub fn inherit(&mut self, unsaved_ms: u64, pending_ms: Option<u64>, has_missed: bool) {
+        (self.unsaved_ms, self.misses) = (unsaved_ms, has_missed.into());
+        self.pending =
+            pending_ms.map(|progress_ms| Pending { progress_ms, ..self.new_pending(self.now_ms) });
+    }
+
+    /// Takes in the job's size and speed. Call it regularly.
     pub fn observe(&mut self, now_ms: u64, mut load: Load) {
         if self.rollbacks_unsaved > 0 {
             // Workers that are still restoring their state have not reported its size.
             load.state_bytes = load.state_bytes.max(self.load.state_bytes);
             load.machine_bytes_max = load.machine_bytes_max.max(self.load.machine_bytes_max);
         }
-        if load.is_held {
-            self.held_ms += now_ms.saturating_sub(self.now_ms);
+        if let Some(pending) = self.pending.as_mut().filter(|_| self.is_held) {
+            pending.held_ms += now_ms.saturating_sub(self.now_ms);
         }
         (self.now_ms, self.load) = (now_ms, load);
-        match load.is_held {
+        match self.is_held {
             true => self.meter.skip(),
-            false => self.meter.observe(now_ms, load.iterations, self.pending_began_ms.is_some()),
+            false => self.meter.observe(now_ms, load.iterations, self.pending.is_some()),
         }
     }
 
-    /// Whether a checkpoint should begin.
+    /// Counts progress up to now. Call it whenever workers may have gained or finished orders.
+    pub fn count_progress(&mut self, now_ms: u64, wall_ms: u64, is_working: bool) {
+        if let Some((then_ms, wall_then_ms)) = self.working_since {
+            // The first clock stops while this process is paused, and the second can be set back.
+            let passed_ms = (now_ms - then_ms).max(wall_ms.saturating_sub(wall_then_ms));
+            self.unsaved_ms = self.unsaved_ms.saturating_add(passed_ms);
+            if let Some(pending) = &mut self.pending {
+                pending.progress_ms = pending.progress_ms.saturating_add(passed_ms);
+            }
+        }
+        self.working_since = is_working.then_some((now_ms, wall_ms));
+    }
+
+    /// Holds the job back if it `could_hold` and its cap is used up, and says whether it is held.
+    pub fn review_hold(&mut self, could_hold: bool) -> bool {
+        self.is_held = could_hold && self.room_ms() == Some(0);
+        self.is_held
+    }
+
+    /// Whether finished work must wait for a checkpoint.
+    pub fn is_held(&self) -> bool {
+        self.is_held
+    }
+
+    /// Whether so many checkpoints in a row have failed that nothing should wait for the next.
+    pub fn is_failing(&self) -> bool {
+        self.misses >= MISSES_MAX
+    }
+
+    /// Whether a checkpoint should begin, for any reason.
+    pub fn should_begin(&self, now_ms: u64, demand: Demand) -> bool {
+        self.is_due(now_ms)
+            || self.is_held
+            || demand.is_exporting
+            || (demand.is_suspending && !self.is_failing())
+            || (demand.is_saved_lost && now_ms >= self.retry_at_ms)
+            || (demand.history_bytes > Demand::HISTORY_BYTES_EARLY
+                && now_ms >= self.latest_began_ms + EARLY_GAP_MS)
+    }
+
+    /// Whether the interval is over.
     pub fn is_due(&self, now_ms: u64) -> bool {
         // A job that fails more often than its interval must still gain ground.
         let interval_ms = self.interval_ms() >> self.rollbacks_unsaved.saturating_sub(1).min(16);
-        self.pending_began_ms.is_none()
+        self.pending.is_none()
             && now_ms >= self.retry_at_ms
-            && i128::from(now_ms) - self.unsaved_since_ms >= i128::from(interval_ms)
-    }
-
-    /// Whether the rest after a failed checkpoint is over.
-    pub fn may_retry(&self, now_ms: u64) -> bool {
-        now_ms >= self.retry_at_ms
+            && i128::from(now_ms) - self.interval_began_ms >= i128::from(interval_ms)
     }
 
     /// Notes that a checkpoint begins, and returns how many milliseconds its writing may take.
     pub fn begin(&mut self, now_ms: u64) -> u32 {
-        (self.pending_began_ms, self.is_pausing) = (Some(now_ms), self.should_pause());
-        self.held_ms = 0;
-        self.deadline_ms()
+        (self.pending, self.latest_began_ms) = (Some(self.new_pending(now_ms)), now_ms);
+        // One that begins late must hurry.
+        let room_ms = self.room_ms().map_or(u64::MAX, |ms| ms - ms / 6);
+        self.deadline_ms().min(room_ms).try_into().unwrap_or(u32::MAX)
     }
 
     /// Notes that some worker has yet to reach the pending checkpoint's order. A kernel may run
     /// for hours, so that wait uses up at most half of the timeout, and the rest of it is forgotten.
     pub fn on_unreached(&mut self, now_ms: u64) {
         let earliest_ms = now_ms.saturating_sub(self.timeout_ms() / 2);
-        self.pending_began_ms = self.pending_began_ms.map(|began_ms| began_ms.max(earliest_ms));
+        self.pending.iter_mut().for_each(|it| it.began_ms = it.began_ms.max(earliest_ms));
     }
 
     /// Whether the pending checkpoint has taken so long that it should be abandoned.
     pub fn is_overdue(&self, now_ms: u64) -> bool {
-        self.pending_began_ms.is_some_and(|began| now_ms.saturating_sub(began) > self.timeout_ms())
+        self.pending.is_some_and(|it| now_ms.saturating_sub(it.began_ms) > self.timeout_ms())
     }
 
-    /// Notes that the pending checkpoint is saved. If this schedule did not begin it, its age is
-    /// unknown, and the next is not put off.
+    /// Notes that the log has a new saved checkpoint. If this schedule knew of none that was
+    /// pending, its age is unknown, and no work counts as saved.
     pub fn on_saved(&mut self, now_ms: u64) {
-        (self.misses, self.rollbacks_unsaved) = (0, 0);
-        let Some(began_ms) = self.pending_began_ms.take() else { return };
-        let duration_ms = now_ms.saturating_sub(began_ms);
+        (self.misses, self.rollbacks_unsaved, self.is_held) = (0, 0, false);
+        let Some(Pending { began_ms, is_pausing, held_ms, progress_ms }) = self.pending.take()
+        else {
+            return;
+        };
+        let (duration_ms, bytes) = (now_ms.saturating_sub(began_ms), self.load.machine_bytes_max);
         self.recent.rotate_right(1);
-        let bytes = self.load.machine_bytes_max;
-        if self.is_pausing {
+        if is_pausing {
             self.recent[0] = Some(((duration_ms as f64 * OVERLAP_SLOWDOWN) as u64, bytes));
             self.meter.restart();
         } else {
             self.recent[0] = Some((duration_ms, bytes));
             self.meter.sample(duration_ms);
         }
-        // Time for which the job was held back is not progress.
-        let held_ms = if self.is_pausing { duration_ms } else { self.held_ms.min(duration_ms) };
-        self.unsaved_since_ms = (began_ms + held_ms).into();
+        // Time for which the job was held back is no part of the interval.
+        let held_ms = if is_pausing { duration_ms } else { held_ms.min(duration_ms) };
+        (self.interval_began_ms, self.unsaved_ms) = ((began_ms + held_ms).into(), progress_ms);
     }
 
-    /// Notes that a checkpoint was abandoned, or could not begin. Each retry waits longer.
+    /// Notes that the pending checkpoint could not be saved. Each retry waits longer.
     pub fn on_failed(&mut self, now_ms: u64) {
-        self.pending_began_ms = None;
-        let rest_ms = (RETRY_MS << self.misses.min(10)).min(self.interval_ms().max(RETRY_MS));
-        self.retry_at_ms = now_ms + rest_ms;
+        self.on_dropped(now_ms);
         self.misses += 1;
+    }
+
+    /// Notes that the pending checkpoint was abandoned, although nothing is wrong with the stores.
+    pub fn on_dropped(&mut self, now_ms: u64) {
+        let rest_ms = (RETRY_MS << self.misses.min(10)).min(self.interval_ms().max(RETRY_MS));
+        (self.pending, self.retry_at_ms) = (None, now_ms + rest_ms);
         self.meter.restart();
     }
 
     /// Notes a rollback, which ends any pending checkpoint. Nothing is unsaved now, so the interval
     /// starts afresh.
     pub fn on_rollback(&mut self, now_ms: u64) {
-        (self.now_ms, self.pending_began_ms) = (now_ms, None);
-        self.unsaved_since_ms = now_ms.into();
+        (self.now_ms, self.interval_began_ms, self.pending) = (now_ms, now_ms.into(), None);
+        (self.unsaved_ms, self.working_since, self.is_held) = (0, None, false);
         self.rollbacks += 1;
         self.rollbacks_unsaved += 1;
         self.meter.restart();
@@ -253,6 +344,15 @@ impl Schedule {
         })
     }
 
+    fn new_pending(&self, began_ms: u64) -> Pending {
+        Pending { began_ms, is_pausing: self.should_pause(), held_ms: 0, progress_ms: 0 }
+    }
+
+    /// How much more progress the cap allows, if there is one.
+    fn room_ms(&self) -> Option<u64> {
+        Some(self.cap_ms?.saturating_sub(self.unsaved_ms))
+    }
+
     /// The share of its time that the job loses if it runs on during saves at this interval.
     fn overlap_share(&self, interval_ms: u64) -> f64 {
         let duration_ms = self.latest_duration_ms().max(1) as f64;
@@ -272,13 +372,12 @@ impl Schedule {
     }
 
     fn should_pause(&self) -> bool {
+        let duration_ms = self.latest_duration_ms();
         self.cap_ms.is_some_and(|cap_ms| match self.fixed_ms {
             // The user's interval stands for as long as saves can be of any use at it.
-            Some(_) => self.has_measured_cost() && self.latest_duration_ms() > cap_ms,
+            Some(_) => self.has_measured_cost() && duration_ms > cap_ms,
             None => {
-                let longest_ms = cap_ms.saturating_sub(self.latest_duration_ms());
-                longest_ms < self.latest_duration_ms()
-                    && self.pause_share(cap_ms) < self.overlap_share(longest_ms)
+                self.pause_share(cap_ms) < self.overlap_share(cap_ms.saturating_sub(duration_ms))
             }
         })
     }
@@ -333,22 +432,23 @@ impl Schedule {
 
     /// How long the next checkpoint will take if it goes as the latest did.
     fn latest_duration_ms(&self) -> u64 {
-        let sending_ms = self.load.machine_bytes_max / SAVE_BYTES_PER_MS;
-        let first_ms = SAVE_FIXED_MS + sending_ms.max(self.deadline_ms().into());
+        let sending_ms = self.load.machine_bytes_max / ASSUMED_BYTES_PER_MS;
+        let first_ms = SAVE_FIXED_MS + sending_ms.max(self.deadline_ms());
         self.recent[0].map_or(first_ms, |latest| self.forecast_ms(latest)).max(self.load.lag_ms)
     }
 
     fn forecast_ms(&self, (earlier_ms, earlier_bytes): (u64, u64)) -> u64 {
-        earlier_ms + self.load.machine_bytes_max.saturating_sub(earlier_bytes) / SAVE_BYTES_PER_MS
+        earlier_ms
+            + self.load.machine_bytes_max.saturating_sub(earlier_bytes) / ASSUMED_BYTES_PER_MS
     }
 
     /// Under a cap, two saves must fit in it: the saved checkpoint's own, and the next.
-    fn deadline_ms(&self) -> u32 {
+    fn deadline_ms(&self) -> u64 {
         let gentle_ms = self.load.machine_bytes_max / DEADLINE_BYTES_PER_MS;
         let limits_ms = [self.cap_ms.map(|ms| ms / 5 * 2), self.fixed_ms.map(|ms| ms / 2)];
         // A retry is late already.
         let deadline_ms = limits_ms.into_iter().flatten().fold(gentle_ms, u64::min);
-        (deadline_ms >> self.misses.min(2)).try_into().unwrap_or(u32::MAX)
+        deadline_ms >> self.misses.min(2)
     }
 
     /// It doubles with each miss, so that even a very slow disk gets a checkpoint in the end.
@@ -363,7 +463,7 @@ impl Schedule {
         let gib = self.load.state_bytes as f64 / f64::from(1 << 30);
         let least_ms =
             COST_FIXED_MS + gib * COST_CORE_MS_PER_GIB / f64::from(self.load.cores.max(1));
-        let sending_ms = self.load.machine_bytes_max / SAVE_BYTES_PER_MS;
+        let sending_ms = self.load.machine_bytes_max / ASSUMED_BYTES_PER_MS;
         self.meter.cost_ms().unwrap_or(COST_GUESS_SHARE * sending_ms as f64).max(least_ms)
     }
 
@@ -371,8 +471,8 @@ impl Schedule {
     fn mtbf_ms(&self) -> f64 {
         let prior_ms = MACHINE_MTBF_MS / f64::from(self.load.machines.max(1));
         let watched_ms = self.now_ms.saturating_sub(self.created_ms) as f64;
-        let failures = PRIOR_WEIGHT + f64::from(self.rollbacks);
-        ((PRIOR_WEIGHT * prior_ms + watched_ms) / failures).min(prior_ms)
+        let failures = PRIOR_OBSERVED_MS / prior_ms + f64::from(self.rollbacks);
+        ((PRIOR_OBSERVED_MS + watched_ms) / failures).min(prior_ms)
     }
 
     fn reason(&self) -> String {

@@ -125,7 +125,8 @@ async fn run(
             Some(_) = sessions.threads.join_next() => {}
             connection = listener.accept(), if has_room => {
                 if connection.service() == Service::Store {
-                    sessions.spawn(async |store| session::serve(store, connection).await);
+                    let access = access.clone();
+                    sessions.spawn(async move |store| session::serve(store, &access, connection).await);
                 }
             }
             chore = inbox.recv(), if has_room => match chore {

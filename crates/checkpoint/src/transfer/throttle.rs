@@ -8,9 +8,10 @@
 use std::time::Duration;
 
 use stencil_net::RoundTrip;
+use stencil_protocol::ASSUMED_BYTES_PER_MS;
 
 /// The rates are in bytes a second, on each of a transfer's connections.
-const RATE_FIRST: f64 = 96e6;
+const RATE_FIRST: f64 = 1e3 * ASSUMED_BYTES_PER_MS as f64;
 const RATE_MIN: f64 = 1e6;
 /// At this rate the sender and each receiver use about half a core. A thread that never rests
 /// would stop the task whose CPU it shares, and every partition that waits for that task.

@@ -11,7 +11,7 @@ use stencil_protocol::{JobId, PackId, Timeouts};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::{Request, TimedThrottle, ask, hear_verdict, silent_for, within};
+use super::{Relay, Request, TimedThrottle, ask, hear_verdict, silent_for, within};
 use crate::StoreError;
 use crate::pack::{self, Encoder};
 
@@ -38,14 +38,28 @@ pub async fn write_shard(
     fields: Vec<(FieldId, pack::Partitions)>,
 ) -> Result<(), WriteError> {
     let id = |field| PackId { job, checkpoint: write.checkpoint, shard: write.shard, field };
-    let request = Request::Put(fields.iter().map(|&(field, _)| id(field)).collect());
+    let packs: Vec<_> = fields.iter().map(|&(field, _)| id(field)).collect();
     let stall_max = Duration::from_millis(timeouts.store_stall_ms());
+    let dial = |(store, relay)| {
+        let request = Request::Put(packs.clone(), relay);
+        async move { ask(access, store, &request, SILENCE_MAX).await }
+    };
+    let mut routes: Vec<_> = write.holders.iter().map(|&store| (store, None)).collect();
+    if let (true, &[.., to, relay]) = (write.is_relayed, &write.holders[..]) {
+        // The relay must give up on its recipient before this worker gives up on the relay.
+        routes.splice(routes.len() - 2.., [(relay, Some(Relay { to, timeout: stall_max / 2 }))]);
+    }
     let mut holders = Holders::default();
-    let dials = write.holders.iter().map(|&store| ask(access, store, &request, SILENCE_MAX));
-    for (&store, dialled) in write.holders.iter().zip(together(dials, stall_max).await) {
-        match dialled {
-            Ok(connection) => holders.open.push((store, connection)),
-            Err(why) => holders.failures.push(failure(store, &why)),
+    while !routes.is_empty() {
+        let dialled = together(routes.iter().copied().map(dial), stall_max).await;
+        for ((store, relay), dialled) in std::mem::take(&mut routes).into_iter().zip(dialled) {
+            match dialled {
+                Ok(connection) => holders.open.push((store, connection)),
+                Err(why) => {
+                    holders.failures.push(failure(store, &why));
+                    routes.extend(relay.map(|relay| (relay.to, None)));
+                }
+            }
         }
     }
     let total: usize = fields.iter().flat_map(|(_, all)| all).map(|(_, data)| data.len()).sum();

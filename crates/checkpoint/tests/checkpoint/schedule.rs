@@ -26,15 +26,7 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
 fn load(machines: u32, bytes_each: u64) -> Load {
     let state_bytes = u64::from(machines) * bytes_each;
     let (cores, iterations) = (8 * machines, Iteration(0));
-    Load {
-        machines,
-        cores,
-        state_bytes,
-        machine_bytes_max: bytes_each,
-        iterations,
-        lag_ms: 400,
-        is_held: false,
-    }
+    Load { machines, cores, state_bytes, machine_bytes_max: bytes_each, iterations, lag_ms: 400 }
 }
 
 /// Runs for an hour, at half speed during checkpoints if `slowed`. Returns the greatest age of the
@@ -105,6 +97,31 @@ fn saves_longer_than_the_cap_earn_a_rest_which_a_rollback_does_not_prolong() {
     assert!(schedule.is_due(17_000));
     schedule.on_rollback(15_500);
     assert!(!schedule.is_due(17_499) && schedule.is_due(17_500));
+}
+
+#[test]
+fn one_early_failure_does_not_make_saves_run_back_to_back() {
+    let mut schedule = Schedule::new(&spec(None, 3_600_000), 0, 0);
+    schedule.observe(0, load(1200, 2_500_000_000));
+    let before_ms = schedule.policy().interval_ms;
+    schedule.on_rollback(10_000);
+    assert!((before_ms / 2..before_ms).contains(&schedule.policy().interval_ms));
+}
+
+#[test]
+fn the_cap_counts_only_working_time_and_keeps_what_was_done_during_a_save() {
+    let mut schedule = Schedule::new(&spec(None, 10_000), 0, 0);
+    let is_held_at = |schedule: &mut Schedule, now_ms, is_working| {
+        schedule.count_progress(now_ms, now_ms, is_working);
+        schedule.review_hold(true)
+    };
+    assert!(!is_held_at(&mut schedule, 0, true) && !is_held_at(&mut schedule, 6_000, false));
+    assert!(!is_held_at(&mut schedule, 50_000, true));
+    schedule.begin(50_000);
+    assert!(!is_held_at(&mut schedule, 53_999, true) && is_held_at(&mut schedule, 54_000, true));
+    schedule.on_saved(54_000);
+    assert!(!is_held_at(&mut schedule, 59_999, true) && is_held_at(&mut schedule, 60_000, true));
+    assert!(schedule.should_begin(60_000, Default::default()));
 }
 
 #[test]

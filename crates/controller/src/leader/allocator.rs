@@ -88,7 +88,8 @@ impl Leader {
                 let proposal = self.out.propose_for_job(job, start);
                 self.coordinate(state, job.id, |job, scene| {
                     job.notices.set(Topic::Workers, None);
-                    job.check_machines(scene);
+                    let has_heard_all = job.has_heard_all(scene);
+                    job.checkpoints.check_machines(scene, has_heard_all);
                 });
                 return Queue::Admitted(proposal);
             }

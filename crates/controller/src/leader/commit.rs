@@ -81,9 +81,8 @@ impl JobCoordinator {
         }
         let is_log_busy = mark.in_flight.len() >= COMMITS_IN_FLIGHT_MAX;
         let until = self.finished();
-        self.view.unsaved_work.is_held =
-            until > self.committing(scene.job) && self.would_pass_cap(scene, until);
-        if self.view.unsaved_work.is_held || is_log_busy {
+        let uncommitted = Some(until).filter(|&until| until > self.committing(scene.job));
+        if self.checkpoints.should_hold(scene, uncommitted) || is_log_busy {
             return;
         }
         let awaited = self.driver.as_ref().and_then(|driver| driver.awaited);

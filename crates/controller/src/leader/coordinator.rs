@@ -6,8 +6,7 @@ use stencil_protocol::status::Traffic;
 use stencil_protocol::{Attempt, Timeouts};
 
 use super::allocator::Allocator;
-use super::cap::UnsavedWork;
-use super::checkpoints::Checkpoints;
+use super::checkpoint::{Checkpointer, JobProgress};
 use super::commit::Watermark;
 use super::driver::Session;
 use super::driver_absence::DriverAbsence;
@@ -60,7 +59,7 @@ pub(super) struct JobCoordinator {
     pub notices: Notices,
     pub transcript: Transcript,
     pub hosting: Hosting,
-    pub checkpoints: Checkpoints,
+    pub checkpoints: Checkpointer,
     pub archiver: Archiver,
     pub page_repair: PageRepair,
     pub ledger: Ledger,
@@ -84,7 +83,6 @@ pub(super) struct View {
     pub assignments: Assignments,
     pub watermark: Watermark,
     pub pacer: Pacer,
-    pub unsaved_work: UnsavedWork,
     pub fault_set: FaultSet,
     pub watchdog: Watchdog,
     pub slow_eviction: SlowEviction,
@@ -106,22 +104,19 @@ impl JobCoordinator {
         if attempt != self.view.attempt {
             let futile = self.view.attempt.is_some() && !self.view.watermark.has_advanced;
             self.futile_attempts = if futile { self.futile_attempts + 1 } else { 0 };
-            let unsaved_work = match self.inherited && self.view.attempt.is_none() {
-                true => UnsavedWork::inherited(scene.job, scene.out.wall_ms),
-                false => UnsavedWork::default(),
-            };
+            let is_inherited = self.inherited && self.view.attempt.is_none();
             if self.view.attempt.is_some() {
                 self.balancer.on_rollback();
             }
-            self.view = View { attempt, unsaved_work, ..View::default() };
+            self.view = View { attempt, ..View::default() };
             self.refetch();
-            self.checkpoints.on_new_attempt(scene);
+            self.checkpoints.on_new_attempt(scene, is_inherited);
             scene.allocator.mark_dirty();
         }
         if attempt.is_some() {
             self.assign_ranks(scene);
             self.send_grants(scene);
-            self.measure_unsaved_work(scene);
+            self.count_progress(scene);
         } else if scene.job.outcome.is_some() {
             self.stop_hosting(scene);
         }
@@ -130,7 +125,7 @@ impl JobCoordinator {
     /// What lies on the driver's round trip, and so waits for no timer.
     pub fn settle(&mut self, scene: &mut Scene) {
         if self.view.attempt.is_some() {
-            self.measure_unsaved_work(scene);
+            self.count_progress(scene);
             self.commit(scene);
         }
         self.keep_ledger(scene);
@@ -144,7 +139,8 @@ impl JobCoordinator {
     /// What may wait for the next tick.
     pub fn review(&mut self, scene: &mut Scene) {
         self.host_driver(scene);
-        let can_save = self.can_save(scene) && !self.is_stalled() && scene.job.waiting.is_empty();
+        let can_save =
+            self.checkpoints.can_save(scene) && !self.is_stalled() && scene.job.waiting.is_empty();
         self.driver_absence.review(scene, self.driver.is_some(), can_save);
         self.memory_admission.review(scene);
         if self.view.attempt.is_some() {
@@ -157,6 +153,31 @@ impl JobCoordinator {
     pub fn needs(&self) -> JobNeeds {
         let lacks_workers = self.notices.get(Topic::Workers).is_some();
         JobNeeds { state_bytes: self.view.assignments.state_bytes, lacks_workers }
+    }
+
+    pub fn review_checkpoints(&mut self, scene: &mut Scene) {
+        let progress = JobProgress {
+            assignments: &self.view.assignments,
+            finished: self.finished(),
+            block_us: self.view.pacer.block_us().unwrap_or(0),
+            has_fault: self.view.fault_set.is_raised(),
+            has_heard_all: self.has_heard_all(scene),
+            has_driver: self.driver.is_some(),
+            is_record_in_doubt: self.page_repair.is_in_doubt(scene.job),
+            is_suspending: self.driver_absence.wants_checkpoint(scene.job),
+        };
+        if let Some(safety) = self.checkpoints.review(scene, &progress, &mut self.notices)
+            && let Some(pending) = &scene.job.run.pending
+        {
+            let advance = self.advance_to(scene, pending.until);
+            if advance.is_some() || pending.until <= scene.job.run.committed {
+                self.checkpoints.acknowledge(scene, safety, advance);
+            }
+        }
+    }
+
+    fn count_progress(&mut self, scene: &Scene) {
+        self.checkpoints.count_progress(scene, self.view.watermark.lowest().is_some());
     }
 
     pub fn traffic(&self, job: &Job, out: &Output) -> Traffic {

@@ -168,10 +168,10 @@ impl JobCoordinator {
 
     pub fn report_progress(&mut self, scene: &mut Scene) {
         let job = scene.job;
-        let unsaved = job.why_not_saved().or(self.checkpoints.impossible.as_deref());
+        let unsaved = job.why_not_saved().or(self.checkpoints.why_impossible());
         self.notices.set(Topic::Checkpoints, unsaved);
         // It stands from the first hold on, so that a driver hears it once.
-        if let Some(hold) = self.why_held(job) {
+        if let Some(hold) = self.checkpoints.why_held(job) {
             self.notices.set(Topic::Cap, Some(&hold));
         }
         let overfull = "the driver is held back until a checkpoint is saved, since the controllers \

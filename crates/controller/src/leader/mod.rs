@@ -5,8 +5,7 @@
 
 mod allocator;
 mod balance;
-mod cap;
-mod checkpoints;
+mod checkpoint;
 mod closing;
 mod commit;
 mod coordinator;

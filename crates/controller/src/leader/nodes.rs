@@ -35,7 +35,7 @@ impl Leader {
             FromNode::NotStored(pack, why) => {
                 let reason = format!("{machine} could not store its copy: {why}");
                 self.coordinate(state, pack.job, |job, scene| {
-                    job.give_up_checkpoint(scene, pack.checkpoint, None, reason);
+                    job.checkpoints.give_up(scene, pack.checkpoint, None, &reason);
                 });
             }
             // A page has been stored or read, which its job acts on without waiting for a tick.

@@ -105,11 +105,11 @@ impl Leader {
         };
         status.traffic = coordinator.traffic(job, &self.out);
         if let Some(schedule) =
-            coordinator.checkpoints.schedule.as_ref().filter(|_| job.why_not_saved().is_none())
+            coordinator.checkpoints.schedule().filter(|_| job.why_not_saved().is_none())
         {
             status.checkpoint_policy = schedule.policy().reason;
         }
-        if let Some(hold) = coordinator.why_held(job) {
+        if let Some(hold) = coordinator.checkpoints.why_held(job) {
             status.checkpoint_policy = hold;
         }
     }

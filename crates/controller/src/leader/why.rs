@@ -114,7 +114,7 @@ impl JobCoordinator {
                 format!("the job waits for {names} to reconnect, and otherwise will roll back")
             }
             None if self.view.fault_set.is_raised() => "the job is about to roll back".into(),
-            None if self.view.unsaved_work.is_held => self.why_held(job)?,
+            None if self.checkpoints.is_holding() => self.checkpoints.why_held(job)?,
             None if !job.run.batches.is_empty() => return None,
             None if self.driver.is_some() => {
                 format!("the job waits for its driver, in iteration {}", job.committed.iteration)

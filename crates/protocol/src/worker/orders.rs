@@ -180,6 +180,8 @@ pub struct ShardWrite {
     pub fields: Vec<FieldId>,
     /// The stores to write to.
     pub holders: Vec<SocketAddr>,
+    /// Whether the last holder forwards the packs to the one before it, in the worker's place.
+    pub is_relayed: bool,
     /// The writing gives way to halos, but only so far that it ends within this time.
     pub deadline_ms: u32,
 }

@@ -185,7 +185,7 @@ impl JobCoordinator {
         let is_moving = run.patched > run.committed && view.watermark.has_advanced;
         ledger.open.is_disturbed |= is_moving || run.pending.is_some();
         ledger.open.is_saving |= run.pending.is_some();
-        ledger.open.is_held |= view.unsaved_work.is_held;
+        ledger.open.is_held |= self.checkpoints.is_holding();
 
         if ledger.open.wall_us >= WINDOW_US && ledger.open.blocks > 0 {
             let (end, blocks) =
