@@ -50,7 +50,11 @@ pub struct Copysets {
     /// For each of them, the index of the next on the ring.
     next: Vec<u32>,
     /// The machines that send their data only to its last holder, which forwards it to the other.
-    relayed: BTreeSet<MachineName>,
+    pub relayed: BTreeSet<MachineName>,
+    /// Experiment.
+    pub offsets: Vec<[i32; 2]>,
+    /// Experiment.
+    pub spared: BTreeSet<MachineName>,
 }
 
 impl Copysets {
@@ -68,7 +72,13 @@ impl Copysets {
         ring.dedup_by(|a, b| a.0 == b.0);
         (!ring.is_empty()).then(|| {
             let next = (1..ring.len() as u32).chain([0]).collect();
-            Self { machines: ring, next, relayed: BTreeSet::new() }
+            Self {
+                machines: ring,
+                next,
+                relayed: BTreeSet::new(),
+                offsets: vec![[1, 2]],
+                spared: BTreeSet::new(),
+            }
         })
     }
 
@@ -115,6 +125,22 @@ impl Copysets {
         }
         let relayed = (0..senders.len()).filter(|&index| relayed_ms(&self.next, index).is_some());
         self.relayed = relayed.map(|index| self.machines[index].0.clone()).collect();
+    }
+
+    /// Experiment.
+    pub fn stripes(&self) -> usize {
+        self.offsets.len()
+    }
+
+    /// Experiment.
+    pub fn of_stripe(&self, owner: &MachineName, stripe: usize) -> Vec<&(MachineName, SocketAddr)> {
+        let mut all = self.around(owner);
+        let own = all.next().unwrap();
+        let others: Vec<_> = all.filter(|it| !self.spared.contains(&it.0)).collect();
+        let at = |o: i32| {
+            others[(if o > 0 { o - 1 } else { o }).rem_euclid(others.len() as i32) as usize]
+        };
+        vec![own, at(self.offsets[stripe][0]), at(self.offsets[stripe][1])]
     }
 
     /// Whether the last holder of `owner`'s data forwards it to the one before.

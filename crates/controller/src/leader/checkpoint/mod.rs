@@ -38,6 +38,7 @@ pub(super) struct Checkpointer {
     /// The machines that have each kept a checkpoint from being saved, since one last was.
     cut_off: BTreeSet<MachineName>,
     next_observation_ms: u64,
+    turn: usize,
 }
 
 /// What the job's coordinator knows, and the checkpointer needs.
@@ -261,13 +262,33 @@ impl Checkpointer {
             let bytes = bytes_by_machine(job, assignments);
             copysets.balance(|machine| Sender {
                 bytes: bytes.get(machine).copied().unwrap_or(0),
-                bytes_per_ms: scene.inventory.send_rate(machine),
+                bytes_per_ms: None,
             });
-            self.begun = Some((now, copysets.clone()));
+            let modes = std::env::var("X_MODES").unwrap_or("a".into());
+            let mode = modes.as_bytes()[self.turn % modes.len()] as char;
+            self.turn += 1;
+            copysets.offsets = match mode.to_ascii_lowercase() {
+                'a' => vec![[1, 2]],
+                'b' => vec![[1, 2], [-1, -2]],
+                'c' => vec![[1, 2]; 3],
+                'g' => vec![[1, 2], [3, 4], [5, 6], [7, 8], [9, 10]],
+                _ => vec![[1, 2], [3, 4], [5, 6]],
+            };
+            let mut slow: Vec<_> = bytes.keys().map(|&it| it.clone()).collect();
+            slow.sort_by_key(|it| scene.inventory.send_rate(it));
+            slow.truncate(slow.len() / 4);
+            if "ef".contains(mode) {
+                copysets.spared = slow.iter().cloned().collect();
+            }
+            if mode == 'f' {
+                copysets.relayed = slow.iter().cloned().collect();
+            }
+            tracing::info!(%mode, ?slow, "XPLAN");
+            self.begun = (mode == 'a').then(|| (now, copysets.clone()));
             // If part of the saved checkpoint is lost, this one inherits nothing.
             let begin = AttemptOp::Checkpoint(
                 Box::new(copysets),
-                schedule.begin(now),
+                (schedule.begin(now) & !1) | u32::from(mode.is_ascii_uppercase()),
                 demand.is_saved_lost,
             );
             self.proposal = scene.out.propose_for_attempt(job, begin);
