@@ -36,8 +36,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let mut saved = None;
     for checkpoint in (0..number(5, 3)?.into()).map(CheckpointId) {
         let (fields, holders) = (vec![field], holders.clone());
-        let (is_relayed, deadline_ms) = (false, number(4, 0)?);
-        let write = ShardWrite { checkpoint, shard, fields, holders, is_relayed, deadline_ms };
+        let write = ShardWrite { checkpoint, shard, fields, holders, deadline_ms: number(4, 0)? };
         measure(
             "save",
             gib,

@@ -22,7 +22,7 @@ mod schedule;
 mod store;
 mod transfer;
 
-pub use copysets::{Copysets, Sender};
+pub use copysets::Copysets;
 pub use disk::{Disk, Folder, MemoryDisk};
 pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, Safety};
 pub use manifest::Manifest;

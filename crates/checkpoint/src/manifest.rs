@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{FieldId, PartitionId};
-use stencil_protocol::worker::{Shard, ShardWrite};
+use stencil_protocol::worker::ShardWrite;
 use stencil_protocol::{CheckpointId, JobId, MachineName, PackId, ShardId};
 
 use crate::Copysets;
@@ -157,28 +157,21 @@ impl Manifest {
         self.left_out = unwanted.into_iter().filter(|&field| self.has_contents(field)).collect();
         let fields = &std::mem::replace(&mut self.marked, self.left_out.clone()) - &self.left_out;
         let mut cut = Sharding::default();
-        let mut write = |machine, mut partitions: Vec<PartitionId>| {
-            if partitions.is_empty() || fields.is_empty() {
+        let mut add_shard = |machine, partitions: &mut dyn Iterator<Item = PartitionId>| {
+            let shard = ShardId(cut.holders.len() as u32);
+            let before = cut.shards.len();
+            cut.shards.extend(partitions.map(|partition| (partition, shard)));
+            if cut.shards.len() == before || fields.is_empty() {
                 return None;
             }
-            partitions.sort_unstable();
-            let stripes = partitions.chunks(partitions.len().div_ceil(copysets.stripes()));
-            let add_shard = |(stripe, partitions): (usize, &[PartitionId])| {
-                let id = ShardId(cut.holders.len() as u32);
-                let (machines, holders) =
-                    copysets.of_stripe(machine, stripe).into_iter().cloned().unzip();
-                cut.holders.push(machines);
-                cut.shards.extend(partitions.iter().map(|&partition| (partition, id)));
-                Shard { id, partitions: partitions[0]..=partitions[partitions.len() - 1], holders }
-            };
-            let (shards, fields) =
-                (stripes.enumerate().map(add_shard).collect(), fields.iter().copied().collect());
-            let is_relayed = copysets.is_relayed(machine);
-            Some(ShardWrite { checkpoint, shards, fields, is_relayed, deadline_ms })
+            let (machines, holders) = copysets.of(machine).cloned().unzip();
+            cut.holders.push(machines);
+            let fields = fields.iter().copied().collect();
+            Some(ShardWrite { checkpoint, shard, fields, holders, deadline_ms })
         };
         let writes = ranks
             .into_iter()
-            .map(|(machine, all)| write(machine, all.into_iter().collect()))
+            .map(|(machine, partitions)| add_shard(machine, &mut partitions.into_iter()))
             .collect();
         cut.shards.sort_unstable();
         self.cuts.insert(checkpoint, cut);
@@ -238,12 +231,6 @@ impl Manifest {
     /// Every pack of the saved checkpoint.
     pub fn saved_packs(&self) -> impl Iterator<Item = PackId> {
         self.sources.iter().flat_map(|(&field, &checkpoint)| self.packs(field, checkpoint))
-    }
-
-    /// The packs that the pending checkpoint writes.
-    pub(crate) fn written_packs(&self) -> impl Iterator<Item = PackId> {
-        let pending = self.pending.iter();
-        pending.flat_map(|(id, fields)| fields.iter().flat_map(|&field| self.packs(field, *id)))
     }
 
     /// The packs of the saved checkpoint that the pending one uses too. None if none is pending.

@@ -30,8 +30,6 @@ struct Group {
 #[derive(Clone, Debug, Default)]
 pub struct Entry {
     pub bytes: u64,
-    /// When the first copy was reported.
-    pub stored_ms: u64,
     pub holders: BTreeSet<MachineName>,
 }
 
@@ -66,18 +64,8 @@ impl Copies {
         self.away.iter().filter(|(_, held)| !held.is_disjoint(packs)).map(|(name, _)| name)
     }
 
-    pub fn add(
-        &mut self,
-        pack: PackId,
-        bytes: u64,
-        holder: &MachineName,
-        now_ms: u64,
-        repair_at_ms: u64,
-    ) {
+    pub fn add(&mut self, pack: PackId, bytes: u64, holder: &MachineName, repair_at_ms: u64) {
         self.edit(pack, repair_at_ms, |entry| {
-            if entry.holders.is_empty() {
-                entry.stored_ms = now_ms;
-            }
             entry.bytes = bytes;
             entry.holders.insert(holder.clone());
         });

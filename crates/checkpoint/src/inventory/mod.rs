@@ -5,7 +5,6 @@ mod copies;
 mod drain;
 mod reconcile;
 mod restore;
-mod send_rates;
 mod verify;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,8 +38,6 @@ pub struct Inventory {
     /// When each machine last failed to store a pack.
     failed_at_ms: BTreeMap<MachineName, u64>,
     drained: BTreeSet<MachineName>,
-    /// See [`Inventory::send_rate`].
-    send_rates: BTreeMap<MachineName, u64>,
     copies: Copies,
     /// What exports and drivers are reading.
     kept: BTreeSet<GroupId>,
@@ -80,7 +77,6 @@ impl Inventory {
             machines: BTreeMap::new(),
             failed_at_ms: BTreeMap::new(),
             drained: BTreeSet::new(),
-            send_rates: BTreeMap::new(),
             copies: Copies::default(),
             kept: BTreeSet::new(),
             sessions: 0,
@@ -95,7 +91,7 @@ impl Inventory {
         let name = &hello.machine;
         self.disconnect(name, self.now_ms);
         for &(pack, bytes) in &hello.packs {
-            self.copies.add(pack, bytes, name, self.now_ms, self.now_ms + self.grace_ms);
+            self.copies.add(pack, bytes, name, self.now_ms + self.grace_ms);
         }
         self.copies.forget_away(name);
         let packs = hello.packs.iter().map(|&(pack, _)| pack).collect();
@@ -124,7 +120,7 @@ impl Inventory {
                 // The other copies may still be on their way.
                 let grace_ms =
                     if was_repair { 0 } else { self.grace_ms + bytes / ASSUMED_BYTES_PER_MS };
-                self.copies.add(pack, bytes, name, now_ms, now_ms + grace_ms);
+                self.copies.add(pack, bytes, name, now_ms + grace_ms);
             }
             FromNode::Lost(pack) => {
                 machine.packs.remove(&pack);

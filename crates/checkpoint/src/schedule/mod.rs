@@ -372,9 +372,6 @@ impl Schedule {
     }
 
     fn should_pause(&self) -> bool {
-        if let Ok(v) = std::env::var("X_PAUSE") {
-            return self.cap_ms.is_some() && v == "1";
-        }
         let duration_ms = self.latest_duration_ms();
         self.cap_ms.is_some_and(|cap_ms| match self.fixed_ms {
             // The user's interval stands for as long as saves can be of any use at it.

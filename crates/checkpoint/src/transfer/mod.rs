@@ -31,19 +31,11 @@ const NICENESS: i32 = 5;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// These packs follow. The store gives its [`WriteOutcome`] once they are synced.
-    Put(Vec<PackId>, Option<Relay>),
+    Put(Vec<PackId>),
     /// The store gives its [`WriteOutcome`], and then a pack of these partitions, or else of all. It
     /// hangs up if the copy turns out to be corrupt. A job waits for the partitions that it asks
     /// for, so they are sent at once. A whole pack is for a repair, and gives way to other traffic.
     Get(PackId, Option<Vec<PartitionId>>),
-}
-
-/// Asks a store to forward the packs that it receives.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Relay {
-    to: SocketAddr,
-    /// How long that store may stall, before the first goes on without it.
-    timeout: Duration,
 }
 
 type WriteOutcome = Result<(), String>;

@@ -125,8 +125,7 @@ async fn run(
             Some(_) = sessions.threads.join_next() => {}
             connection = listener.accept(), if has_room => {
                 if connection.service() == Service::Store {
-                    let access = access.clone();
-                    sessions.spawn(async move |store| session::serve(store, &access, connection).await);
+                    sessions.spawn(async |store| session::serve(store, connection).await);
                 }
             }
             chore = inbox.recv(), if has_room => match chore {

@@ -10,7 +10,7 @@ use stencil_protocol::{PackId, Timeouts};
 use tokio::time::{Instant, sleep};
 
 use super::read::{Download, attempts};
-use super::{Relay, Request, TimedThrottle, WriteOutcome, ask, hear_verdict, within};
+use super::{Request, TimedThrottle, WriteOutcome, within};
 use crate::{Folder, Store, StoreError};
 
 /// Longer than a writer waits for its other holders.
@@ -27,14 +27,11 @@ const SCRUB_PERIOD: Duration = Duration::from_secs(5);
 const CONFIRMATION_PERIOD: Duration = Duration::from_secs(2);
 
 /// Answers one connection.
-pub async fn serve(store: &Store<Folder>, access: &Access, mut connection: Connection) {
+pub async fn serve(store: &Store<Folder>, mut connection: Connection) {
     let outcome = match within(SILENCE_MAX, connection.recv()).await {
-        Ok(Request::Put(packs, relay)) => {
-            let mut onward = Onward::open(access, &packs, relay).await;
-            let outcome = receive(store, &mut connection, &packs, &mut onward).await;
-            let told = give_verdict(&mut connection, outcome.as_ref().err()).await;
-            onward.close().await;
-            told.and(outcome)
+        Ok(Request::Put(packs)) => {
+            let outcome = receive(store, &mut connection, &packs).await;
+            give_verdict(&mut connection, outcome.as_ref().err()).await.and(outcome)
         }
         Ok(Request::Get(pack, wanted)) => send(store, &mut connection, pack, wanted).await,
         Err(why) => Err(why),
@@ -48,56 +45,19 @@ async fn receive(
     store: &Store<Folder>,
     connection: &mut Connection,
     packs: &[PackId],
-    onward: &mut Onward,
 ) -> Result<(), StoreError> {
     for batch in packs.chunks(BATCH_MAX) {
         let mut writers = Vec::new();
         for &pack in batch {
             let mut writer = store.write(pack)?;
             while !writer.is_whole() {
-                let chunk = within(SILENCE_MAX, connection.recv_bytes()).await?;
-                onward.forward(&chunk).await;
-                writer.append(&chunk)?;
+                writer.append(&within(SILENCE_MAX, connection.recv_bytes()).await?)?;
             }
             writers.push(writer);
         }
         store.commit(writers)?;
     }
     Ok(())
-}
-
-/// A relay's connection to the next holder. If that holder fails or stalls, the relay finishes its
-/// own copy, and the leader has the missing one rebuilt.
-struct Onward(Option<(Connection, Relay)>);
-
-impl Onward {
-    async fn open(access: &Access, packs: &[PackId], relay: Option<Relay>) -> Self {
-        let Some(relay) = relay else { return Self(None) };
-        let dialled =
-            ask(access, relay.to, &Request::Put(packs.to_vec(), None), relay.timeout).await;
-        Self(dialled.inspect_err(|why| warn_of(relay, why)).ok().map(|to| (to, relay)))
-    }
-
-    async fn forward(&mut self, chunk: &[u8]) {
-        if let Some((to, relay)) = &mut self.0
-            && let Err(why) = within(relay.timeout, to.send_bytes(chunk)).await
-        {
-            warn_of(*relay, &why);
-            self.0 = None;
-        }
-    }
-
-    /// Keeps the connection open until the next holder has read everything. That holder reports
-    /// its copy to the leader itself.
-    async fn close(self) {
-        if let Some((mut to, _)) = self.0 {
-            drop(hear_verdict(&mut to, SILENCE_MAX).await);
-        }
-    }
-}
-
-fn warn_of(relay: Relay, why: &StoreError) {
-    tracing::warn!(store = %relay.to, %why, "a store did not take a forwarded checkpoint");
 }
 
 async fn send(

@@ -26,7 +26,6 @@ const CREDIT_MAX: Duration = Duration::from_millis(10);
 
 /// The pace of one transfer. Its times count from the transfer's start.
 pub struct Throttle {
-    pub is_even: bool,
     bytes_left: u64,
     deadline: Duration,
     rate: f64,
@@ -38,7 +37,7 @@ impl Throttle {
     /// For a transfer of `bytes` that should end within `deadline`.
     pub fn new(bytes: u64, deadline: Duration) -> Self {
         let (adjusted, due) = Default::default();
-        Self { is_even: false, bytes_left: bytes, deadline, rate: RATE_FIRST, adjusted, due }
+        Self { bytes_left: bytes, deadline, rate: RATE_FIRST, adjusted, due }
     }
 
     /// Notes that `bytes` were sent, and returns when the next may be.
@@ -58,9 +57,6 @@ impl Throttle {
         let time_left = self.deadline.saturating_sub(now).max(CREDIT_MAX);
         let needed = self.bytes_left as f64 / time_left.as_secs_f64();
         self.rate = (self.rate * growth).max(needed).clamp(RATE_MIN, RATE_MAX);
-        if self.is_even {
-            self.rate = needed.clamp(RATE_MIN, RATE_MAX);
-        }
         let pause = Duration::from_secs_f64(bytes as f64 / self.rate);
         self.due = self.due.max(now.saturating_sub(CREDIT_MAX)) + pause;
         self.due

@@ -6,12 +6,12 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use stencil_model::FieldId;
 use stencil_net::{Access, CONNECT_TIMEOUT, Connection};
-use stencil_protocol::worker::{Shard, ShardWrite};
+use stencil_protocol::worker::ShardWrite;
 use stencil_protocol::{JobId, PackId, Timeouts};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::{Relay, Request, TimedThrottle, ask, hear_verdict, silent_for, within};
+use super::{Request, TimedThrottle, ask, hear_verdict, silent_for, within};
 use crate::StoreError;
 use crate::pack::{self, Encoder};
 
@@ -37,71 +37,20 @@ pub async fn write_shard(
     write: &ShardWrite,
     fields: Vec<(FieldId, pack::Partitions)>,
 ) -> Result<(), WriteError> {
-    let (t0, mb) = (
-        std::time::Instant::now(),
-        fields.iter().flat_map(|f| &f.1).map(|p| p.1.len()).sum::<usize>() / 1000000,
-    );
-    let part = |shard: &Shard| {
-        let select = |all: &pack::Partitions| {
-            all.iter().filter(|(id, _)| shard.partitions.contains(id)).cloned().collect()
-        };
-        fields.iter().map(|(field, all)| (*field, select(all))).collect()
-    };
-    let writes: Vec<_> = write
-        .shards
-        .iter()
-        .map(|shard| write_one(access, timeouts, job, write, shard, part(shard)))
-        .collect();
-    drop(fields);
-    let r = futures_util::future::try_join_all(writes).await.map(drop);
-    tracing::info!(
-        id = write.checkpoint.0 % 1000,
-        mb,
-        synced_s = t0.elapsed().as_secs_f64(),
-        relayed = write.is_relayed,
-        deadline = write.deadline_ms,
-        "XWRITE"
-    );
-    r
-}
-
-async fn write_one(
-    access: &Access,
-    timeouts: Timeouts,
-    job: JobId,
-    write: &ShardWrite,
-    shard: &Shard,
-    fields: Vec<(FieldId, pack::Partitions)>,
-) -> Result<(), WriteError> {
-    let id = |field| PackId { job, checkpoint: write.checkpoint, shard: shard.id, field };
-    let packs: Vec<_> = fields.iter().map(|&(field, _)| id(field)).collect();
+    let id = |field| PackId { job, checkpoint: write.checkpoint, shard: write.shard, field };
+    let request = Request::Put(fields.iter().map(|&(field, _)| id(field)).collect());
     let stall_max = Duration::from_millis(timeouts.store_stall_ms());
-    let dial = |(store, relay)| {
-        let request = Request::Put(packs.clone(), relay);
-        async move { ask(access, store, &request, SILENCE_MAX).await }
-    };
-    let mut routes: Vec<_> = shard.holders.iter().map(|&store| (store, None)).collect();
-    if let (true, &[.., to, relay]) = (write.is_relayed, &shard.holders[..]) {
-        // The relay must give up on its recipient before this worker gives up on the relay.
-        routes.splice(routes.len() - 2.., [(relay, Some(Relay { to, timeout: stall_max / 2 }))]);
-    }
     let mut holders = Holders::default();
-    while !routes.is_empty() {
-        let dialled = together(routes.iter().copied().map(dial), stall_max).await;
-        for ((store, relay), dialled) in std::mem::take(&mut routes).into_iter().zip(dialled) {
-            match dialled {
-                Ok(connection) => holders.open.push((store, connection)),
-                Err(why) => {
-                    holders.failures.push(failure(store, &why));
-                    routes.extend(relay.map(|relay| (relay.to, None)));
-                }
-            }
+    let dials = write.holders.iter().map(|&store| ask(access, store, &request, SILENCE_MAX));
+    for (&store, dialled) in write.holders.iter().zip(together(dials, stall_max).await) {
+        match dialled {
+            Ok(connection) => holders.open.push((store, connection)),
+            Err(why) => holders.failures.push(failure(store, &why)),
         }
     }
     let total: usize = fields.iter().flat_map(|(_, all)| all).map(|(_, data)| data.len()).sum();
     let mut pace =
         TimedThrottle::new(total as u64, Duration::from_millis(write.deadline_ms.into()));
-    pace.throttle.is_even = write.deadline_ms % 2 == 1;
     for (field, partitions) in fields {
         let mut encoder = Encoder::new(id(field), partitions);
         while let Some(chunk) = encoder.next_chunk() {

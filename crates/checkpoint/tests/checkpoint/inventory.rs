@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use stencil_checkpoint::{Inventory, Owner, Safety, Sender};
+use stencil_checkpoint::{Inventory, Owner, Safety};
 use stencil_model::FieldId;
 use stencil_protocol::PackId;
 use stencil_protocol::node::{FromNode, ToNode};
@@ -225,29 +225,6 @@ fn a_machine_is_unreachable_only_if_all_that_is_lacking_is_on_it_alone() {
     assert_eq!(world.inventory.unreachable(&world.manifest, None), Some(&machine(2)));
     world.store(0, own[0].1);
     assert_eq!(world.inventory.unreachable(&world.manifest, None), None);
-}
-
-#[test]
-fn a_machine_that_was_slow_is_relayed_and_stays_so_although_that_makes_it_quick() {
-    const BYTES: u64 = 2_400_000_000;
-    let mut world = World::new(6);
-    for (turn, slow_ms) in [(0, 36_000), (1, 18_000), (2, 18_000)] {
-        let mut copysets = world.inventory.copysets(world.now_ms).unwrap();
-        copysets
-            .balance(|name| Sender { bytes: BYTES, bytes_per_ms: world.inventory.send_rate(name) });
-        let relayed: Vec<_> = (0..6).filter(|&it| copysets.is_relayed(&machine(it))).collect();
-        assert_eq!(relayed, if turn == 0 { vec![] } else { vec![4] });
-        world.begin(&[0]);
-        let began_ms = world.now_ms;
-        world.unsent.sort_by_key(|(_, pack)| pack.shard.0 == 4);
-        for (holder, pack) in std::mem::take(&mut world.unsent) {
-            world.now_ms = began_ms + if pack.shard.0 == 4 { slow_ms } else { 12_000 };
-            world.tell(holder, &FromNode::Stored(pack, BYTES));
-        }
-        world.inventory.measure_send_rates(&world.manifest, &copysets, began_ms);
-        assert!(world.acknowledge());
-        assert_eq!(world.inventory.send_rate(&machine(4)), Some(BYTES / 36_000));
-    }
 }
 
 #[test]

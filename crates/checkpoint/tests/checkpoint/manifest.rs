@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_checkpoint::{Copysets, Manifest, Sender};
+use stencil_checkpoint::{Copysets, Manifest};
 use stencil_model::{FieldId, PartitionId};
 use stencil_protocol::{CheckpointId, MachineName};
 
@@ -32,36 +32,15 @@ fn copysets_are_even_and_stable() {
 }
 
 #[test]
-fn only_slow_machines_are_relayed_and_never_by_another_slow_one_or_a_spare() {
-    for (count, slow) in [(3, 1), (12, 0), (12, 3), (24, 8), (25, 5), (1200, 300)] {
-        let number = |name: &MachineName| name.0[1..].parse::<u16>().unwrap();
-        let sender = |name: &MachineName| Sender {
-            bytes: 2_400_000_000 + 1000 * u64::from(number(name)),
-            bytes_per_ms: Some(if number(name) < slow { 80_000 } else { 190_000 }),
-        };
-        let mut sets = copysets(0..count).unwrap();
-        sets.balance(sender);
-        for owner in 0..count {
-            assert_eq!(sets.is_relayed(&machine(owner)), owner < slow, "{owner} of {count}");
-            assert!(owner >= slow || number(&set_of(&sets, owner)[2]) >= slow);
-        }
-        let without_work = |name: &_| Sender { bytes: 0, ..sender(name) };
-        sets.balance(|name| if number(name) < slow { sender(name) } else { without_work(name) });
-        assert!((0..count).all(|owner| !sets.is_relayed(&machine(owner))));
-    }
-}
-
-#[test]
 fn uneven_states_are_spread_so_that_no_disk_gets_much_more_than_the_mean() {
     for count in [3, 4, 5, 24, 25, 26, 1200] {
         let mut sets = copysets(0..count).unwrap();
-        sets.balance(|_| Sender { bytes: 7, bytes_per_ms: None });
+        sets.balance(|_| 7);
         assert_eq!(Some(&sets), copysets(0..count).as_ref(), "even states keep the usual ring");
         let bytes = |name: &MachineName| {
             1400 + 2600 * name.0[1..].parse::<u64>().unwrap() / u64::from(count)
         };
-        sets.balance(|name| Sender { bytes: bytes(name), bytes_per_ms: None });
-        assert!((0..count).all(|owner| !sets.is_relayed(&machine(owner))), "no rate is known");
+        sets.balance(bytes);
         let mut disks = BTreeMap::<_, (u32, u64)>::new();
         for owner in 0..count {
             let set = set_of(&sets, owner);

@@ -60,20 +60,10 @@ async fn write(
     deadline_ms: u32,
     fields: Vec<Partitions>,
 ) -> Result<(), WriteError> {
-    write_by_route(access, holders, false, deadline_ms, fields).await
-}
-
-async fn write_by_route(
-    access: &Access,
-    holders: &[SocketAddr],
-    is_relayed: bool,
-    deadline_ms: u32,
-    fields: Vec<Partitions>,
-) -> Result<(), WriteError> {
     let fields: Vec<_> = (0..).map(FieldId).zip(fields).collect();
     let PackId { checkpoint, shard, .. } = pack_id(0);
     let (ids, holders) = (fields.iter().map(|field| field.0).collect(), holders.to_vec());
-    let write = ShardWrite { checkpoint, shard, fields: ids, holders, is_relayed, deadline_ms };
+    let write = ShardWrite { checkpoint, shard, fields: ids, holders, deadline_ms };
     write_shard(access, Default::default(), JOB, &write, fields).await
 }
 
@@ -122,37 +112,6 @@ async fn a_shard_of_many_shapes_comes_back_from_any_holder() {
     assert!(restored.into_iter().eq((0..).zip(&fields).flat_map(with_field)));
     nodes[0].server.delete((0..40).map(pack_id).collect());
     until(|| nodes[0].pack_files() == 0).await;
-}
-
-#[tokio::test]
-async fn a_relay_forwards_a_shard_and_keeps_its_own_copy_if_it_cannot() {
-    let (access, _) = Access::generate().unwrap();
-    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    let fields = vec![partitions(&[5 << 20, 0, 70_000]), partitions(&[8])];
-    for is_reachable in [true, false] {
-        let [own, mut last, relay] =
-            [Node::start(&access).await, Node::start(&access).await, Node::start(&access).await];
-        let recipient = if is_reachable { last.addr() } else { silent.local_addr().unwrap() };
-        let holders = [own.addr(), recipient, relay.addr()];
-        write_by_route(&access, &holders, true, 0, fields.clone()).await.unwrap();
-        assert_eq!([own.server.packs().len(), relay.server.packs().len()], [2, 2]);
-        if is_reachable {
-            assert!(matches!(last.event().await, FromNode::Stored(..)));
-            until(|| last.server.packs() == own.server.packs()).await;
-            let read = [read_all(0, &fields[0], &[recipient])];
-            assert_eq!(read_packs(&access, Default::default(), &read).await.unwrap().len(), 3);
-        }
-    }
-}
-
-#[tokio::test]
-async fn a_writer_that_cannot_reach_its_relay_sends_to_the_recipient_itself() {
-    let (access, _) = Access::generate().unwrap();
-    let (own, last) = (Node::start(&access).await, Node::start(&access).await);
-    let gone = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let holders = [own.addr(), last.addr(), gone];
-    write_by_route(&access, &holders, true, 0, vec![partitions(&[1 << 20])]).await.unwrap();
-    assert_eq!([own.server.packs().len(), last.server.packs().len()], [1, 1]);
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ mod proof;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_checkpoint::{COPIES, Copysets, Demand, Load, Safety, Schedule, Sender, span};
+use stencil_checkpoint::{COPIES, Demand, Load, Safety, Schedule, span};
 use stencil_protocol::{CheckpointId, ConfirmationId, MachineName, Position};
 
 use self::proof::Proof;
@@ -31,14 +31,11 @@ pub(super) struct Checkpointer {
     saved: Option<CheckpointId>,
     /// Only one proposal about checkpoints is in flight.
     proposal: Proposal,
-    /// If this leader began the pending checkpoint: when, and where its copies go.
-    begun: Option<(u64, Copysets)>,
     proof: Proof,
     has_too_few_machines: bool,
     /// The machines that have each kept a checkpoint from being saved, since one last was.
     cut_off: BTreeSet<MachineName>,
     next_observation_ms: u64,
-    turn: usize,
 }
 
 /// What the job's coordinator knows, and the checkpointer needs.
@@ -66,7 +63,7 @@ impl Checkpointer {
     /// to be progress.
     pub fn on_new_attempt(&mut self, scene: &Scene, is_inherited: bool) {
         let (job, now) = (scene.job, scene.now_ms);
-        (self.saved, self.begun) = (job.manifest.saved(), None);
+        self.saved = job.manifest.saved();
         match &mut self.schedule {
             _ if !job.is_running() => self.schedule = None,
             Some(schedule) => schedule.on_rollback(now),
@@ -194,9 +191,6 @@ impl Checkpointer {
         if self.is_holding() {
             policy += "; the job was held back for this one";
         }
-        if let Some((began_ms, copysets)) = self.begun.take() {
-            scene.inventory.measure_send_rates(&job.manifest, &copysets, began_ms);
-        }
         let saved = Box::new(Acknowledgement { checkpoint, machines_min, bytes, policy, advance });
         self.proposal = scene.out.propose_for_attempt(job, AttemptOp::Acknowledge(saved));
     }
@@ -260,35 +254,11 @@ impl Checkpointer {
         let provisional = || scene.inventory.ring().filter(|_| wants_provisional);
         if let Some(mut copysets) = scene.inventory.copysets(now).or_else(provisional) {
             let bytes = bytes_by_machine(job, assignments);
-            copysets.balance(|machine| Sender {
-                bytes: bytes.get(machine).copied().unwrap_or(0),
-                bytes_per_ms: None,
-            });
-            let modes = std::env::var("X_MODES").unwrap_or("a".into());
-            let mode = modes.as_bytes()[self.turn % modes.len()] as char;
-            self.turn += 1;
-            copysets.offsets = match mode.to_ascii_lowercase() {
-                'a' => vec![[1, 2]],
-                'b' => vec![[1, 2], [-1, -2]],
-                'c' => vec![[1, 2]; 3],
-                'g' => vec![[1, 2], [3, 4], [5, 6], [7, 8], [9, 10]],
-                _ => vec![[1, 2], [3, 4], [5, 6]],
-            };
-            let mut slow: Vec<_> = bytes.keys().map(|&it| it.clone()).collect();
-            slow.sort_by_key(|it| scene.inventory.send_rate(it));
-            slow.truncate(slow.len() / 4);
-            if "ef".contains(mode) {
-                copysets.spared = slow.iter().cloned().collect();
-            }
-            if mode == 'f' {
-                copysets.relayed = slow.iter().cloned().collect();
-            }
-            tracing::info!(%mode, ?slow, "XPLAN");
-            self.begun = (mode == 'a').then(|| (now, copysets.clone()));
+            copysets.balance(|machine| bytes.get(machine).copied().unwrap_or(0));
             // If part of the saved checkpoint is lost, this one inherits nothing.
             let begin = AttemptOp::Checkpoint(
                 Box::new(copysets),
-                (schedule.begin(now) & !1) | u32::from(mode.is_ascii_uppercase()),
+                schedule.begin(now),
                 demand.is_saved_lost,
             );
             self.proposal = scene.out.propose_for_attempt(job, begin);
