@@ -12,7 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use stencil_checkpoint::{StoreServer, lower_priority, read_packs, write_shard};
 use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_net::Access;
-use stencil_protocol::worker::{PackRead, ShardWrite};
+use stencil_protocol::worker::{PackRead, Shard, ShardWrite};
 use stencil_protocol::{CheckpointId, JobId, PackId, ShardId};
 
 #[tokio::main(flavor = "current_thread")]
@@ -36,7 +36,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let mut saved = None;
     for checkpoint in (0..number(5, 3)?.into()).map(CheckpointId) {
         let (fields, holders) = (vec![field], holders.clone());
-        let write = ShardWrite { checkpoint, shard, fields, holders, deadline_ms: number(4, 0)? };
+        let shards =
+            vec![Shard { id: shard, partitions: PartitionId(0)..=PartitionId(u32::MAX), holders }];
+        let write = ShardWrite { checkpoint, shards, fields, deadline_ms: number(4, 0)? };
         measure(
             "save",
             gib,

@@ -11,89 +11,107 @@ use crate::COPIES;
 /// The usual ring is given up only if another relieves its fullest disk by this factor.
 const BALANCE_GAIN_MIN: f64 = 1.1;
 
+/// Where a set's machines stand on the ring, counted from the machine whose data it holds.
+type Offsets = [isize; COPIES];
+const NEXT_TWO: &[Offsets] = &[[0, 1, 2]];
+/// One shape, with the owner in each of its three places. Since {0, 1, 3} has no difference twice,
+/// that reaches six other machines, on a ring of at least seven.
+const SIX_LINKS: &[Offsets] = &[[0, 1, 3], [0, -1, 2], [0, -3, -2]];
+const SIX_LINKS_MACHINES_MIN: usize = 7;
+/// The same for smaller rings.
+const FOUR_LINKS: &[Offsets] = &[[0, 1, 2], [0, -2, -1]];
+
+/// A machine and the address of its store.
+pub type Holder = (MachineName, SocketAddr);
+
 /// Machines on a ring, each of which keeps its data on itself and on the next two.
 ///
 /// So `n` machines form only `n` sets of three, which few triple failures hit; each holds the data
 /// of exactly three; and one that comes or goes changes the sets of only two others. If their
-/// states differ much in size, [`Copysets::balance`] reorders the ring.
+/// states differ much in size, [`Copysets::balance`] reorders the ring, and if they must be sent
+/// quickly, [`Copysets::stripe`] divides each among several sets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Copysets {
-    /// In the order of [`place`].
-    machines: Vec<(MachineName, SocketAddr)>,
-    /// For each of them, the index of the next on the ring.
-    next: Vec<u32>,
+    ring: Vec<Holder>,
+    /// The indices of `ring`, in the order of their machines' [`place`].
+    by_place: Vec<u32>,
+    is_striped: bool,
 }
 
 impl Copysets {
     /// The sets over these machines and their stores, if there are enough distinct ones.
-    pub fn new(stores: impl IntoIterator<Item = (MachineName, SocketAddr)>) -> Option<Self> {
+    pub fn new(stores: impl IntoIterator<Item = Holder>) -> Option<Self> {
         Self::over_any(stores).filter(Self::are_full)
     }
 
     /// The same for any number of machines but none. With fewer than three, each set has them all.
-    pub(crate) fn over_any(
-        stores: impl IntoIterator<Item = (MachineName, SocketAddr)>,
-    ) -> Option<Self> {
+    pub(crate) fn over_any(stores: impl IntoIterator<Item = Holder>) -> Option<Self> {
         let mut ring: Vec<_> = stores.into_iter().collect();
         ring.sort_by(|a, b| place(&a.0).cmp(&place(&b.0)));
         ring.dedup_by(|a, b| a.0 == b.0);
-        (!ring.is_empty()).then(|| {
-            let next = (1..ring.len() as u32).chain([0]).collect();
-            Self { machines: ring, next }
-        })
+        let by_place = (0..ring.len() as u32).collect();
+        (!ring.is_empty()).then_some(Self { ring, by_place, is_striped: false })
     }
 
     /// Whether each set has three machines.
     pub fn are_full(&self) -> bool {
-        self.machines.len() >= COPIES
+        self.ring.len() >= COPIES
     }
 
     /// Reorders the ring so that any three neighbours hold about as much state as any other three.
     /// A save lasts as long as the busiest machine needs, and neighbours fill each other's disks.
     pub fn balance(&mut self, state_bytes: impl Fn(&MachineName) -> u64) {
-        let bytes: Vec<_> = self.machines.iter().map(|(name, _)| state_bytes(name)).collect();
-        let mut by_size: Vec<_> = (0..bytes.len()).collect();
-        by_size.sort_by_key(|&index| std::cmp::Reverse(bytes[index]));
+        let mut by_size: Vec<_> = self.ring.iter().collect();
+        by_size.sort_by_cached_key(|holder| std::cmp::Reverse(state_bytes(&holder.0)));
         // Each large state is followed by a middling one and a small one. The large ones fall from
         // first to last, and the others rise.
-        let (large, rest) = by_size.split_at(bytes.len().div_ceil(COPIES));
+        let (large, rest) = by_size.split_at(by_size.len().div_ceil(COPIES));
         let (middling, small) = rest.split_at(rest.len() / 2);
         let (mut middling, mut small) = (middling.iter().rev(), small.iter().rev());
         let triples = large.iter().flat_map(|first| [Some(first), middling.next(), small.next()]);
-        let ring: Vec<_> = triples.flatten().copied().collect();
-        let mut next = vec![0; ring.len()];
-        for (&index, &following) in ring.iter().zip(ring.iter().cycle().skip(1)) {
-            next[index] = following as u32;
-        }
-        let fullest = |next: &[u32]| {
-            let held =
-                |first| walk(next, first).take(COPIES).map(|index| bytes[index] as f64).sum();
-            (0..bytes.len()).map(held).fold(0.0, f64::max)
+        let ring: Vec<_> = triples.flatten().map(|&holder| holder.clone()).collect();
+        let fullest = |ring: &[Holder]| {
+            let bytes = |index: usize| state_bytes(&ring[index % ring.len()].0) as f64;
+            (0..ring.len())
+                .map(|first| (first..first + COPIES).map(bytes).sum())
+                .fold(0.0, f64::max)
         };
-        if fullest(&next) * BALANCE_GAIN_MIN < fullest(&self.next) {
-            self.next = next;
+        if fullest(&ring) * BALANCE_GAIN_MIN < fullest(&self.ring) {
+            self.by_place.sort_by_key(|&index| place(&ring[index as usize].0));
+            self.ring = ring;
         }
     }
 
-    /// The holders of `owner`'s data. The first is `owner` itself, if it is on the ring.
-    pub fn of(&self, owner: &MachineName) -> impl Iterator<Item = &(MachineName, SocketAddr)> {
-        self.around(owner).take(COPIES)
+    /// Divides each machine's data among all the sets that it belongs to, which are still `n` in
+    /// all. One link is often much slower than a machine, and two would have to carry everything.
+    pub fn stripe(&mut self) {
+        self.is_striped = self.are_full();
+    }
+
+    /// The sets that hold `owner`'s data. Each begins with `owner` itself, if it is on the ring.
+    pub fn of(&self, owner: &MachineName) -> Vec<Vec<&Holder>> {
+        let (first, count) = (self.position(owner) as isize, self.ring.len());
+        let shapes = match count {
+            _ if !self.is_striped => NEXT_TWO,
+            SIX_LINKS_MACHINES_MIN.. => SIX_LINKS,
+            _ => FOUR_LINKS,
+        };
+        let holder =
+            |offset: &isize| &self.ring[(first + offset).rem_euclid(count as isize) as usize];
+        shapes.iter().map(|shape| shape.iter().take(count).map(holder).collect()).collect()
     }
 
     /// Every machine, starting from `owner`'s place.
-    pub(crate) fn around(
-        &self,
-        owner: &MachineName,
-    ) -> impl Iterator<Item = &(MachineName, SocketAddr)> + use<'_> {
-        let own = place(owner);
-        let first = self.machines.partition_point(|m| place(&m.0) < own) % self.machines.len();
-        walk(&self.next, first).map(|index| &self.machines[index])
+    pub(crate) fn around(&self, owner: &MachineName) -> impl Iterator<Item = &Holder> + use<'_> {
+        let (before, after) = self.ring.split_at(self.position(owner));
+        after.iter().chain(before)
     }
-}
 
-/// Goes once round a ring.
-fn walk(next: &[u32], first: usize) -> impl Iterator<Item = usize> {
-    std::iter::successors(Some(first), |&index| Some(next[index] as usize)).take(next.len())
+    /// Where `owner` stands on the ring, or else the machine with the next place.
+    fn position(&self, owner: &MachineName) -> usize {
+        let is_before = |&index: &u32| place(&self.ring[index as usize].0) < place(owner);
+        self.by_place[self.by_place.partition_point(is_before) % self.ring.len()] as usize
+    }
 }
 
 /// Hashed, because machines with consecutive names tend to share a rack, and so to fail together.

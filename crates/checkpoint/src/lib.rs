@@ -28,7 +28,7 @@ pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, S
 pub use manifest::Manifest;
 pub use schedule::{Demand, Load, Policy, Schedule, binding_cap_ms, span};
 pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError};
-pub use transfer::{StoreServer, WriteError, lower_priority, read_packs, write_shard};
+pub use transfer::{StoreServer, WriteError, lower_priority, part_of, read_packs, write_shard};
 
 /// How many distinct machines hold each pack of a saved checkpoint.
 pub const COPIES: usize = 3;

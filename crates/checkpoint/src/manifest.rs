@@ -5,10 +5,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{FieldId, PartitionId};
-use stencil_protocol::worker::ShardWrite;
+use stencil_protocol::worker::{Shard, ShardWrite};
 use stencil_protocol::{CheckpointId, JobId, MachineName, PackId, ShardId};
 
 use crate::Copysets;
+use crate::copysets::Holder;
 
 /// For each field that was ever written, the checkpoint whose packs hold it.
 type Sources = BTreeMap<FieldId, CheckpointId>;
@@ -157,21 +158,27 @@ impl Manifest {
         self.left_out = unwanted.into_iter().filter(|&field| self.has_contents(field)).collect();
         let fields = &std::mem::replace(&mut self.marked, self.left_out.clone()) - &self.left_out;
         let mut cut = Sharding::default();
-        let mut add_shard = |machine, partitions: &mut dyn Iterator<Item = PartitionId>| {
-            let shard = ShardId(cut.holders.len() as u32);
-            let before = cut.shards.len();
-            cut.shards.extend(partitions.map(|partition| (partition, shard)));
-            if cut.shards.len() == before || fields.is_empty() {
+        let mut write = |machine, mut partitions: Vec<PartitionId>| {
+            if partitions.is_empty() || fields.is_empty() {
                 return None;
             }
-            let (machines, holders) = copysets.of(machine).cloned().unzip();
-            cut.holders.push(machines);
-            let fields = fields.iter().copied().collect();
-            Some(ShardWrite { checkpoint, shard, fields, holders, deadline_ms })
+            partitions.sort_unstable();
+            let sets = copysets.of(machine);
+            let stripes = partitions.chunks(partitions.len().div_ceil(sets.len())).zip(sets);
+            let add_shard = |(partitions, set): (&[PartitionId], Vec<&Holder>)| {
+                let id = ShardId(cut.holders.len() as u32);
+                let (machines, holders) = set.into_iter().cloned().unzip();
+                cut.holders.push(machines);
+                cut.shards.extend(partitions.iter().map(|&partition| (partition, id)));
+                Shard { id, partitions: partitions[0]..=partitions[partitions.len() - 1], holders }
+            };
+            let (shards, fields) =
+                (stripes.map(add_shard).collect(), fields.iter().copied().collect());
+            Some(ShardWrite { checkpoint, shards, fields, deadline_ms })
         };
         let writes = ranks
             .into_iter()
-            .map(|(machine, partitions)| add_shard(machine, &mut partitions.into_iter()))
+            .map(|(machine, all)| write(machine, all.into_iter().collect()))
             .collect();
         cut.shards.sort_unstable();
         self.cuts.insert(checkpoint, cut);

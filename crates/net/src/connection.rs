@@ -1,13 +1,14 @@
 //! An authenticated connection.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio_rustls::TlsStream;
 
 use crate::read_ahead::ReadAhead;
-use crate::{Error, Receiver, Role, RoundTrip, Sender, Service, halves, tls};
+use crate::{Error, Receiver, Role, Sender, Service, halves, tls};
 
 /// How much is encrypted before it is handed to the system, so that bulk data takes few calls.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
@@ -55,9 +56,9 @@ impl Connection {
         self.local_addr
     }
 
-    /// The round trip so far, or zeros if the system does not tell.
-    pub fn round_trip(&self) -> RoundTrip {
-        self.sender.stream.round_trip().unwrap_or_default()
+    /// The shortest round trip so far, or zero if the system does not tell.
+    pub fn least_round_trip(&self) -> Duration {
+        self.sender.stream.least_round_trip().unwrap_or_default()
     }
 
     /// See [`Sender::send`].

@@ -7,6 +7,7 @@ use std::net::Shutdown;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
@@ -18,7 +19,7 @@ use tokio_rustls::TlsStream;
 
 use crate::frame::{self, DEFAULT_FRAME_LIMIT, Deframer};
 use crate::read_ahead::ReadAhead;
-use crate::{Error, Frame, RoundTrip, socket};
+use crate::{Error, Frame, socket};
 
 /// How many queued frames are offered to TLS at once.
 const GATHER_MAX: usize = 256;
@@ -34,8 +35,8 @@ impl Stream {
         let _ = SockRef::from(self.0.lock().get_ref().0.socket()).shutdown(Shutdown::Both);
     }
 
-    pub fn round_trip(&self) -> Option<RoundTrip> {
-        socket::round_trip(self.0.lock().get_ref().0.socket())
+    pub fn least_round_trip(&self) -> Option<Duration> {
+        socket::least_round_trip(self.0.lock().get_ref().0.socket())
     }
 
     async fn write(&self, slices: &[IoSlice<'_>]) -> Result<usize, Error> {

@@ -44,4 +44,4 @@ pub use handshake::{CONNECT_TIMEOUT, connect, connect_within};
 pub use listener::Listener;
 pub use mesh::{Event, Link, LinkTimeouts, MESH_FRAME_LIMIT, Mesh};
 pub use outbox::Outbox;
-pub use socket::{RoundTrip, raise_file_limit};
+pub use socket::raise_file_limit;

@@ -40,18 +40,10 @@ pub(crate) fn tune(socket: &impl AsFd, silence_max: Duration) -> io::Result<()> 
     socket.set_tcp_user_timeout(Some(silence_max))
 }
 
-/// What TCP has measured of a connection. The system times acknowledgements, so a busy process at
-/// either end does not lengthen these.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct RoundTrip {
-    /// The shortest round trip so far.
-    pub least: Duration,
-    /// A moving average of the latest ones. What it has beyond the least was spent in queues.
-    pub recent: Duration,
-}
-
+/// The shortest round trip that TCP has measured. The system times acknowledgements, so a busy
+/// process at either end does not lengthen it.
 #[allow(unsafe_code)]
-pub(crate) fn round_trip(socket: &impl AsRawFd) -> Option<RoundTrip> {
+pub(crate) fn least_round_trip(socket: &impl AsRawFd) -> Option<Duration> {
     let mut len = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` is all integers, so zeros are valid, and the system writes at most `len`
     // bytes of it.
@@ -61,9 +53,7 @@ pub(crate) fn round_trip(socket: &impl AsRawFd) -> Option<RoundTrip> {
         (libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut len), info)
     };
     let is_known = status == 0 && info.tcpi_min_rtt != u32::MAX;
-    let [least, recent] =
-        [info.tcpi_min_rtt, info.tcpi_rtt].map(|us| Duration::from_micros(us.into()));
-    is_known.then_some(RoundTrip { least, recent })
+    is_known.then(|| Duration::from_micros(info.tcpi_min_rtt.into()))
 }
 
 /// How many of the bytes written to a socket its peer has not acknowledged.

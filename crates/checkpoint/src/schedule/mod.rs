@@ -20,7 +20,7 @@ const COST_CORE_MS_PER_GIB: f64 = 4_000.0;
 const SAVE_FIXED_MS: u64 = 1_000;
 /// Until it is measured, a checkpoint is taken to cost this share of the time that its bytes take.
 const COST_GUESS_SHARE: f64 = 0.25;
-/// A machine sends its state at least this fast, however busy the network is.
+/// Beside a running job, a machine sends its state this fast, unless that would take too long.
 const DEADLINE_BYTES_PER_MS: u64 = 32 << 10;
 /// Unless the user sets a limit on lost work, the schedule aims for this one, as far as that costs
 /// no more than this share of the job's time. The share leaves room for error below 5%.
@@ -250,6 +250,20 @@ impl Schedule {
         self.deadline_ms().min(room_ms).try_into().unwrap_or(u32::MAX)
     }
 
+    /// The same for a checkpoint that may be in demand. Something then waits for it, so it hurries.
+    pub fn begin_for(&mut self, now_ms: u64, demand: Demand) -> u32 {
+        let Demand { is_saved_lost, is_suspending, is_exporting, history_bytes } = demand;
+        let is_awaited = is_saved_lost || is_suspending || is_exporting;
+        let deadline_ms = self.begin(now_ms);
+        if is_awaited || history_bytes > Demand::HISTORY_BYTES_EARLY { 0 } else { deadline_ms }
+    }
+
+    /// Whether a checkpoint with this deadline is too large for one link to carry in time.
+    pub fn needs_stripes(&self, deadline_ms: u32) -> bool {
+        self.load.machine_bytes_max / ASSUMED_BYTES_PER_MS
+            > u64::from(deadline_ms).max(SAVE_FIXED_MS)
+    }
+
     /// Notes that some worker has yet to reach the pending checkpoint's order. A kernel may run
     /// for hours, so that wait uses up at most half of the timeout, and the rest of it is forgotten.
     pub fn on_unreached(&mut self, now_ms: u64) {
@@ -426,8 +440,11 @@ impl Schedule {
     fn duration_ms(&self) -> u64 {
         let forecasts = self.recent.iter().flatten().map(|&earlier| self.forecast_ms(earlier));
         let latest_ms = self.latest_duration_ms();
-        // An earlier save that was much slower met a fault that has passed.
-        forecasts.fold(latest_ms, u64::max).min(latest_ms.saturating_mul(3) / 2)
+        // An earlier save that was much slower met a fault that has passed, and the latest may have hurried.
+        forecasts
+            .fold(latest_ms, u64::max)
+            .min(latest_ms.saturating_mul(3) / 2)
+            .max(self.deadline_ms())
     }
 
     /// How long the next checkpoint will take if it goes as the latest did.
@@ -445,7 +462,8 @@ impl Schedule {
     /// Under a cap, two saves must fit in it: the saved checkpoint's own, and the next.
     fn deadline_ms(&self) -> u64 {
         let gentle_ms = self.load.machine_bytes_max / DEADLINE_BYTES_PER_MS;
-        let limits_ms = [self.cap_ms.map(|ms| ms / 5 * 2), self.fixed_ms.map(|ms| ms / 2)];
+        let cap_ms = self.cap_ms.or(self.fixed_ms.is_none().then_some(DEFAULT_LIMIT_MS));
+        let limits_ms = [cap_ms.map(|ms| ms / 5 * 2), self.fixed_ms.map(|ms| ms / 2)];
         // A retry is late already.
         let deadline_ms = limits_ms.into_iter().flatten().fold(gentle_ms, u64::min);
         deadline_ms >> self.misses.min(2)

@@ -16,12 +16,10 @@ use serde::{Deserialize, Serialize};
 use stencil_model::PartitionId;
 use stencil_net::{Access, Connection, Error, Service, connect_within};
 use stencil_protocol::PackId;
-use tokio::time::Instant;
 
 pub use self::read::read_packs;
 pub use self::server::StoreServer;
-use self::throttle::Throttle;
-pub use self::write::{WriteError, write_shard};
+pub use self::write::{WriteError, part_of, write_shard};
 use crate::StoreError;
 
 /// A thread this nice gets a quarter of a core that a task also wants, and all of an idle one. Much
@@ -34,7 +32,7 @@ pub(crate) enum Request {
     Put(Vec<PackId>),
     /// The store gives its [`WriteOutcome`], and then a pack of these partitions, or else of all. It
     /// hangs up if the copy turns out to be corrupt. A job waits for the partitions that it asks
-    /// for, so they are sent at once. A whole pack is for a repair, and gives way to other traffic.
+    /// for, so they are sent at once. A whole pack is for a repair, and is paced.
     Get(PackId, Option<Vec<PartitionId>>),
 }
 
@@ -46,34 +44,6 @@ pub fn lower_priority() {
     let before = rustix::process::getpriority_process(thread).unwrap_or(0);
     // Failing to be polite does no harm.
     let _ = rustix::process::setpriority_process(thread, before + NICENESS);
-}
-
-/// A [`Throttle`] on the real clock.
-struct TimedThrottle {
-    began: Instant,
-    throttle: Throttle,
-}
-
-impl TimedThrottle {
-    fn new(bytes: u64, deadline: Duration) -> Self {
-        Self { began: Instant::now(), throttle: Throttle::new(bytes, deadline) }
-    }
-
-    /// Waits until more may be sent, after `bytes` were sent on each of these connections.
-    fn rest_after<'a>(
-        &mut self,
-        bytes: usize,
-        connections: impl Iterator<Item = &'a Connection>,
-    ) -> impl Future<Output = ()> + 'static {
-        let (now, round_trips) = (self.began.elapsed(), connections.map(Connection::round_trip));
-        let due = self.throttle.on_sent(now, bytes, round_trips);
-        let due = (due > now).then(|| self.began + due);
-        async move {
-            if let Some(due) = due {
-                tokio::time::sleep_until(due).await;
-            }
-        }
-    }
 }
 
 async fn ask(

@@ -6,17 +6,16 @@ use std::time::Duration;
 
 use stencil_model::PartitionId;
 use stencil_net::{Access, Connection};
-use stencil_protocol::{PackId, Timeouts};
+use stencil_protocol::{ASSUMED_BYTES_PER_MS, PackId, Timeouts};
 use tokio::time::{Instant, sleep};
 
 use super::read::{Download, attempts};
-use super::{Request, TimedThrottle, WriteOutcome, within};
+use super::throttle::Throttle;
+use super::{Request, WriteOutcome, within};
 use crate::{Folder, Store, StoreError};
 
 /// Longer than a writer waits for its other holders.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
-/// A repair goes at least this fast, however busy the network is.
-const REPAIR_BYTES_PER_MS_MIN: u64 = 16_000;
 /// How many packs share a sync of the folder. Each keeps a file open until then.
 const BATCH_MAX: usize = 32;
 /// The scrubber reads so many chunks at each tick, which is at most 8 MiB a second.
@@ -70,12 +69,12 @@ async fn send(
     give_verdict(connection, reader.as_ref().err()).await?;
     let mut reader = reader?;
     let bytes = reader.stored_bytes();
-    let deadline = Duration::from_millis(bytes / REPAIR_BYTES_PER_MS_MIN);
-    let mut pace = wanted.is_none().then(|| TimedThrottle::new(bytes, deadline));
+    let deadline = Duration::from_millis(bytes / ASSUMED_BYTES_PER_MS);
+    let mut pace = wanted.is_none().then(|| Throttle::new(bytes, deadline));
     while let Some(chunk) = reader.next_chunk()? {
         within(SILENCE_MAX, connection.send_bytes(chunk)).await?;
         if let Some(pace) = &mut pace {
-            pace.rest_after(chunk.len(), std::iter::once(&*connection)).await;
+            pace.rest_after(chunk.len()).await;
         }
     }
     Ok(())

@@ -1,17 +1,18 @@
-//! Sending a worker's shard to its holders.
+//! Sending a worker's shards to their holders.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use stencil_model::FieldId;
 use stencil_net::{Access, CONNECT_TIMEOUT, Connection};
-use stencil_protocol::worker::ShardWrite;
+use stencil_protocol::worker::{Shard, ShardWrite};
 use stencil_protocol::{JobId, PackId, Timeouts};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::{Request, TimedThrottle, ask, hear_verdict, silent_for, within};
+use super::throttle::Throttle;
+use super::{Request, ask, hear_verdict, silent_for, within};
 use crate::StoreError;
 use crate::pack::{self, Encoder};
 
@@ -25,7 +26,7 @@ const SYNC_MAX: Duration = Duration::from_secs(300);
 #[error("no store took the checkpoint: {}", .0.join("; "))]
 pub struct WriteError(Vec<String>);
 
-/// Sends one pack for each of `fields` to every holder, and waits until they have synced them.
+/// Sends each shard's packs of `fields` to its holders, all shards at once, and waits until they have synced them.
 ///
 /// A holder that fails or stalls is left behind, since the leader rebuilds missing copies from any
 /// one. So success does not mean that the checkpoint is saved. Each buffer is released as soon as
@@ -37,20 +38,44 @@ pub async fn write_shard(
     write: &ShardWrite,
     fields: Vec<(FieldId, pack::Partitions)>,
 ) -> Result<(), WriteError> {
-    let id = |field| PackId { job, checkpoint: write.checkpoint, shard: write.shard, field };
+    let send = |shard| send_shard(access, timeouts, job, write, shard, part_of(shard, &fields));
+    let sends: Vec<_> = write.shards.iter().map(send).collect();
+    drop(fields);
+    try_join_all(sends).await.map(drop)
+}
+
+/// The part of a worker's `fields` that is in `shard`.
+pub fn part_of(
+    shard: &Shard,
+    fields: &[(FieldId, pack::Partitions)],
+) -> Vec<(FieldId, pack::Partitions)> {
+    let select = |all: &pack::Partitions| {
+        all.iter().filter(|(id, _)| shard.partitions.contains(id)).cloned().collect()
+    };
+    fields.iter().map(|(field, all)| (*field, select(all))).collect()
+}
+
+async fn send_shard(
+    access: &Access,
+    timeouts: Timeouts,
+    job: JobId,
+    write: &ShardWrite,
+    shard: &Shard,
+    fields: Vec<(FieldId, pack::Partitions)>,
+) -> Result<(), WriteError> {
+    let id = |field| PackId { job, checkpoint: write.checkpoint, shard: shard.id, field };
     let request = Request::Put(fields.iter().map(|&(field, _)| id(field)).collect());
     let stall_max = Duration::from_millis(timeouts.store_stall_ms());
     let mut holders = Holders::default();
-    let dials = write.holders.iter().map(|&store| ask(access, store, &request, SILENCE_MAX));
-    for (&store, dialled) in write.holders.iter().zip(together(dials, stall_max).await) {
+    let dials = shard.holders.iter().map(|&store| ask(access, store, &request, SILENCE_MAX));
+    for (&store, dialled) in shard.holders.iter().zip(together(dials, stall_max).await) {
         match dialled {
             Ok(connection) => holders.open.push((store, connection)),
             Err(why) => holders.failures.push(failure(store, &why)),
         }
     }
     let total: usize = fields.iter().flat_map(|(_, all)| all).map(|(_, data)| data.len()).sum();
-    let mut pace =
-        TimedThrottle::new(total as u64, Duration::from_millis(write.deadline_ms.into()));
+    let mut pace = Throttle::new(total as u64, Duration::from_millis(write.deadline_ms.into()));
     for (field, partitions) in fields {
         let mut encoder = Encoder::new(id(field), partitions);
         while let Some(chunk) = encoder.next_chunk() {
@@ -58,7 +83,7 @@ pub async fn write_shard(
                 holders.open.iter_mut().map(|(_, to)| within(SILENCE_MAX, to.send_bytes(chunk)));
             let outcomes = together(sends, stall_max).await;
             holders.keep_successful(outcomes)?;
-            pace.rest_after(chunk.len(), holders.open.iter().map(|(_, to)| to)).await;
+            pace.rest_after(chunk.len()).await;
         }
     }
     let verdicts = holders.open.iter_mut().map(|(_, from)| hear_verdict(from, SYNC_MAX));

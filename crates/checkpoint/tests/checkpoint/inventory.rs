@@ -91,7 +91,7 @@ fn a_holder_that_fails_or_is_late_is_passed_over_for_a_while() {
     let mut world = World::new(4);
     let is_used = |world: &World, number| {
         let copysets = world.inventory.copysets(world.now_ms).unwrap();
-        copysets.of(&machine(number)).any(|(name, _)| *name == machine(number))
+        copysets.of(&machine(number))[0].iter().any(|(name, _)| *name == machine(number))
     };
     world.begin(&[0]);
     world.deliver(1);
@@ -225,6 +225,28 @@ fn a_machine_is_unreachable_only_if_all_that_is_lacking_is_on_it_alone() {
     assert_eq!(world.inventory.unreachable(&world.manifest, None), Some(&machine(2)));
     world.store(0, own[0].1);
     assert_eq!(world.inventory.unreachable(&world.manifest, None), None);
+}
+
+#[test]
+fn a_striped_checkpoint_needs_every_copy_and_is_restored_after_any_two_losses() {
+    for count in [3, 6, 7, 12] {
+        let mut world = World::new(count);
+        world.is_striped = true;
+        world.begin(&[0, 1]);
+        world.deliver(1);
+        assert!(!world.acknowledge());
+        world.deliver(0);
+        assert!(world.acknowledge());
+        let all: Vec<_> = (0..count).flat_map(crate::world::owned_by).collect();
+        for (a, b) in (0..count).flat_map(|a| (0..a).map(move |b| (a, b))) {
+            let mut world = world.clone();
+            world.disconnect(a);
+            world.disconnect(b);
+            let reads = world.inventory.plan_restore(&world.manifest, &machine(0), &all).unwrap();
+            let pieces = reads.iter().map(|read| read.partitions.len());
+            assert_eq!(pieces.sum::<usize>(), 2 * all.len());
+        }
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ fn copysets(numbers: impl IntoIterator<Item = u16>) -> Option<Copysets> {
 }
 
 fn set_of(copysets: &Copysets, owner: u16) -> Vec<MachineName> {
-    copysets.of(&machine(owner)).map(|(name, _)| name.clone()).collect()
+    copysets.of(&machine(owner))[0].iter().map(|(name, _)| name.clone()).collect()
 }
 
 #[test]
@@ -29,6 +29,27 @@ fn copysets_are_even_and_stable() {
     assert!(loads.values().all(|&load| load == 3));
     let changed = (1..1200).filter(|&owner| set_of(&before, owner) != set_of(&after, owner));
     assert_eq!(changed.count(), 2);
+}
+
+#[test]
+fn stripes_use_more_links_but_form_no_more_sets() {
+    for count in [3, 4, 5, 6, 7, 8, 24, 1200] {
+        let mut sets = copysets(0..count).unwrap();
+        sets.balance(|name| name.0[1..].parse().unwrap());
+        sets.stripe();
+        let mut distinct = BTreeSet::new();
+        for owner in (0..count).map(machine) {
+            let mut reached = BTreeSet::new();
+            for set in sets.of(&owner) {
+                let names: BTreeSet<_> = set.iter().map(|holder| holder.0.clone()).collect();
+                assert_eq!((&set[0].0, names.len()), (&owner, 3));
+                reached.extend(names.clone());
+                distinct.insert(names);
+            }
+            assert_eq!(reached.len(), if count < 7 { count.min(5).into() } else { 7 });
+        }
+        assert!(distinct.len() <= count.into());
+    }
 }
 
 #[test]

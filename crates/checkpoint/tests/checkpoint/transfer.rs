@@ -11,7 +11,7 @@ use stencil_model::{FieldId, PartitionId};
 use stencil_net::Access;
 use stencil_protocol::PackId;
 use stencil_protocol::node::FromNode;
-use stencil_protocol::worker::{PackRead, ShardWrite};
+use stencil_protocol::worker::{PackRead, Shard, ShardWrite};
 use tokio::sync::mpsc;
 
 use crate::{JOB, owned, pack_id, partitions};
@@ -63,7 +63,9 @@ async fn write(
     let fields: Vec<_> = (0..).map(FieldId).zip(fields).collect();
     let PackId { checkpoint, shard, .. } = pack_id(0);
     let (ids, holders) = (fields.iter().map(|field| field.0).collect(), holders.to_vec());
-    let write = ShardWrite { checkpoint, shard, fields: ids, holders, deadline_ms };
+    let shards =
+        vec![Shard { id: shard, partitions: PartitionId(0)..=PartitionId(u32::MAX), holders }];
+    let write = ShardWrite { checkpoint, shards, fields: ids, deadline_ms };
     write_shard(access, Default::default(), JOB, &write, fields).await
 }
 
@@ -112,6 +114,29 @@ async fn a_shard_of_many_shapes_comes_back_from_any_holder() {
     assert!(restored.into_iter().eq((0..).zip(&fields).flat_map(with_field)));
     nodes[0].server.delete((0..40).map(pack_id).collect());
     until(|| nodes[0].pack_files() == 0).await;
+}
+
+#[tokio::test]
+async fn each_shard_of_a_worker_goes_to_its_own_holders() {
+    let (access, _) = Access::generate().unwrap();
+    let nodes = [Node::start(&access).await, Node::start(&access).await];
+    let data = partitions(&[1 << 20, 8, 70_000]);
+    let parts = [data[..2].to_vec(), data[2..].to_vec()];
+    let shard = |nth: usize| Shard {
+        id: stencil_protocol::ShardId(nth as u32),
+        partitions: parts[nth][0].0..=parts[nth].last().unwrap().0,
+        holders: vec![nodes[nth].addr()],
+    };
+    let (checkpoint, shards, fields) =
+        (pack_id(0).checkpoint, vec![shard(0), shard(1)], vec![FieldId(0)]);
+    let write = ShardWrite { checkpoint, shards, fields, deadline_ms: 0 };
+    write_shard(&access, Default::default(), JOB, &write, vec![(FieldId(0), data)]).await.unwrap();
+    for (nth, part) in parts.iter().enumerate() {
+        let pack = PackId { shard: shard(nth).id, ..pack_id(0) };
+        let bytes = std::fs::read(nodes[nth].folder.path().join(file_name(pack))).unwrap();
+        assert_eq!(stencil_checkpoint::pack::decode(pack, &bytes), Ok(owned(part)));
+        assert_eq!(nodes[nth].pack_files(), 1);
+    }
 }
 
 #[tokio::test]

@@ -18,6 +18,7 @@ pub struct World {
     pub disks: Vec<BTreeSet<PackId>>,
     /// Copies that workers have yet to deliver.
     pub unsent: Vec<(u16, PackId)>,
+    pub is_striped: bool,
 }
 
 pub fn number(name: &MachineName) -> u16 {
@@ -32,7 +33,8 @@ impl World {
     pub fn new(machines: u16) -> Self {
         let (manifest, inventory) = (Manifest::new(JOB, 0), Inventory::new(0, Default::default()));
         let disks = vec![BTreeSet::new(); machines.into()];
-        let mut world = Self { now_ms: 0, manifest, inventory, disks, unsent: Vec::new() };
+        let mut world =
+            Self { now_ms: 0, manifest, inventory, disks, unsent: Vec::new(), is_striped: false };
         (0..machines).for_each(|number| world.connect(number));
         world
     }
@@ -64,16 +66,20 @@ impl World {
     }
 
     pub fn begin(&mut self, fields: &[u32]) {
-        let Some(copysets) = self.inventory.copysets(self.now_ms) else { return };
+        let Some(mut copysets) = self.inventory.copysets(self.now_ms) else { return };
+        if self.is_striped {
+            copysets.stripe();
+        }
         fields.iter().for_each(|&field| self.manifest.mark_written(FieldId(field)));
         let names: Vec<_> = (0..self.disks.len() as u16).map(machine).collect();
         let ranks = names.iter().map(|name| (name, owned_by(number(name))));
         let (checkpoint, writes) = self.manifest.begin(&copysets, ranks, 0);
         for write in writes.into_iter().flatten() {
-            for &field in &write.fields {
-                let pack =
-                    PackId { job: self.manifest.job(), checkpoint, shard: write.shard, field };
-                self.unsent.extend(write.holders.iter().map(|holder| (holder.port(), pack)));
+            for (shard, &field) in
+                write.shards.iter().flat_map(|it| std::iter::repeat(it).zip(&write.fields))
+            {
+                let pack = PackId { job: self.manifest.job(), checkpoint, shard: shard.id, field };
+                self.unsent.extend(shard.holders.iter().map(|holder| (holder.port(), pack)));
             }
         }
     }

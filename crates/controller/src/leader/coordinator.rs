@@ -160,7 +160,7 @@ impl JobCoordinator {
             assignments: &self.view.assignments,
             finished: self.finished(),
             block_us: self.view.pacer.block_us().unwrap_or(0),
-            has_fault: self.view.fault_set.is_raised(),
+            is_sound: self.is_sound(),
             has_heard_all: self.has_heard_all(scene),
             has_driver: self.driver.is_some(),
             is_record_in_doubt: self.page_repair.is_in_doubt(scene.job),

@@ -198,10 +198,11 @@ impl World {
     }
 
     fn store(&mut self, job: JobId, write: &ShardWrite) {
-        for machine in 0..self.machines.len() {
-            let is_holder = write.holders.contains(&fixtures::address(machine as u32, 0));
+        let machines = 0..self.machines.len();
+        for (machine, shard) in machines.flat_map(|it| std::iter::repeat(it).zip(&write.shards)) {
+            let is_holder = shard.holders.contains(&fixtures::address(machine as u32, 0));
             for &field in write.fields.iter().filter(|_| is_holder) {
-                let pack = PackId { job, checkpoint: write.checkpoint, shard: write.shard, field };
+                let pack = PackId { job, checkpoint: write.checkpoint, shard: shard.id, field };
                 self.store_pack(machine, pack);
             }
         }

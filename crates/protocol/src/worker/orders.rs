@@ -1,6 +1,7 @@
 //! What the leader tells a worker.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -169,17 +170,26 @@ pub struct Patch {
     pub refresh: Vec<Channel>,
 }
 
-/// A worker's part in a checkpoint: one pack for each field, sent to every holder.
+/// A worker's part in a checkpoint. For each shard, it sends one pack of each field to every holder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardWrite {
     /// The checkpoint.
     pub checkpoint: CheckpointId,
-    /// The shard.
-    pub shard: ShardId,
+    /// The shards that its partitions are divided into.
+    pub shards: Vec<Shard>,
     /// The fields written since the last saved checkpoint.
     pub fields: Vec<FieldId>,
+    /// The writing is spread over at most this time, so that it disturbs halos little.
+    pub deadline_ms: u32,
+}
+
+/// Some of a worker's partitions, which are saved together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    /// Its number in the checkpoint.
+    pub id: ShardId,
+    /// It has those of the worker's partitions that lie in this range.
+    pub partitions: RangeInclusive<PartitionId>,
     /// The stores to write to.
     pub holders: Vec<SocketAddr>,
-    /// The writing gives way to halos, but only so far that it ends within this time.
-    pub deadline_ms: u32,
 }

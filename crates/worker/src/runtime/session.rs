@@ -54,7 +54,7 @@ async fn session(
     address: &str,
 ) -> Result<(), Error> {
     let connection = stencil_net::connect(address, access, Service::Worker).await?;
-    let round_trip = connection.round_trip().least;
+    let round_trip = connection.least_round_trip();
     let (sender, receiver) = connection.split();
     let (to_leader, outgoing) = mpsc::unbounded_channel();
     shared.with(|state| {

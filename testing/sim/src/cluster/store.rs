@@ -4,10 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use stencil_checkpoint::{MemoryDisk, Store, StoreError, pack};
+use stencil_checkpoint::{MemoryDisk, Store, StoreError, pack, part_of};
 use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_protocol::node::{StoreRequest, StoreRequestId};
-use stencil_protocol::worker::{PackRead, ShardWrite};
+use stencil_protocol::worker::{PackRead, Shard, ShardWrite};
 use stencil_protocol::{Assignment, CheckpointId, PackId};
 use stencil_worker::ShardData;
 
@@ -31,15 +31,31 @@ impl World {
         write: &ShardWrite,
         data: ShardData,
     ) -> Wanted {
-        let (job, checkpoint, shard) = (assignment.job, write.checkpoint, write.shard);
-        let id = |field| PackId { job, checkpoint, shard, field };
+        let wanted = Wanted::default();
+        for shard in &write.shards {
+            self.send_shard(pid, assignment, write, shard, part_of(shard, &data), &wanted);
+        }
+        wanted
+    }
+
+    fn send_shard(
+        &mut self,
+        pid: Pid,
+        assignment: Assignment,
+        write: &ShardWrite,
+        shard: &Shard,
+        data: ShardData,
+        wanted: &Wanted,
+    ) {
+        let (job, checkpoint) = (assignment.job, write.checkpoint);
+        let id = |field| PackId { job, checkpoint, shard: shard.id, field };
         self.audit.note_shard(data.iter().map(|&(field, _)| id(field)));
         // The buffers are shared with the engine, and are read only when their time comes.
         let data: Rc<Vec<_>> = Rc::new(data.into_iter().map(|(f, parts)| (id(f), parts)).collect());
-        let (wanted, failures_left) = (Wanted::default(), Rc::new(Cell::new(write.holders.len())));
-        for &holder in &write.holders {
+        let failures_left = Rc::new(Cell::new(shard.holders.len()));
+        for &holder in &shard.holders {
             let (data, failures_left) = (data.clone(), failures_left.clone());
-            let (asked, answered) = (Rc::downgrade(&wanted), Rc::downgrade(&wanted));
+            let (asked, answered) = (Rc::downgrade(wanted), Rc::downgrade(wanted));
             let put = move |world: &mut Self, node| {
                 asked.upgrade()?;
                 let mut packs =
@@ -60,7 +76,6 @@ impl World {
                 world.call_store(pid, holder, WRITE_TIMEOUT, put, done)
             });
         }
-        wanted
     }
 
     pub(super) fn restore_packs(

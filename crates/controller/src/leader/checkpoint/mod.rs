@@ -45,7 +45,8 @@ pub(super) struct JobProgress<'a> {
     pub finished: Position,
     /// The time that one block takes.
     pub block_us: u64,
-    pub has_fault: bool,
+    /// Whether every rank is present and working, with no fault raised.
+    pub is_sound: bool,
     /// Whether machines that are not connected are really away, and not just finding a new leader.
     pub has_heard_all: bool,
     pub has_driver: bool,
@@ -241,10 +242,7 @@ impl Checkpointer {
             history_bytes: job.history.bytes(),
         };
         let has_news = job.run.sequenced != job.history.base || demand.is_saved_lost;
-        let is_well = assignments.absent.is_empty()
-            && assignments.held_back.is_empty()
-            && !progress.has_fault
-            && !self.is_leaving_cut_off(scene);
+        let is_well = progress.is_sound && !self.is_leaving_cut_off(scene);
         let Some(schedule) = &mut self.schedule else { return };
         if !(job.run.placed && has_news && is_well && schedule.should_begin(now, demand)) {
             return;
@@ -255,12 +253,13 @@ impl Checkpointer {
         if let Some(mut copysets) = scene.inventory.copysets(now).or_else(provisional) {
             let bytes = bytes_by_machine(job, assignments);
             copysets.balance(|machine| bytes.get(machine).copied().unwrap_or(0));
+            let deadline_ms = schedule.begin_for(now, demand);
+            if schedule.needs_stripes(deadline_ms) {
+                copysets.stripe();
+            }
             // If part of the saved checkpoint is lost, this one inherits nothing.
-            let begin = AttemptOp::Checkpoint(
-                Box::new(copysets),
-                schedule.begin(now),
-                demand.is_saved_lost,
-            );
+            let begin =
+                AttemptOp::Checkpoint(Box::new(copysets), deadline_ms, demand.is_saved_lost);
             self.proposal = scene.out.propose_for_attempt(job, begin);
         }
         self.check_machines(scene, progress.has_heard_all);

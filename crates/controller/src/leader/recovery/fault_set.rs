@@ -139,11 +139,11 @@ impl JobCoordinator {
             WorkerFault::Inconsistent(what) => {
                 fault_set.raise(format!("{worker} stopped, since {what}"))
             }
-            WorkerFault::NotSaved(id, why) => self.give_up_checkpoint(
+            WorkerFault::NotSaved(id, why) => self.checkpoints.give_up(
                 scene,
                 id,
                 Some(&worker.machine),
-                format!("{worker}: {why}"),
+                &format!("{worker}: {why}"),
             ),
         }
     }
