@@ -196,8 +196,13 @@ fn a_job_pauses_for_its_saves_only_while_that_is_faster() {
         assert!(schedule.cost_share() < 0.4, "{}", schedule.cost_share());
         schedule.policy().reason.contains("paused for each save")
     };
-    let pauses = [22_000, 45_000, 35_000, 10_000].map(&mut pauses_after);
-    assert_eq!(pauses, [false, true, true, false]);
+    let pauses = [22_000, 45_000, 35_000].map(&mut pauses_after);
+    assert_eq!(pauses, [false, true, true]);
+    // The state shrinks, so that a save beside the job is short again.
+    schedule.observe(now_ms, load(8, 100_000_000));
+    schedule.begin(now_ms);
+    schedule.on_saved(now_ms + 1_000);
+    assert!(!schedule.policy().reason.contains("paused for each save"));
 }
 
 #[test]
