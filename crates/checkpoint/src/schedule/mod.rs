@@ -386,13 +386,10 @@ impl Schedule {
     }
 
     fn should_pause(&self) -> bool {
-        let duration_ms = self.latest_duration_ms();
         self.cap_ms.is_some_and(|cap_ms| match self.fixed_ms {
             // The user's interval stands for as long as saves can be of any use at it.
-            Some(_) => self.has_measured_cost() && duration_ms > cap_ms,
-            None => {
-                self.pause_share(cap_ms) < self.overlap_share(cap_ms.saturating_sub(duration_ms))
-            }
+            Some(_) => self.has_measured_cost() && self.latest_duration_ms() > cap_ms,
+            None => self.pause_share(cap_ms) < self.overlap_share(self.longest_ms(cap_ms)),
         })
     }
 
