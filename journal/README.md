@@ -21,6 +21,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [client.md](client.md): a statement stream that never depends on timing; dial every controller but ask one; reading a lagged reduction costs messages, not time.
 - [grants.md](grants.md): grants are sized by count and run ahead by time; what the controller costs at 1,200 and 12,000 workers.
+- [control-flow.md](control-flow.md): branches and breaks on the workers from one forward jump; what may be skipped counts for nothing afterwards; histories as registers.
 - [quiet-control.md](quiet-control.md): commits are spaced by time while grants stay sized by count; why a driver's read still takes two trips through the log.
 - [restart.md](restart.md): the driver's record moves to the stores, restart points are checked for undeclared variables, and a resumed job is a new one that loads Zarr.
 - [reruns.md](reruns.md): what a rerun forgot or left unchecked; fingerprints of launches, a record repaired from its driver, and the export of a failed job.

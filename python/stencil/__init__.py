@@ -16,6 +16,9 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from stencil._capture.scratch import scratch as scratch
+    from stencil.control import Branch as Branch
+    from stencil.control import History as History
+    from stencil.control import Loop as Loop
     from stencil.draws import noise as noise
     from stencil.draws import random as random
     from stencil.errors import BadInput as BadInput
@@ -43,7 +46,6 @@ if TYPE_CHECKING:
     from stencil.topologies import Graph as Graph
     from stencil.topologies import Grid as Grid
     from stencil.topologies import Subset as Subset
-    from stencil.values import Loop as Loop
     from stencil.values import Value as Value
     from stencil.values import Variable as Variable
 else:
@@ -51,6 +53,7 @@ else:
     # must not pay for NumPy.
     _EXPORTS = {
         "_capture.scratch": ["scratch"],
+        "control": ["Branch", "History", "Loop"],
         "draws": ["noise", "random"],
         "errors": ["BadInput", "Error", "JobFailed", "OutcomeUnknown", "Refused"],
         "fields": ["Field", "LocalField", "Messages", "TiledField"],
@@ -61,7 +64,7 @@ else:
         "state": ["State"],
         "task": ["TASK", "List", "Outbox", "Task"],
         "topologies": ["Graph", "Grid", "Subset"],
-        "values": ["Loop", "Value", "Variable"],
+        "values": ["Value", "Variable"],
     }
     _HOMES = {name: module for module, names in _EXPORTS.items() for name in names}
     # `from stencil import *` must not hide the standard module `random`.

@@ -21,13 +21,14 @@ from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
 from stencil._io.tiling import Tiling
 from stencil._lints import stalls
+from stencil.control import Branch, Loop
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField, swap
 from stencil.launches import Argument, Kernel, Launcher, write
 from stencil.output import Output
 from stencil.state import State, resumable_steps
 from stencil.topologies import Edges, Graph, Grid, Subset
-from stencil.values import Loop, Value, Variable
+from stencil.values import Value, Variable
 
 Reduce: TypeAlias = Literal["sum", "min", "max"]
 
@@ -290,14 +291,28 @@ class Job(JobCore):
 
         The block runs once here, to record it, so it cannot wait for a value. Use a `variable` to
         carry one from round to round, and `swap` to exchange fields. A block that changes Python
-        variables or objects which it also reads is refused, and so is `break`. Loops nest. The job
-        fails if `max_rounds` are not enough. If the block raises, what it launched before that runs
-        once.
+        variables or objects which it also reads is refused, and so is `break`: write
+        `loop.break_if(condition)`. Loops and branches nest. The job fails if `max_rounds` are not
+        enough. If the block raises, what it launched before that runs once.
         """
         return Loop(self._native, max_rounds, self._loop_copies)
 
+    def when(self, condition: Value | bool) -> Branch:
+        """An `if` that the workers decide by themselves::
+
+            with job.when(speed > limit) as too_fast:
+                dt /= 2
+            with too_fast.otherwise():
+                job.launch(advance, write(u), dt)
+
+        As with `repeat`, the block runs once here whatever the condition is, and cannot wait. Only
+        fields and variables can carry its results out of it. Other values that it makes cannot be
+        used afterwards, and it may not change Python variables or objects that are.
+        """
+        return Branch(self._native, condition, self._loop_copies)
+
     def variable(self, initial: Value | float) -> Variable:
-        """A value that a `repeat` loop can carry from one round to the next."""
+        """A value that a loop can carry from one round to the next, and that a branch can set."""
         return Variable(self._native, initial)
 
     def swap(self, first: TiledField | LocalField, second: TiledField | LocalField) -> None:

@@ -100,7 +100,7 @@ class Output:
         if self._trouble:
             raise self._trouble
         if self._job._native.is_in_loop():
-            raise BadInput("cannot write output inside a repeat loop; do it after the loop")
+            raise BadInput("cannot write output inside a repeat loop or a branch; do it afterwards")
         if isinstance(time, date | np.datetime64):
             units = 'attrs={"time": {"units": "days since 2000-01-01"}}'
             raise BadInput(f"`time` is a number; xarray shows dates if the output has {units}")

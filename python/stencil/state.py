@@ -21,6 +21,7 @@ from stencil._driver.core import JobCore
 from stencil._lints import edits
 from stencil._lints.carried import Surroundings
 from stencil._shipping import files
+from stencil.control import History
 from stencil.errors import BadInput
 from stencil.fields import Field, TiledField
 from stencil.values import Value, Variable
@@ -69,7 +70,7 @@ def _is_plain_object(item: Any) -> bool:
 def _is_fixture(item: Any) -> bool:
     """Whether it is a part of the job that the script's set-up makes again, such as a grid."""
     is_ours = type(item).__module__.partition(".")[0] == "stencil"
-    return is_ours and not isinstance(item, Field | Value | State)
+    return is_ours and not isinstance(item, Field | Value | History | State)
 
 
 def _contents(holder: Any) -> Any:

@@ -1,21 +1,18 @@
-"""Reduced values, arithmetic on them, and loops that run on the workers."""
+"""Reduced values, and arithmetic on them."""
 
 from __future__ import annotations
 
 import math
 import operator
-import sys
-from contextlib import suppress
 from numbers import Integral, Real
-from types import TracebackType
 from typing import Any, NoReturn
 
 import numpy as np
 
 from stencil import _native
 from stencil._lints import stalls
-from stencil._lints.rebinding import Bindings, alias
-from stencil.errors import BadInput, Error
+from stencil._lints.rebinding import alias
+from stencil.errors import BadInput
 
 
 class Value:
@@ -248,7 +245,7 @@ def _awaited(value: Any) -> Any:
 
 
 class Variable(Value):
-    """A value that can be set again, to carry it from one round of a loop to the next.
+    """A value that can be set again, to carry it from round to round, or out of a branch.
 
     `+=`, `-=`, `*=` and `/=` set it too.
     """
@@ -294,49 +291,6 @@ class Variable(Value):
     def __itruediv__(self, other: Value | float) -> Variable:
         self.set(self / other)
         return self
-
-
-class Loop:
-    """A loop that runs on the workers; see `Job.repeat`."""
-
-    def __init__(self, job: _native.Job, max_rounds: int, copies: list[Any]) -> None:
-        if not 0 < max_rounds < 2**32:
-            raise BadInput(f"max_rounds must be from 1 to 2**32 - 1, not {max_rounds}")
-        self._job, self._max_rounds, self._copies = job, max_rounds, copies
-        self._done: _native.Value | float | None = None
-
-    def until(self, done: Value) -> None:
-        """Makes this round the last if `done` is true. The round still runs to its end."""
-        if not isinstance(done, Value):
-            raise BadInput(
-                "until needs a value, such as `residual < 1e-9`, and was given a constant"
-            )
-        if self._done is not None:
-            raise BadInput("a loop has one until; join conditions with | or &")
-        self._done = operand(done)
-
-    def __enter__(self) -> Loop:
-        self._bindings = Bindings(sys._getframe(1), Value)
-        # The next loop need not copy the same large arrays again.
-        self._copies[:] = self._bindings.copies
-        self._job.begin_repeat()
-        return self
-
-    def __exit__(
-        self, kind: type[BaseException] | None, error: object, frames: TracebackType | None
-    ) -> None:
-        rebound = self._bindings.rebound() if kind is None else None
-        del self._bindings
-        if kind is None and self._done is not None and not rebound:
-            self._job.end_repeat(self._done, self._max_rounds)
-            return
-        # A driver that catches the error must find itself outside the loop.
-        with suppress(Error):
-            self._job.end_repeat(1.0, 1)
-        if rebound:
-            raise BadInput(rebound)
-        if kind is None:
-            raise BadInput("the loop never calls until, so it could never end")
 
 
 def operand(value: Any) -> _native.Value | float:

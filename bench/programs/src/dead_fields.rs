@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_client::model::{FieldId, Iteration, Launch, Statement};
+use stencil_client::model::{FieldId, Iteration, Launch, Op, Statement};
 
 use crate::Call;
 
@@ -19,11 +19,12 @@ pub fn dead_fields(calls: &[Call]) -> BTreeSet<(Iteration, FieldId)> {
     for call in calls.iter().rev() {
         iteration -= u64::from(ends(call));
         fetched.extend(if let Call::Fetch(field, ..) = call { Some(*field) } else { None });
-        for launch in launches(call).into_iter().rev() {
+        for (launch, is_skippable) in launches(call).into_iter().rev() {
             // A launch that overwrites a subset reads nothing, and leaves the rest as it was.
+            // One that a break skips leaves everything.
             for field in &launch.writes {
                 let is_output = launch.outputs.contains(field);
-                if !is_output || launch.over.is_none() {
+                if !is_output || (launch.over.is_none() && !is_skippable) {
                     is_overwritten.insert(*field, is_output);
                 }
             }
@@ -37,16 +38,26 @@ pub fn dead_fields(calls: &[Call]) -> BTreeSet<(Iteration, FieldId)> {
     dead
 }
 
-fn launches(call: &Call) -> Vec<&Launch> {
-    match call {
-        Call::Issue(Statement::Block(block)) => block.body.launches().collect(),
-        _ => Vec::new(),
+/// Each launch, and whether a break may skip it.
+fn launches(call: &Call) -> Vec<(&Launch, bool)> {
+    let Call::Issue(Statement::Block(block)) = call else { return Vec::new() };
+    // For each open scope, whether there has been a break from it.
+    let (mut has_break, mut launches) = (Vec::new(), Vec::new());
+    for op in &block.body.ops {
+        match op {
+            Op::Launch(launch) => launches.push((launch, has_break.contains(&true))),
+            Op::Begin => has_break.push(false),
+            Op::End(_) => _ = has_break.pop(),
+            Op::Break(exit) => has_break[exit.depth as usize] = true,
+            Op::Compute(_) | Op::Record(_) => {}
+        }
     }
+    launches
 }
 
 fn fields_written_by(call: &Call) -> Vec<FieldId> {
     match call {
         Call::Issue(Statement::Upload(field, _)) => vec![*field],
-        _ => launches(call).into_iter().flat_map(|launch| launch.writes.clone()).collect(),
+        _ => launches(call).into_iter().flat_map(|(it, _)| it.writes.clone()).collect(),
     }
 }

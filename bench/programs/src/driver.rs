@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use stencil_client::model::{Arithmetic, PartitionId};
-use stencil_client::{FieldRef, Job, Launch, Param, Result, Value, Variable};
+use stencil_client::{FieldRef, Job, Launch, Param, Result, Scope, Value, Variable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::plan::{Action, Planner, Source, VALUES_KEPT};
@@ -31,6 +31,8 @@ struct Driver<'a> {
     clock: f64,
     /// The same, inside a loop, where only the workers know how far it has come.
     loop_clock: Option<Variable>,
+    /// The open loops, outermost first.
+    loops: Vec<Scope>,
 }
 
 #[derive(Clone, Copy)]
@@ -49,11 +51,22 @@ pub fn drive(
     let (seed, mut random) = (program.seed, stamp::random(&[program.seed]));
     let world = World::declare(program, job, &mut random)?;
     let schema = job.structure().schema();
-    let plan = Planner { world: &world, schema, random: &mut random }.iteration();
+    let has_branches = program.has_branches;
+    let plan = Planner { world: &world, schema, random: &mut random, has_branches }.iteration();
     let versions = vec![[Version::Fixed(0.0.into()); 2]; FIELDS_MAX];
     let values = VecDeque::from([job.compute(Arithmetic::Copy, 1.0, 1.0)?]);
-    let mut driver =
-        Driver { seed, job, told, world, random, values, versions, clock: 0.0, loop_clock: None };
+    let mut driver = Driver {
+        seed,
+        job,
+        told,
+        world,
+        random,
+        values,
+        versions,
+        clock: 0.0,
+        loop_clock: None,
+        loops: Vec::new(),
+    };
     for _ in 0..program.iterations {
         if !goes_on(driver.job)? {
             break;
@@ -81,13 +94,32 @@ impl Driver<'_> {
 
     fn perform(&mut self, action: &Action) -> Result<()> {
         match action {
-            Action::Launch(launch, sources) => self.launch(launch.clone(), sources),
+            Action::Launch(launch, sources) => self.launch((**launch).clone(), sources),
             Action::Compute(arithmetic, sources) => {
                 let [a, b] = sources.map(|source| self.param(source));
                 self.job.compute(*arithmetic, a, b).map(|value| self.keep(value))
             }
-            Action::Loop(body, rounds) if self.loop_clock.is_some() => self.repeat(body, *rounds),
-            Action::Loop(body, rounds) => self.repeat_outermost(body, *rounds),
+            Action::Loop(..) | Action::When(..) if self.loop_clock.is_none() => {
+                self.perform_outermost(action)
+            }
+            Action::Loop(body, rounds) => self.repeat(body, *rounds),
+            Action::When(age, [first, second]) => {
+                let is_negative = self.is_negative(*age)?;
+                let is_not = self.job.compute(Arithmetic::Not, is_negative, is_negative)?;
+                self.perform_unless(is_not, first)?;
+                self.perform_unless(is_negative, second)
+            }
+            Action::Break(outwards, age) => {
+                let Some(&scope) = self.loops.iter().rev().nth(*outwards) else { return Ok(()) };
+                let is_negative = self.is_negative(*age)?;
+                self.job.break_if(scope, is_negative)
+            }
+            Action::Record(age, limit) => {
+                let value = self.param(Source::Value(*age));
+                let history = self.job.record(value, *limit)?;
+                [history.count].into_iter().chain(history.slots).for_each(|it| self.keep(it));
+                Ok(())
+            }
             Action::Every(remainder, period, actions) => {
                 let is_due = self.job.iteration().0 % period == *remainder;
                 self.perform_all(if is_due { actions } else { &[] })
@@ -122,9 +154,10 @@ impl Driver<'_> {
             .try_for_each(|&field| self.wrote(field, launch.over.is_some(), version))
     }
 
-    fn repeat_outermost(&mut self, body: &[Action], rounds: u32) -> Result<()> {
+    /// Performs a loop or a branch that is inside no other.
+    fn perform_outermost(&mut self, action: &Action) -> Result<()> {
         let mut written = Vec::new();
-        body.iter().for_each(|action| action.collect_writes(&mut written));
+        action.collect_writes(&mut written);
         let slots: Vec<_> =
             written.iter().flat_map(|f| [0, 1].map(|i| (f.id().index(), i))).collect();
         for &(field, half) in &slots {
@@ -133,7 +166,7 @@ impl Driver<'_> {
             }
         }
         self.loop_clock = Some(self.job.variable(self.clock)?);
-        self.repeat(body, rounds)?;
+        self.perform(action)?;
         self.loop_clock = None;
         self.clock += 1.0;
         for (field, half) in slots {
@@ -144,13 +177,36 @@ impl Driver<'_> {
 
     fn repeat(&mut self, body: &[Action], rounds: u32) -> Result<()> {
         let round = self.job.variable(0.0)?;
-        self.job.begin_repeat()?;
+        let (scope, before) = (self.job.begin_repeat()?, self.values.clone());
+        self.loops.push(scope);
         self.perform_all(body)?;
         let round = self.advance(round, 1.0)?;
         let is_last = self.job.compute(Arithmetic::LessOrEqual, f64::from(rounds), round)?;
         let is_negative = self.job.compute(Arithmetic::Less, self.values[0], 0.0)?;
         let done = self.job.compute(Arithmetic::Max, is_last, is_negative)?;
+        self.loops.pop();
+        self.forget_values_of(scope, before);
         self.job.end_repeat(done, rounds)
+    }
+
+    fn perform_unless(&mut self, is_skipped: Value, actions: &[Action]) -> Result<()> {
+        let (scope, before) = (self.job.begin_repeat()?, self.values.clone());
+        self.job.break_if(scope, is_skipped)?;
+        self.perform_all(actions)?;
+        self.forget_values_of(scope, before);
+        self.job.end_repeat(1.0, 1)
+    }
+
+    /// Replaces the values that end with `scope` by some from `before` it.
+    fn forget_values_of(&mut self, scope: Scope, before: VecDeque<Value>) {
+        let kept = self.values.len();
+        self.values.retain(|value| value.scope() != Some(scope));
+        self.values.extend(before.into_iter().take(kept - self.values.len()));
+    }
+
+    fn is_negative(&mut self, age: usize) -> Result<Value> {
+        let value = self.param(Source::Value(age));
+        self.job.compute(Arithmetic::Less, value, 0.0)
     }
 
     fn upload(&mut self, field: FieldRef, is_partial: bool) -> Result<()> {

@@ -50,6 +50,8 @@ pub struct Program {
     /// Whether some fields are scratch, and launches take others as outputs, so that checkpoints
     /// leave them out.
     pub has_dead_fields: bool,
+    /// Whether the workers also take branches, break from loops and record histories.
+    pub has_branches: bool,
 }
 
 /// One thing that a program's driver was told.
@@ -64,7 +66,14 @@ pub enum Answer {
 impl Program {
     /// A small, short program.
     pub fn new(seed: u64) -> Self {
-        Self { seed, iterations: 24, partitions_max: 24, sleep_us_max: 0, has_dead_fields: false }
+        Self {
+            seed,
+            iterations: 24,
+            partitions_max: 24,
+            sleep_us_max: 0,
+            has_dead_fields: false,
+            has_branches: false,
+        }
     }
 
     /// Issues the whole program but its finish, and shows `told` each answer as it comes. It ends

@@ -13,10 +13,17 @@ pub const VALUES_KEPT: usize = 12;
 
 pub enum Action {
     /// With these parameters after the versions.
-    Launch(Launch, Vec<Source>),
+    Launch(Box<Launch>, Vec<Source>),
     Compute(Arithmetic, [Source; 2]),
     /// Repeats until the newest value is negative, but at most this often.
     Loop(Vec<Action>, u32),
+    /// The workers take one way or the other, by whether the value of this age is negative.
+    When(usize, [Vec<Action>; 2]),
+    /// Leaves the loop that is so many further out than the innermost, if the value of this age is
+    /// negative.
+    Break(usize, usize),
+    /// Records the value of this age in a history of this many slots.
+    Record(usize, u32),
     /// Only in iterations that leave this remainder, of this period.
     Every(u64, u64, Vec<Action>),
     /// Reads the value of this age, and takes one way or the other.
@@ -45,6 +52,7 @@ impl Action {
         match self {
             Self::Launch(launch, _) => fields.extend(&launch.writes),
             Self::Loop(body, _) => body.iter().for_each(|action| action.collect_writes(fields)),
+            Self::When(_, ways) => ways.iter().flatten().for_each(|it| it.collect_writes(fields)),
             _ => {}
         }
     }
@@ -54,6 +62,7 @@ pub struct Planner<'a> {
     pub world: &'a World,
     pub schema: &'a Schema,
     pub random: &'a mut Random,
+    pub has_branches: bool,
 }
 
 impl Planner<'_> {
@@ -61,6 +70,10 @@ impl Planner<'_> {
         // A third of the programs never wait for an answer, so that they run far ahead.
         let may_wait = self.random.random_ratio(2, 3);
         let mut actions = self.work(0);
+        if self.has_branches {
+            actions.push(Action::Loop(self.work(1), 4));
+            actions.extend(self.work(0));
+        }
         for _ in 0..self.random.random_range(0..6) {
             let at = self.random.random_range(0..=actions.len());
             actions.insert(at, self.variation(may_wait));
@@ -83,13 +96,18 @@ impl Planner<'_> {
         Action::Every(self.random.random_range(0..period), period, actions)
     }
 
-    /// Actions that cut no block, to go inside `depth` loops.
+    /// Actions that cut no block, to go inside `depth` loops and branches.
     fn work(&mut self, depth: u32) -> Vec<Action> {
         use Arithmetic::*;
         let all =
             [Copy, Add, Subtract, Multiply, Divide, Min, Max, Abs, Sqrt, Less, LessOrEqual, Equal];
         let count = self.random.random_range(1..=if depth == 0 { 4 } else { 3 });
-        let action = |_| match self.random.random_range(0..8) {
+        let kinds = if self.has_branches { 14 } else { 8 };
+        let action = |_| match self.random.random_range(0..kinds) {
+            8 | 9 if depth < 3 => Action::When(self.age(), [0; 2].map(|_| self.work(depth + 1))),
+            10 if depth < 3 => Action::Loop(self.work(depth + 1), self.random.random_range(1..=4)),
+            11 | 12 if depth > 0 => Action::Break(self.pick(&[0, 0, 1]), self.age()),
+            13 if depth > 0 => Action::Record(self.age(), self.random.random_range(0..5)),
             0 if depth < 2 => Action::Loop(self.work(depth + 1), self.random.random_range(1..=4)),
             1 => Action::Compute(self.pick(&all), [self.source(), self.source()]),
             _ => self.launch(),
@@ -132,7 +150,10 @@ impl Planner<'_> {
                 Reduce::Max,
             ]));
         }
-        Action::Launch(launch, (0..self.random.random_range(0..3)).map(|_| self.source()).collect())
+        Action::Launch(
+            Box::new(launch),
+            (0..self.random.random_range(0..3)).map(|_| self.source()).collect(),
+        )
     }
 
     fn source(&mut self) -> Source {

@@ -12,7 +12,10 @@ fn features(call: &Call) -> Vec<&'static str> {
         Op::Launch(Launch { over: Some(_), .. }) => "subset",
         Op::Launch(_) => "launch",
         Op::Compute(_) => "compute",
-        Op::Repeat | Op::Until(_) => "loop",
+        Op::Begin | Op::End(_) => "loop",
+        Op::Break(Break { depth: 0, .. }) => "break from the outermost scope",
+        Op::Break(_) => "break from an inner scope",
+        Op::Record(_) => "history",
     };
     let Call::Issue(statement) = call else {
         return vec![if matches!(call, Call::Fetch(_, Some(_), _)) {
@@ -49,6 +52,21 @@ fn programs_repeat_exactly_and_each_feature_is_common() {
         }
     }
     assert_eq!(programs_with.len(), 13, "{programs_with:?}");
+    assert!(programs_with.values().all(|&count| count >= 8), "{programs_with:?}");
+}
+
+#[test]
+fn programs_with_branches_repeat_exactly_and_each_kind_is_common() {
+    let mut programs_with = BTreeMap::new();
+    for seed in 0..100 {
+        let program = Program { has_branches: true, has_dead_fields: true, ..Program::new(seed) };
+        let script = program.script().unwrap_or_else(|error| panic!("{seed}: {error}"));
+        assert_eq!(script, program.script().unwrap());
+        for feature in script.iter().flat_map(features).collect::<BTreeSet<_>>() {
+            *programs_with.entry(feature).or_insert(0) += 1;
+        }
+    }
+    assert_eq!(programs_with.len(), 16, "{programs_with:?}");
     assert!(programs_with.values().all(|&count| count >= 8), "{programs_with:?}");
 }
 

@@ -106,17 +106,29 @@ pub enum Misuse {
     #[error("no kernel called `{name}` is built in; use one of [{}], or ship its code", known.join(", "))]
     UnknownKernel { name: String, known: Vec<String> },
     #[error(
-        "cannot {0} inside a repeat loop, which the workers run without the driver; do it after the loop"
+        "cannot {0} inside a repeat loop or a branch, which the workers run without the driver; do it afterwards"
     )]
     InsideLoop(&'static str),
     #[error(
-        "`{0}` is a scratch field, whose contents end with each iteration, and this iteration has not overwritten it wherever it is read; give it to a launch as an output, out(field), first, or declare it as an ordinary field"
+        "`{0}` is a scratch field, whose contents end with each iteration, and this iteration is not certain to have overwritten it wherever it is read; give it to a launch as an output, out(field), first, or declare it as an ordinary field"
     )]
     ScratchIsUndefined(String),
     #[error("there is no repeat loop to end; begin one first")]
     NoLoop,
     #[error("a repeat loop runs at least once; give it a limit of one round or more")]
     NoRounds,
+    #[error("this loop has ended, so nothing can break from it")]
+    ScopeHasEnded,
+    #[error(
+        "this {0} was made in a branch, or after a break in a loop, so the workers may never make it; make a variable before the branch or loop, and set that inside it"
+    )]
+    MayBeSkipped(&'static str),
+    #[error("a history can hold at most {most} values, not {0}", most = stencil_model::Record::LIMIT_MAX)]
+    HistoryTooLong(u32),
+    #[error(
+        "{count} values were recorded, and all but the first {limit} were dropped; give `record` a higher limit"
+    )]
+    HistoryIsFull { count: u64, limit: usize },
     #[error("the mask has {given} entries, but the grid has {tiles} tiles; give one for each tile")]
     MaskSize { given: usize, tiles: u64 },
     #[error(

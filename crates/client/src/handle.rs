@@ -6,15 +6,32 @@ use stencil_model::{Edge, FieldId, KernelId, PartitionId, SetId, TopologyId, Val
 
 use crate::Misuse;
 
-/// Tells apart the jobs of one process.
+/// A loop or a branch. Of two in one process, the one that began later has the higher number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Scope(pub u64);
+
+/// Where a handle may be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Owner(u64);
+pub(crate) struct Owner {
+    /// Tells apart the jobs of one process.
+    job: u64,
+    /// For a value or a variable that a break may keep from being made, the scope that it ends with.
+    pub scope: Option<Scope>,
+}
 
 impl Owner {
     pub fn unique() -> Self {
-        static NEXT: AtomicU64 = AtomicU64::new(0);
-        Self(NEXT.fetch_add(1, Ordering::Relaxed))
+        Self { job: unique_number(), scope: None }
     }
+
+    pub fn within(self, scope: Option<Scope>) -> Self {
+        Self { scope, ..self }
+    }
+}
+
+pub(crate) fn unique_number() -> u64 {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    NEXT.fetch_add(1, Ordering::Relaxed)
 }
 
 macro_rules! handle {
@@ -30,7 +47,7 @@ macro_rules! handle {
             }
 
             pub(crate) fn id_in(self, owner: Owner) -> Result<$id, Misuse> {
-                if self.0 == owner { Ok(self.1) } else { Err(Misuse::ForeignHandle($noun)) }
+                if self.0.job == owner.job { Ok(self.1) } else { Err(Misuse::ForeignHandle($noun)) }
             }
         }
     };
@@ -60,6 +77,13 @@ handle! {
 handle! {
     /// A scalar that can be assigned again, which carries it from one round of a loop to the next.
     Variable(usize), "variable"
+}
+
+impl Value {
+    /// The scope after which it cannot be used, since a break from that may skip its making.
+    pub fn scope(self) -> Option<Scope> {
+        self.0.scope
+    }
 }
 
 impl TopologyRef {

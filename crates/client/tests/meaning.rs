@@ -104,10 +104,10 @@ fn nested_loops_carry_variables() {
     let (outer, rounds) = (job.variable(0.0).unwrap(), job.variable(0.0).unwrap());
     let at_first = job.get(rounds).unwrap();
     job.end_iteration().unwrap();
-    job.repeat(4, |job| {
+    job.repeat(4, |job, _| {
         let (_, i) = count_up(job, outer)?;
         let inner = job.variable(0.0)?;
-        job.repeat(4, |job| {
+        job.repeat(4, |job, _| {
             count_up(job, rounds)?;
             let (before, j) = count_up(job, inner)?;
             job.launch(&add.clone().param(before))?;
@@ -123,10 +123,55 @@ fn nested_loops_carry_variables() {
 }
 
 #[test]
+fn a_break_skips_the_rest_of_its_loop_and_of_the_scopes_inside_that() {
+    let mut job = job();
+    let (field, _, add) = row(&mut job, &[0.0]);
+    let (count, mut history) = (job.variable(0.0).unwrap(), None);
+    job.repeat(9, |job, outer| {
+        // Its limit holds for each time that it runs, not for all together.
+        job.repeat(3, |job, inner| {
+            let before = job.get(count)?;
+            let after = job.compute(Add, before, 1.0)?;
+            job.assign(count, after)?;
+            let is_large = job.compute(Less, 6.0, after)?;
+            job.when(is_large, |job| job.break_if(outer, 1.0))?;
+            let half = job.compute(Divide, after, 2.0)?;
+            let whole = job.compute(Floor, half, half)?;
+            let is_even = job.compute(Equal, half, whole)?;
+            job.break_if(inner, is_even)?;
+            history = Some(job.record(after, 3)?);
+            Ok(0.0)
+        })?;
+        job.launch(&add.clone().param(10.0))?;
+        Ok(0.0)
+    })
+    .unwrap();
+    assert_eq!(job.read_history(&history.unwrap()).unwrap(), [1.0, 3.0, 5.0].map(Into::into));
+    assert_eq!(numbers(&mut job, field), [30.0]);
+}
+
+#[test]
+fn what_a_branch_makes_cannot_be_used_after_it() {
+    let (mut job, mut made) = (job(), None);
+    job.when(1.0, |job| {
+        made = Some((job.compute(Copy, 1.0, 1.0)?, job.variable(1.0)?, job.record(1.0, 0)?));
+        Ok(())
+    })
+    .unwrap();
+    let (value, variable, history) = made.unwrap();
+    assert_misuse(job.read(value), "this value was made in a branch");
+    assert_misuse(job.compute(Add, value, 1.0), "this value was made in a branch");
+    assert_misuse(job.get(variable), "this variable was made in a branch");
+    assert_misuse(job.break_if(value.scope().unwrap(), 1.0), "this loop has ended");
+    assert_misuse(job.read_history(&history), "all but the first 0 were dropped");
+    assert_misuse(job.record(1.0, 10_001), "at most 10000 values");
+}
+
+#[test]
 fn a_loop_that_never_ends_fails_the_job() {
     let mut job = job();
     job.end_iteration().unwrap();
-    job.repeat(7, |job| job.compute(Less, 2.0, 1.0)).unwrap();
+    job.repeat(7, |job, _| job.compute(Less, 2.0, 1.0)).unwrap();
     let expected = Failure::NotConverged { iteration: Iteration(1), rounds: 7 };
     assert!(matches!(job.wait(), Err(Error::Failed(failure)) if failure == expected));
     assert_eq!(job.finish().unwrap_err().exit() as u8, 1, "it stays failed");

@@ -307,7 +307,7 @@ fn check_grid(grid: &Grid) -> Checked {
     rules.into_iter().try_for_each(|(holds, why)| require(holds, || ModelError::BadGrid(why)))
 }
 
-/// Checks that loops are balanced and that every register is set before it is used.
+/// Checks that scopes are balanced, and that an op which sets each register comes before its uses.
 fn check_scalars(body: &Body, args: usize) -> Checked {
     let malformed = |holds, why| require(holds, || ModelError::Malformed(why));
     let mut set = BTreeSet::new();
@@ -329,11 +329,20 @@ fn check_scalars(body: &Body, args: usize) -> Checked {
                 readable(&set, &compute.operands)?;
                 set.insert(compute.out);
             }
-            Op::Repeat => depth += 1,
-            Op::Until(until) => {
+            Op::Begin => depth += 1,
+            Op::End(until) => {
                 readable(&set, &[until.done])?;
                 malformed(depth > 0, "a loop ends that never began")?;
                 depth -= 1;
+            }
+            Op::Break(exit) => {
+                readable(&set, &[exit.condition])?;
+                malformed(exit.depth < depth, "a break is outside its loop")?;
+            }
+            Op::Record(record) => {
+                readable(&set, &[record.value])?;
+                malformed(record.limit <= Record::LIMIT_MAX, "a history is too long")?;
+                set.extend(record.registers());
             }
         }
     }

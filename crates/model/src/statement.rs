@@ -75,7 +75,7 @@ impl Statement {
     pub fn overwritten(&self) -> Vec<FieldId> {
         match self {
             Self::Upload(field, _) => vec![*field],
-            Self::Block(block) => block.body.launches().flat_map(Launch::overwritten).collect(),
+            Self::Block(block) => block.body.overwrites().flat_map(|(_, fields)| fields).collect(),
             _ => Vec::new(),
         }
     }
@@ -108,7 +108,8 @@ pub struct Fingerprint {
 pub struct Body {
     /// In order.
     pub ops: Vec<Op>,
-    /// How many registers the ops set. When the block ends they become the job's next values.
+    /// How many registers the ops may set. They are [zero](Scalar::default) when the block begins, and
+    /// become the job's next values when it ends.
     pub registers: u32,
 }
 
@@ -131,16 +132,24 @@ pub enum Operand {
 }
 
 /// One thing that a block does.
+///
+/// Control flow is structured. `Begin` and `End` nest like brackets, and enclose a *scope*. `End` may
+/// jump back to the start of its scope, and `Break` may jump forward out of one. So a `while` loop
+/// is a scope that begins with a break, and an `if` is the same with only one round.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Op {
     /// Runs a kernel over partitions.
     Launch(Launch),
     /// Sets a register.
     Compute(Compute),
-    /// Begins a loop, which runs at least once. Loops nest like brackets.
-    Repeat,
-    /// Ends the innermost open loop.
-    Until(Until),
+    /// Begins a scope.
+    Begin,
+    /// Ends the innermost scope, or begins its next round.
+    End(Until),
+    /// May leave a scope.
+    Break(Break),
+    /// Appends a scalar to a history.
+    Record(Record),
 }
 
 /// One kernel over a set of partitions. Every task reads the state from before the launch.
@@ -179,11 +188,6 @@ impl Launch {
         self.reads.iter().chain(updated).chain(seen).copied()
     }
 
-    /// Its outputs, if it runs in every partition.
-    pub fn overwritten(&self) -> impl Iterator<Item = FieldId> {
-        self.outputs.iter().copied().filter(|_| self.over.is_none())
-    }
-
     /// The fields that may be different after it, even in partitions where it does not run.
     pub fn changes(&self) -> impl Iterator<Item = FieldId> {
         self.writes.iter().chain(&self.receives).copied()
@@ -210,7 +214,7 @@ pub struct Compute {
     pub out: Register,
 }
 
-/// The test at the end of a loop.
+/// The test at the end of a scope.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Until {
     /// The loop ends when this [is true](Scalar::is_true).
@@ -219,7 +223,68 @@ pub struct Until {
     pub rounds_max: u32,
 }
 
+/// A conditional jump to just after the end of an enclosing scope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Break {
+    /// The jump is taken if this [is true](Scalar::is_true).
+    pub condition: Operand,
+    /// Which scope it leaves, as the number of scopes that enclose that one.
+    pub depth: u32,
+}
+
+/// Appends to a history, which is a run of registers: a count, and then `limit` slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    /// What to append.
+    pub value: Operand,
+    /// Counts the appended values, including those for which there was no slot.
+    pub count: Register,
+    /// How many slots follow the count.
+    pub limit: u32,
+}
+
+impl Record {
+    /// Every slot goes through the controllers' log, even an empty one, so their number is bounded.
+    pub const LIMIT_MAX: u32 = 10_000;
+
+    /// The count and the slots.
+    pub fn registers(&self) -> impl Iterator<Item = Register> + use<> {
+        (self.count.0..=self.count.0.saturating_add(self.limit)).map(Register)
+    }
+
+    /// Given the count so far, the slot for the next value if there is one, and the new count.
+    pub fn next(&self, count: Scalar) -> (Option<Register>, Scalar) {
+        let count = count.u64().saturating_add(1);
+        let slot = (count <= self.limit.into()).then(|| Register(self.count.0 + count as u32));
+        (slot, count.into())
+    }
+}
+
 impl Body {
+    /// The launches in order of appearance, each with the fields that it is certain to overwrite in
+    /// every partition. There are none if it runs over a subset, or if a break may skip it.
+    pub fn overwrites(&self) -> impl Iterator<Item = (&Launch, impl Iterator<Item = FieldId>)> {
+        // `skippable` is the depth of the outermost open scope that has had a break.
+        let (mut depth, mut skippable) = (0, None::<u32>);
+        self.ops.iter().filter_map(move |op| {
+            match op {
+                Op::Launch(launch) => {
+                    let is_certain = launch.over.is_none() && skippable.is_none();
+                    let fields = launch.outputs.iter().copied().filter(move |_| is_certain);
+                    return Some((launch, fields));
+                }
+                Op::Begin => depth += 1,
+                Op::End(_) => {
+                    depth -= 1;
+                    skippable.take_if(|outermost| *outermost == depth);
+                }
+                Op::Break(exit) => skippable = Some(exit.depth.min(skippable.unwrap_or(depth))),
+                Op::Compute(_) | Op::Record(_) => {}
+            }
+            None
+        })
+    }
+
     /// The launches, in order of appearance.
     pub fn launches(&self) -> impl Iterator<Item = &Launch> {
         self.ops

@@ -121,16 +121,25 @@ fn scalars_and_loops() {
     let copy = |from| {
         Op::Compute(Compute { arithmetic: Arithmetic::Copy, operands: [from; 2], out: Register(0) })
     };
-    let until = || Op::Until(Until { done: arg, rounds_max: 1 });
+    let until = || Op::End(Until { done: arg, rounds_max: 1 });
     let value = |id| vec![Arg::Value(ValueId(id))];
-    expect(block(vec![Op::Repeat, copy(arg), copy(register), until()], 1, value(0)), None);
+    expect(block(vec![Op::Begin, copy(arg), copy(register), until()], 1, value(0)), None);
     expect(block(vec![], 0, value(1)), Some("value 1 is not declared"));
     expect(block(vec![copy(arg)], 1, vec![]), Some("used before it is set"));
     expect(block(vec![copy(register)], 1, vec![]), Some("used before it is set"));
     expect(block(vec![copy(arg)], 2, value(0)), Some("never set"));
     expect(block(vec![copy(arg)], 0, value(0)), Some("malformed"));
-    expect(block(vec![Op::Repeat], 0, vec![]), Some("never ends"));
-    expect(block(vec![until(), Op::Repeat], 0, value(0)), Some("never began"));
+    expect(block(vec![Op::Begin], 0, vec![]), Some("never ends"));
+    expect(block(vec![until(), Op::Begin], 0, value(0)), Some("never began"));
+    let exit = |depth| Op::Break(Break { condition: arg, depth });
+    expect(block(vec![Op::Begin, exit(0), until()], 0, value(0)), None);
+    expect(block(vec![Op::Begin, exit(1), until()], 0, value(0)), Some("outside its loop"));
+    expect(block(vec![Op::Begin, exit(0), until()], 0, vec![]), Some("used before it is set"));
+    let record = |count, limit| Op::Record(Record { value: arg, count: Register(count), limit });
+    expect(block(vec![record(0, 2)], 3, value(0)), None);
+    expect(block(vec![record(0, 2)], 2, value(0)), Some("malformed"));
+    expect(block(vec![record(u32::MAX, 2)], 1, value(0)), Some("malformed"));
+    expect(block(vec![record(0, u32::MAX)], 1, value(0)), Some("too long"));
 }
 
 #[test]

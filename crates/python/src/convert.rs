@@ -37,6 +37,11 @@ impl Value {
     fn number(&self) -> u64 {
         self.0.id().0
     }
+
+    /// The number of the scope after which it cannot be used, or 0.
+    fn scope(&self) -> u64 {
+        self.0.scope().map_or(0, |scope| scope.0)
+    }
 }
 
 /// The reverse of [`operand`].

@@ -357,8 +357,24 @@ impl Job {
         Ok(export.map(|it| (it.iteration, it.record.is_some())))
     }
 
-    fn begin_repeat(&self, py: Python<'_>) -> PyResult<()> {
-        self.call(py, client::Job::begin_repeat)
+    fn begin_repeat(&self, py: Python<'_>) -> PyResult<u64> {
+        Ok(self.call(py, client::Job::begin_repeat)?.0)
+    }
+
+    fn skippable_scope(&self) -> PyResult<u64> {
+        Ok(self.driver()?.job.skippable_scope().map_or(0, |scope| scope.0))
+    }
+
+    fn break_if(&self, py: Python<'_>, scope: u64, condition: Object<'_>) -> PyResult<()> {
+        let condition = operand(&condition)?;
+        self.call(py, |job| job.break_if(client::Scope(scope), condition))
+    }
+
+    /// A new history's count, and then its slots.
+    fn record(&self, py: Python<'_>, value: Object<'_>, limit: u32) -> PyResult<Vec<Value>> {
+        let value = operand(&value)?;
+        let client::History { count, slots } = self.call(py, |job| job.record(value, limit))?;
+        Ok([count].into_iter().chain(slots).map(Value).collect())
     }
 
     fn end_repeat(&self, py: Python<'_>, done: Object<'_>, max_rounds: u32) -> PyResult<()> {

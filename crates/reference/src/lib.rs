@@ -140,7 +140,7 @@ impl Reference {
     fn run_block(&mut self, block: &Block) -> Result<(), Failure> {
         let args: Vec<Scalar> = block.args.iter().map(|arg| self.scalar(arg)).collect();
         let mut registers = vec![Scalar::default(); block.body.registers as usize];
-        // For each open loop, where its body starts and how many rounds it has run.
+        // For each open scope, where its body starts and how many rounds it has run.
         let mut loops: Vec<(usize, u32)> = Vec::new();
         let mut next = 0;
         while let Some(op) = block.body.ops.get(next) {
@@ -160,8 +160,8 @@ impl Reference {
                 Op::Compute(Compute { arithmetic, operands: [a, b], out }) => {
                     registers[out.index()] = arithmetic.apply(scalar(a), scalar(b));
                 }
-                Op::Repeat => loops.push((next, 0)),
-                Op::Until(Until { done, rounds_max }) => {
+                Op::Begin => loops.push((next, 0)),
+                Op::End(Until { done, rounds_max }) => {
                     let (start, rounds_before) = loops.pop().expect("the block was checked");
                     let rounds = rounds_before + 1;
                     if scalar(done).is_true() {
@@ -172,6 +172,25 @@ impl Reference {
                     }
                     loops.push((start, rounds));
                     next = start;
+                }
+                Op::Break(Break { condition, depth }) if scalar(condition).is_true() => {
+                    // Pass over ops until the scope at that depth has ended.
+                    while loops.len() > *depth as usize {
+                        match block.body.ops[next] {
+                            Op::Begin => loops.push((next, 0)),
+                            Op::End(_) => drop(loops.pop()),
+                            _ => {}
+                        }
+                        next += 1;
+                    }
+                }
+                Op::Break(_) => {}
+                Op::Record(record) => {
+                    let (slot, count) = record.next(registers[record.count.index()]);
+                    if let Some(slot) = slot {
+                        registers[slot.index()] = scalar(&record.value);
+                    }
+                    registers[record.count.index()] = count;
                 }
             }
         }

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Body, Channel, Compute, FieldId, Launch, Op, Until};
+use stencil_model::{Body, Break, Channel, Compute, FieldId, Launch, Op, Operand, Record, Until};
 
 /// One thing that a partition, or its worker, does.
 ///
-/// On any one channel `Send` and `Receive` alternate, and a template ends with none in flight.
+/// On any one channel `Send` and `Receive` alternate. No halo is in flight at a jump, at the target
+/// of one, or at the end of a template.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     /// Sends a halo over each link.
@@ -19,8 +20,22 @@ pub enum Step {
     Launch(Arc<Launch>),
     /// Sets a register.
     Compute(Compute),
-    /// Goes back to the step at this index, unless the loop is done.
-    Until(Until, u32),
+    /// Ends a round of a loop.
+    Until {
+        /// Whether the loop is done.
+        test: Until,
+        /// The step to go back to if it is not.
+        start: u32,
+    },
+    /// May jump forward, out of one or more scopes.
+    Break {
+        /// Whether to jump.
+        condition: Operand,
+        /// The step to go on from if so.
+        to: u32,
+    },
+    /// Appends to a history.
+    Record(Record),
 }
 
 /// A compiled block.
@@ -32,9 +47,9 @@ pub struct Template {
     pub registers: u32,
     /// Halos that the block reads but never spoils, so that usually they are current already.
     pub preconditions: Vec<Channel>,
-    /// The fields that the block writes.
+    /// The fields that the block may write.
     pub writes: BTreeSet<FieldId>,
-    /// The halos that are current when the block ends.
+    /// The halos that are current when the block ends, whichever path it takes.
     pub postconditions: BTreeSet<Channel>,
 }
 
@@ -50,8 +65,10 @@ impl Template {
             match op {
                 Op::Launch(launch) => compiler.launch(launch),
                 Op::Compute(compute) => compiler.steps.push(Step::Compute(*compute)),
-                Op::Repeat => compiler.begin_loop(loop_body(&body.ops[index + 1..])),
-                Op::Until(until) => compiler.end_loop(*until),
+                Op::Begin => compiler.begin_scope(&body.ops[index + 1..]),
+                Op::End(until) => compiler.end_scope(*until),
+                Op::Break(exit) => compiler.break_if(*exit),
+                Op::Record(record) => compiler.steps.push(Step::Record(*record)),
             }
         }
         let Compiler { steps, current: postconditions, .. } = compiler;
@@ -63,10 +80,17 @@ impl Template {
 struct Compiler {
     steps: Vec<Step>,
     current: BTreeSet<Channel>,
-    /// Where each open loop begins.
-    loops: Vec<usize>,
-    /// No step may be inserted before this one, since a loop begins or ends there.
+    /// The open scopes, outermost first.
+    scopes: Vec<Scope>,
+    /// No step may be inserted before this one, since a jump leaves or lands there.
     fence: usize,
+}
+
+struct Scope {
+    /// Its first step.
+    start: usize,
+    /// The step of each break from it, with the halos that are current there.
+    breaks: Vec<(usize, BTreeSet<Channel>)>,
 }
 
 impl Compiler {
@@ -76,19 +100,40 @@ impl Compiler {
         self.steps.push(Step::Launch(Arc::new(launch.clone())));
     }
 
-    fn begin_loop(&mut self, body: &[Op]) {
-        // Halos that the loop leaves alone are exchanged once, before it; the rest in every round.
-        let (reads, writes) = footprint(body);
-        self.current.retain(|channel| !writes.contains(&channel.field));
-        reads.into_iter().filter(|c| !writes.contains(&c.field)).for_each(|c| self.make_current(c));
+    /// Begins the scope that `rest` of the block begins inside.
+    fn begin_scope(&mut self, rest: &[Op]) {
+        let (body, until) = split_at_end(rest);
+        // Halos that a loop leaves alone are exchanged once, before it; the rest in every round.
+        // A branch has one round, so it keeps what is current, and exchanges only if it is taken.
+        if until.rounds_max > 1 {
+            let (reads, writes) = footprint(body);
+            self.current.retain(|channel| !writes.contains(&channel.field));
+            let unwritten = reads.into_iter().filter(|channel| !writes.contains(&channel.field));
+            unwritten.for_each(|channel| self.make_current(channel));
+        }
         self.fence = self.steps.len();
-        self.loops.push(self.fence);
+        self.scopes.push(Scope { start: self.fence, breaks: Vec::new() });
     }
 
-    fn end_loop(&mut self, until: Until) {
-        let start = self.loops.pop().expect("loops were checked to balance");
-        self.steps.push(Step::Until(until, start as u32));
+    /// Leaves the target for [`Self::end_scope`] to fill in.
+    fn break_if(&mut self, Break { condition, depth }: Break) {
+        self.scopes[depth as usize].breaks.push((self.steps.len(), self.current.clone()));
+        self.steps.push(Step::Break { condition, to: 0 });
         self.fence = self.steps.len();
+    }
+
+    /// After a scope, a halo is current only if it was at every exit.
+    fn end_scope(&mut self, test: Until) {
+        let Scope { start, breaks } = self.scopes.pop().expect("scopes were checked to balance");
+        self.steps.push(Step::Until { test, start: start as u32 });
+        self.fence = self.steps.len();
+        for (step, current) in breaks {
+            let Step::Break { to, .. } = &mut self.steps[step] else {
+                unreachable!("a step moved")
+            };
+            *to = self.fence as u32;
+            self.current.retain(|channel| current.contains(channel));
+        }
     }
 
     /// Receives here, and sends as early as possible, so that other work hides the latency.
@@ -116,19 +161,23 @@ fn footprint(ops: &[Op]) -> (BTreeSet<Channel>, BTreeSet<FieldId>) {
     (reads, writes)
 }
 
-/// The ops before the end of the loop that `ops` begin inside.
-fn loop_body(ops: &[Op]) -> &[Op] {
-    let mut depth = 1;
-    let ends_loop = |op: &Op| {
-        depth += i32::from(*op == Op::Repeat) - i32::from(matches!(op, Op::Until(_)));
-        depth == 0
-    };
-    &ops[..ops.iter().position(ends_loop).expect("loops were checked to balance")]
+/// The ops before the end of the scope that `ops` begin inside, and the test at that end.
+fn split_at_end(ops: &[Op]) -> (&[Op], Until) {
+    let mut depth = 0;
+    for (index, op) in ops.iter().enumerate() {
+        match op {
+            Op::End(until) if depth == 0 => return (&ops[..index], *until),
+            Op::End(_) => depth -= 1,
+            Op::Begin => depth += 1,
+            _ => {}
+        }
+    }
+    unreachable!("scopes were checked to balance")
 }
 
 #[cfg(test)]
 mod tests {
-    use stencil_model::{Operand, TopologyId};
+    use stencil_model::TopologyId;
 
     use super::*;
 
@@ -148,8 +197,9 @@ mod tests {
         let steps = template.steps.iter().map(|step| match step {
             Step::Send(channel) => format!("send{}", channel.field),
             Step::Receive(channel) => format!("receive{}", channel.field),
-            Step::Launch(_) | Step::Compute(_) => "run".to_owned(),
-            Step::Until(_, start) => format!("back{start}"),
+            Step::Launch(_) | Step::Compute(_) | Step::Record(_) => "run".to_owned(),
+            Step::Until { start, .. } => format!("back{start}"),
+            Step::Break { to, .. } => format!("skip{to}"),
         });
         needs.chain(steps).collect::<Vec<_>>().join(" ")
     }
@@ -167,8 +217,39 @@ mod tests {
 
     #[test]
     fn a_loop_exchanges_only_what_it_writes() {
-        let until = Op::Until(Until { done: Operand::Arg(0), rounds_max: 9 });
-        let ops = vec![launch(&[1], &[0]), Op::Repeat, launch(&[0, 1], &[1]), until];
+        let until = Op::End(Until { done: Operand::Arg(0), rounds_max: 9 });
+        let ops = vec![launch(&[1], &[0]), Op::Begin, launch(&[0, 1], &[1]), until];
         assert_eq!(outline(ops), "send1 receive1 run send0 receive0 send1 receive1 run back5");
+    }
+
+    fn scope(rounds_max: u32, ops: Vec<Op>) -> Vec<Op> {
+        let end = Op::End(Until { done: Operand::Arg(0), rounds_max });
+        [vec![Op::Begin], ops, vec![end]].concat()
+    }
+
+    fn exit(depth: u32) -> Op {
+        Op::Break(Break { condition: Operand::Arg(0), depth })
+    }
+
+    #[test]
+    fn an_exchange_in_a_branch_does_not_serve_what_follows_it() {
+        let branch = scope(1, vec![exit(0), launch(&[0], &[])]);
+        let ops = [vec![launch(&[], &[0])], branch, vec![launch(&[0], &[])]].concat();
+        assert_eq!(outline(ops), "run skip6 send0 receive0 run back1 send0 receive0 run");
+    }
+
+    #[test]
+    fn a_branch_uses_current_halos_and_spoils_those_that_it_may_write() {
+        let branch = scope(1, vec![exit(0), launch(&[0], &[0])]);
+        let ops = [vec![launch(&[0], &[])], branch, vec![launch(&[0], &[])]].concat();
+        assert_eq!(outline(ops), "send0 receive0 run skip6 run back3 send0 receive0 run");
+    }
+
+    #[test]
+    fn a_break_may_leave_two_scopes_before_a_halo_is_current_again() {
+        let inner = scope(1, vec![launch(&[], &[0]), exit(0)]);
+        let outer = scope(9, [inner, vec![launch(&[0], &[])]].concat());
+        let ops = [outer, vec![launch(&[0], &[])]].concat();
+        assert_eq!(outline(ops), "run skip7 back0 send0 receive0 run back0 send0 receive0 run");
     }
 }

@@ -43,6 +43,8 @@ from stencil.values import Value, Variable
 _NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)|RAISE|RERAISE")
 # Code that calls one of these can read any variable.
 _REFLECTIVE = {"eval", "exec", "globals", "locals", "vars"}
+_HOLD_DATA = ("State", "History")
+"""Stencil's classes whose objects are compared by what they hold."""
 
 
 def _uses(instruction: dis.Instruction) -> list[tuple[bool, str]]:
@@ -120,6 +122,17 @@ def _live_after(code: CodeType, offset: int) -> frozenset[str]:
     return frozenset(live[current + 1] - targets)
 
 
+def is_temporary(frame: FrameType, name: str) -> bool:
+    """Whether `name` will be assigned before anything reads it again, from where `frame` is now."""
+    code = frame.f_code
+    # In a function, only other variables than these can be seen from outside it.
+    is_private = name in code.co_varnames and name not in code.co_cellvars
+    if not code.co_flags & inspect.CO_OPTIMIZED:
+        functions = (it for it in code.co_consts if isinstance(it, CodeType))
+        is_private = all(name not in globals_read(it) for it in functions)
+    return is_private and name not in _live_after(code, frame.f_lasti)
+
+
 class _Hasher(pickle.Pickler):
     """Hashes an object, and all that can be reached from it."""
 
@@ -182,7 +195,7 @@ class _Hasher(pickle.Pickler):
             return held._handle.number() if isinstance(held, Value) else held
         if isinstance(item, Value):
             return item._handle.number()
-        if kind.__module__.partition(".")[0] == "stencil" and kind.__name__ != "State":
+        if kind.__module__.partition(".")[0] == "stencil" and kind.__name__ not in _HOLD_DATA:
             return id(item)
         if isinstance(item, types.FunctionType):
             return self._function(item) if is_users_file(item.__code__.co_filename) else id(item)

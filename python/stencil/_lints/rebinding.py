@@ -1,8 +1,11 @@
-"""Finds Python state that the body of a `repeat` loop would carry from one round to the next.
+"""Finds changes to Python state that would make a loop or a branch on the workers go wrong.
 
 The body runs once in Python, and the workers repeat what it issued. That equals a Python loop only
 if a second run would issue the same, which holds if the first leaves unchanged all that it reads.
 So this notes everything that the body can reach when it begins, and compares when it ends.
+
+Likewise, the workers may skip what follows a break, and Python has run it regardless. That is right
+only if it has changed nothing that is used afterwards. A branch begins with such a break.
 """
 
 from __future__ import annotations
@@ -50,16 +53,19 @@ class _Place(NamedTuple):
     """As in `bytecode.Names`, or None for contents."""
     read: Callable[[], Any]
     before: Any
+    frame: FrameType | None = None
+    """For a variable that the `with` block itself names, the frame that runs the block."""
 
 
 class Bindings:
     """The state that the `with` block which `frame` is entering can reach."""
 
-    def __init__(self, frame: FrameType, value_class: type) -> None:
-        self._value_class = value_class
+    def __init__(self, frame: FrameType, value_class: type, is_loop: bool) -> None:
+        self._value_class, self._is_loop = value_class, is_loop
         self._package = frame.f_globals.get("__name__", "").partition(".")[0]
         self._names = bytecode.Names()
         self._places: list[_Place] = []
+        self._at_breaks: list[_Place] = []
         self._uses: dict[int, int] = {}
         self._seen: dict[int, Any] = {}
         self._pending: list[tuple[str, Any]] = []
@@ -85,16 +91,29 @@ class Bindings:
         for place, before, now in changes:
             if not self._is_carried(place, before, now, moved):
                 continue
-            if isinstance(before, Field):
-                fix = "exchange the fields' contents with job.swap(a, b), and leave the names alone"
-            else:
-                fix = (
-                    "make it a job.variable(...) before the loop and change that with += or "
-                    ".set(), or change it outside the loop"
-                )
             return (
                 f"`{place.label}` changes inside a repeat loop, but the loop's body runs only once "
-                f"in Python, so later rounds would not see the change; {fix}"
+                f"in Python, so later rounds would not see the change; {_fix(before)}"
+            )
+        return None
+
+    def note_break(self) -> None:
+        """Notes the state here, where the workers may leave the block."""
+        self._at_breaks += [place._replace(before=place.read()) for place in self._places]
+
+    def changed_after_break(
+        self, is_safe: Callable[[Any], bool], is_temporary: Callable[[FrameType, str], bool]
+    ) -> str | None:
+        """Describes a change that the workers may skip, and how to do without it."""
+        for place, before, now in itertools.chain(*map(_changes, self._at_breaks)):
+            # Had Python skipped making a new name, any use would fail. A new entry may be a cache.
+            is_new = before is ABSENT and (place.name or not isinstance(now, Number | str))
+            if is_new or is_safe(now) or (place.frame and is_temporary(place.frame, place.label)):
+                continue
+            where = "after a break_if" if self._is_loop else "inside a branch"
+            return (
+                f"`{place.label}` changes {where}, but Python runs those lines even if the "
+                f"workers skip them; {_fix(before)}"
             )
         return None
 
@@ -115,22 +134,25 @@ class Bindings:
         return True
 
     def _add_block(self, frame: FrameType) -> None:
-        if line := _line_of_break(frame.f_code, frame.f_lasti):
+        if jump := _jump_out(frame.f_code, frame.f_lasti, self._is_loop):
             raise BadInput(
-                f"the `break` on line {line} leaves a repeat loop, but the loop's body runs only "
-                "once in Python, so the workers would not stop there; end it with loop.until(...)"
+                f"the `{type(jump).__name__.lower()}` on line {jump.lineno} leaves a block that "
+                "runs only once in Python, so the workers would know nothing of it; end a repeat "
+                "loop with loop.break_if(...) or loop.until(...), and skip lines with job.when(...)"
             )
         names = bytecode.of_with_block(frame.f_code, frame.f_lasti)
         self._add_names(names)
         for name in names.assigned | names.read_first:
             if name[0] != ".":
-                self._add_place(name, name, partial(_variable, frame, name))
+                self._add_place(name, name, partial(_variable, frame, name), frame)
 
     def _add_function(self, function: FunctionType) -> None:
         names = bytecode.of_function(function.__code__)
         self._add_names(names)
         cells = introspect.cells(function)
-        for name in names.read_first & (cells.keys() | function.__globals__.keys()):
+        for name in (names.read_first | names.assigned) & (
+            cells.keys() | function.__globals__.keys()
+        ):
             owner = cells.get(name, function.__globals__)
             self._add_place(name, name, partial(introspect.read, owner, name))
         self._pending.append((f"a default of {function.__name__}", function.__defaults__))
@@ -141,9 +163,11 @@ class Bindings:
         for name in names.read_first & self._unnamed.keys():
             self._pending += self._unnamed.pop(name)
 
-    def _add_place(self, label: str, name: str | None, read: Callable[[], Any]) -> None:
+    def _add_place(
+        self, label: str, name: str | None, read: Callable[[], Any], frame: FrameType | None = None
+    ) -> None:
         before = read()
-        self._places.append(_Place(label, name, read, before))
+        self._places.append(_Place(label, name, read, before, frame))
         if name is None:
             return
         if name[0] != "." or name in self._names.read_first or name in _IMPLICIT:
@@ -226,6 +250,15 @@ class Bindings:
         self._pending += [(label, part) for part in _parts(thing) if type(part) not in _IMMUTABLE]
 
 
+def _fix(before: Any) -> str:
+    if isinstance(before, Field):
+        return "exchange the fields' contents with job.swap(a, b), and leave the names alone"
+    return (
+        "make it a job.variable(...) before the block and change that with += or .set(), or "
+        "change it outside the block"
+    )
+
+
 def alias(variable: Any, was_set: bool) -> str | None:
     """Describes a name that was meant to keep an old value of `variable`, which is being set.
 
@@ -265,10 +298,11 @@ def _ends_with(history: Any, variable: Any) -> bool:
 
 
 @lru_cache(maxsize=4096)
-def _line_of_break(code: CodeType, entered_at: int) -> int | None:
-    """The line of a `break` out of the `with` block that the instruction at `entered_at` enters.
+def _jump_out(code: CodeType, entered_at: int, is_loop: bool) -> ast.stmt | None:
+    """A `break` out of the `with` block that the instruction at `entered_at` enters. Out of a
+    branch, `continue` and `return` count too.
 
-    This needs the source, since bytecode does not tell `break` from the other ways out.
+    This needs the source, since bytecode does not tell those from the other ways out.
     """
     line = next(itertools.islice(code.co_positions(), entered_at // 2, None))[0] or 0
     try:
@@ -276,13 +310,18 @@ def _line_of_break(code: CodeType, entered_at: int) -> int | None:
     except SyntaxError:
         return None
     blocks = (node for node in nodes if isinstance(node, ast.With))
-    pending: list[ast.AST] = [it for it in blocks if it.lineno <= line <= _header_end(it)]
-    while pending:
-        if isinstance(node := pending.pop(), ast.Break):
-            return node.lineno
-        is_loop = isinstance(node, ast.For | ast.While)
-        pending += node.orelse if is_loop else ast.iter_child_nodes(node)  # type: ignore[attr-defined]
-    return None
+    kinds = {ast.Break} if is_loop else {ast.Break, ast.Continue, ast.Return}
+    entered = (it for it in blocks if it.lineno <= line <= _header_end(it))
+    return next((jump for block in entered for jump in _jumps(block, kinds)), None)
+
+
+def _jumps(node: Any, kinds: set[Any]) -> Iterator[ast.stmt]:
+    """The statements of these kinds that would leave `node`."""
+    if type(node) in kinds:
+        yield node
+    for child in () if isinstance(node, ast.FunctionDef) else ast.iter_child_nodes(node):
+        is_in_loop = isinstance(node, ast.For | ast.While) and child in node.body
+        yield from _jumps(child, kinds & {ast.Return} if is_in_loop else kinds)
 
 
 def _header_end(block: ast.With) -> int:

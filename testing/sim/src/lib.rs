@@ -30,6 +30,8 @@ pub use moment::{Entry, Moment};
 pub use plate::{flawed_plate, layered_plate, plate};
 pub use ring::{fickle_ring, ring, ring_of_several_kernels};
 pub use run::{run, run_program};
-pub use setup::{DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, Setup};
+pub use setup::{
+    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, Setup,
+};
 pub use sweep::{Sweep, sweep};
 pub use world::{Host, MS, Micros, Pid, Role, SECOND, World};

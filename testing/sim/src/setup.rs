@@ -12,6 +12,9 @@ pub const GRAY_SEEDS: u64 = 2 * LONE_LOSS_SEEDS;
 /// In each stretch of [`LONE_LOSS_SEEDS`], programs from this offset on have dead fields.
 pub const DEAD_FIELD_SEEDS: u64 = 900_000;
 
+/// From this offset on, their workers also take branches, break from loops and record histories.
+pub const BRANCH_SEEDS: u64 = 980_000;
+
 /// In each stretch of 100,000 seeds, half of the jobs from this offset on have the default checkpoint
 /// policy: no cap on lost work, and an interval that Stencil chooses.
 pub const DEFAULT_POLICY_SEEDS: u64 = 10_000;

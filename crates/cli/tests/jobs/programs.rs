@@ -20,6 +20,19 @@ fn random_programs_match_the_reference_on_any_number_of_workers() {
 }
 
 #[test]
+fn random_programs_with_branches_match_the_reference() {
+    let bed = Bed::new(4, 2);
+    for seed in 0..24 {
+        let flags = Program { has_branches: true, has_dead_fields: true, ..Program::new(seed) };
+        let program = Program { iterations: 12, ..flags };
+        let (workers, templates) = (Some(1 + seed as u32 % 4), seed % 7 != 0);
+        let job = bed.cluster.open(JobSpec { workers, templates, ..job_spec("random") }).unwrap();
+        let answers = program.run(job).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        assert_eq!(answers, program.reference().unwrap(), "seed {seed}");
+    }
+}
+
+#[test]
 fn random_programs_match_the_reference_while_partitions_move_and_checkpoints_are_cut() {
     let (bed, mut moves) = (Bed::new(3, 2), 0);
     for seed in 100..112 {

@@ -7,8 +7,13 @@ use std::collections::BTreeMap;
 
 use stencil_model::*;
 
+use crate::handle::unique_number;
+use crate::{Misuse, Scope};
+
 /// A block is cut once it has this many ops, so that a driver that never ends an iteration runs.
 const OPS_MAX: usize = 1024;
+/// It is also cut once histories have given it this many registers.
+const REGISTERS_MAX: u32 = 16 * 1024;
 
 /// The variable that counts the random streams used in this iteration.
 const STREAMS: usize = 0;
@@ -20,14 +25,20 @@ pub(super) struct OpenBlock {
     first_value: ValueId,
     /// The first value of the newest block that was closed, unless the driver has waited for it.
     first_unawaited: ValueId,
-    /// How many loops are open.
-    depth: u32,
-    /// The index of the outermost open loop's `Repeat`.
+    /// The open loops and branches, outermost first.
+    scopes: Vec<OpenScope>,
+    /// The index of the outermost one's `Begin`.
     outermost: usize,
     /// What each variable holds, unless it is `carried`.
     variables: Vec<Arg>,
-    /// The register of each variable that the open loops use.
+    /// The register of each variable that the open scopes use.
     carried: BTreeMap<usize, Register>,
+}
+
+struct OpenScope {
+    id: Scope,
+    /// Whether a break from it has been issued.
+    has_break: bool,
 }
 
 impl Default for OpenBlock {
@@ -37,7 +48,7 @@ impl Default for OpenBlock {
             args: Vec::new(),
             first_value: ValueId(0),
             first_unawaited: ValueId(0),
-            depth: 0,
+            scopes: Vec::new(),
             outermost: 0,
             variables: vec![Arg::Literal(0_u64.into())],
             carried: BTreeMap::new(),
@@ -52,11 +63,21 @@ impl OpenBlock {
 
     /// Whether it should be cut before it takes more.
     pub fn is_full(&self) -> bool {
-        !self.is_in_loop() && self.body.ops.len() >= OPS_MAX
+        let is_large = self.body.ops.len() >= OPS_MAX || self.body.registers >= REGISTERS_MAX;
+        is_large && !self.is_in_loop()
     }
 
     pub fn is_in_loop(&self) -> bool {
-        self.depth > 0
+        !self.scopes.is_empty()
+    }
+
+    pub fn is_open(&self, scope: Scope) -> bool {
+        self.scopes.iter().any(|open| open.id == scope)
+    }
+
+    /// The innermost scope whose breaks may skip the next op.
+    pub fn skippable_scope(&self) -> Option<Scope> {
+        self.scopes.iter().rfind(|open| open.has_break).map(|open| open.id)
     }
 
     /// Whether `value` comes from this block.
@@ -138,23 +159,44 @@ impl OpenBlock {
         next
     }
 
-    pub fn begin_loop(&mut self) {
+    /// Adds an op that appends to a new history, and returns that history's count and slots.
+    pub fn record(&mut self, value: Arg, limit: u32) -> impl Iterator<Item = ValueId> {
+        let record = Record { value: self.operand(value), count: self.register(), limit };
+        self.body.registers += limit;
+        self.body.ops.push(Op::Record(record));
+        record.registers().map(|register| self.value(register))
+    }
+
+    pub fn begin_scope(&mut self) -> Scope {
         if !self.is_in_loop() {
             self.outermost = self.body.ops.len();
         }
-        self.depth += 1;
-        self.body.ops.push(Op::Repeat);
+        let id = Scope(unique_number());
+        self.scopes.push(OpenScope { id, has_break: false });
+        self.body.ops.push(Op::Begin);
+        id
     }
 
-    pub fn end_loop(&mut self, done: Arg, max_rounds: u32) {
+    pub fn break_if(&mut self, scope: Scope, condition: Arg) -> Result<(), Misuse> {
+        let depth =
+            self.scopes.iter().position(|it| it.id == scope).ok_or(Misuse::ScopeHasEnded)?;
+        self.scopes[depth].has_break = true;
+        let condition = self.operand(condition);
+        self.body.ops.push(Op::Break(Break { condition, depth: depth as u32 }));
+        Ok(())
+    }
+
+    /// Ends the innermost scope, and returns it.
+    pub fn end_scope(&mut self, done: Arg, max_rounds: u32) -> Result<Scope, Misuse> {
+        let ended = self.scopes.pop().ok_or(Misuse::NoLoop)?;
         let done = self.operand(done);
-        self.body.ops.push(Op::Until(Until { done, rounds_max: max_rounds }));
-        self.depth -= 1;
+        self.body.ops.push(Op::End(Until { done, rounds_max: max_rounds }));
         if !self.is_in_loop() {
             for (variable, register) in std::mem::take(&mut self.carried) {
                 self.variables[variable] = Arg::Value(self.value(register));
             }
         }
+        Ok(ended.id)
     }
 
     pub fn variable(&mut self, initial: Arg) -> usize {

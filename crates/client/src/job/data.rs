@@ -52,7 +52,7 @@ impl Job {
             self.backend()?.issue(Statement::Upload(field, chunk))?;
         }
         if is_everywhere {
-            self.scratch.on_overwritten(self.structure.schema(), field, None);
+            self.scratch.on_overwritten(self.structure.schema(), field, None, None);
             self.on_left_out_overwritten(field);
         }
         Ok(())

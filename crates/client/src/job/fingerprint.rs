@@ -60,11 +60,19 @@ impl Fingerprinter {
                     (arithmetic, out).hash(&mut data);
                     operands
                 }
-                Op::Until(Until { done, rounds_max }) => {
+                Op::End(Until { done, rounds_max }) => {
                     rounds_max.hash(&mut data);
                     std::slice::from_ref(done)
                 }
-                Op::Repeat => &[],
+                Op::Break(Break { condition, depth }) => {
+                    depth.hash(&mut data);
+                    std::slice::from_ref(condition)
+                }
+                Op::Record(Record { value, count, limit }) => {
+                    (count, limit).hash(&mut data);
+                    std::slice::from_ref(value)
+                }
+                Op::Begin => &[],
             };
             for operand in operands {
                 match *operand {

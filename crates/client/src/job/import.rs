@@ -215,9 +215,9 @@ impl Job {
         if self.import.as_ref().is_none_or(|import| import.undefined.is_empty()) {
             return Ok(());
         }
-        for launch in block.body.launches() {
+        for (launch, overwritten) in block.body.overwrites() {
             launch.inputs().try_for_each(|field| self.check_is_not_left_out(field))?;
-            launch.overwritten().for_each(|field| self.on_left_out_overwritten(field));
+            overwritten.for_each(|field| self.on_left_out_overwritten(field));
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ mod declare;
 mod fingerprint;
 mod import;
 mod restart;
+mod scopes;
 mod scratch;
 mod tiling;
 
@@ -25,6 +26,7 @@ use self::block::OpenBlock;
 use self::fingerprint::Fingerprinter;
 use self::import::Import;
 pub use self::restart::DriverState;
+pub use self::scopes::History;
 use self::scratch::ScratchFields;
 pub use self::tiling::TilingBasis;
 use crate::handle::Owner;

@@ -3,19 +3,27 @@
 //! Checkpoints leave those contents out, so they differ after a rollback. Since no driver can read
 //! them, that is safe whatever statements follow the checkpoint, even in a job resumed from an export.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_model::{FieldId, Launch, Schema, SetId};
 
-use crate::Misuse;
+use crate::{Misuse, Scope};
 
-/// Where each scratch field has been overwritten in this iteration: everywhere, or in one subset.
+/// The scratch fields that this iteration may have overwritten, and where it is certain to have.
 #[derive(Default)]
-pub(super) struct ScratchFields(BTreeMap<FieldId, Option<SetId>>);
+pub(super) struct ScratchFields(BTreeMap<FieldId, BTreeSet<Overwrite>>);
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Overwrite {
+    /// Everywhere if `None`.
+    subset: Option<SetId>,
+    /// If a break may skip it, the scope until whose end it is certain to have happened.
+    scope: Option<Scope>,
+}
 
 impl ScratchFields {
     /// Makes outputs of the scratch fields that `launch` is the first to write, and checks its inputs.
-    /// In a loop that is left to the driver, since an output is cleared in every round.
+    /// In a loop or a branch that is left to the driver, since an output is cleared in every round.
     pub fn check_launch(
         &self,
         schema: &Schema,
@@ -41,19 +49,32 @@ impl ScratchFields {
         subset: Option<SetId>,
     ) -> Result<(), Misuse> {
         let declared = schema.field(field);
-        let is_defined =
-            || self.0.get(&field).is_some_and(|&over| over.is_none() || over == subset);
+        let covers = |it: &Overwrite| it.subset.is_none() || it.subset == subset;
+        let is_defined = || self.0.get(&field).is_some_and(|all| all.iter().any(covers));
         if !declared.is_scratch || is_defined() {
             return Ok(());
         }
         Err(Misuse::ScratchIsUndefined(declared.name.clone()))
     }
 
-    /// Notes that `field` has been overwritten in `subset`, or everywhere.
-    pub fn on_overwritten(&mut self, schema: &Schema, field: FieldId, subset: Option<SetId>) {
-        if schema.field(field).is_scratch && self.0.get(&field) != Some(&None) {
-            self.0.insert(field, subset);
+    /// Notes that `field` has been overwritten in `subset`, or everywhere, unless a break from `scope`
+    /// has skipped that.
+    pub fn on_overwritten(
+        &mut self,
+        schema: &Schema,
+        field: FieldId,
+        subset: Option<SetId>,
+        scope: Option<Scope>,
+    ) {
+        if schema.field(field).is_scratch {
+            self.0.entry(field).or_default().insert(Overwrite { subset, scope });
         }
+    }
+
+    /// A field that only `scope` overwrote stays listed, so that a later write is refused. Taking
+    /// that for the first would clear what the scope may have put there.
+    pub fn on_end_of_scope(&mut self, scope: Scope) {
+        self.0.values_mut().for_each(|all| all.retain(|it| it.scope != Some(scope)));
     }
 
     pub fn on_end_of_iteration(&mut self) {

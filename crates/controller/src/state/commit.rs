@@ -77,7 +77,8 @@ impl Job {
             let sets_it = |op: &Op| match op {
                 Op::Launch(launch) => launch.reductions.iter().any(|r| r.1 == register),
                 Op::Compute(compute) => compute.out == register,
-                Op::Repeat | Op::Until(_) => false,
+                Op::Record(record) => record.registers().any(|its| its == register),
+                Op::Begin | Op::End(_) | Op::Break(_) => false,
             };
             let (ops, is_here) = (&block.body.ops, next.value > value);
             let end = if is_here {

@@ -28,10 +28,10 @@ pub(super) fn overwritten_after(history: &History, start: Mark) -> BTreeMap<Fiel
     {
         mark = next;
         let Statement::Block(block) = statement else { continue };
-        // Every loop runs at least once, so first uses come in the order of the launches.
-        for launch in block.body.launches() {
+        // A launch that is certain to run does so before any that comes after it in the body.
+        for (launch, overwritten) in block.body.overwrites() {
             live.extend(launch.inputs());
-            for field in launch.overwritten() {
+            for field in overwritten {
                 if !live.contains(&field) {
                     dead.entry(field).or_insert(mark.statement);
                 }

@@ -152,8 +152,8 @@ mod seeded {
         let mut looping = fixtures::iteration(0);
         if let Statement::Block(block) = &mut looping {
             let done = Operand::Register(Register(0));
-            block.body.ops.insert(0, Op::Repeat);
-            block.body.ops.push(Op::Until(Until { done, rounds_max: 3 }));
+            block.body.ops.insert(0, Op::Begin);
+            block.body.ops.push(Op::End(Until { done, rounds_max: 3 }));
         }
         vec![
             vec![declare(Declaration::Topology(Topology::Graph)), edit(grow)],

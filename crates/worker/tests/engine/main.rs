@@ -186,7 +186,7 @@ fn a_halo_that_no_frame_can_carry_fails_the_job() {
 fn a_loop_that_launches_nothing_cannot_hold_the_engine_for_ever() {
     let mut harness = ring(1, 1);
     let until = Until { done: Operand::Arg(0), rounds_max: 2_000_000 };
-    let body = Body { ops: vec![Op::Repeat, Op::Until(until)], registers: 0 };
+    let body = Body { ops: vec![Op::Begin, Op::End(until)], registers: 0 };
     let instance = Instance { args: vec![Arg::Literal(0.0.into())], ..once(&body) };
     harness.grant(vec![Order::Instantiate(instance)]);
     let failure = failure(&mut harness, 0);

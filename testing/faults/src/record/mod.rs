@@ -52,6 +52,9 @@ pub struct Load {
     /// Give the random programs fields that checkpoints leave out
     #[arg(long)]
     pub dead_fields: bool,
+    /// Give the random programs branches, breaks and histories
+    #[arg(long)]
+    pub branches: bool,
     /// Move the partitions of ocean jobs and of those large Python jobs too
     #[arg(long)]
     pub move_large: bool,

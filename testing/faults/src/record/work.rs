@@ -37,6 +37,7 @@ pub(super) fn long(load: &Load, workers: u32) -> Plan {
         partitions_max,
         sleep_us_max: 1000,
         has_dead_fields: load.dead_fields,
+        has_branches: load.branches,
         ..Program::new(seed)
     };
     let program = (load.seed * SEEDS..).map(program).find(is_busy).expect("seeds never run out");
@@ -46,9 +47,14 @@ pub(super) fn long(load: &Load, workers: u32) -> Plan {
 
 pub(super) fn short(load: &Load, workers: u32, number: u64) -> Plan {
     let seed = load.seed * SEEDS + SEEDS / 2 + number;
-    let has_dead_fields = load.dead_fields;
-    let program =
-        Program { iterations: 60, sleep_us_max: 500, has_dead_fields, ..Program::new(seed) };
+    let (has_dead_fields, has_branches) = (load.dead_fields, load.branches);
+    let program = Program {
+        iterations: 60,
+        sleep_us_max: 500,
+        has_dead_fields,
+        has_branches,
+        ..Program::new(seed)
+    };
     let spec = spec(load, name("short", &program), workers);
     let spec = JobSpec { checkpoint_every_ms: Some(100), templates: number % 5 != 4, ..spec };
     let deaths = Vec::from_iter((number % 3 == 2).then_some(number % 60));

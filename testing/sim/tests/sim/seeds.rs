@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use stencil_sim::{
-    DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, Setup, run, sweep,
+    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, Setup, run,
+    sweep,
 };
 
 /// Rare paths, and how often the seeds must reach each: about a third of what they do.
@@ -109,6 +110,17 @@ fn the_default_checkpoint_policy_keeps_every_promise() {
     for first in [DEFAULT_POLICY_SEEDS, GRAY_SEEDS + LONE_LOSS_SEEDS + DEFAULT_POLICY_SEEDS] {
         check_seeds(first..first + 400, &paths);
     }
+}
+
+#[test]
+fn branches_breaks_and_histories_keep_every_promise() {
+    let paths = [
+        ("a checkpoint leaves out a dead field", 300),
+        ("a rollback to a checkpoint", 100),
+        ("a partition moves", 500),
+        ("a driver is run again, and catches up", 50),
+    ];
+    check_seeds(BRANCH_SEEDS..BRANCH_SEEDS + 400, &paths);
 }
 
 #[test]

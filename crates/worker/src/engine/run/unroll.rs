@@ -1,10 +1,10 @@
-//! Turns granted orders into steps on the tape, going round loops as their tests become known.
+//! Turns granted orders into steps on the tape, taking jumps as their conditions become known.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stencil_model::{Arg, Channel, Failure, Iteration, Launch, Operand, Until, ValueId};
+use stencil_model::{Arg, Channel, Failure, Iteration, Launch, Operand, Scalar, Until, ValueId};
 use stencil_placement::Branch;
 use stencil_protocol::worker::{Entry, Grant, Instance, Order, Plan, WorkerFault};
 use stencil_protocol::{Position, Tick};
@@ -95,7 +95,7 @@ impl Unroller {
 }
 
 impl Run {
-    /// Unrolls until the tape is full, the grants run out or a loop's test is not known yet.
+    /// Unrolls until the tape is full, the grants run out or a jump's condition is not known yet.
     /// Returns whether the tape grew.
     pub(super) fn unroll(&mut self) -> bool {
         let end = self.tape.end();
@@ -197,7 +197,9 @@ impl Run {
         let frame = &mut self.unroller.frame;
         (frame.next_step, frame.first_value) = (0, instance.first_value);
         frame.rounds_without_launch = 0;
-        frame.registers.resize(template.registers as usize, Cell::Known(0u64.into()));
+        // Skipped ops leave their registers as they begin, and a replay must report the same values.
+        frame.registers.clear();
+        frame.registers.resize(template.registers as usize, Cell::Known(Scalar::default()));
         frame.args.clear();
         for arg in instance.args {
             frame.args.push(match arg {
@@ -218,30 +220,48 @@ impl Run {
             self.end_block();
             return true;
         };
+        let next = self.interpret(index, step);
+        self.unroller.frame.next_step = next.unwrap_or(index);
+        self.unroller.template = Some(template);
+        next.is_some()
+    }
+
+    /// Carries out the step at `index`, and returns the index of the one to follow it. If it needs
+    /// a value that is not known yet, it does nothing and returns `None`.
+    fn interpret(&mut self, index: usize, step: &Step) -> Option<usize> {
         let whole = |&channel| Exchange { channel, new_links_only: false };
-        let mut next = index + 1;
+        let frame = &mut self.unroller.frame;
         match step {
             Step::Send(channel) => self.push_send(whole(channel)),
             Step::Receive(channel) => self.push_receive(whole(channel)),
             Step::Launch(launch) => self.push_launch(launch),
             Step::Compute(compute) => {
-                let frame = &mut self.unroller.frame;
                 let inputs = compute.operands.map(|operand| frame.cell(operand).clone());
                 frame.registers[compute.out.index()] =
                     self.values.compute(compute.arithmetic, inputs);
             }
-            Step::Until(until, start) => {
-                let Some(done) = self.unroller.frame.cell(until.done).get() else {
-                    self.unroller.template = Some(template);
-                    return false;
-                };
-                if self.end_round(index, *until, done.is_true()) {
-                    next = *start as usize;
+            Step::Record(record) => {
+                let (slot, count) = record.next(frame.registers[record.count.index()].get()?);
+                if let Some(slot) = slot {
+                    frame.registers[slot.index()] = frame.cell(record.value).clone();
+                }
+                frame.registers[record.count.index()] = Cell::Known(count);
+            }
+            &Step::Until { test, start } => {
+                let done = frame.cell(test.done).get()?.is_true();
+                if self.end_round(index, test, done) {
+                    return Some(start as usize);
+                }
+            }
+            &Step::Break { condition, to } => {
+                if frame.cell(condition).get()?.is_true() {
+                    // The loops that it leaves count their rounds afresh if they run again.
+                    frame.rounds.retain(|&(test, _)| test >= to as usize);
+                    return Some(to as usize);
                 }
             }
         }
-        (self.unroller.frame.next_step, self.unroller.template) = (next, Some(template));
-        true
+        Some(index + 1)
     }
 
     fn push_launch(&mut self, launch: &Arc<Launch>) {
