@@ -14,7 +14,7 @@ STALLS_MAX = 16
 
 AS_A_CONDITION = (
     "`if`, `while`, `and`, `or` and Python's own `min` and `max` wait for a value. np.minimum, "
-    "np.maximum, `&`, `|` and job.repeat do not"
+    "np.maximum, `&`, `|`, job.when and job.repeat do not"
 )
 AS_A_NUMBER = (
     "Pass the value on as it is, without float() or math functions; arithmetic, np.sqrt and "
