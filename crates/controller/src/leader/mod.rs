@@ -3,45 +3,22 @@
 //! Most of it is level-triggered: it compares the state with what it has sent and heard, and
 //! proposes what is missing. So a proposal that turns out stale is simply made again.
 
-mod allocator;
-mod balance;
 mod checkpoint;
-mod closing;
-mod commit;
-mod coordinator;
-mod driver;
-mod driver_absence;
-mod exports;
-mod fetch;
-mod grants;
+mod cluster;
 mod health;
-mod hosting;
-mod judge;
-mod ledger;
+mod job;
 mod limits;
-mod memory_admission;
-mod nodes;
-mod notices;
+mod observe;
 mod output;
-mod pace;
-mod printing;
-mod record;
 mod recovery;
-mod registry;
 mod requests;
-mod status;
-mod status_snapshot;
 mod tolerances;
-mod traces;
-mod used_workers;
-mod why;
-mod workers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use coordinator::{JobCoordinator, Scene};
+use job::coordinator::{JobCoordinator, Scene};
+pub(crate) use observe::status::bare_status;
 use output::{Output, Proposal};
-pub(crate) use status::bare_status;
 use stencil_checkpoint::Inventory;
 use stencil_protocol::client::ToDriver;
 use stencil_protocol::node::ToNode;
@@ -67,13 +44,13 @@ pub(crate) struct Leader {
     next_review_ms: u64,
     next_heartbeat_ms: u64,
     out: Output,
-    registry: registry::Registry,
+    registry: cluster::registry::Registry,
     inventory: Inventory,
     health: health::Health,
-    allocator: allocator::Allocator,
+    allocator: cluster::allocator::Allocator,
     requests: requests::Requests,
-    exports: exports::Exports,
-    traces: traces::Traces,
+    exports: checkpoint::exports::Exports,
+    traces: observe::traces::Traces,
     jobs: BTreeMap<JobId, JobCoordinator>,
     drivers: BTreeMap<ConnId, JobId>,
     /// The jobs that have had news since the last poll.
@@ -93,7 +70,7 @@ impl Leader {
             next_review_ms: 0,
             next_heartbeat_ms: 0,
             out: Output::new(term, now.wall_ms),
-            registry: registry::Registry::new(timeouts),
+            registry: cluster::registry::Registry::new(timeouts),
             inventory: Inventory::new(0, timeouts),
             health: health::Health::new(timeouts),
             allocator: Default::default(),

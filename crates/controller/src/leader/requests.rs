@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stencil_protocol::JobId;
 use stencil_protocol::client::{Refusal, Reply, Request, RetryKey};
 
-use super::why::Inquiry;
+use super::observe::why::Inquiry;
 use super::{Leader, bare_status};
 use crate::state::{Answer, Ask, Op};
 use crate::{Action, ConnId, State, Ticket};

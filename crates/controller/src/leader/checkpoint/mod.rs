@@ -4,8 +4,12 @@
 //! stop by themselves once commits do, since the horizon stays where it is. A checkpoint is an order
 //! that they already have, so it is written all the same, and its acknowledgement commits the orders
 //! before it.
+//!
+//! `record` and `exports` save the rest of what a job needs to start again.
 
+pub(super) mod exports;
 mod proof;
+pub(super) mod record;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,8 +17,8 @@ use stencil_checkpoint::{COPIES, Demand, Load, Safety, Schedule, span};
 use stencil_protocol::{CheckpointId, ConfirmationId, MachineName, Position};
 
 use self::proof::Proof;
-use super::grants::Assignments;
-use super::notices::{Notices, Topic};
+use super::job::grants::Assignments;
+use super::job::notices::{Notices, Topic};
 use super::{Proposal, Scene};
 use crate::state::{Acknowledgement, Advance, AttemptOp, CheckpointPosition, Job, JobOp};
 

@@ -7,7 +7,7 @@ use stencil_protocol::MachineName;
 use super::Health;
 use super::links::BrokenLinks;
 use crate::State;
-use crate::leader::registry::Registry;
+use crate::leader::cluster::registry::Registry;
 use crate::leader::{Output, list};
 use crate::state::{Op, Quarantine, QuarantineEnd};
 

@@ -7,7 +7,7 @@ use super::Health;
 use super::machine::STUTTER_WINDOWS;
 use crate::State;
 use crate::leader::Output;
-use crate::leader::registry::Registry;
+use crate::leader::cluster::registry::Registry;
 use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
 
 /// A machine stutters if it loses this share of its time, beyond what a typical machine loses.

@@ -7,8 +7,8 @@ use stencil_protocol::node::WorkerEnd;
 use stencil_protocol::worker::WorkerFault;
 use stencil_protocol::{RankId, WorkerName};
 
-use crate::leader::grants::Assignments;
 use crate::leader::health::Incident;
+use crate::leader::job::grants::Assignments;
 use crate::leader::{JobCoordinator, Proposal, Scene, list};
 use crate::state::{AttemptOp, Job, JobOp};
 

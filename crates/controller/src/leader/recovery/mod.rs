@@ -23,7 +23,7 @@ pub(super) use self::overruns::Overruns;
 pub(super) use self::slow_eviction::SlowEviction;
 pub(super) use self::watchdog::Watchdog;
 use super::health::MachineActions;
-use super::notices::Topic;
+use super::job::notices::Topic;
 use super::tolerances::Tolerances;
 use super::{JobCoordinator, Scene, list};
 use crate::state::{AttemptOp, JobOp};

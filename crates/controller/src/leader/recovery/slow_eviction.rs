@@ -10,7 +10,7 @@
 use stencil_model::Iteration;
 
 use crate::leader::Scene;
-use crate::leader::grants::Assignments;
+use crate::leader::job::grants::Assignments;
 use crate::leader::tolerances::Tolerances;
 
 /// What a rollback is taken to cost beside the work that it undoes.

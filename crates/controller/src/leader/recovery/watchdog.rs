@@ -8,7 +8,7 @@ use stencil_protocol::worker::ProbeReply;
 use stencil_protocol::{Position, RankId};
 
 use crate::leader::list;
-use crate::leader::why::{describe, name_of, urgency};
+use crate::leader::observe::why::{describe, name_of, urgency};
 use crate::state::Job;
 
 /// This many rounds in a row with nothing done make a hang. Together they take twice as long as

@@ -7,8 +7,8 @@ use stencil_protocol::RankId;
 use stencil_protocol::status_snapshot::{Known, Map, StatusSnapshot};
 use stencil_protocol::worker::{Loads, ToWorker};
 
-use super::{JobCoordinator, Leader, Scene};
 use crate::State;
+use crate::leader::{JobCoordinator, Leader, Scene};
 use crate::state::Job;
 
 /// However many watch, no more than this many ranks are asked about their loads in that time.
@@ -19,7 +19,7 @@ const KEEP_MS: u64 = 30_000;
 
 /// What partitions cost, as ranks last said.
 #[derive(Default)]
-pub(super) struct LoadCache {
+pub struct LoadCache {
     /// With the count of answers before each.
     answers: BTreeMap<RankId, (u64, Vec<(PartitionId, u64)>)>,
     count: u64,
@@ -46,7 +46,7 @@ impl LoadCache {
 }
 
 impl Leader {
-    pub(super) fn status_snapshot(
+    pub fn status_snapshot(
         &mut self,
         state: &State,
         job: &Job,

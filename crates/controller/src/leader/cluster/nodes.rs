@@ -5,7 +5,7 @@ use stencil_protocol::node::{self, FromNode, ToNode, WorkerEnd};
 use stencil_protocol::{ConfirmationId, JobId, MachineName, WorkerName};
 
 use super::registry::Node;
-use super::{JobCoordinator, Leader};
+use crate::leader::{JobCoordinator, Leader};
 use crate::state::{JobOp, Op};
 use crate::{ConnId, State};
 
@@ -107,7 +107,7 @@ impl Leader {
     }
 
     /// Ends the sessions of a machine whose heartbeats have stopped. If it wakes, it starts afresh.
-    pub(super) fn drop_silent_machines(&mut self, state: &State) {
+    pub fn drop_silent_machines(&mut self, state: &State) {
         let now = self.now_ms();
         let is_silent = |node: &Node| now - node.heard_ms >= self.timeouts.failure_ms();
         let silent = self.registry.nodes.iter().filter(|(_, node)| is_silent(node));
@@ -117,7 +117,7 @@ impl Leader {
     }
 
     /// Has packs rebuilt and deleted.
-    pub(super) fn reconcile_stores(&mut self, state: &State) {
+    pub fn reconcile_stores(&mut self, state: &State) {
         let orders = self.inventory.reconcile(self.now_ms(), |id| state.owner(id));
         self.registry.tell_nodes(&mut self.out, orders);
         let mut repaired = self.inventory.take_repaired();

@@ -9,8 +9,8 @@ use stencil_protocol::client::{
 
 use super::fetch::Fetching;
 use super::notices::Topic;
-use super::record::Reading;
-use super::{JobCoordinator, Leader, Proposal, Scene};
+use crate::leader::checkpoint::record::Reading;
+use crate::leader::{JobCoordinator, Leader, Proposal, Scene};
 use crate::state::{Fetch, Job, JobOp};
 use crate::{Action, ConnId, State, TICK_MS};
 use stencil_protocol::encoded_len;
@@ -25,7 +25,7 @@ const UNSTORED_RECORD_BYTES_MAX: u64 = 64 << 20;
 const VALUES_PER_MESSAGE: usize = 1 << 16;
 
 /// One connection from a job's driver.
-pub(super) struct Session {
+pub struct Session {
     pub conn: ConnId,
     pub key: RetryKey,
     pub fetch: Option<Fetching>,
@@ -252,7 +252,7 @@ impl JobCoordinator {
             }
             FromDriver::Fail(why) => {
                 self.log_statements(scene);
-                let failure = Failure::Driver(super::limits::shorten(why));
+                let failure = Failure::Driver(crate::leader::limits::shorten(why));
                 scene.out.propose_for_job(scene.job, JobOp::Fail(failure));
             }
             FromDriver::AskTraffic => {

@@ -5,7 +5,7 @@ use stencil_protocol::RankId;
 use stencil_protocol::client::PlacementStyle;
 use stencil_protocol::worker::{Loads, ToWorker};
 
-use super::{JobCoordinator, Scene};
+use crate::leader::{JobCoordinator, Scene};
 use crate::state::{AttemptOp, PlannedPatch};
 
 impl JobCoordinator {

@@ -7,7 +7,7 @@ use stencil_protocol::Position;
 use stencil_protocol::worker::Report;
 
 use super::coordinator::View;
-use super::{JobCoordinator, Proposal, Scene};
+use crate::leader::{JobCoordinator, Proposal, Scene};
 use crate::state::{Advance, AttemptOp, Batch, Job};
 
 /// More would only make the log's writes smaller.
@@ -16,7 +16,7 @@ const COMMITS_IN_FLIGHT_MAX: usize = 8;
 /// Counts for each batch the ranks that have yet to finish it, so a report costs O(log batches)
 /// and nobody scans the ranks.
 #[derive(Default)]
-pub(super) struct Watermark {
+pub struct Watermark {
     /// By the batch's end: its start, and how many ranks owe it.
     owed: BTreeMap<Position, (Position, usize)>,
     /// Reported, and not yet proposed.

@@ -9,15 +9,15 @@ use stencil_protocol::node::Printer;
 use stencil_protocol::status::{LOG_RECORD_MARK, Printed};
 use stencil_protocol::{MachineName, WorkerName};
 
-use super::{JobCoordinator, Leader, Scene};
 use crate::State;
+use crate::leader::{JobCoordinator, Leader, Scene};
 
 const KEPT_BYTES_MAX: usize = 1 << 20;
 /// A thousand workers can print more than a driver could show.
 const FORWARDED_BYTES_PER_SECOND: usize = 256 << 10;
 
 #[derive(Default)]
-pub(super) struct Transcript {
+pub struct Transcript {
     entries: VecDeque<Printed>,
     bytes: usize,
     count: u64,

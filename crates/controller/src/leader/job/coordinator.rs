@@ -5,29 +5,29 @@ use stencil_checkpoint::Inventory;
 use stencil_protocol::status::Traffic;
 use stencil_protocol::{Attempt, Timeouts};
 
-use super::allocator::Allocator;
-use super::checkpoint::{Checkpointer, JobProgress};
 use super::commit::Watermark;
 use super::driver::Session;
 use super::driver_absence::DriverAbsence;
 use super::grants::Assignments;
-use super::health::{Health, JobNeeds};
 use super::hosting::Hosting;
-use super::ledger::Ledger;
-use super::memory_admission::MemoryAdmission;
 use super::notices::{Notices, Topic};
 use super::pace::Pacer;
-use super::printing::Transcript;
-use super::record::{Archiver, PageRepair};
-use super::recovery::{FaultSet, Overruns, SlowEviction, Watchdog};
-use super::registry::Registry;
-use super::status_snapshot::LoadCache;
-use super::{Output, Proposal};
 use crate::State;
+use crate::leader::checkpoint::record::{Archiver, PageRepair};
+use crate::leader::checkpoint::{Checkpointer, JobProgress};
+use crate::leader::cluster::allocator::Allocator;
+use crate::leader::cluster::memory_admission::MemoryAdmission;
+use crate::leader::cluster::registry::Registry;
+use crate::leader::health::{Health, JobNeeds};
+use crate::leader::observe::ledger::Ledger;
+use crate::leader::observe::printing::Transcript;
+use crate::leader::observe::status_snapshot::LoadCache;
+use crate::leader::recovery::{FaultSet, Overruns, SlowEviction, Watchdog};
+use crate::leader::{Output, Proposal};
 use crate::state::Job;
 
 /// What a coordinator may see and use.
-pub(super) struct Scene<'a> {
+pub struct Scene<'a> {
     pub state: &'a State,
     pub job: &'a Job,
     pub now_us: u64,
@@ -50,7 +50,7 @@ impl Scene<'_> {
 
 /// Leads one job. Its methods are spread over this module's siblings, by topic.
 #[derive(Default)]
-pub(super) struct JobCoordinator {
+pub struct JobCoordinator {
     /// Whether the job began under another leader.
     pub inherited: bool,
     pub driver: Option<Session>,
@@ -77,7 +77,7 @@ pub(super) struct JobCoordinator {
 
 /// Per-attempt leader state. It is discarded when the job rolls back.
 #[derive(Default)]
-pub(super) struct View {
+pub struct View {
     /// `None` unless the job is running.
     pub attempt: Option<Attempt>,
     pub assignments: Assignments,

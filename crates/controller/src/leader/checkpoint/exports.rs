@@ -8,14 +8,14 @@ use stencil_model::Failure;
 use stencil_protocol::node::StoreRequestId;
 use stencil_protocol::{JobId, MachineName};
 
-use super::notices::Topic;
-use super::{JobCoordinator, Leader, Proposal};
 use crate::State;
+use crate::leader::job::notices::Topic;
+use crate::leader::{JobCoordinator, Leader, Proposal};
 use crate::state::{Exported, Job, JobOp, WrittenExport};
 
 /// At most one thing is under way for each job.
 #[derive(Default)]
-pub(super) struct Exports(BTreeMap<JobId, Work>);
+pub struct Exports(BTreeMap<JobId, Work>);
 
 enum Work {
     Importing(Import),
@@ -46,7 +46,7 @@ impl Exports {
 
 impl Leader {
     /// Must come before the stores are reconciled, so that an export's packs are kept.
-    pub(super) fn reconcile_exports(&mut self, state: &State) {
+    pub fn reconcile_exports(&mut self, state: &State) {
         let mut before = std::mem::take(&mut self.exports.0);
         // Until the nodes have found a new leader, it would take every pack for missing.
         if self.inherited && self.now_ms() < self.timeouts.failure_ms() {

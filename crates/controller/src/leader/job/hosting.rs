@@ -9,7 +9,7 @@ use stencil_protocol::node::{DriverEnd, ToNode};
 use stencil_protocol::record::DIVERGED;
 use stencil_protocol::status::ScriptState;
 
-use super::{JobCoordinator, Proposal, Scene};
+use crate::leader::{JobCoordinator, Proposal, Scene};
 use crate::state::{JobOp, Op};
 
 /// A driver that crashes this often without adding a statement will go on crashing. Kills from
@@ -21,7 +21,7 @@ const DIVERGENT_HOSTS_MAX: usize = 16;
 const RESTART_MS: u64 = 100;
 
 #[derive(Default)]
-pub(super) struct Hosting {
+pub struct Hosting {
     /// Whether another driver took over since the last start, so that an exit is no verdict.
     pub displaced: bool,
     proposal: Proposal,

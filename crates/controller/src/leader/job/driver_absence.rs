@@ -3,12 +3,12 @@
 use stencil_model::StatementId;
 use stencil_protocol::client::DRIVER_GRACE_DEFAULT_MS;
 
-use super::{Proposal, Scene};
+use crate::leader::{Proposal, Scene};
 use crate::state::{Job, JobOp};
 
 /// Watches one job's driver. A driver that is frozen counts as gone, like one that has hung up.
 #[derive(Default)]
-pub(super) struct DriverAbsence {
+pub struct DriverAbsence {
     /// When the driver was last heard, or this leader first looked for it.
     heard_ms: Option<u64>,
     /// Once the grace period is over: the statements that a checkpoint should hold.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 /// A standing condition that a driver hears of once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Topic {
+pub enum Topic {
     Workers,
     Machines,
     Checkpoints,
@@ -20,7 +20,7 @@ pub(super) enum Topic {
 
 /// The text of each condition that holds, and whether the driver has heard it.
 #[derive(Default)]
-pub(super) struct Notices(BTreeMap<Topic, (String, bool)>);
+pub struct Notices(BTreeMap<Topic, (String, bool)>);
 
 impl Notices {
     pub fn set(&mut self, topic: Topic, text: Option<&str>) {

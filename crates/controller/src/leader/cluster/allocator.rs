@@ -6,9 +6,9 @@ use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{RankId, WorkerName};
 
 use super::memory_admission::arrange;
-use super::notices::Topic;
-use super::{JobCoordinator, Leader, Proposal, Scene, list};
 use crate::State;
+use crate::leader::job::notices::Topic;
+use crate::leader::{JobCoordinator, Leader, Proposal, Scene, list};
 use crate::state::{AttemptOp, Job, JobOp, PlannedPatch};
 
 /// Workers that connect within this of each other join a job in one patch.
@@ -18,7 +18,7 @@ const REVIEW_MS: u64 = 1000;
 const DIRTY_REVIEW_MS: u64 = 50;
 
 #[derive(Default)]
-pub(super) struct Allocator {
+pub struct Allocator {
     /// Only one proposal that takes idle workers is in flight.
     proposal: Proposal,
     dirty: bool,
@@ -38,7 +38,7 @@ impl Allocator {
 }
 
 impl Leader {
-    pub(super) fn allocate(&mut self, state: &State) {
+    pub fn allocate(&mut self, state: &State) {
         let now = self.now_ms();
         let gap = if self.allocator.dirty { DIRTY_REVIEW_MS } else { REVIEW_MS };
         if self.allocator.reviewed_ms.is_some_and(|then| now < then + gap)

@@ -6,13 +6,13 @@ use stencil_model::PartitionId;
 use stencil_protocol::worker::{Join, Order, ToWorker};
 use stencil_protocol::{Assignment, Position, RankId};
 
-use super::{JobCoordinator, Scene};
 use crate::ConnId;
+use crate::leader::{JobCoordinator, Scene};
 use crate::state::Batch;
 
 /// What the leader knows of one rank.
 #[derive(Default)]
-pub(super) struct AssignmentView {
+pub struct AssignmentView {
     pub conn: Option<ConnId>,
     /// The end of the grants that it has. `None` until it has joined, and while it is absent.
     pub granted: Option<Position>,
@@ -23,14 +23,14 @@ pub(super) struct AssignmentView {
 
 /// Since when a rank has had no session.
 #[derive(Clone, Copy)]
-pub(super) struct Absence {
+pub struct Absence {
     pub since_ms: u64,
     /// Whether this leader saw its session end, or has just not heard from it yet.
     pub hung_up: bool,
 }
 
 #[derive(Default)]
-pub(super) struct Assignments {
+pub struct Assignments {
     pub all: BTreeMap<RankId, AssignmentView>,
     pub absent: BTreeMap<RankId, Absence>,
     /// Ranks that cannot join until a copy of their part of the checkpoint turns up.

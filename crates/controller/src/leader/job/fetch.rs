@@ -9,14 +9,14 @@ use stencil_protocol::client::ToDriver;
 use stencil_protocol::worker::ToWorker;
 use stencil_protocol::{Position, RankId};
 
-use super::{JobCoordinator, Scene};
+use crate::leader::{JobCoordinator, Scene};
 use crate::state::{AttemptOp, Fetch};
 
 /// The most that may be pulled and not yet taken by the driver. A larger part travels alone.
 const WINDOW_BYTES: u64 = 32 << 20;
 
 /// A fetch that is not answered yet.
-pub(super) struct Fetching {
+pub struct Fetching {
     fetch: Fetch,
     stage: Stage,
     /// The sizes of the parts that were sent on to the driver, and that it has yet to take.

@@ -32,7 +32,7 @@ const COMMITS_DOUBTED: u64 = GRANTS_AHEAD_MIN + SAMPLES_MIN as u64;
 
 /// Measures how fast an attempt goes.
 #[derive(Default)]
-pub(super) struct Pacer {
+pub struct Pacer {
     /// When each recent commit was proposed, and the count of blocks that it reached.
     samples: VecDeque<(u64, u64)>,
     log_latency_us: u64,

@@ -2,7 +2,7 @@
 
 use stencil_protocol::worker::{self, FromWorker, ToWorker};
 
-use super::Leader;
+use crate::leader::Leader;
 use crate::{ConnId, State};
 
 /// Sizes and times from workers are cut to this, so that no sum of them overflows.

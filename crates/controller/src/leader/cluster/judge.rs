@@ -3,17 +3,12 @@
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{Moves, Refusal};
 
-use super::Leader;
 use crate::State;
+use crate::leader::Leader;
 use crate::state::{Ask, PlannedPatch};
 
 impl Leader {
-    pub(super) fn plan_move(
-        &self,
-        state: &State,
-        name: &str,
-        moves: Moves,
-    ) -> Result<Ask, Refusal> {
+    pub fn plan_move(&self, state: &State, name: &str, moves: Moves) -> Result<Ask, Refusal> {
         let job = state.live_job(name)?;
         let Some(assignments) =
             self.jobs.get(&job.id).filter(|_| job.run.placed).map(|j| &j.view.assignments)
@@ -48,7 +43,7 @@ impl Leader {
         Ok(Ask::Move { job: job.id, attempt: job.attempt, patch })
     }
 
-    pub(super) fn judge_drain(
+    pub fn judge_drain(
         &self,
         state: &State,
         machine: MachineName,

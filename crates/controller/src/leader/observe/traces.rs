@@ -7,21 +7,21 @@ use stencil_protocol::trace::{SPANS_MAX, TRACE_MS_MAX, Trace, Window};
 use stencil_protocol::worker::ToWorker;
 use stencil_protocol::{JobId, WorkerName};
 
-use super::Leader;
 use crate::ConnId;
+use crate::leader::Leader;
 use crate::state::Job;
 
 /// The traces under way, by the client's connection, whose number is also the trace's.
-pub(super) type Traces = BTreeMap<ConnId, Tracing>;
+pub type Traces = BTreeMap<ConnId, Tracing>;
 
-pub(super) struct Tracing {
+pub struct Tracing {
     job: JobId,
     awaited: BTreeMap<ConnId, WorkerName>,
 }
 
 impl Leader {
     /// Traces the workers in `only`, or else all.
-    pub(super) fn trace(&mut self, conn: ConnId, job: &Job, window: Window, only: &[WorkerName]) {
+    pub fn trace(&mut self, conn: ConnId, job: &Job, window: Window, only: &[WorkerName]) {
         let name = &job.spec.name;
         let workers = job.allocation.staying().map(|(_, worker)| worker);
         let workers = workers.filter(|worker| only.is_empty() || only.contains(&worker.name));
@@ -43,7 +43,7 @@ impl Leader {
         self.answer(conn, Reply::Refused(Refusal::Invalid(why)));
     }
 
-    pub(super) fn on_traced(&mut self, worker: ConnId, number: u64, trace: Box<Trace>) {
+    pub fn on_traced(&mut self, worker: ConnId, number: u64, trace: Box<Trace>) {
         let tracing = self.traces.get_mut(&ConnId(number));
         if let Some(name) = tracing.and_then(|tracing| tracing.awaited.remove(&worker)) {
             self.out.reply(ConnId(number), Reply::Traced(name, trace));
@@ -51,7 +51,7 @@ impl Leader {
     }
 
     /// Ends the traces that no connected worker owes, and those whose clients have gone.
-    pub(super) fn review_traces(&mut self) {
+    pub fn review_traces(&mut self) {
         self.traces.retain(|&conn, Tracing { job, awaited }| {
             awaited.retain(|&worker, _| self.registry.worker_on(worker).is_some());
             if !awaited.is_empty() && self.requests.is_awaited(conn) {

@@ -9,11 +9,11 @@ use stencil_model::Failure;
 use stencil_protocol::words::{count, size};
 use stencil_protocol::worker::WorkerInfo;
 
-use super::{Proposal, Scene};
+use crate::leader::{Proposal, Scene};
 use crate::state::{Footprint, Job, JobOp};
 
 #[derive(Default)]
-pub(super) struct MemoryAdmission {
+pub struct MemoryAdmission {
     proposal: Proposal,
     next_look_ms: u64,
 }
@@ -54,7 +54,7 @@ impl MemoryAdmission {
 }
 
 /// `idle` in an order in which the first `wanted` can hold `job`, if there is one.
-pub(super) fn arrange(job: &Job, idle: &[WorkerInfo], wanted: usize) -> Option<Vec<WorkerInfo>> {
+pub fn arrange(job: &Job, idle: &[WorkerInfo], wanted: usize) -> Option<Vec<WorkerInfo>> {
     let declared = Footprint::of(&job.history.head_structure);
     if declared.fits(memories(idle.get(..wanted)?)) {
         return Some(idle.to_vec());

@@ -12,7 +12,7 @@ use split::{Baseline, Effort, Window};
 use stencil_protocol::worker::Report;
 use stencil_protocol::{Attempt, CoreTime, Position, RankId};
 
-use super::{JobCoordinator, Scene};
+use crate::leader::{JobCoordinator, Scene};
 use crate::state::JobOp;
 
 const WINDOW_US: u64 = 1_000_000;
@@ -20,7 +20,7 @@ const WINDOW_US: u64 = 1_000_000;
 const LOG_EVERY_MS: u64 = 5000;
 
 #[derive(Default)]
-pub(super) struct Ledger {
+pub struct Ledger {
     /// Of the windows that are over.
     closed: CoreTime,
     /// The latest of them.

@@ -6,8 +6,8 @@ use stencil_protocol::client::{Outcome, Reply};
 use stencil_protocol::worker::{Cause, ToWorker, Wait};
 use stencil_protocol::{Assignment, JobId, RankId};
 
-use super::notices::Topic;
-use super::{JobCoordinator, Leader, Scene, list};
+use crate::leader::job::notices::Topic;
+use crate::leader::{JobCoordinator, Leader, Scene, list};
 use crate::state::Job;
 use crate::{ConnId, State};
 
@@ -17,7 +17,7 @@ const ASKED_MAX: usize = 2048;
 const TIMEOUT_MS: u64 = 1000;
 
 /// A question that has been put to the hindmost ranks.
-pub(super) struct Inquiry {
+pub struct Inquiry {
     job: JobId,
     until_ms: u64,
     silent: BTreeSet<RankId>,
@@ -42,7 +42,7 @@ impl Inquiry {
 }
 
 impl Leader {
-    pub(super) fn inquire(&mut self, state: &State, conn: ConnId, job: &Job) {
+    pub fn inquire(&mut self, state: &State, conn: ConnId, job: &Job) {
         let asked = self.coordinate(state, job.id, |job, scene| match job.own_reason(scene) {
             Some(reason) => Err(reason),
             None => Ok(job.ask_hindmost(scene)),
@@ -58,7 +58,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn on_waits(&mut self, assignment: Assignment, waits: Vec<Wait>) {
+    pub fn on_waits(&mut self, assignment: Assignment, waits: Vec<Wait>) {
         for inquiry in
             self.requests.inquiries.values_mut().filter(|each| each.job == assignment.job)
         {
@@ -70,7 +70,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn answer_inquiries(&mut self, state: &State) {
+    pub fn answer_inquiries(&mut self, state: &State) {
         let now = self.now_ms();
         let is_over =
             |_: &ConnId, each: &mut Inquiry| each.silent.is_empty() || now >= each.until_ms;
@@ -155,7 +155,7 @@ fn sentence(clause: &str) -> String {
 
 /// The lowest is nearest to the root of a delay. At one tick, what is running or queued holds up
 /// what waits for it.
-pub(super) fn urgency(wait: &Wait) -> impl Ord + use<> {
+pub fn urgency(wait: &Wait) -> impl Ord + use<> {
     let cause = match wait.cause {
         Cause::Running | Cause::Restore => 0,
         Cause::Core | Cause::Move(_) => 1,
@@ -164,11 +164,11 @@ pub(super) fn urgency(wait: &Wait) -> impl Ord + use<> {
     (wait.cause == Cause::Grant, wait.tick, cause)
 }
 
-pub(super) fn name_of(job: &Job, rank: RankId) -> String {
+pub fn name_of(job: &Job, rank: RankId) -> String {
     job.allocation.get(rank).map_or("a former worker".into(), |rank| rank.info.name.to_string())
 }
 
-pub(super) fn describe(job: &Job, rank: RankId, wait: &Wait) -> String {
+pub fn describe(job: &Job, rank: RankId, wait: &Wait) -> String {
     let name = |rank: &RankId| name_of(job, *rank);
     let who = match wait.partition {
         Some(partition) => format!("partition {partition} on worker {}", name(&rank)),

@@ -1,6 +1,6 @@
 //! Forgets a connection that has closed, whether a worker's, a node's or a client's.
 
-use super::Leader;
+use crate::leader::Leader;
 use crate::{ConnId, State};
 
 impl Leader {
@@ -24,7 +24,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn hang_up(&mut self, state: &State, conn: ConnId) {
+    pub fn hang_up(&mut self, state: &State, conn: ConnId) {
         self.out.close(conn);
         self.on_closed(state, conn);
     }

@@ -3,8 +3,8 @@
 use stencil_protocol::MachineName;
 use stencil_protocol::status::{ClusterStatus, DrainState, JobStatus, Process, Role, ScriptState};
 
-use super::Leader;
 use crate::State;
+use crate::leader::Leader;
 use crate::state::{Exclusion, Job, Quarantine};
 
 /// What any controller knows.
@@ -36,7 +36,7 @@ pub(crate) fn bare_status(
 }
 
 impl Leader {
-    pub(super) fn status(&self, state: &State) -> ClusterStatus {
+    pub fn status(&self, state: &State) -> ClusterStatus {
         let mut status = bare_status(state, &self.process, Some(self.process.address.clone()));
         status.controller.leader = true;
         status.jobs.iter_mut().for_each(|job| self.complete(state, job));
@@ -92,7 +92,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn complete(&self, state: &State, status: &mut JobStatus) {
+    pub fn complete(&self, state: &State, status: &mut JobStatus) {
         let mut nodes = self.registry.nodes.values().filter(|node| node.conn.is_some());
         if status.script == Some(ScriptState::Running)
             && !nodes.any(|node| node.drivers.contains(&status.id))

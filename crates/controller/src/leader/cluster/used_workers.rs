@@ -9,8 +9,8 @@ use stencil_protocol::node::ToNode;
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{Incarnation, JobId, WorkerName};
 
-use super::Leader;
 use crate::State;
+use crate::leader::Leader;
 
 /// How long queued jobs wait for a restarted worker, so that they start on all that they would have.
 const RETURN_MS: u64 = 10_000;
@@ -27,7 +27,7 @@ struct Used {
 
 /// The workers that have left such a job, until their successors can be used.
 #[derive(Default)]
-pub(super) struct UsedWorkers(BTreeMap<(WorkerName, Incarnation), Used>);
+pub struct UsedWorkers(BTreeMap<(WorkerName, Incarnation), Used>);
 
 impl UsedWorkers {
     pub fn add(&mut self, worker: &WorkerInfo, job: JobId, now_ms: u64) {
@@ -48,14 +48,14 @@ impl UsedWorkers {
 impl Leader {
     /// Notes that `worker` has left a job with native code, unless a rollback has taken it back at
     /// once. A worker that is not connected says so itself, in its next hello.
-    pub(super) fn mark_used(&mut self, state: &State, worker: &WorkerInfo, job: JobId) {
+    pub fn mark_used(&mut self, state: &State, worker: &WorkerInfo, job: JobId) {
         let is_rank = state.live.get(&job).is_some_and(|job| job.allocation.rank(worker).is_some());
         if !is_rank && self.registry.session(worker).is_some() {
             self.registry.used.add(worker, job, self.now_ms());
         }
     }
 
-    pub(super) fn restart_used_workers(&mut self, state: &State) {
+    pub fn restart_used_workers(&mut self, state: &State) {
         let now = self.now_ms();
         let mut all = std::mem::take(&mut self.registry.used);
         all.0.retain(|(name, incarnation), used| {

@@ -8,8 +8,8 @@ use stencil_protocol::node::{Hello, ToNode, WorkerProcess};
 use stencil_protocol::worker::{self, ToWorker, WorkerInfo};
 use stencil_protocol::{Incarnation, JobId, MachineName, Timeouts, WorkerName};
 
-use super::Output;
 use super::used_workers::UsedWorkers;
+use crate::leader::Output;
 use crate::state::Job;
 use crate::{ConnId, State};
 
@@ -17,7 +17,7 @@ use crate::{ConnId, State};
 type NodeOrder = (MachineName, ToNode);
 
 /// A node, as of its latest session.
-pub(super) struct Node {
+pub struct Node {
     pub conn: Option<ConnId>,
     pub incarnation: Incarnation,
     pub store: SocketAddr,
@@ -30,7 +30,7 @@ pub(super) struct Node {
 }
 
 #[derive(Default)]
-pub(super) struct Registry {
+pub struct Registry {
     timeouts: Timeouts,
     pub nodes: BTreeMap<MachineName, Node>,
     machines: BTreeMap<ConnId, MachineName>,

@@ -8,8 +8,8 @@ use stencil_checkpoint::pages::{PageReader, PageWriter, missing_pages};
 use stencil_protocol::PackId;
 use stencil_protocol::client::ToDriver;
 
-use super::{Output, Proposal, Scene};
 use crate::ConnId;
+use crate::leader::{Output, Proposal, Scene};
 use crate::state::{Job, JobOp};
 
 /// While fewer than three machines are up, the controllers keep this much of the record themselves.
@@ -21,7 +21,7 @@ const CENSUS_EVERY_MS: u64 = 1000;
 
 /// The storing of one job's full pages.
 #[derive(Default)]
-pub(super) struct Archiver {
+pub struct Archiver {
     writer: PageWriter,
     proposal: Proposal,
 }
@@ -57,7 +57,7 @@ impl Archiver {
 /// Notices when no connected machine has some page. No new driver could then continue from any of the
 /// job's checkpoints, so it stores the running driver's copy of the page, or else logs the loss.
 #[derive(Default)]
-pub(super) struct PageRepair {
+pub struct PageRepair {
     next_census_ms: u64,
     /// The first page that is missing, and since when it has been.
     missing: Option<(u64, u64)>,
@@ -117,7 +117,7 @@ impl PageRepair {
 }
 
 /// A driver's request for the record from some offset on, until it is answered.
-pub(super) struct Reading {
+pub struct Reading {
     conn: ConnId,
     offset: u64,
     /// When its page was last known to be somewhere, or not to exist yet.

@@ -1,0 +1,9 @@
+//! Tells people what the cluster and its jobs are doing: status, `why`, traces, printed text, and
+//! where a job's time has gone.
+
+pub(super) mod ledger;
+pub(super) mod printing;
+pub(super) mod status;
+pub(super) mod status_snapshot;
+pub(super) mod traces;
+pub(super) mod why;
