@@ -54,7 +54,7 @@ CASES = {
     "0.4ms": Case("advection", 38, 5_000),
     "7ms": Case("advection", 140, 300),
     "land": Case("advection", 140, 300, tiles=(7, 14), has_land=True),
-    "stages": Case("stages", 280, 60, tiles="auto"),
+    "stages": Case("stages", 280, 170, tiles="auto"),
     "stages-fine": Case("stages", 280, 60, tiles=(23, 47)),
     "solver": Case("solver", 256, 1_200),
     "solver-read": Case("solver", 256, 400, reads_each_round=True),
