@@ -8,13 +8,15 @@ One file for each key design decision: the problem, the options with their numbe
 - [exact-sums.md](exact-sums.md): the integer accumulator, and an oracle that was wrong.
 - [small-tasks.md](small-tasks.md): tasks of microseconds: flat combining halved the lock's cost and gained nothing; when to send matters more.
 - [real-kernels.md](real-kernels.md): memory-bound kernels against MPI; keeping tiles on their cores, and where the rest of the time goes.
+- [cache-scheduling.md](cache-scheduling.md): stages between two exchanges share the cache, as fused bands in large tiles and depth first in small ones.
+- [land.md](land.md): land is hidden in place and found once; a rewritten field must still be scanned.
 - [halo-transport.md](halo-transport.md): what a halo frame costs against bare TCP, and how two links come to share a connection.
 - [latency.md](latency.md): halos between machines: merging packets within slack, task order, pinning, and the bound that latency sets.
 - [giving-way.md](giving-way.md): late halos were waiting for CPUs; cores give way, stay awake for tight partitions, and are freed when starved.
 - [four-copies.md](four-copies.md): halos are encrypted in place, in records of our own; against MPI, half of what is left is the controllers.
 - [one-policy.md](one-policy.md): the rules for pinning, spinning and coalescing, none of which knows about the loopback, and what each is worth.
 - [task-rate.md](task-rate.md): the engine's lock, and not packets, limited the task rate; cores take short tasks in batches.
-- [automatic-tiles.md](automatic-tiles.md): tile counts are chosen once from cores and latency; workers then compute edges first or share a tile as bands, always on copies.
+- [automatic-tiles.md](automatic-tiles.md): tile counts are chosen once from cores and latency; workers then compute edges first, on copies.
 - [crowded-machines.md](crowded-machines.md): with 20 workers on a machine, late wake-ups set the pace; Unix sockets and CPU homes gained nothing.
 
 ## Control

@@ -3,6 +3,30 @@
 **Problem.** Spinning tasks touch no memory, so they hid that a real kernel ran far slower under Stencil than under MPI.
 [`bench/mpi/compare.py`](../docs/benchmarks.md#real-kernels-against-mpi) now measures that, and every case gives MPI's bits.
 
+## The rival was too slow
+
+`rival.c` took its fields from `calloc`, which put them 16 bytes past a cache line. At 0.1 and 0.4 ms it took 1.25 to 1.39 times as long as with aligned
+fields in huge pages, so **every ratio in the last section flatters Stencil**. The rival is repaired, and Stencil's buffers now begin on a cache line too.
+Fields that all began a page showed no disadvantage against packed ones. [docs/performance.md](../docs/performance.md#real-kernels-against-mpi) has the corrected
+ratios for commit 46e52b2, and those after these changes:
+
+- [Stages share the cache](cache-scheduling.md), which took the multi-stage model from above MPI's time to 0.5-0.9 of it.
+- [Land is hidden in place](land.md). On a busy host, six alternating runs of `land` took 10.5-19.3 ms a step under 80b0278 (median 15.2), 6.6-11.1 under
+  46e52b2 (10.2) and 8.0-11.1 now (9.4). So on one host this kernel, which leaves land alone, shows neither a clear gain nor the loss that was seen on separate machines.
+- Each core keeps its instance of a native library, where all had shared one list and its lock. A kernel's first task still prefers an instance that has run only
+  other kernels, so that its audit finds what those left behind.
+- [Remote halos are copied four times](four-copies.md).
+
+**Where the rest goes,** with one worker and one tile for each core. The cores are idle for about 40% of the time, since every step waits for the slowest of eight
+tasks, and the controllers and driver take 0.1-0.4 of a core from among them. A round of one sum with empty tasks takes 48 us on a busy host, in which the cores take the
+engine's lock about 16 times in turn. That is most of the solver's gap, which is unchanged. The `0.4ms` ratio on one worker looks worse than before, but four alternating runs on a
+busy host could not tell the versions apart (543-1,159 us against 755-1,146).
+
+A Python task costs 18-35 us of processor time around its kernel on pinned cores, and 20-50 us of wall time, on a busy host (`bench/python/task_overhead.py`).
+On cores that are not pinned it took 113 us around a kernel of 500 us.
+
+## The first measurements, against the slow rival
+
 **What changed.**
 
 - [Commits are spaced by time](quiet-control.md), since the log took a core from the tasks.
