@@ -47,6 +47,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [checkpoint-copies.md](checkpoint-copies.md): copysets on a ring, deletion that is safe from a deposed leader, and exports.
 - [checkpoint-io.md](checkpoint-io.md): direct I/O against the page cache; the lowest priority starves checkpoints.
 - [full-size-checkpoints.md](full-size-checkpoints.md): at 2.5 GB a worker: the floor, a throttle on queueing delay, when to pause for a save, and a true account.
+- [striped-checkpoints.md](striped-checkpoints.md): a save waited for its worst link; relays failed, six links halved it, and an even pace beat the throttle.
 - [checkpoint-cost.md](checkpoint-cost.md): between machines the cost is the network's, whatever we tried; saving sooner lengthens the interval.
 - [roll-call.md](roll-call.md): a destroyed machine stays connected for 3 s, so holders must answer before a checkpoint is called saved.
 - [inherited-copies.md](inherited-copies.md): copies of unchanged fields are read again before a checkpoint is called saved.

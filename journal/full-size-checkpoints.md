@@ -1,5 +1,7 @@
 # Checkpoints at 2.5 GB a worker
 
+Since this was written, [large saves are striped, the throttle paces evenly, and a job pauses whenever that is faster](striped-checkpoints.md).
+
 **Problem.** Everything had been tuned at 16 MiB a partition. At the real 119 MiB, outside measurements found that the ring's goodput on
 8 machines fell from 0.87 to 0.375. It saved back to back, lost about 14 s each time, and its account blamed the network.
 
