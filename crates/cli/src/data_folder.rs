@@ -2,17 +2,13 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{FORMAT, create, read_record, unwritable, write_record};
-use crate::{Error, Result};
+use crate::{Error, Result, host};
 
 const IDENTITY_FILE: &str = "identity.json";
-
-/// A process that has just been killed holds its lock until the system has torn it down.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Whose a data folder is.
 #[derive(Serialize, Deserialize)]
@@ -42,7 +38,9 @@ impl DataFolder {
             Error::bad_input(format!("{path} {why}; give this {role} a --data folder of its own"))
         };
         let lock = File::open(&path).map_err(|error| unwritable(&path, &error))?;
-        if !lock_soon(&lock) {
+        // Some shared file systems have no locks. They are no reason to refuse to run.
+        let is_locked = || matches!(lock.try_lock(), Err(fs::TryLockError::WouldBlock));
+        if !host::await_release(path.display(), is_locked) {
             return Err(refuse("is in use by another process"));
         }
         let record = path.join(IDENTITY_FILE);
@@ -57,16 +55,4 @@ impl DataFolder {
         }?;
         Ok(Self { path, _lock: lock })
     }
-}
-
-/// Some shared file systems have no locks. They are no reason to refuse to run.
-fn lock_soon(file: &File) -> bool {
-    let start = Instant::now();
-    while let Err(fs::TryLockError::WouldBlock) = file.try_lock() {
-        if start.elapsed() > LOCK_TIMEOUT {
-            return false;
-        }
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    true
 }

@@ -1,11 +1,43 @@
 //! What this host has: its name, cores, memory and open files.
 
+use std::fmt::Display;
+use std::io::ErrorKind;
+use std::net::{TcpListener, ToSocketAddrs};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use crate::{Error, Result};
 
 /// The share of memory that holds state. A checkpoint in progress can take as much again.
 const STATE_PERCENT: u64 = 45;
+
+/// A killed process holds its ports and locks until the system has freed all its memory.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A shorter wait is not worth mentioning.
+const RELEASE_NOTICE_DELAY: Duration = Duration::from_secs(1);
+
+/// Waits while `what` is held, in case its holder is a dying predecessor. A role that gave up at
+/// once would not be started again, since its error says that the input is wrong. Returns whether
+/// it was released.
+pub(crate) fn await_release(what: impl Display, is_held: impl Fn() -> bool) -> bool {
+    let (start, mut has_said) = (Instant::now(), false);
+    while is_held() {
+        if start.elapsed() > RELEASE_TIMEOUT {
+            return false;
+        }
+        if start.elapsed() > RELEASE_NOTICE_DELAY && !std::mem::replace(&mut has_said, true) {
+            eprintln!("{what} is in use; waiting up to {RELEASE_TIMEOUT:?} for it to be released");
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    true
+}
+
+/// [Waits](await_release) for the port of `address`. Listening there may still fail.
+pub(crate) fn await_port(address: impl ToSocketAddrs + Display) {
+    let error = || TcpListener::bind(&address).err().map(|error| error.kind());
+    await_release(&address, || error() == Some(ErrorKind::AddrInUse));
+}
 
 pub(crate) fn name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()

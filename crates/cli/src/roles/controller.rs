@@ -32,6 +32,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let advertise = own_address(&args, &cluster.controllers)?;
     let listen = args.listen.clone().unwrap_or_else(|| default_listen(&advertise));
     let data = args.common.settle("controller", &cluster)?;
+    host::await_port(&listen);
     let config = Config {
         dir: data.path.clone(),
         machine: args.common.machine(),

@@ -1,6 +1,6 @@
 //! `stencil node`.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 
 use stencil_consensus::{WitnessConfig, serve_witness};
@@ -90,6 +90,7 @@ fn first_port(ports: RangeInclusive<u16>, listen: IpAddr, workers: u16) -> Resul
         return Err(Error::bad_input(format!("--ports must cover {needed} ports; widen it")));
     }
     for port in ports.take(needed) {
+        host::await_port(SocketAddr::new(listen, port));
         std::net::TcpListener::bind((listen, port)).map_err(|error| {
             Error::bad_input(format!("cannot listen on port {port}: {error}; choose other --ports"))
         })?;

@@ -146,6 +146,25 @@ fn ports_in_use_and_a_low_file_limit_are_named() {
 }
 
 #[test]
+fn roles_wait_for_the_ports_and_folders_of_a_predecessor_that_is_still_dying() {
+    let site = Site::new(1);
+    let worker: std::net::SocketAddr = free_address().parse().unwrap();
+    let ports = [&site.addresses[0], &worker.to_string()].map(std::net::TcpListener::bind);
+    std::fs::create_dir(site.path("other")).unwrap();
+    let folder = std::fs::File::open(site.path("other")).unwrap();
+    folder.lock().unwrap();
+
+    let (ip, port) = (worker.ip(), worker.port());
+    let node =
+        format!("node --data n --machine a --cores 1 --listen {ip} --ports {}-{port}", port - 1);
+    let other = "node --data other --machine b --workers 0";
+    let _roles = ["controller --data c", &node, other].map(|words| site.start(words));
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    drop((ports.map(Result::unwrap), folder));
+    site.await_connected(4);
+}
+
+#[test]
 fn a_lost_controller_is_replaced_at_a_new_address() {
     let site = Site::new(3);
     let controller =
