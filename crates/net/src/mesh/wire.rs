@@ -21,6 +21,8 @@ use crate::{Error, socket};
 pub(super) const TURN_BYTES: usize = 1 << 20;
 /// Tens of microseconds. A thread that holds the socket for longer has probably lost its CPU.
 const TURN_SPINS: usize = 2_000;
+/// A switch for trials.
+pub static NO_TURNS: AtomicBool = AtomicBool::new(false);
 const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
 pub(super) struct Wire {
@@ -82,7 +84,8 @@ impl Wire {
     /// Like [`attempt`], but first waits a moment for any call in the other direction to end.
     /// Linux would otherwise put this thread to sleep, which costs far more than that call.
     pub fn in_turn(&self, call: impl FnMut() -> io::Result<usize>) -> Result<Option<usize>, Error> {
-        let tries = std::iter::repeat_with(|| self.socket_turn.try_lock()).take(TURN_SPINS);
+        let tries = std::iter::repeat_with(|| self.socket_turn.try_lock())
+            .take(if NO_TURNS.load(Acquire) { 0 } else { TURN_SPINS });
         let _turn = tries.inspect(|_| std::hint::spin_loop()).flatten().next();
         attempt(call)
     }

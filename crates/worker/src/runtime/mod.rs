@@ -18,6 +18,7 @@ mod shared;
 mod spin_policy;
 mod tracer;
 mod transfers;
+mod trial;
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -133,6 +134,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         let meter = pauses::PauseMeter::for_this_thread();
         let mut overstaying = None;
         loop {
+            trial::update();
             let ms = meter.sleep(BACKSTOP_INTERVAL).as_millis() as u64;
             if ms >= pause_min_ms {
                 reconciled.tell_leader(FromWorker::Paused { ms });
