@@ -42,6 +42,6 @@ pub use greeting::{PROTOCOL_VERSION, Service};
 pub use halves::{Receiver, Sender};
 pub use handshake::{CONNECT_TIMEOUT, connect, connect_within};
 pub use listener::Listener;
-pub use mesh::{Event, Link, LinkTimeouts, MESH_FRAME_LIMIT, Mesh, NO_TURNS};
+pub use mesh::{Event, Link, LinkTimeouts, MESH_FRAME_LIMIT, Mesh};
 pub use outbox::Outbox;
 pub use socket::raise_file_limit;

@@ -11,7 +11,7 @@ use std::time::Instant;
 use super::inbound::{Cursor, Streams};
 use super::opening::{Introduction, MeshId, Opening};
 use super::record::RecordReader;
-use super::wire::{TURN_BYTES, Wire};
+use super::wire::{TURN_BYTES, Wire, attempt};
 use super::{Event, Link};
 use crate::Error;
 
@@ -93,7 +93,7 @@ impl MeshConnection {
         let (mut socket, mut total) = (&self.wire.socket, 0);
         while total < TURN_BYTES {
             let reading = reader.read(
-                |slices| Ok(self.wire.in_turn(|| socket.read_vectored(slices))?.unwrap_or(0)),
+                |slices| Ok(attempt(|| socket.read_vectored(slices))?.unwrap_or(0)),
                 |record| streams.on_record(*peer, &mut self.cursor, record, deliver),
             )?;
             if reading.bytes == 0 || (reading.was_short && !hangup) {

@@ -31,7 +31,6 @@ use stencil_model::Buffer;
 pub use self::link::Link;
 use self::mesh_state::MeshState;
 use self::poller::Poller;
-pub use self::wire::NO_TURNS;
 use crate::{Access, Error, Role, socket};
 
 /// The longest frame that a [`Link`] carries.

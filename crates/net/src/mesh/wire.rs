@@ -19,10 +19,6 @@ use crate::{Error, socket};
 
 /// The most that one connection sends or receives before the others get their turn.
 pub(super) const TURN_BYTES: usize = 1 << 20;
-/// Tens of microseconds. A thread that holds the socket for longer has probably lost its CPU.
-const TURN_SPINS: usize = 2_000;
-/// A switch for trials.
-pub static NO_TURNS: AtomicBool = AtomicBool::new(false);
 const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
 pub(super) struct Wire {
@@ -31,8 +27,6 @@ pub(super) struct Wire {
     registry: Arc<Registry>,
     /// Set once the opening is over. Reading needs no part of it.
     writer: OnceLock<Mutex<RecordWriter>>,
-    /// Held during a read or a write, if it can be had soon.
-    socket_turn: Mutex<()>,
     /// There is more to write, and the next event is to see to it.
     stalled: AtomicBool,
 }
@@ -44,8 +38,8 @@ impl Wire {
         token: Token,
     ) -> io::Result<Arc<Self>> {
         registry.register(&mut socket, token, INTEREST)?;
-        let (writer, socket_turn, stalled) = Default::default();
-        Ok(Arc::new(Self { socket, token, registry, writer, socket_turn, stalled }))
+        let (writer, stalled) = Default::default();
+        Ok(Arc::new(Self { socket, token, registry, writer, stalled }))
     }
 
     pub fn on_opened(&self, sealer: Sealer) {
@@ -76,18 +70,9 @@ impl Wire {
     pub fn write(&self, writer: &mut RecordWriter) -> Result<bool, Error> {
         let socket = SockRef::from(&self.socket);
         let is_done = writer.write(|slices| {
-            self.in_turn(|| socket.send_vectored_with_flags(slices, libc::MSG_NOSIGNAL))
+            attempt(|| socket.send_vectored_with_flags(slices, libc::MSG_NOSIGNAL))
         })?;
         if is_done { Ok(true) } else { self.stall().map(|()| false) }
-    }
-
-    /// Like [`attempt`], but first waits a moment for any call in the other direction to end.
-    /// Linux would otherwise put this thread to sleep, which costs far more than that call.
-    pub fn in_turn(&self, call: impl FnMut() -> io::Result<usize>) -> Result<Option<usize>, Error> {
-        let tries = std::iter::repeat_with(|| self.socket_turn.try_lock())
-            .take(if NO_TURNS.load(Acquire) { 0 } else { TURN_SPINS });
-        let _turn = tries.inspect(|_| std::hint::spin_loop()).flatten().next();
-        attempt(call)
     }
 
     /// Leaves the rest of the writing to a later poll.

@@ -6,10 +6,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::trial;
 use crate::{Affinity, Core, Engine};
 
-const TASKS_MAX: usize = 16;
+const TASKS_MAX: usize = 8;
 /// The most that a batch of several tasks is expected to take. Their halos wait for its end.
 const LENGTH_MAX: Duration = Duration::from_micros(400);
 
@@ -53,18 +52,14 @@ impl Batch {
             return false;
         }
         (self.len, self.forecast) = (1, self.tasks[0].core.forecast());
-        let scale = 1 + u32::from(trial::is_on(trial::LONG_BATCH));
-        let length_max = LENGTH_MAX * scale;
         while let Some(so_far) = self.forecast
-            && so_far + so_far / self.len as u32 <= length_max
-            && self.len < 8 * scale as usize
-            && !trial::is_on(trial::NO_BATCH)
+            && so_far + so_far / self.len as u32 <= LENGTH_MAX
             && engine.ready() > 2 * self.cores * self.len
             && let Some(BatchedTask { core, .. }) = self.tasks.get_mut(self.len)
             && engine.start(core)
         {
             let with_it = core.forecast().map(|length| so_far + length);
-            self.has_leftover = with_it.is_none_or(|length| length > length_max);
+            self.has_leftover = with_it.is_none_or(|length| length > LENGTH_MAX);
             if self.has_leftover {
                 break;
             }

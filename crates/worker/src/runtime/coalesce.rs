@@ -6,21 +6,12 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use super::trial;
-
 /// However much slack a partition has, waiting beyond this saves nothing worth having.
 const WAIT_MAX: Duration = Duration::from_millis(2);
 
 /// How long halos may wait, out of their partition's slack. The rest is for the network.
 pub fn wait_allowed(slack: Duration, is_tight: bool) -> Duration {
-    if is_tight && trial::is_on(trial::TIGHT_AT_ONCE) {
-        return Duration::ZERO;
-    }
-    (WAIT_MAX * (1 + u32::from(trial::is_on(trial::LONG_HOLD)))).min(if is_tight {
-        slack / 3
-    } else {
-        slack * 2 / 3
-    })
+    WAIT_MAX.min(if is_tight { slack / 3 } else { slack * 2 / 3 })
 }
 
 pub struct Coalescer {
@@ -88,16 +79,11 @@ impl Coalescer {
     /// More halos are likely if that task sends to the link, or if every core has a further task
     /// waiting. In that case the worker also has work to do while the peer's answer is delayed.
     pub fn release(&mut self, now: Instant, ready: usize) -> impl Iterator<Item = SocketAddr> {
-        let (running, has_backlog) =
-            (&self.running, ready >= self.running.len() && !trial::is_on(trial::NO_BACKLOG));
-        let is_idle =
-            trial::is_on(trial::IDLE_FLUSHES) && running.iter().any(|task| task.ends.is_none());
+        let (running, has_backlog) = (&self.running, ready >= self.running.len());
         let should_leave = move |held: &mut Held| {
-            is_idle
-                || !running.iter().any(|task| {
-                    task.ends_before(held.due, now)
-                        && (has_backlog || task.to.contains(&held.address))
-                })
+            !running.iter().any(|task| {
+                task.ends_before(held.due, now) && (has_backlog || task.to.contains(&held.address))
+            })
         };
         self.held.extract_if(.., should_leave).map(|held| held.address)
     }

@@ -8,13 +8,13 @@ use parking_lot::MutexGuard;
 use rustc_hash::FxHashMap;
 use stencil_net::Link;
 
+use super::TaskObserver;
 use super::batch::{Batch, BatchedTask};
 use super::coalesce;
 use super::links::Unflushed;
 use super::mail::Mail;
 use super::shared::{Shared, State};
 use super::spin_policy::SpinPolicy;
-use super::{TaskObserver, trial};
 use crate::Core;
 use crate::engine::Affinity;
 
@@ -74,7 +74,7 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
         }
         state = shared.lock_with(thread.look_for_mail());
         state.coalescer.on_ended(index, due.expect("a batch has a task"), thread.fed.drain(..));
-        if owns_cpu && (is_tight || trial::is_on(trial::ALWAYS_AWAKE)) {
+        if owns_cpu && is_tight {
             state.tight_task_ended = Some(thread.idle_since);
         }
         batch.tasks().iter_mut().for_each(|task| state.engine.finish(&mut task.core, task.elapsed));

@@ -18,7 +18,6 @@ mod shared;
 mod spin_policy;
 mod tracer;
 mod transfers;
-mod trial;
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -134,7 +133,6 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         let meter = pauses::PauseMeter::for_this_thread();
         let mut overstaying = None;
         loop {
-            trial::update();
             let ms = meter.sleep(BACKSTOP_INTERVAL).as_millis() as u64;
             if ms >= pause_min_ms {
                 reconciled.tell_leader(FromWorker::Paused { ms });

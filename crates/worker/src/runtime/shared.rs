@@ -92,9 +92,7 @@ impl Shared {
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
-        for _ in
-            0..LOCK_SPINS * if super::trial::is_on(super::trial::LONG_LOCK_SPIN) { 20 } else { 1 }
-        {
+        for _ in 0..LOCK_SPINS {
             if let Some(state) = self.state.try_lock() {
                 return state;
             }

@@ -9,8 +9,6 @@
 
 use std::time::{Duration, Instant};
 
-use super::trial;
-
 const LENGTH_MAX: Duration = Duration::from_millis(4);
 const LENGTH_STEP: Duration = Duration::from_micros(20);
 /// How often the CPU is offered to others.
@@ -53,9 +51,8 @@ impl SpinPolicy {
 
     /// Whether the core should stay awake a little longer.
     pub fn goes_on(&mut self, now: Instant) -> bool {
-        let is_alert =
-            self.alert_until.is_some_and(|until| now < until) && !trial::is_on(trial::NEVER_ALERT);
-        if !is_alert && self.is_relaxed && !trial::is_on(trial::NEVER_RELAXED) {
+        let is_alert = self.alert_until.is_some_and(|until| now < until);
+        if !is_alert && self.is_relaxed {
             return false;
         }
         if !is_alert && now - self.began >= self.length {
