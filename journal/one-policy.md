@@ -59,3 +59,5 @@ What the deleted rules were worth shows on the ring of spinning tasks. The figur
 | 2 x 8, 20 µs | 0.40, 0.43, 0.41 | **0.32, 0.31, 0.33** |
 
 The last row is the price of [sharing one socket among many cores](small-tasks.md#one-socket-for-many-cores), which separate machines always paid.
+Having the reader and the writer spin for a turn at the socket raised it only from 0.31-0.32 to 0.34-0.37, and changed nothing else, so that was not kept.
+It is in the commit "Let a connection's reader and writer take turns at the socket, rather than sleep in the kernel". The next commit has switches for most of the rules above.

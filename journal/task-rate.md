@@ -36,6 +36,7 @@ Real, with two workers of eight cores and 870 partitions on one quiet host. The 
 Polling less gained nothing, and was removed. The chosen rule searches only for a batch's first task (`crates/worker/src/runtime/batch.rs`). A batch has at most eight tasks and 400 µs,
 and grows only while every core would have twice as many left. Tasks of over 200 µs are never batched, so the ocean is not affected. In three alternating runs on another guest,
 efficiency rose from 0.779, 0.775 and 0.774 in 46e52b2 to 0.825, 0.830 and 0.833. With 20 µs tasks it rose from 0.42-0.49 to 0.57-0.59.
+On a third guest, switching batches off in the final code took 0.81-0.83 down to 0.77-0.78, and batches twice as large gained nothing.
 
 ## Two traps
 
