@@ -34,6 +34,14 @@ The ring's backlog was four tasks a core, and the others' was one. Coalescing is
 the ocean has not gained from this work. Neither other rule for spinning was better, and the last column is too noisy to rank them. The rule therefore stays as
 [noisier machines](giving-way.md) chose it, where staying awake gained the ocean ten points and cost the ring three.
 
+The ocean with fixed tiles waits most for halos, so it had a trial of its own, on 16 machines with no state. These are mean milliseconds a step over 15 or 16 turns, with their standard errors.
+
+| The policy | No clause for a backlog | An idle core sends everything | Tight halos never wait | Both of those | Always stay awake |
+|---|---|---|---|---|---|
+| **31.6** ± 0.3 | 32.3 ± 0.6 | 33.9 ± 1.1 | 32.1 ± 0.3 | 32.5 ± 0.5 | 32.4 ± 0.5 |
+
+The ideal is 20 ms. Sending sooner does not shorten those waits, which are [the bound that latency sets](latency.md) between two costly partitions.
+
 ## On one host
 
 Real, on a 32-core guest that ran nothing else. Four workers of two cores ran real kernels on eight CPUs, which their controllers shared. The figures are microseconds a step, in two runs.
