@@ -65,6 +65,7 @@ impl Lab {
 
     /// Flips one bit in each of these copies that is there. `place` picks which.
     pub fn corrupt(&self, machine: &str, packs: &[Pack], place: u64) {
+        self.await_sightings(machine, packs);
         self.note(&format!("damage {machine} by corrupting {} copies", packs.len()));
         for &pack in packs {
             let file = File::options().read(true).write(true).open(self.copy_of(pack, machine));
@@ -97,6 +98,20 @@ impl Lab {
     pub fn unfill(&self, host: &str) {
         self.note(&format!("heal the full disk of {host}"));
         fs::remove_file(self.disk(host).join("filler")).unwrap();
+    }
+
+    /// Gives the machine's watcher time to read copies that have only just been written. If it first
+    /// saw one after the damage, the check could not tell that it had ever been sound.
+    fn await_sightings(&self, machine: &str, packs: &[Pack]) {
+        let path = self.audit_folder().join(format!("disks-{machine}.jsonl"));
+        // The watcher may be down or paused.
+        for _ in 0..100 {
+            let log = fs::read_to_string(&path).unwrap_or_default();
+            if packs.iter().all(|pack| log.contains(&serde_json::to_string(pack).unwrap())) {
+                return;
+            }
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
     }
 
     pub(super) fn make_disk(&self, host: &str) {
