@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use stencil_model::Structure;
 use stencil_placement::{Placement, Rearrangement};
 use stencil_protocol::worker::{Loads, Report};
-use stencil_protocol::{Position, RankId};
+use stencil_protocol::{ASSUMED_BYTES_PER_MS, Position, RankId};
 
 use crate::plan::{Plan, Planner};
 use crate::trial::Trial;
@@ -15,7 +15,8 @@ use crate::window::{History, Span, Watch, Window};
 const GAIN_MIN: f64 = 0.02;
 /// and this many times its stall, since predictions are hopeful and it may have to be undone.
 const PAYBACK: f64 = 2.0;
-/// Ranks do uneven work for a checkpoint, so during one an excess must be this much larger.
+/// Ranks do uneven work for a checkpoint, so an excess must be larger by this, times the share of
+/// the time that was spent saving.
 const SAVING_MARGIN: f64 = 0.25;
 /// An imbalance is expected to last this many times as long as it has been seen.
 const PERSISTENCE: f64 = 2.0;
@@ -39,8 +40,9 @@ const YOUNG_WINDOWS: u32 = 32;
 const EVEN_PEAK: f64 = 1.1;
 /// A sample that is not complete in this time is dropped.
 const SAMPLE_TIMEOUT_MS: f64 = 5e3;
-/// The rate of a transfer until one has been measured. It has the network and the cores to itself.
-const TRANSFER_BYTES_PER_MS: f64 = 200e3;
+/// The rate of a transfer until one has been measured. Unlike a checkpoint, it has the network and
+/// the cores to itself.
+const TRANSFER_BYTES_PER_MS: f64 = 2.0 * ASSUMED_BYTES_PER_MS as f64;
 
 /// What the leader knows of a job at one moment.
 #[derive(Clone, Copy)]
@@ -209,7 +211,7 @@ impl Balancer {
             self.proof_iterations /= 2.0;
         }
         let scattered = if now.placement.is_scattered() { PROOF_ITERATIONS_SCATTERED } else { 0.0 };
-        let margin = GAIN_MIN + span.noise + SAVING_MARGIN * f64::from(span.whole.has_saved);
+        let margin = GAIN_MIN + span.noise + SAVING_MARGIN * window.saving_ms / window.wall_ms;
         let is_proven = span.whole.iterations >= self.proof_iterations.max(scattered);
         let is_free = self.trial.as_ref().is_none_or(|trial| trial.is_outdated(load_ms))
             && self.placed.inquiry.is_none();
@@ -233,8 +235,7 @@ impl Balancer {
         self.placed.inquiry.take_if(|it| !it.awaited.is_empty() && is_late(it.since_ms));
         let inquiry = self.placed.inquiry.as_mut().filter(|it| it.awaited.is_empty())?;
         let plan = inquiry.planner.advance()?;
-        let Inquiry { span, .. } = self.placed.inquiry.take()?;
-        self.decide(span, plan, now)
+        self.placed.inquiry.take().and_then(|inquiry| self.decide(inquiry.span, plan, now))
     }
 
     /// Advises a patch if one pays: scattering if that is cheap, and otherwise the planner's moves.

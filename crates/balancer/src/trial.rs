@@ -47,7 +47,7 @@ impl Trial {
         // turned slow, if its load is still below the one that undoing the patch would bring back.
         let load_ms = window.peak() * window.mean_load_ms();
         let is_slowed = self.is_outdated(load_ms) && load_ms < self.before_ms;
-        let is_excused = is_slowed || (window.has_saved && !self.before.has_saved);
+        let is_excused = is_slowed || (window.saving_ms > 0.0 && self.before.saving_ms == 0.0);
         self.watched_ms += window.wall_ms;
         if self.reversal.is_some() && (with_ms < without_ms || !is_excused) {
             self.saved_ms += (without_ms - with_ms) * window.iterations;

@@ -21,8 +21,8 @@ pub(crate) struct Window {
     busy_ms: BTreeMap<RankId, f64>,
     /// The job's task time, divided by all its cores.
     mean_ms: f64,
-    /// Whether a checkpoint was being written at any time.
-    pub has_saved: bool,
+    /// The part of it that lies in windows during which a checkpoint was being written.
+    pub saving_ms: f64,
     /// It was merged from 2^level of the shortest windows.
     pub level: u32,
 }
@@ -66,7 +66,7 @@ impl Window {
         self.wall_ms += later.wall_ms;
         self.ungranted_ms += later.ungranted_ms;
         self.mean_ms += later.mean_ms;
-        Self { has_saved: self.has_saved || later.has_saved, level: self.level + 1, ..self }
+        Self { saving_ms: self.saving_ms + later.saving_ms, level: self.level + 1, ..self }
     }
 }
 
@@ -201,7 +201,7 @@ impl Watch {
         }
         let opened = self.opened.replace((now.time_ms, now.iterations));
         let has_saved = std::mem::replace(&mut self.has_saved, now.is_saving);
-        let mut window = Window { has_saved, ungranted_ms: f64::MAX, ..Window::default() };
+        let mut window = Window { ungranted_ms: f64::MAX, ..Window::default() };
         let mut all_cores = 0.0;
         self.ranks.retain(|&rank, _| now.placement.contains(rank));
         for (&rank, marks) in &mut self.ranks {
@@ -219,8 +219,9 @@ impl Watch {
         let (opened_ms, first_iteration) = opened?;
         window.iterations = now.iterations.checked_sub(first_iteration)? as f64;
         window.wall_ms = now.time_ms - opened_ms;
+        window.saving_ms = if has_saved { window.wall_ms } else { 0.0 };
         window.mean_ms /= all_cores;
-        let is_complete = window.busy_ms.len() == now.placement.ranks().len();
-        (is_complete && window.mean_ms > 0.0).then_some(window)
+        (window.busy_ms.len() == now.placement.ranks().len() && window.mean_ms > 0.0)
+            .then_some(window)
     }
 }
