@@ -52,9 +52,10 @@ impl Trial {
         if self.reversal.is_some() && (with_ms < without_ms || !is_excused) {
             self.saved_ms += (without_ms - with_ms) * window.iterations;
         }
-        let has_harmed = -self.saved_ms > self.stall_ms.max(LOSS_MIN_MS);
-        let reversal =
-            self.reversal.take_if(|_| has_harmed && self.watched_ms >= WATCHED_MIN_MS)?;
+        // The loss must also outweigh the time that was seen lost to the imbalance before the patch.
+        let evidence_ms = self.before.wall_ms * (self.before_ms / self.expected_ms - 1.0);
+        let is_harm = -self.saved_ms > self.stall_ms.max(LOSS_MIN_MS).max(evidence_ms);
+        let reversal = self.reversal.take_if(|_| is_harm && self.watched_ms >= WATCHED_MIN_MS)?;
         self.stall_ms *= 2.0;
         self.expected_ms = self.before_ms;
         let reason = format!(
