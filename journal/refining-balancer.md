@@ -70,7 +70,7 @@ Partitions moved at 210 to 490 MB/s a worker on one cluster and at 70 to 200 on 
 ## What failed
 
 - **Undoing by the clock alone.** In two runs of twelve a machine began to stutter just after the ocean's first patch. Steps took longer than before it, the patch was undone, and goodput fell to 0.31 and 0.35.
-  Time is no longer held against a patch while some worker is far busier than planned, but less busy than the one that undoing would bring back.
+  Time is no longer held against a patch while some worker is far busier than planned, if undoing would give that worker more, or would bring back a still busier one.
 - **One verdict from a short window** also undid a harmless patch. The trial now keeps a running account, and undoes a patch only once it has lost as much as undoing costs.
   On emulated machines whose speeds waver, that still undid a good patch in two runs of six, so the loss must also exceed what the imbalance was seen to lose.
 - **Chasing moving loads** (in the model of `crates/balancer/tests`): 24 patches in a minute left ragged regions and ran 10% slower than with no balancer. Each patch now doubles the evidence that the next needs.

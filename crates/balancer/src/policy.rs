@@ -34,9 +34,11 @@ const NEW_LOAD: f64 = 1.1;
 /// at most this many iterations.
 const SCATTER_OVERHEAD_MAX: f64 = 0.035;
 const SCATTER_ITERATIONS_MAX: f64 = 8.0;
+/// With fewer partitions for each rank than this, a scattered share is too poor a sample.
+const SCATTER_PARTITIONS_MIN: usize = 4;
 /// Grants stay short for this many windows under a new placement, unless the highest load is below
 /// this multiple of the mean.
-const YOUNG_WINDOWS: u32 = 32;
+const YOUNG_WINDOWS: u64 = 32;
 const EVEN_PEAK: f64 = 1.1;
 /// A sample that is not complete in this time is dropped.
 const SAMPLE_TIMEOUT_MS: f64 = 5e3;
@@ -110,7 +112,7 @@ pub struct Balancer {
 struct Placed {
     iteration: u64,
     history: History,
-    windows: u32,
+    windows: u64,
     /// Whether it has been seen to be even, or is no longer young.
     is_settled: bool,
     inquiry: Option<Inquiry>,
@@ -187,8 +189,9 @@ impl Balancer {
     }
 
     fn on_window(&mut self, window: &Window, now: &Situation) -> Option<Advice> {
-        self.placed.windows = self.placed.windows.saturating_add(1);
-        self.placed.is_settled = self.placed.windows > YOUNG_WINDOWS || window.peak() < EVEN_PEAK;
+        let is_even = window.relative_load(window.busiest()) < EVEN_PEAK;
+        self.placed.windows += 1;
+        self.placed.is_settled = is_even || self.placed.windows > YOUNG_WINDOWS;
         if let Some((plan, reason)) = self.trial.as_mut().and_then(|it| it.on_window(window)) {
             self.proof_iterations *= 4.0;
             return Some(Advice::Rearrange { plan, reason });
@@ -240,28 +243,25 @@ impl Balancer {
 
     /// Advises a patch if one pays: scattering if that is cheap, and otherwise the planner's moves.
     fn decide(&mut self, span: Span, plan: Plan, now: &Situation) -> Option<Advice> {
-        let window = &span.recent;
+        let (window, ranks) = (&span.recent, now.placement.ranks().len());
         let refined = (span.gain(plan.before_ms, plan.after_ms), plan.transfer_bytes as f64);
-        let scattered = (
-            span.gain(plan.before_ms, plan.scattered_ms) - plan.scattering_overhead,
-            now.state_bytes as f64 / now.placement.ranks().len() as f64,
-        );
+        let even_gain = span.gain(plan.before_ms, plan.scattered_ms) - plan.scattering_overhead;
+        let scattered = (even_gain, now.state_bytes as f64 / ranks as f64);
         let scatters = now.may_scatter
             && !self.has_scattered
+            && now.structure.partitions().len() >= SCATTER_PARTITIONS_MIN * ranks
             && scattered.0 > refined.0 / 2.0
             && plan.scattering_overhead < SCATTER_OVERHEAD_MAX
             && self.stall_ms(scattered.1, window) < SCATTER_ITERATIONS_MAX * window.period_ms();
-        let expected_ms = if scatters { plan.scattered_ms } else { plan.after_ms };
         let (gain, bytes) = if scatters { scattered } else { refined };
         let (stall_ms, period_ms) = (self.stall_ms(bytes, window), window.period_ms());
         if !self.pays(gain, stall_ms, &span, now) {
             return None;
         }
-        let plan = if scatters {
-            now.placement.scatter(now.structure)
-        } else {
-            Rearrangement { moves: plan.moves, measured: true, ..Rearrangement::default() }
-        };
+        // A scattering is held to the planner's result too, so that a poor one blocks nothing.
+        let Plan { moves, after_ms: expected_ms, .. } = plan;
+        let refinement = Rearrangement { moves, measured: true, ..Rearrangement::default() };
+        let plan = if scatters { now.placement.scatter(now.structure) } else { refinement };
         let reason = format!(
             "balancing: the busiest worker had {:.0}% more to do than the mean; {} moves{} should \
              save {:.1}% of each iteration, for a stall of {stall_ms:.0} ms",

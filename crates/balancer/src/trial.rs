@@ -44,9 +44,10 @@ impl Trial {
         let growth = (window.mean_load_ms() / self.before.mean_load_ms()).max(1.0);
         let (without_ms, with_ms) = (self.before.iteration_ms() * growth, window.iteration_ms());
         // A checkpoint would have cost time without the patch too. So would a machine that has
-        // turned slow, if its load is still below the one that undoing the patch would bring back.
-        let load_ms = window.peak() * window.mean_load_ms();
-        let is_slowed = self.is_outdated(load_ms) && load_ms < self.before_ms;
+        // turned slow, if undoing would give it more work, or would bring back a still higher load.
+        let (rank, load_ms) = (window.busiest(), window.load_ms(window.busiest()));
+        let undoing_hurts = self.before.relative_load(rank) > 1.0 || load_ms < self.before_ms;
+        let is_slowed = self.is_outdated(load_ms) && undoing_hurts;
         let is_excused = is_slowed || (window.saving_ms > 0.0 && self.before.saving_ms == 0.0);
         self.watched_ms += window.wall_ms;
         if self.reversal.is_some() && (with_ms < without_ms || !is_excused) {

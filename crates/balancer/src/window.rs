@@ -48,13 +48,13 @@ impl Window {
         self.busy_ms.get(&rank).unwrap_or(&self.mean_ms) / self.iterations
     }
 
-    /// The highest load over the mean load.
-    pub fn peak(&self) -> f64 {
-        self.busy_ms.values().copied().fold(0.0, f64::max) / self.mean_ms
+    /// The rank with the highest load.
+    pub fn busiest(&self) -> RankId {
+        self.busy_ms.iter().max_by(|a, b| a.1.total_cmp(b.1)).map_or(RankId(0), |(&rank, _)| rank)
     }
 
     /// The load of `rank` over the mean load.
-    fn relative_load(&self, rank: RankId) -> f64 {
+    pub fn relative_load(&self, rank: RankId) -> f64 {
         self.load_ms(rank) / self.mean_load_ms()
     }
 
