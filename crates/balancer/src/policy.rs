@@ -225,7 +225,9 @@ impl Balancer {
         let held = now.placement.partitions(span.busiest).len() as f64;
         let held_bytes = now.state_bytes as f64 * held / now.structure.partitions().len() as f64;
         let stall_ms = self.stall_ms(held_bytes * span.excess / (1.0 + span.excess), window);
-        let gain = span.gain(load_ms, window.mean_load_ms());
+        // A rank with fewer partitions than cores takes longer than its load for each core suggests.
+        let sparsity = (now.placement.capacity(span.busiest).weight() as f64 / held).max(1.0);
+        let gain = span.gain(sparsity * load_ms, sparsity * window.mean_load_ms());
         span.excess > margin
             && is_proven
             && is_free

@@ -119,7 +119,7 @@ impl History {
     pub fn add(&mut self, newest: &Window) -> Vec<Span> {
         let (mut spans, mut recent) = (Vec::new(), newest.clone());
         while let Some(early) = self.windows.pop_if(|early| early.level == recent.level) {
-            let (mut busiest, mut peak, mut squares) = (RankId::default(), 0.0, 0.0);
+            let (mut busiest, mut peak, mut squares) = (newest.busiest(), 0.0, 0.0);
             for &rank in recent.busy_ms.keys() {
                 let [first, second, last] =
                     [&early, &recent, newest].map(|w| w.relative_load(rank));

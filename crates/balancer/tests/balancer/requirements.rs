@@ -1,7 +1,7 @@
 //! What the balancer must do. Each bound comes from the requirement that `docs/balancing.md` lists
 //! under the same number, and not from what the code happens to reach.
 
-use stencil_model::{Change, PartitionId};
+use stencil_model::{Change, Edit, PartitionId};
 use stencil_placement::RankId;
 
 use crate::run::Run;
@@ -176,5 +176,22 @@ fn r6_one_patch_gives_machines_that_differ_from_the_start_shares_by_their_speed(
     for rank in run.placement.ranks() {
         let time = run.placement.partitions(rank).len() as f64 * slowness(rank);
         assert!(time < 1.2 * 320.0 / speed, "{rank} takes {time}");
+    }
+}
+
+/// Scattering once gave the slow machine its partition back, and then blocked every other patch.
+#[test]
+fn r6_with_fewer_partitions_than_workers_a_slow_machine_is_left_empty() {
+    for slowness in [1.5, 2.0, 4.0] {
+        let mut world = World::named("ring", 4, 1);
+        let remove = (2..80).map(PartitionId).collect();
+        world.structure.apply(&Change::Edit(Edit { remove, ..Edit::default() }));
+        world.work = Box::new(|_, _, _| 20.0);
+        let mut run = Run::new(world);
+        let slow = run.placement.owner(PartitionId(0)).unwrap();
+        run.world.slowness = Box::new(move |at, _| if at == slow.index() { slowness } else { 1.0 });
+        run.until(400);
+        assert!(run.patches.iter().all(|it| !it.2.contains("scatter")), "{:?}", run.patches);
+        assert!(run.placement.partitions(slow).is_empty(), "{slowness}: {:?}", run.patches);
     }
 }
