@@ -67,6 +67,18 @@ the pace of its most disturbed machine, so it paid first for the quick ones and 
 So the control loop is gone. It also made saves quick when something waited for them, so the schedule now gives those a deadline of zero. What we gave up: on a fast and
 quiet network a routine save takes its whole deadline, at most 24 s by default, where it would have been done sooner. We had no such network to measure.
 
+On 56 machines that pace looked no better than the old one, and disturbed half of the run. So four paces took turns in one run on 16 machines, with a save every 16 s.
+Without saves that time held about 540 steps. This run's digest was not checked.
+
+| Pace | Steps in each 16 s | Mean seconds lost |
+|---|---|---|
+| Evenly over 10 s | 458, 456, 472, 480, 488, 488 | 2.0 |
+| The same, striped | 465, 472, 472, 488, 472 | 2.0 |
+| **Evenly over 4 s, striped** | 464, 496, 496, 496, 496 | **1.5** |
+| As fast as possible (3.4-4.1 s), striped | 448, 504, 480, 480, 512 | 1.7 |
+
+So the slowest pace is not the cheapest. A save now takes a fifth of a fixed interval, not half, and is striped sooner. The pace of a job with no fixed interval was not tried again.
+
 ## Pausing against saving in the background
 
 Forced to save in the background at full size, before striping, saves took 42, 62, 56 and 46 s. They ran back to back, and the cap held the job in each. 4,000 steps did not finish in 260 s, which

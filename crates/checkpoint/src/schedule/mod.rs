@@ -258,10 +258,10 @@ impl Schedule {
         if is_awaited || history_bytes > Demand::HISTORY_BYTES_EARLY { 0 } else { deadline_ms }
     }
 
-    /// Whether a checkpoint with this deadline is too large for one link to carry in time.
+    /// Whether a checkpoint with this deadline would take more than half of one link.
     pub fn needs_stripes(&self, deadline_ms: u32) -> bool {
         self.load.machine_bytes_max / ASSUMED_BYTES_PER_MS
-            > u64::from(deadline_ms).max(SAVE_FIXED_MS)
+            > u64::from(deadline_ms / 2).max(SAVE_FIXED_MS)
     }
 
     /// Notes that some worker has yet to reach the pending checkpoint's order. A kernel may run
@@ -460,7 +460,7 @@ impl Schedule {
     fn deadline_ms(&self) -> u64 {
         let gentle_ms = self.load.machine_bytes_max / DEADLINE_BYTES_PER_MS;
         let cap_ms = self.cap_ms.or(self.fixed_ms.is_none().then_some(DEFAULT_LIMIT_MS));
-        let limits_ms = [cap_ms.map(|ms| ms / 5 * 2), self.fixed_ms.map(|ms| ms / 2)];
+        let limits_ms = [cap_ms.map(|ms| ms / 5 * 2), self.fixed_ms.map(|ms| ms / 5)];
         // A retry is late already.
         let deadline_ms = limits_ms.into_iter().flatten().fold(gentle_ms, u64::min);
         deadline_ms >> self.misses.min(2)

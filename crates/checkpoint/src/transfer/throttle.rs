@@ -1,7 +1,7 @@
 //! Spreads a transfer evenly over the time that it may take.
 //!
 //! Halos wait behind bulk data, and a job goes at the pace of its most disturbed machine. So a
-//! checkpoint costs least when every machine sends slowly, and all finish together.
+//! checkpoint costs least when every machine sends steadily, and all finish together.
 //! `journal/striped-checkpoints.md` compares this with sending as fast as round trips allow.
 
 use std::time::Duration;
