@@ -26,6 +26,8 @@ pub(crate) struct Trial {
     /// The time since the patch, and how much less that is than it would have been without it.
     watched_ms: f64,
     saved_ms: f64,
+    /// How much less task time the busiest rank has had meanwhile than it would have had.
+    relieved_ms: f64,
     /// The busiest rank's load before the patch, and what it should be now.
     before_ms: f64,
     expected_ms: f64,
@@ -52,9 +54,13 @@ impl Trial {
         self.watched_ms += window.wall_ms;
         if self.reversal.is_some() && (with_ms < without_ms || !is_excused) {
             self.saved_ms += (without_ms - with_ms) * window.iterations;
+            self.relieved_ms += (self.before_ms * growth - load_ms) * window.iterations;
         }
-        // The loss must also outweigh the time that was seen lost to the imbalance before the patch.
-        let evidence_ms = self.before.wall_ms * (self.before_ms / self.expected_ms - 1.0);
+        // The clock is compared with a few moments that may have been calm, while the imbalance that
+        // undoing brings back is certain. So the loss must also outweigh the time that was seen lost
+        // to it before the patch, and the relief that has been measured since.
+        let seen_ms = self.before.wall_ms * (self.before_ms / self.expected_ms - 1.0);
+        let evidence_ms = seen_ms.max(self.relieved_ms);
         let is_harm = -self.saved_ms > self.stall_ms.max(LOSS_MIN_MS).max(evidence_ms);
         let reversal = self.reversal.take_if(|_| is_harm && self.watched_ms >= WATCHED_MIN_MS)?;
         self.stall_ms *= 2.0;
