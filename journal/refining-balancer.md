@@ -73,6 +73,9 @@ Partitions moved at 210 to 490 MB/s a worker on one cluster and at 70 to 200 on 
   Time is no longer held against a patch while some worker is far busier than planned, if undoing would give that worker more, or would bring back a still busier one.
 - **One verdict from a short window** also undid a harmless patch. The trial now keeps a running account, and undoes a patch only once it has lost as much as undoing costs.
   On emulated machines whose speeds waver, that still undid a good patch in two runs of six, so the loss must also exceed what the imbalance was seen to lose.
+- **Even that was not enough.** On 16 noisy machines the ocean's good first patch was undone after 15 s in two runs of three, and goodput was 0.38, 0.45 and 0.34 against 0.44, 0.51 and 0.52
+  for 80b0278. The clock is compared with a fraction of a second before the patch, which may have been calm. A first remedy asked for evidence in proportion to half the time watched, and failed the test
+  of being within 2% of no balancer. Now the loss must also exceed the measured relief of the busiest worker. The price is that a patch which evens the load, and does less harm than that, is kept.
 - **Chasing moving loads** (in the model of `crates/balancer/tests`): 24 patches in a minute left ragged regions and ran 10% slower than with no balancer. Each patch now doubles the evidence that the next needs.
 - **Emptying a slow machine** hid its speed, so it was refilled and emptied again. It now keeps partitions that take up to a tenth longer than the target.
 

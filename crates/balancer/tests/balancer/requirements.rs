@@ -195,3 +195,16 @@ fn r6_with_fewer_partitions_than_workers_a_slow_machine_is_left_empty() {
         assert!(run.placement.partitions(slow).is_empty(), "{slowness}: {:?}", run.patches);
     }
 }
+
+#[test]
+fn r3_a_good_patch_is_kept_when_the_network_turns_slow_just_after_it() {
+    let mut run = start("ocean+shared", 16);
+    let before_ms = run.until(8).now_ms / 8.0;
+    assert_eq!(run.until(16).patches.len(), 1);
+    // Halos now take so long that iterations are slower than before the patch, under any placement.
+    run.world.hidden_link_ms = 1.4;
+    let since_ms = run.until(40).now_ms;
+    let after_ms = (run.until(600).now_ms - since_ms) / 560.0;
+    assert!(after_ms > 1.05 * before_ms, "{before_ms} ms before, and {after_ms} ms after");
+    assert!(run.patches.iter().all(|patch| !patch.2.contains("undoing")), "{:?}", run.patches);
+}
