@@ -246,8 +246,7 @@ impl Planner {
                 && capacity.holds(bytes + gained.bytes - lost.bytes)
         };
         let pairs = pairs.filter(|&(out, back)| fits(to, out, back) && fits(from, back, out));
-        let chosen = best(pairs, |(out, back)| out.pull + back.pull);
-        let Some((out, back)) = chosen else { return false };
+        let Some((out, back)) = best(pairs, |(a, b)| a.pull + b.pull) else { return false };
         self.accept(out, from, to);
         self.accept(back, to, from);
         true
