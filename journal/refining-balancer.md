@@ -67,6 +67,20 @@ With fixed tiles, in seed 1: the patch is logged 0.6 s after the job starts and 
 
 Partitions moved at 210 to 490 MB/s a worker on one cluster and at 70 to 200 on another. At full size that is a stall of 5 to 17 s, which a job of 480 steps does not win back.
 
+## On 56 machines
+
+These were noisy, and **the aims of 0.60 and 0.72 were missed.** The runs had 1,200 steps and a checkpoint every 20 s. Figures are shares of all core time, for seeds 1 and 2.
+The fixed tiles' digests agreed between the versions, and the automatic ones were not checked.
+
+| | Goodput | Halo waits | Imbalance | Checkpoints and moves | Tasks running long |
+|---|---|---|---|---|---|
+| 80b0278 | 0.27, 0.48 | 0.26, 0.33 | 0.28, 0.10 | 0.15, 0.05 | 0.04, 0.04 |
+| Fixed tiles | 0.43, 0.42 | 0.31, 0.38 | 0.14, 0.12 | 0.08, 0.03 | 0.04, 0.05 |
+| Automatic tiles | 0.63, 0.57 | 0.13, 0.12 | 0.12, 0.14 | 0.04, 0.12 | 0.07, 0.06 |
+
+The first patch was logged within a second every time. Later ones were for single machines with 9 to 84% too much to do, probably from stolen CPU time.
+A ring of 24,000 partitions ran 4.3 million tasks a second with the balancer on, and its leader used 0.11 cores.
+
 ## What failed
 
 - **Undoing by the clock alone.** In two runs of twelve a machine began to stutter just after the ocean's first patch. Steps took longer than before it, the patch was undone, and goodput fell to 0.31 and 0.35.
@@ -83,6 +97,11 @@ Partitions moved at 210 to 490 MB/s a worker on one cluster and at 70 to 200 on 
 
 **The aim of never being 2% worse than with no balancer is missed.** In the model, a fast-moving load whose halos have costs that nothing reports is 4% worse, and
 its test allows 6%. On real machines, before the prediction allowed for noise, a tracer job of 17 s lost 3 s to a patch that gained nothing.
+
+On emulated machines that differ 2.5-fold, steps settle at 1.4 to 1.6 times the best, against an aim of 1.25, and at 1.5 even when speeds hold still. That is two of the slow machines' tasks in a row, so
+we suspect that those machines keep nine to eleven long partitions for eight cores. Reserving a whole core for a partition that takes over half of a step is the next thing to try.
+[The performance page](../docs/performance.md#the-balancer) lists the moving loads that are worse than before. Tripling the halo cost that scattering may add did not help them.
+We suspect that steep hot regions are taken for slow machines, which makes scattering look useless.
 
 `placement="auto"` does not choose from the round trip before the first launch. Whether scattering is cheap depends on how long tasks take, which is not known then, and
 an even ring of short tasks must stay compact. It decides after about ten iterations instead, which a job of a hundred iterations notices.
