@@ -91,5 +91,5 @@ above and also made the model's hot regions wider, so today's `study` test print
 ## Later
 
 Noisy machines needed more care: see [wary-balancer.md](wary-balancer.md). It also aims patches ahead of a drift. With real kernels on an idle
-machine (6 workers of 4 cores), drift then gave 0.933, 0.945 and 0.930, and a slow worker 0.909, 0.950 and 0.926 (`bench/results/balance-spin.txt`).
+machine (6 workers of 4 cores), drift then gave 0.933, 0.945 and 0.930, and a slow worker 0.909, 0.950 and 0.926 (`bench/results/balance-spin.txt` in commit 46e52b2).
 Before, the one undisturbed run with drift gave 0.900. Emulated on a busy host, drift still gives only 0.855 to 0.874, and a slow worker 0.810 to 0.904.

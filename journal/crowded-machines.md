@@ -4,7 +4,7 @@
 aims at efficiency 0.90, and had reached 0.707 on 8 machines. We expected the cost of packets to be the cause.
 
 Every figure is emulated, from 80 workers on four 8-core virtual machines, in runs of 3 to 13 s with the options taken in turn.
-The balancer was off. The runs are in `bench/results/transport-4-machines.jsonl`, and every digest matches the reference.
+The balancer was off. The runs are in `bench/results/transport-4-machines.jsonl` in commit 46e52b2, and every digest matches the reference.
 
 **What the profile shows.** A machine is about 60% busy, at 65 to 75 µs a task. Sending takes about 8% of the machine, the tunnels
 and their kernel threads 8%, encryption 0.5%, and sleeping and switching threads more than any of those. The largest losses are

@@ -102,8 +102,8 @@ other two parts, so nothing holds those.
 
 The benchmarks of `bench/recovery.sh`, on one host: real processes and faults, with emulated cores. The
 32-core host was very busy (load average 140 to 300), and four series ran at once. Three runs, the
-worst shown; all are in [recovery.jsonl](../bench/results/recovery.jsonl). An
-[earlier series](../bench/results/recovery-earlier.jsonl) was stopped when the load average reached 380.
+worst shown; all are in `recovery.jsonl` in 46e52b2. An
+earlier series (`recovery-earlier.jsonl` in 46e52b2) was stopped when the load average reached 380.
 
 | Fault | Aim | Worst | Earlier series | Calmer host, all three runs |
 |---|---|---|---|---|
@@ -119,6 +119,6 @@ worst shown; all are in [recovery.jsonl](../bench/results/recovery.jsonl). An
 
 On the busy host the 84 MB runs spread from 0.9 to 4.4 s. The last column repeats them and the leader's
 at a load average of 7 to 17, with a release build and two series at once
-([recovery-quiet.jsonl](../bench/results/recovery-quiet.jsonl)). That host was not idle, and we did not time
+([recovery.jsonl](../bench/results/recovery.jsonl)). That host was not idle, and we did not time
 the data apart. The memory runs had their stores on
 tmpfs, and include no rollback.

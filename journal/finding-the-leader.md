@@ -54,5 +54,5 @@ two commits, in three runs. After a rollback it includes replaying up to a secon
 | Node killed | 1.38 to 1.67 | 1 |
 | Node stopped | 3.20 to 3.31 | 1 |
 
-With 1,200 workers on 60 nodes of one quiet host, a new leader [commits within 1.4 s](../docs/performance.md#failover-at-1200-workers-emulated).
+With 1,200 workers on 60 nodes of one quiet host, a new leader [commits within 1.4 s](earlier-results.md#failover-at-1200-workers-emulated).
 Not measured: a failover on 1,200 separate machines.

@@ -7,7 +7,7 @@ Since this was written, [large saves are striped, the throttle paces evenly, and
 
 All figures are **real**, on shared virtual machines of 8 cores whose traffic passes through tunnels on those same cores.
 A machine sends 200-330 MB/s at most, and the worst of eight often loses 10-40% of its CPU. So differences under about five points mean nothing
-unless they repeated. The runs are in `bench/results/full-size.jsonl` and `checkpoint-floor.txt`, and every digest matches the reference run.
+unless they repeated. The runs are in `bench/results/full-size.jsonl` in commit 46e52b2 and `checkpoint-floor.txt`, and every digest matches the reference run.
 
 ## The floor is 6.4 s, and it is the network's
 

@@ -75,7 +75,7 @@ In other batches, 60% of the slack for tight partitions too cost the ocean two p
 
 ## At 56 workers
 
-The ring fell to 0.63, and the ocean to 0.52 ([every run](../docs/performance.md#the-main-job-on-separate-machines)). During the
+The ring fell to 0.63, and the ocean to 0.52 ([every run](earlier-results.md#the-main-job-on-separate-machines)). During the
 ring, a dozen machines lost 12-36% of their CPU at times; during the ocean, whose cores mostly stayed awake, few did. We guessed at a
 vicious circle: a worker that waits for a slow one sleeps, loses its place on the host, and becomes the next slow one. So in commit d442c6d a core
 stays awake whenever it was idle for over a ninth of the last half second. That covers the tight partitions too, and needs no shared state.
@@ -87,7 +87,7 @@ stays awake whenever it was idle for over a ninth of the last half second. That 
 
 **The guess was wrong, or not the whole story.** With every CPU awake, some machines still lost 25-35% for a minute at a time. Their hosts
 were simply busy, and the quiet ocean had been a quiet moment. On five calm machines, in turn, the ring with no state gave 0.922, 0.903 and 0.900
-with the wider rule, and 0.941, 0.934 and 0.925 with the first. So **we went back to the first**. (`bench/results/machines-5-baseline.jsonl`. The two
+with the wider rule, and 0.941, 0.934 and 0.925 with the first. So **we went back to the first**. (`bench/results/machines-5-baseline.jsonl` in commit 46e52b2. The two
 builds differed in a few other commits, none meant to touch a busy core.)
 
 ## What failed, and wrong guesses

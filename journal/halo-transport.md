@@ -64,7 +64,7 @@ connection. That costs one round trip, once. It answers the three objections abo
   what is received.
 
 **Figures.** Four 8-core virtual machines with noisy neighbours, old and new alternately
-(`bench/results/transport-4-machines.jsonl`). Packets are for one machine, over the range of machines and runs.
+(`bench/results/transport-4-machines.jsonl` in commit 46e52b2). Packets are for one machine, over the range of machines and runs.
 
 | | A connection each way | One connection |
 |---|---|---|

@@ -78,7 +78,7 @@ With no faults and a checkpoint every 5 s (`bench/local_recovery_cost.py`):
 | peak MiB | 13 | 315, 177, 172 |
 
 **On separate machines** (real; the ocean on 7 workers of 8 cores and a spare, 16 MiB a partition, about 18 s after a
-checkpoint began), a rollback lost 19.4, 22.1 and 19.5 s, and a local recovery 12.9, 12.8 and 10.3 (`bench/results/recovery-8-machines.jsonl`).
+checkpoint began), a rollback lost 19.4, 22.1 and 19.5 s, and a local recovery 12.9, 12.8 and 10.3 (`bench/results/recovery-8-machines.jsonl` in commit 46e52b2).
 That is 40% less, rather than a quarter: there the job waits for the network, and a replay on two or three workers does so less.
 
 ## The choice

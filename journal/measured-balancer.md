@@ -21,7 +21,7 @@ type, and about 20 constants of its models are still in their own files.
 
 ## Results
 
-On one host, see [the table](../docs/performance.md#the-balancer). For slow networks, placements of an ocean on 56 workers were fed to
+On one host, see [the table](earlier-results.md#the-balancer). For slow networks, placements of an ocean on 56 workers were fed to
 a separate task-by-task model that had been fitted to real machines (**projected**, three seeds, moves not charged).
 
 | Placement | Goodput | Cut links a worker | Peers a worker |
@@ -43,7 +43,7 @@ workers with 1.4 to 4.0 GB, which doubled the length of checkpoints; the search 
 ## What each heuristic is worth
 
 **Projected** by the model in `crates/balancer/tests`: 16 workers, two seeds, points of goodput on switching one heuristic off
-([raw](../bench/results/balancer-ablation.txt)). The shapes `coast`, `blast`, `tail` and `phases` were not used for tuning.
+(`balancer-ablation.txt` in 46e52b2). The shapes `coast`, `blast`, `tail` and `phases` were not used for tuning.
 
     WORLDS=coast,blast+shared WITHOUT=nothing,drift WORKERS=16 SEEDS=21,22 ITERATIONS=1600 \
       cargo test --release -p stencil-balancer study -- --ignored --nocapture

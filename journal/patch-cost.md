@@ -43,9 +43,9 @@ controllers' 4 to 5%. That was not compared with a run of the same length withou
 
 ## Then: about 5 ms
 
-**Real**, on an idle virtual machine, the two builds in turn (`bench/results/patch-allocator.txt`). Moving 300 went from
+**Real**, on an idle virtual machine, the two builds in turn (`bench/results/patch-allocator.txt` in commit 46e52b2). Moving 300 went from
 8.1 to 12.7 ms down to 4.8 to 5.3, and in the larger job from 10.4 to 21.0 down to 4.4 to 6.4. Install went from 191 to 239 ms down
-to 109 to 175. Beside five other benchmarks the patch took 5.1 to 8.2 ms (`patch-cost-quiet.jsonl`), so **5 ms is still not met.**
+to 109 to 175. Beside five other benchmarks the patch took 5.1 to 8.2 ms (`patch-cost.jsonl`), so **5 ms is still not met.**
 
 ![CPU against partitions moved](../docs/images/patch-cost.svg)
 

@@ -29,6 +29,6 @@ The tail matters very much: at the same median, it takes the ocean from 0.87 to 
 **Where it fails.** It has no slow spells, in which one machine loses a quarter of its CPU for a minute. Those do reach the whole job, and
 grow likelier with size. So it says 0.81-0.91 for the ring on 56 workers, which ran at 0.49-0.69. We left them out because a customer's own
 machines should not have them, and so the projection is no guide to shared ones. It also leaves out bandwidth, memory traffic at
-125 MB a partition, and checkpoints, which [the formula](../docs/performance.md#projection-to-1200-workers-and-3-tb) adds.
+125 MB a partition, and checkpoints, which [the formula](earlier-results.md#projection-to-1200-workers-and-3-tb) adds.
 
 **Wrong guess.** That latency is a number.

@@ -43,7 +43,7 @@ not been compared on real machines.
 
 ## On separate machines
 
-**Real,** in [the runs on 8 to 56 workers](../bench/results/machines-56.jsonl). It no longer runs away. It evened out each ocean
+**Real,** in the runs on 8 to 56 workers (`machines-56.jsonl` in 46e52b2). It no longer runs away. It evened out each ocean
 with one patch, at iteration 39, added a second in one short run of seven, and made four patches in all in a run of 24 minutes. On rings of 56 it made one to three in a minute, to relieve
 machines that were losing 20-35% of their CPU, and undid one of them. So it does not always know a spell when it sees one, probably because stolen time comes
 in stalls that hit some tasks and not others. Whether those patches paid is not known: the machines changed faster than we could compare.
