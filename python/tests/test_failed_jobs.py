@@ -159,21 +159,24 @@ with stencil.Job() as job:
 
 @pytest.mark.parametrize("kind", ["declared", "undeclared"])
 def test_a_resumed_job_withdraws_the_records_that_it_will_write_again(cluster, tmp_path, kind):
+    # Other tests leave ended jobs on this cluster, so the name must be its own.
+    name = f"withdrawing-{kind}"
+
     def records():
         return xarray.open_zarr(tmp_path / "out", chunks=None)["u"].values[:, 0].tolist()
 
     def drive(*words):
-        where = "--cluster", cluster.folder, "--name", kind
+        where = "--cluster", cluster.folder, "--name", name
         return start("run", "driver.py", *where, *words, kind, cwd=tmp_path)
 
     (tmp_path / "driver.py").write_text(WRITER)
     driver = drive("--", 1, 10**6)
-    wait_for(lambda: cluster.job(kind).get("iteration"))
-    first = json.loads(cluster.run("export", kind, tmp_path / "exports", "--json")[0])["iteration"]
+    wait_for(lambda: cluster.job(name).get("iteration"))
+    first = json.loads(cluster.run("export", name, tmp_path / "exports", "--json")[0])["iteration"]
     wait_for(lambda: len(records()) > first + 30)
-    cluster.run("cancel", kind)
+    cluster.run("cancel", name)
     finish(driver, code=1)
     # The edited set-up must not write the first record again, either.
     finish(drive("--resume-from", "exports", "--", 2, first + 10), code=7)
-    cluster.run("cancel", kind)
+    cluster.run("cancel", name)
     assert records() == [1] * (first + 1) + [2] * 10
