@@ -19,8 +19,8 @@ ratios for commit 46e52b2, and those after these changes:
 
 **Where the rest goes,** with one worker and one tile for each core. The cores are idle for about 40% of the time, since every step waits for the slowest of eight
 tasks, and the controllers and driver take 0.1-0.4 of a core from among them. A round of one sum with empty tasks takes 48 us on a busy host, in which the cores take the
-engine's lock about 16 times in turn. That is most of the solver's gap, which is unchanged. The `0.4ms` ratio on one worker looks worse than before, but four alternating runs on a
-busy host could not tell the versions apart (543-1,159 us against 755-1,146).
+engine's lock about 16 times in turn. That is most of the solver's gap, which is unchanged. The `0.4ms` ratio on one worker seemed to have grown when the versions ran on different guests. [Alternately on one guest](../bench/results/mpi.jsonl),
+a step took 733, 858 and 905 us under 46e52b2, and 723, 824 and 848 now. MPI's own time had moved, so it is a miss but no regression.
 
 A Python task costs 18-35 us of processor time around its kernel on pinned cores, and 20-50 us of wall time, on a busy host (`bench/python/task_overhead.py`).
 On cores that are not pinned it took 113 us around a kernel of 500 us.
