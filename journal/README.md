@@ -98,6 +98,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [fuzzing.md](fuzzing.md): hostile messages that decode; a forged export panicked the controllers.
 - [projection.md](projection.md): the tail of halo delays decides the ocean's speed; a model that says so, and where it fails.
 - [baseline.md](baseline.md): the commit that later versions are measured against, and its figures.
+- [earlier-results.md](earlier-results.md): the figures that were published for the first two versions, and how each was taken.
 
 ## The code
 

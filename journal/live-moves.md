@@ -82,7 +82,7 @@ thresholds are in `MoveTuning`. The 6 s come from the model and the 15 points ar
 ### Measurements
 
 **Real** processes on one quiet host, with an **emulated** link of 150 MB/s for all traffic. Three workers of two cores hold five
-partitions of 119 MiB each, and save no checkpoints. Old and new took turns. `bench/live_moves/compare.py`, `bench/results/live-moves.jsonl`.
+partitions of 119 MiB each, and save no checkpoints. Old and new took turns. `bench/live_moves/compare.py`, `bench/results/live-moves.jsonl`, both in commit 46e52b2.
 
 | Seconds of job time lost | Two busy workers exchange a partition | A worker is drained to a spare |
 |---|---|---|

@@ -6,7 +6,7 @@ load in sub-interpreters. The target is every core busy, no copies, and under 20
 
 All figures are real, with 4 cores, on a 32-core host that **other work kept at a load of 40 to 130**.
 Wall times are therefore far too high and vary severalfold; only the rankings that held in every run
-mean much. The raw lines are in `bench/results/python_*.jsonl`.
+mean much. The raw lines are in `bench/results/python-*.jsonl`.
 
 ## Where the interpreter lives
 

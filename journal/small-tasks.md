@@ -9,7 +9,7 @@ on the ring with 16 cores: as 2 workers of 8 cores (*2x8*, 8x5 partitions) and a
 Unless said otherwise, figures are real and from a quiet 32-core AMD guest, kept to 20 CPUs. Each batch
 had a fresh guest, and the same code gave 0.43 on one and 0.50 on another. So compare within a table.
 Most trials were single runs of half a second, which repeat to about 0.02. Final figures are in
-[docs/performance.md](../docs/performance.md).
+[the earlier results](earlier-results.md#small-tasks-on-one-host).
 
 ## The first three versions
 
