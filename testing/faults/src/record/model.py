@@ -51,6 +51,17 @@ def tell(label, numbers):
     say(f"data {label} {int.from_bytes(digest)}")
 
 
+def tell_dead_fields():
+    """Says which fields a checkpoint may leave out in each iteration, going by the loop."""
+    flux, a, b = range(3)
+    for step in range(STEPS):
+        old, new = (b, a) if step % 2 else (a, b)
+        # A checkpoint may fall where the driver waits. By then `old` is no longer needed.
+        for field in [flux, new, old] if step % 10 == 0 else [flux, new]:
+            say(f"dead {step} {field}")
+    say(f"dead {STEPS} {flux}")
+
+
 def open_job():
     options = {"cluster": CLUSTER, "reference": not CLUSTER, "workers": WORKERS}
     while True:
@@ -61,6 +72,8 @@ def open_job():
                 raise
 
 
+if not CLUSTER:
+    tell_dead_fields()
 with open_job() as job:
     say(f"committed {job.committed}")
     grid = job.grid((SIDE, SIDE), "auto", periodic=True)

@@ -1,5 +1,6 @@
 //! Jobs with Python kernels. Their drivers, and their reference runs, are `solver.py` and `model.py`.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use stencil_checker::{Answers, Client, Fact, JobFact};
-use stencil_client::model::Iteration;
+use stencil_client::model::{FieldId, Iteration};
 use stencil_client::protocol::client::Outcome;
 use stencil_client::protocol::status::JobState;
 
@@ -78,7 +79,7 @@ pub(super) fn run(recorder: &Recorder, folder: &Path, script: Script, workers: u
 }
 
 fn reference(recorder: &Recorder, name: &str, solver: &mut Command) {
-    let mut answers = Answers::default();
+    let (mut answers, mut dead) = (Answers::default(), BTreeSet::new());
     let end = listen(
         solver,
         || recorder.is_out_of_time(),
@@ -86,10 +87,17 @@ fn reference(recorder: &Recorder, name: &str, solver: &mut Command) {
             if let Fact::Job(_, JobFact::Data(label, digest)) = fact(name, line, 0) {
                 answers.data.insert(label, digest);
             }
+            if let ["dead", iteration, field] = line.split(' ').collect::<Vec<_>>()[..] {
+                dead.insert((
+                    Iteration(iteration.parse().unwrap()),
+                    FieldId(field.parse().unwrap()),
+                ));
+            }
             true
         },
     );
     assert_eq!(end, End::Finished, "the reference run failed; does STENCIL_PYTHON have Stencil?");
+    recorder.about(name, JobFact::DeadFields(dead));
     recorder.about(name, JobFact::Reference(answers));
 }
 
