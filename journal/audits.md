@@ -4,6 +4,41 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../docs/promises.md#the-last-audit), where the latest counts are. Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The seventh audit
+
+It follows the new records for halos, fused launches, the refining balancer, striped checkpoints, branches on the workers and the kernel contract. The last pass was of commit 656e8f6, installed as a user
+would, on one busy host. **No answer was wrong and nothing saved was lost. Promise 9 was missed in three ways, which are open.**
+
+| Last pass | Faults | Result |
+|---|---|---|
+| The reviewer's own C and Python jobs, judged by plain NumPy: land, automatic and many small tiles, fused launches, loops and branches | 198, of which 66 in a save and 47 at a patch | 40 jobs, 8,504 values, 35 exports and 200 records of output were right. There were 894 checkpoints, 53 rollbacks, 128 patches by the balancer, 5 undone, and 8 machines drained and wiped |
+| Striped checkpoints of 1 GiB on eight machines | 24, such as two holders wiped in a save or at its acknowledgement | Right, and always resumed from the newest |
+| Three soaks, with dead fields, and among them branches and Python jobs | 300 | Passed, after two repairs to the tests (below) |
+| Eleven faults that had been reported against 46e52b2, and provisional checkpoints | 16 scenarios | Ten are fixed. In the eleventh `why` is now truthful, but the job still waits |
+| 34 scripts from earlier reviews, and 22 new ones for the contract and `--check` | | Each was right, or failed loudly. Five need one declaration |
+| The simulator, in 13 ranges | 23,400 new seeds, and 10,400 more with a last change to the balancer's undoing | Two failed, and one |
+
+**What is open.**
+
+- *A capped job with long iterations commits late:* seeds 41001469, 40983691 and 40983789 stall for 72 to 103 s. Several iterations are granted before they prove slow. The checkpoint that the cap needs
+  is cut beyond those grants, and nothing is committed until it is saved. The workers compute all the while.
+- *Seed 40006630* stalls for 200 s. Its stuck task is ended on time, but both of its machines have been drained, so it has no worker until one is undrained. The check probably should excuse that. It has not been changed.
+- *A controller that is lost together with four of seven witnesses* stops the job until an operator comes. That is [by design](witnesses.md#what-must-wait).
+
+**What earlier passes found, with some 540 more faults and 20,800 seeds.** All of it is fixed.
+
+| Found | By |
+|---|---|
+| After a link's goodbye, late records of an older connection were read from the middle of a frame, so payload passed for a frame. A link that its receiver had forgotten delivered a frame twice | Attacks on the records. Those on nonces, and by replay, reflection and splicing, all failed |
+| A node with `--ports` that was restarted while its old worker was still dying exited for good | Killing everything, and restarting at once |
+| The balancer left a partition on a machine four times as slow, beside idle ones | Seed 40000382 |
+
+**Three tests were wrong.** The test of a peer that pauses as its connection is taken over still passed with the timeout removed, so it now has a bound. A soak corrupted a copy 2 ms after it was written, before
+the disk's watcher had read it, and the check blamed the system; the fault now waits for the watcher. And the new check of copies had no list of dead fields for the Python model, so it reported 266 false violations. With
+the list, the same records have none. The new check for seed 22803698 was read, and judged as strict as the old.
+
+It had no separate machines, real power losses, full disks, wrong clocks, Fortran under faults, submitted drivers or Slurm, and only Python 3.11. The reviewer's own scripts are not in the repository.
+
 ## Four checks, reviewed
 
 The reviewer had written neither the system of commit 46e52b2 nor these checks. The sixth audit had weakened the first three.
