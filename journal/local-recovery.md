@@ -44,7 +44,7 @@ All **emulated**: real processes on one host, 8 slots and about 20 partitions a 
 tasks, balancer on, checkpoints in memory-backed folders. The host was very busy (load 80 to 380 on 32
 cores). A node and its worker are killed, and a spare takes over; that is noticed in 0.2 s, and a machine
 that falls silent would add 3 s to both. Three runs each, alternating, and every digest matched.
-`bench/local_recovery.py`, `bench/results/local-recovery*.jsonl`.
+`bench/local_recovery.py`, `bench/results/local-recovery*.jsonl`, both in commit c6297cb.
 
 | Job | Age | Seconds lost: rollback | local | MiB moved: rollback | local |
 |---|---|---|---|---|---|
