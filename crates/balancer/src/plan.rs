@@ -246,7 +246,8 @@ impl Planner {
                 && capacity.holds(bytes + gained.bytes - lost.bytes)
         };
         let pairs = pairs.filter(|&(out, back)| fits(to, out, back) && fits(from, back, out));
-        let Some((out, back)) = best(pairs, |(a, b)| a.pull + b.pull) else { return false };
+        let chosen = best(pairs, |(out, back)| out.pull + back.pull);
+        let Some((out, back)) = chosen else { return false };
         self.accept(out, from, to);
         self.accept(back, to, from);
         true

@@ -28,9 +28,10 @@ pub(crate) struct Comparison {
 pub(crate) fn compare(sample: &Sample, share: &Share) -> Vec<Comparison> {
     let mut steps = BTreeMap::<usize, Vec<f64>>::new();
     for tile in share.staying.iter().map(|&partition| sample.tile(partition)) {
+        let own_slope = inward_slope(sample, tile);
         for (_, other) in sample.neighbours(tile).filter(|(_, other)| other.home != tile.home) {
             // Part of the step continues the slope on either side, and so belongs to the costs.
-            let slope = (inward_slope(sample, tile) - inward_slope(sample, other)) / 2.0;
+            let slope = (own_slope - inward_slope(sample, other)) / 2.0;
             steps.entry(other.home).or_default().push(step(tile, other) - slope);
         }
     }

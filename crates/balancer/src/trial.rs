@@ -76,8 +76,9 @@ impl Trial {
 
     /// Whether the patch has paid for itself, or has been given the time to.
     pub fn is_over(&self) -> bool {
+        let allowance_ms = WASTE_MAX * self.watched_ms;
         let is_watched = self.watched_ms >= WATCHED_MIN_MS.max(self.before.wall_ms);
-        is_watched && self.saved_ms + WASTE_MAX * self.watched_ms >= self.stall_ms
+        is_watched && self.saved_ms + allowance_ms >= self.stall_ms
     }
 
     /// Whether the busiest rank has so much more load than expected that a new plan need not wait.
