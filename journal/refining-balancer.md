@@ -5,7 +5,7 @@ subtracted stolen time and took a machine that was slow from the start for one w
 whose machines differed threefold it moved nothing. Its annealer took a whole core of the leader on an even job. Its first patch
 took effect at iteration 39 to 54. It had 1,900 lines of code and 70 constants.
 
-**Result.** [The replacement](../docs/balancing.md) has under 800 lines. Every figure below is **real**, from 16 separate 8-core
+**Result.** [The replacement](../docs/balancing.md) has 802 lines, against an aim of under 800. Every figure below is **real**, from 16 separate 8-core
 machines and `bench/scoreboard.py`, with variants in turn and one run for each seed. All digests agreed. The rivals are in the commit
 "Try a refining balancer on separate machines, with its rivals behind variables". Runs on these machines differ by 2 points of goodput
 in calm minutes and by 25 in bad ones, so only differences that hold in every seed are called wins.
