@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Declaration, Link, PartitionId, Schema, SetId, Side, Topology, TopologyId};
+use crate::{Declaration, Link, PartitionId, Schema, Side, Topology, TopologyId};
 
 /// A change to a job's [`Structure`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,15 +101,9 @@ impl Structure {
         sent.map(|(&(from, topology, to), _)| Edge { topology, from, to })
     }
 
-    /// The declared sets, by [`SetId`].
+    /// The declared sets, by [`SetId`](crate::SetId).
     pub fn sets(&self) -> &[BTreeSet<PartitionId>] {
         &self.sets
-    }
-
-    /// The sets that hold `partition`, in ascending order.
-    pub fn sets_of(&self, partition: PartitionId) -> Vec<SetId> {
-        let ids = (0..self.sets.len() as u32).map(SetId);
-        ids.filter(|id| self.sets[id.index()].contains(&partition)).collect()
     }
 
     /// What the driver expects `partition` to cost, if it has said.

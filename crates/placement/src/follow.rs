@@ -18,7 +18,10 @@ impl Placement {
         let mut relinked = match change {
             Change::Declare(Declaration::Topology(_)) => structure.partitions().clone(),
             Change::Declare(_) | Change::CostHints(_) => BTreeSet::new(),
-            Change::Set(partitions) => partitions.clone(),
+            Change::Set(set) => set
+                .iter()
+                .flat_map(|&member| neighbours(structure, member).chain([member]))
+                .collect(),
             Change::Edit(edit) => loosened(structure, edit),
         };
         structure.apply(change);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{PartitionId, Structure};
+use stencil_model::{PartitionId, SetId, Structure};
 
 use crate::owners::Owners;
 use crate::tree::Tree;
@@ -154,7 +154,12 @@ impl Placement {
             .iter()
             .map(|links| links.iter().map(|link| self.owners[link.neighbour]).collect())
             .collect();
-        Routes { links, owners, sets: structure.sets_of(partition) }
+        let nearby = || links.iter().flatten().map(|link| link.neighbour).chain([partition]);
+        let sets = (0..).map(SetId).zip(structure.sets());
+        let members = sets
+            .flat_map(|(id, set)| nearby().filter(|it| set.contains(it)).map(move |it| (id, it)));
+        let members = BTreeSet::from_iter(members).into_iter().collect();
+        Routes { links, owners, members }
     }
 
     /// Begins the next epoch, if there is anything to tell.

@@ -24,7 +24,7 @@ pub struct SharePatch {
     pub departures: Vec<(PartitionId, Option<RankId>)>,
     /// Neighbours that moved, of partitions that stay.
     pub reroutes: Vec<Reroute>,
-    /// Partitions that stay, but whose links or sets changed.
+    /// Partitions that stay, but whose links changed, or which are in or beside a new set.
     pub relinks: Vec<(PartitionId, Routes)>,
     /// Its new place in the reduction tree. A rank that leaves the job is given `Branch::Outside`.
     pub branch: Option<Branch>,
@@ -67,8 +67,8 @@ pub struct Routes {
     pub links: Vec<Vec<Link>>,
     /// The owner of the neighbour on each of those links.
     pub owners: Vec<Vec<RankId>>,
-    /// The sets that hold it, in ascending order.
-    pub sets: Vec<SetId>,
+    /// Which sets hold it, and which hold each of its neighbours, in ascending order.
+    pub members: Vec<(SetId, PartitionId)>,
 }
 
 /// Says that every link from `partition` to `neighbour` now leads to `owner`.

@@ -4,18 +4,44 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Body, Break, Channel, Compute, FieldId, Launch, Op, Operand, Record, Until};
+use stencil_model::{
+    Body, Break, Channel, Compute, FieldId, Launch, Op, Operand, Record, SetId, Until,
+};
+
+/// The halos that some partitions read on one channel (`journal/subsets.md`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Halos {
+    /// What is read.
+    pub channel: Channel,
+    /// The subset that reads it, or `None` for every partition.
+    pub readers: Option<SetId>,
+}
+
+impl Halos {
+    /// Those that `launch` needs. Messages go to their readers whether those run it or not.
+    fn of(launch: &Launch) -> impl Iterator<Item = Self> {
+        launch.halos.iter().map(|&channel| {
+            let readers = launch.over.filter(|_| !launch.receives.contains(&channel.field));
+            Self { channel, readers }
+        })
+    }
+
+    /// Whether they are among those that are `current`, by themselves or with every partition's.
+    pub(crate) fn are_among(self, current: &BTreeSet<Self>) -> bool {
+        current.contains(&self) || current.contains(&Self { readers: None, ..self })
+    }
+}
 
 /// One thing that a partition, or its worker, does.
 ///
-/// On any one channel `Send` and `Receive` alternate. No halo is in flight at a jump, at the target
+/// For the same halos, `Send` and `Receive` alternate. No halo is in flight at a jump, at the target
 /// of one, or at the end of a template.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
-    /// Sends a halo over each link.
-    Send(Channel),
-    /// Waits for a halo over each link, and keeps them until the next time.
-    Receive(Channel),
+    /// Sends a halo over each link that has a reader at either end.
+    Send(Halos),
+    /// Waits for a halo over each of those links. Readers keep them until the next time.
+    Receive(Halos),
     /// Runs a kernel.
     Launch(Arc<Launch>),
     /// Sets a register.
@@ -46,11 +72,11 @@ pub struct Template {
     /// How many registers the steps set.
     pub registers: u32,
     /// Halos that the block reads but never spoils, so that usually they are current already.
-    pub preconditions: Vec<Channel>,
+    pub preconditions: Vec<Halos>,
     /// The fields that the block may write.
     pub writes: BTreeSet<FieldId>,
     /// The halos that are current when the block ends, whichever path it takes.
-    pub postconditions: BTreeSet<Channel>,
+    pub postconditions: BTreeSet<Halos>,
 }
 
 impl Template {
@@ -58,7 +84,7 @@ impl Template {
     pub fn compile(body: &Body) -> Self {
         let (reads, writes) = footprint(&body.ops);
         let current: BTreeSet<_> =
-            reads.into_iter().filter(|c| !writes.contains(&c.field)).collect();
+            reads.into_iter().filter(|halos| !writes.contains(&halos.channel.field)).collect();
         let preconditions = current.iter().copied().collect();
         let mut compiler = Compiler { current, ..Compiler::default() };
         for (index, op) in body.ops.iter().enumerate() {
@@ -79,7 +105,7 @@ impl Template {
 #[derive(Default)]
 struct Compiler {
     steps: Vec<Step>,
-    current: BTreeSet<Channel>,
+    current: BTreeSet<Halos>,
     /// The open scopes, outermost first.
     scopes: Vec<Scope>,
     /// No step may be inserted before this one, since a jump leaves or lands there.
@@ -90,13 +116,13 @@ struct Scope {
     /// Its first step.
     start: usize,
     /// The step of each break from it, with the halos that are current there.
-    breaks: Vec<(usize, BTreeSet<Channel>)>,
+    breaks: Vec<(usize, BTreeSet<Halos>)>,
 }
 
 impl Compiler {
     fn launch(&mut self, launch: &Launch) {
-        launch.halos.iter().for_each(|&channel| self.make_current(channel));
-        self.current.retain(|channel| launch.changes().all(|field| field != channel.field));
+        Halos::of(launch).for_each(|halos| self.make_current(halos));
+        self.current.retain(|halos| launch.changes().all(|field| field != halos.channel.field));
         self.steps.push(Step::Launch(Arc::new(launch.clone())));
     }
 
@@ -107,9 +133,9 @@ impl Compiler {
         // A branch has one round, so it keeps what is current, and exchanges only if it is taken.
         if until.rounds_max > 1 {
             let (reads, writes) = footprint(body);
-            self.current.retain(|channel| !writes.contains(&channel.field));
-            let unwritten = reads.into_iter().filter(|channel| !writes.contains(&channel.field));
-            unwritten.for_each(|channel| self.make_current(channel));
+            let is_unwritten = |halos: &Halos| !writes.contains(&halos.channel.field);
+            self.current.retain(is_unwritten);
+            reads.into_iter().filter(is_unwritten).for_each(|halos| self.make_current(halos));
         }
         self.fence = self.steps.len();
         self.scopes.push(Scope { start: self.fence, breaks: Vec::new() });
@@ -132,29 +158,30 @@ impl Compiler {
                 unreachable!("a step moved")
             };
             *to = self.fence as u32;
-            self.current.retain(|channel| current.contains(channel));
+            self.current.retain(|halos| halos.are_among(&current));
         }
     }
 
     /// Receives here, and sends as early as possible, so that other work hides the latency.
-    fn make_current(&mut self, channel: Channel) {
-        if !self.current.insert(channel) {
+    fn make_current(&mut self, halos: Halos) {
+        if halos.are_among(&self.current) {
             return;
         }
-        let writes_it =
-            |s: &Step| matches!(s, Step::Launch(l) if l.changes().any(|f| f == channel.field));
+        self.current.insert(halos);
+        let field = halos.channel.field;
+        let writes_it = |s: &Step| matches!(s, Step::Launch(l) if l.changes().any(|f| f == field));
         let after_write = self.steps[self.fence..].iter().rposition(writes_it).map_or(0, |i| i + 1);
-        self.steps.insert(self.fence + after_write, Step::Send(channel));
-        self.steps.push(Step::Receive(channel));
+        self.steps.insert(self.fence + after_write, Step::Send(halos));
+        self.steps.push(Step::Receive(halos));
     }
 }
 
 /// The halos that `ops` read, and the fields that they write.
-fn footprint(ops: &[Op]) -> (BTreeSet<Channel>, BTreeSet<FieldId>) {
+fn footprint(ops: &[Op]) -> (BTreeSet<Halos>, BTreeSet<FieldId>) {
     let (mut reads, mut writes) = (BTreeSet::new(), BTreeSet::new());
     for op in ops {
         if let Op::Launch(launch) = op {
-            reads.extend(&launch.halos);
+            reads.extend(Halos::of(launch));
             writes.extend(launch.changes());
         }
     }
@@ -193,10 +220,14 @@ mod tests {
 
     fn outline(ops: Vec<Op>) -> String {
         let template = Template::compile(&Body { ops, registers: 0 });
-        let needs = template.preconditions.iter().map(|c| format!("needs{}", c.field));
+        let name = |Halos { channel, readers }: &Halos| match readers {
+            None => channel.field.to_string(),
+            Some(set) => format!("{}in{set}", channel.field),
+        };
+        let needs = template.preconditions.iter().map(|halos| format!("needs{}", name(halos)));
         let steps = template.steps.iter().map(|step| match step {
-            Step::Send(channel) => format!("send{}", channel.field),
-            Step::Receive(channel) => format!("receive{}", channel.field),
+            Step::Send(halos) => format!("send{}", name(halos)),
+            Step::Receive(halos) => format!("receive{}", name(halos)),
             Step::Launch(_) | Step::Compute(_) | Step::Record(_) => "run".to_owned(),
             Step::Until { start, .. } => format!("back{start}"),
             Step::Break { to, .. } => format!("skip{to}"),
@@ -220,6 +251,24 @@ mod tests {
         let until = Op::End(Until { done: Operand::Arg(0), rounds_max: 9 });
         let ops = vec![launch(&[1], &[0]), Op::Begin, launch(&[0, 1], &[1]), until];
         assert_eq!(outline(ops), "send1 receive1 run send0 receive0 send1 receive1 run back5");
+    }
+
+    #[test]
+    fn an_exchange_for_a_subset_serves_only_that_subset() {
+        let reader = |set: Option<u32>| match launch(&[0], &[]) {
+            Op::Launch(launch) => Op::Launch(Launch { over: set.map(SetId), ..launch }),
+            _ => unreachable!(),
+        };
+        let after_a_write = |sets: &[Option<u32>]| {
+            outline(
+                [launch(&[], &[0])].into_iter().chain(sets.iter().copied().map(reader)).collect(),
+            )
+        };
+        assert_eq!(after_a_write(&[None, Some(1)]), "run send0 receive0 run run");
+        assert_eq!(
+            after_a_write(&[Some(1), Some(1), None]),
+            "run send0 send0in1 receive0in1 run run receive0 run"
+        );
     }
 
     fn scope(rounds_max: u32, ops: Vec<Op>) -> Vec<Op> {

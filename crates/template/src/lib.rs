@@ -9,5 +9,5 @@ mod compile;
 mod validate;
 
 pub use cache::{Cache, Lookup, TemplateId};
-pub use compile::{Step, Template};
+pub use compile::{Halos, Step, Template};
 pub use validate::{CurrentHalos, Fixup};

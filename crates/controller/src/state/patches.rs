@@ -1,9 +1,9 @@
 //! Applies a logged change of placement, and orders each rank that it touches to make its part.
 
-use stencil_model::Channel;
 use stencil_placement::Patches;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::{Order, Patch};
+use stencil_template::Halos;
 
 use super::{Applying, Batch, Job, PlannedPatch};
 
@@ -47,7 +47,7 @@ impl Job {
     pub(super) fn order_patches(
         &mut self,
         patches: Patches,
-        refresh: Vec<Channel>,
+        refresh: Vec<Halos>,
         batch: &mut Batch,
     ) {
         if patches.is_empty() {

@@ -5,11 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{
-    Arg, Channel, Declaration, FieldId, Iteration, PartitionId, Pieces, Schema, ValueId,
-};
+use stencil_model::{Arg, Declaration, FieldId, Iteration, PartitionId, Pieces, Schema, ValueId};
 use stencil_placement::SharePatch;
-use stencil_template::{Fixup, Template, TemplateId};
+use stencil_template::{Fixup, Halos, Template, TemplateId};
 
 use crate::trace::Window;
 use crate::*;
@@ -167,7 +165,7 @@ pub struct Patch {
     pub addresses: Vec<(RankId, SocketAddr)>,
     /// After a change of structure, the halos that are current: they are sent over the new links
     /// alone, and so stay current. Empty for a move, since partitions take their halos along.
-    pub refresh: Vec<Channel>,
+    pub refresh: Vec<Halos>,
 }
 
 /// A worker's part in a checkpoint. For each shard, it sends one pack of each field to every holder.

@@ -1,12 +1,13 @@
 //! One partition's data and routes. Whoever holds it, the engine or a core, may change it.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Buffer, Channel, FieldId, Halo, Launch, Link, PartitionId, RectangleChecks, Schema, StoredLand,
-    TopologyId, halo, messages,
+    Buffer, Channel, FieldId, Halo, Launch, Link, PartitionId, RectangleChecks, Schema, SetId,
+    StoredLand, TopologyId, halo, messages,
 };
 use stencil_placement::{Reroute, Routes};
 use stencil_protocol::{Attempt, RankId, Tick};
@@ -14,7 +15,7 @@ use stencil_protocol::{Attempt, RankId, Tick};
 use super::inbox::Pool;
 use super::partition_times::PartitionTimes;
 use super::splitting::edges::EarlyEdges;
-use super::tape::{Cursor, Exchange, Stamp};
+use super::tape::{Audience, Cursor, Exchange, Stamp};
 
 #[derive(Default)]
 pub struct Partition {
@@ -157,8 +158,16 @@ impl Partition {
         self.fields.iter().flatten().map(|buffer| buffer.len() as u64).sum()
     }
 
-    pub fn runs(&self, launch: &Launch) -> bool {
-        launch.over.is_none_or(|set| self.routes.sets.binary_search(&set).is_ok())
+    /// Whether `id`, which is this partition or a neighbour, is in `subset`. All are in `None`.
+    pub fn is_member(&self, id: PartitionId, subset: Option<SetId>) -> bool {
+        subset.is_none_or(|set| self.routes.members.binary_search(&(set, id)).is_ok())
+    }
+
+    pub fn is_in(&self, audience: Audience) -> bool {
+        match audience {
+            Audience::Near(set) => self.routes.members.binary_search_by_key(&set, |m| m.0).is_ok(),
+            _ => audience == Audience::Everybody,
+        }
     }
 
     pub fn peers(&self) -> &[RankId] {
@@ -169,12 +178,22 @@ impl Partition {
         &self.routes.links
     }
 
-    /// The links that take part in `exchange`, and the owners at their far ends.
-    pub fn links(&self, exchange: Exchange) -> (&[Link], &[RankId]) {
-        in_topology(
-            if exchange.new_links_only { &self.new_routes } else { &self.routes },
-            exchange.channel.topology,
-        )
+    /// The links that take part in `exchange`, and the owners at their far ends. For a subset those
+    /// are the links with a member at either end, and data flows over them only to members.
+    pub fn links(&self, exchange: Exchange) -> (Cow<'_, [Link]>, Cow<'_, [RankId]>) {
+        let routes = if exchange.new_links_only { &self.new_routes } else { &self.routes };
+        let (links, owners) = in_topology(routes, exchange.channel.topology);
+        if exchange.readers.is_none() {
+            return (links.into(), owners.into());
+        }
+        let reads = self.is_member(self.id, exchange.readers);
+        let narrowed = links.iter().zip(owners).filter_map(|(&link, &owner)| {
+            let is_read = self.is_member(link.neighbour, exchange.readers);
+            let (sends, receives) = (link.sends && is_read, link.receives && reads);
+            (reads || is_read).then_some((Link { sends, receives, ..link }, owner))
+        });
+        let (links, owners): (Vec<_>, Vec<_>) = narrowed.unzip();
+        (links.into(), owners.into())
     }
 
     /// Sets the routes of a partition that brought the halos of all of them.
@@ -262,6 +281,10 @@ impl Partition {
         let mut receives = links.iter().map(|link| link.receives);
         halos.extract_if(.., |_| receives.next() == Some(false)).for_each(|h| pool.recycle(h.data));
 
+        if !self.is_member(self.id, exchange.readers) {
+            pool.recycle_all(halos);
+            return true;
+        }
         let channel = exchange.channel;
         let Some(held) = self.carried_state.held.iter_mut().find(|held| held.channel == channel)
         else {

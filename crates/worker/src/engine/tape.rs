@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use stencil_model::{
-    Buffer, Channel, FieldId, Iteration, Launch, PartitionId, Pieces, ValueId, id_type,
+    Buffer, Channel, FieldId, Iteration, Launch, PartitionId, Pieces, SetId, ValueId, id_type,
 };
 use stencil_placement::{Reroute, Routes};
 use stencil_protocol::worker::ShardWrite;
@@ -39,7 +39,7 @@ pub struct Stamp {
 pub struct TapeStep {
     pub stamp: Stamp,
     pub iteration: Iteration,
-    /// How many partitions have still to pass it.
+    /// How many partitions of its [audience](Work::audience) have still to pass it.
     pub remaining: u32,
     /// The time that its tasks have taken. It is reported once the step is retired.
     pub busy: Duration,
@@ -59,7 +59,7 @@ pub enum Work {
     /// Takes the halos of the `Send` with this stamp.
     Receive(Exchange, Stamp),
     Launch(Arc<Launch>, SmallVec<[Cell; 4]>),
-    /// Nothing. The worker acts once every partition has passed.
+    /// Nothing. The worker acts once every earlier step is retired.
     Mark(Mark),
     Upload(FieldId, Pieces),
     Fetch(Box<Fetch>),
@@ -67,15 +67,43 @@ pub enum Work {
     Patch(BTreeMap<PartitionId, Amendment>),
 }
 
+impl Work {
+    /// The partitions that must take this step. The others skip it (`journal/subsets.md`).
+    pub fn audience(&self) -> Audience {
+        let subset = match self {
+            Self::Mark(Mark::Arrivals) => None,
+            Self::Mark(_) => return Audience::Nobody,
+            Self::Send(exchange) | Self::Receive(exchange, _) => exchange.readers,
+            // Partitions outside the subset keep their messages for later.
+            Self::Launch(launch, _) => launch.over.filter(|_| launch.receives.is_empty()),
+            _ => None,
+        };
+        subset.map_or(Audience::Everybody, Audience::Near)
+    }
+}
+
+/// Some of a worker's partitions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Audience {
+    Nobody,
+    /// The members of this subset, and their neighbours.
+    Near(SetId),
+    Everybody,
+}
+
 /// Which halos move.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Exchange {
     pub channel: Channel,
+    /// The subset that reads them, or `None` for every partition.
+    pub readers: Option<SetId>,
     /// Whether only the links that the latest patch made take part.
     pub new_links_only: bool,
 }
 
 pub enum Mark {
+    /// Arriving partitions join the tape here, so the patch is not reported until they have come.
+    Arrivals,
     /// A loop goes round again.
     Round,
     /// A block ends with these values, which this worker reports.

@@ -96,6 +96,12 @@ impl Harness {
         }
     }
 
+    /// Declares a subset, and begins another attempt.
+    pub fn declare_subset(&mut self, members: &[u32]) {
+        self.structure.apply(&Change::Set(members.iter().copied().map(PartitionId).collect()));
+        self.begin_attempt();
+    }
+
     pub fn assignment(&self, worker: usize) -> Assignment {
         Assignment { job: JobId(1), attempt: self.attempt, rank: RankId(worker as u32) }
     }

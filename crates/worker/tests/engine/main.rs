@@ -2,6 +2,7 @@
 
 mod batches;
 mod harness;
+mod subsets;
 
 use std::time::Duration;
 

@@ -81,7 +81,7 @@ impl Sends {
             let stored = partition.field(exchange.channel.field, schema).clone();
             let (links, _) = partition.links(exchange);
             let own = unused.split_off_mut(..links.len()).expect("each link has a place");
-            halo::cut(schema, exchange.channel, partition.id, &stored, links, own);
+            halo::cut(schema, exchange.channel, partition.id, &stored, &links, own);
         }
         self.bytes = halos.iter().map(|halo| halo.data.len() as u64).reduce(|a, b| a + b);
     }
@@ -89,7 +89,7 @@ impl Sends {
     pub fn outgoing(&mut self, partition: &Partition) -> impl Iterator<Item = Outgoing<'_>> {
         let routes = self.steps.iter().flat_map(|&(exchange, stamp)| {
             let (links, owners) = partition.links(exchange);
-            links.iter().zip(owners).map(move |(link, &owner)| (exchange, stamp, link, owner))
+            (0..links.len()).map(move |index| (exchange, stamp, links[index], owners[index]))
         });
         routes.zip(&mut self.halos).map(|((exchange, stamp, link, owner), halo)| Outgoing {
             exchange,

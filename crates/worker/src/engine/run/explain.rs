@@ -91,6 +91,7 @@ impl Run {
             State::Running(cursor) => (cursor, Cause::Running),
             State::Ready(_) | State::Woken => (here?.cursor, Cause::Core),
             State::Parked => (here?.cursor, Cause::Value),
+            State::Idle => return None,
             State::Away => {
                 let next = slot.expected.front()?;
                 (next.cursor, Cause::Move(next.arrival.from?))
@@ -100,7 +101,7 @@ impl Run {
                     return None;
                 };
                 let (links, owners) = here?.links(exchange);
-                let missing = slot.inbox.first_missing(stamp, links)?;
+                let missing = slot.inbox.first_missing(stamp, &links)?;
                 let field = self.context.schema.field(exchange.channel.field).name.clone();
                 (
                     here?.cursor,

@@ -14,6 +14,7 @@ impl Run {
         assert!(self.woken.is_empty() && count(|state| state == State::Woken) == 0);
         assert_eq!(count(|state| matches!(state, State::Ready(_))), self.ready.len());
         assert_eq!(count(|state| state == State::Parked), self.parked.len());
+        assert_eq!(count(|state| state == State::Idle), self.idle.len());
         let total = Load {
             iteration_ns: slots().map(|slot| slot.load.iteration_ns).sum(),
             state_bytes: slots().map(|slot| slot.load.state_bytes).sum(),
@@ -26,12 +27,12 @@ impl Run {
         let is_here = !matches!(slot.state, State::Away | State::Running(_));
         assert_eq!(slot.partition.is_some(), is_here, "{:?}", slot.state);
         let cursor = match (slot.state, &slot.partition) {
+            (State::Idle, _) => return,
             (State::Running(cursor), _) => cursor,
             (_, Some(partition)) => partition.cursor,
             _ => return assert_eq!(slot.load, Load::default()),
         };
-        // A step stays on the tape until every partition has passed it.
-        let is_awaited = self.tape.get(cursor).is_some_and(|step| step.remaining > 0);
-        assert!(is_awaited || (cursor == self.tape.end() && slot.state == State::Parked));
+        // A step stays on the tape until all its audience has passed it.
+        assert!(self.tape.get(cursor).is_some_and(|step| step.remaining > 0));
     }
 }

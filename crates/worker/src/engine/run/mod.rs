@@ -3,6 +3,7 @@
 //! Grants are [unrolled](unroll) onto the tape; partitions [walk] it until they need a core, which
 //! [`tasks`] gives them; steps that all have passed are [retired](retire), which makes the reports.
 
+mod audiences;
 mod explain;
 mod fetch;
 mod invariants;
@@ -19,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use stencil_model::{Buffer, FieldId, Halo, KernelLoader, PartitionId};
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, Grant, Join, WorkerFault};
@@ -50,8 +51,10 @@ pub struct Run {
     /// For partitions that are here or on their way.
     slots: FxHashMap<PartitionId, Slot>,
     ready: ReadyQueue,
-    /// Partitions that wait for a value or for more tape.
+    /// Partitions that wait for a value.
     parked: Vec<PartitionId>,
+    /// Partitions that have no step to take on the tape.
+    idle: FxHashSet<PartitionId>,
     /// Partitions that may be able to walk on. Empty between calls.
     woken: Vec<PartitionId>,
     reductions: BTreeMap<Tick, Reduction>,
@@ -83,6 +86,7 @@ impl Run {
             slots: FxHashMap::default(),
             ready: ReadyQueue::default(),
             parked: Vec::new(),
+            idle: FxHashSet::default(),
             woken: Vec::new(),
             reductions: BTreeMap::new(),
             pool: Pool::default(),
@@ -204,9 +208,7 @@ impl Run {
                 self.walk(id, false);
             }
             self.retire();
-            if self.unroll() {
-                self.woken.append(&mut self.parked);
-            } else if self.woken.is_empty() {
+            if !self.unroll() && self.woken.is_empty() {
                 return;
             }
         }

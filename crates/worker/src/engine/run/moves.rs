@@ -11,13 +11,14 @@ use super::slot::{Expected, State};
 use crate::engine::load::Load;
 use crate::engine::partition::Partition;
 use crate::engine::partition_transfer::IncomingPartition;
-use crate::engine::tape::{Amendment, Stamp, Work};
+use crate::engine::tape::{Amendment, Mark, Stamp, Work};
 
 impl Run {
     pub(super) fn unroll_patch(&mut self, Patch { share, addresses, refresh }: Patch) {
         let SharePatch { arrivals, departures, mut reroutes, relinks, branch } = share;
         self.meet(addresses);
-        let population = self.unroller.population as usize + arrivals.len() - departures.len();
+        let audiences = &mut self.unroller.audiences;
+        relinks.iter().for_each(|(id, routes)| audiences.set(*id, routes));
 
         reroutes.sort_unstable();
         let reroutes = reroutes.chunk_by(|a, b| a.partition == b.partition);
@@ -26,20 +27,22 @@ impl Run {
             .extend(reroutes.map(|some| (some[0].partition, Amendment::Reroute(some.to_vec()))));
         amendments.extend(relinks.into_iter().map(|(id, routes)| (id, Amendment::Relink(routes))));
         let leaves = |(id, to): (_, Option<_>)| (id, to.map_or(Amendment::Remove, Amendment::Move));
-        amendments.extend(departures.into_iter().map(leaves));
+        amendments.extend(departures.iter().copied().map(leaves));
         let stamp = self.unroller.stamp;
         self.push(Work::Patch(amendments));
 
-        self.unroller.population = population as u32;
+        departures.iter().for_each(|&(id, _)| self.unroller.audiences.remove(id));
         if let Some(branch) = branch {
             self.unroller.branch = branch;
         }
         for arrival in arrivals {
             let id = arrival.partition;
+            self.unroller.audiences.set(id, &arrival.routes);
             let expected = Expected { arrival, stamp, cursor: self.tape.end() };
             self.slots.entry(id).or_default().expected.push_back(expected);
             self.admit(id);
         }
+        self.push(Work::Mark(Mark::Arrivals));
         self.push_exchanges(refresh.into_iter(), true);
     }
 

@@ -87,9 +87,6 @@ impl Run {
             results,
             awaits: Awaits::Tasks,
         });
-        if self.unroller.population == 0 {
-            self.on_all_contributed(stamp.tick);
-        }
     }
 
     /// Takes one task's terms.

@@ -37,6 +37,8 @@ pub enum State {
     Woken,
     /// It is listed in `parked`.
     Parked,
+    /// It is listed in `idle`. Its cursor means nothing until a new step wakes it.
+    Idle,
     /// It waits for this many halos with this stamp.
     Receiving(Stamp, usize),
     /// It is in the ready queue, for this task.

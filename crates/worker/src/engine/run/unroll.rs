@@ -4,14 +4,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stencil_model::{Arg, Channel, Failure, Iteration, Launch, Operand, Scalar, Until, ValueId};
+use stencil_model::{Arg, Failure, Iteration, Launch, Operand, Scalar, Until, ValueId};
 use stencil_placement::Branch;
 use stencil_protocol::worker::{Entry, Grant, Instance, Order, Plan, WorkerFault};
 use stencil_protocol::{Position, Tick};
-use stencil_template::{Step, Template};
+use stencil_template::{Halos, Step, Template};
 
 use super::Run;
-use crate::engine::tape::{Exchange, Fetch, Mark, Stamp, TapeStep, Work};
+use super::audiences::Audiences;
+use super::slot::State;
+use crate::engine::tape::{Audience, Exchange, Fetch, Mark, Stamp, TapeStep, Work};
 use crate::engine::values::Cell;
 
 /// Rounds with no launch need no core, so they run under the engine's lock, where not even a
@@ -25,8 +27,7 @@ pub struct Unroller {
     /// The stamp of the next step.
     pub stamp: Stamp,
     pub iteration: Iteration,
-    /// How many partitions are here.
-    pub population: u32,
+    pub audiences: Audiences,
     pub branch: Branch,
     queue: VecDeque<Queued>,
     templates: Vec<Arc<Template>>,
@@ -34,7 +35,7 @@ pub struct Unroller {
     template: Option<Arc<Template>>,
     frame: Frame,
     /// Sends whose receives have not been unrolled.
-    in_flight: Vec<(Channel, Stamp)>,
+    in_flight: Vec<(Halos, Stamp)>,
 }
 
 enum Queued {
@@ -69,7 +70,7 @@ impl Unroller {
             granted,
             stamp: Stamp::default(),
             iteration: Iteration::default(),
-            population: 0,
+            audiences: Audiences::default(),
             branch: Branch::Outside,
             queue: VecDeque::new(),
             templates,
@@ -113,33 +114,48 @@ impl Run {
         self.tape.end() != end
     }
 
-    pub(super) fn push(&mut self, work: Work) {
-        let Unroller { stamp, iteration, population: remaining, .. } = self.unroller;
+    /// Appends a step, and wakes the idle partitions of its audience. Returns that audience's size.
+    pub(super) fn push(&mut self, work: Work) -> u32 {
+        let (Unroller { stamp, iteration, .. }, audience) = (&self.unroller, work.audience());
+        let (stamp, iteration, awake) = (*stamp, *iteration, self.woken.len());
+        let partitions = self.unroller.audiences.partitions(audience);
+        match audience {
+            _ if self.idle.is_empty() => {}
+            Audience::Everybody => self.woken.extend(self.idle.drain()),
+            _ => self.woken.extend(partitions.iter().filter(|id| self.idle.remove(id))),
+        }
+        for id in &self.woken[awake..] {
+            let slot = self.slots.get_mut(id).expect("an idle partition has a slot");
+            slot.partition.as_mut().expect("an idle partition is here").cursor = self.tape.end();
+            slot.state = State::Woken;
+        }
+        let remaining = partitions.len() as u32;
         // Marks differ from worker to worker, so they must not count.
         self.unroller.stamp.tick.step += u64::from(!matches!(work, Work::Mark(_)));
         self.tape.push(TapeStep { stamp, iteration, remaining, busy: Duration::ZERO, work });
+        remaining
     }
 
     /// Pushes whole exchanges: every send, then every receive.
     pub(super) fn push_exchanges(
         &mut self,
-        channels: impl Iterator<Item = Channel> + Clone,
+        all: impl Iterator<Item = Halos> + Clone,
         new_links_only: bool,
     ) {
-        channels.clone().for_each(|channel| self.push_send(Exchange { channel, new_links_only }));
-        channels.for_each(|channel| self.push_receive(Exchange { channel, new_links_only }));
+        all.clone().for_each(|halos| self.push_send(halos, new_links_only));
+        all.for_each(|halos| self.push_receive(halos, new_links_only));
     }
 
-    fn push_send(&mut self, exchange: Exchange) {
-        self.unroller.in_flight.push((exchange.channel, self.unroller.stamp));
-        self.push(Work::Send(exchange));
+    fn push_send(&mut self, halos @ Halos { channel, readers }: Halos, new_links_only: bool) {
+        self.unroller.in_flight.push((halos, self.unroller.stamp));
+        self.push(Work::Send(Exchange { channel, readers, new_links_only }));
     }
 
-    fn push_receive(&mut self, exchange: Exchange) {
+    fn push_receive(&mut self, halos @ Halos { channel, readers }: Halos, new_links_only: bool) {
         let in_flight = &mut self.unroller.in_flight;
-        let index = in_flight.iter().position(|&(channel, _)| channel == exchange.channel);
+        let index = in_flight.iter().position(|&(other, _)| other == halos);
         let (_, sent) = in_flight.swap_remove(index.expect("a template sends before it receives"));
-        self.push(Work::Receive(exchange, sent));
+        self.push(Work::Receive(Exchange { channel, readers, new_links_only }, sent));
     }
 
     fn unroll_queued(&mut self, queued: Queued) {
@@ -176,7 +192,7 @@ impl Run {
                     ));
                 }
             }
-            Order::Upload(field, pieces) => self.push(Work::Upload(field, pieces)),
+            Order::Upload(field, pieces) => _ = self.push(Work::Upload(field, pieces)),
             Order::Fetch(field, wanted) => {
                 self.push(Work::Fetch(Box::new(Fetch { field, wanted, found: Vec::new() })));
             }
@@ -229,11 +245,10 @@ impl Run {
     /// Carries out the step at `index`, and returns the index of the one to follow it. If it needs
     /// a value that is not known yet, it does nothing and returns `None`.
     fn interpret(&mut self, index: usize, step: &Step) -> Option<usize> {
-        let whole = |&channel| Exchange { channel, new_links_only: false };
         let frame = &mut self.unroller.frame;
         match step {
-            Step::Send(channel) => self.push_send(whole(channel)),
-            Step::Receive(channel) => self.push_receive(whole(channel)),
+            Step::Send(halos) => self.push_send(*halos, false),
+            Step::Receive(halos) => self.push_receive(*halos, false),
             Step::Launch(launch) => self.push_launch(launch),
             Step::Compute(compute) => {
                 let inputs = compute.operands.map(|operand| frame.cell(operand).clone());
@@ -273,9 +288,12 @@ impl Run {
             frame.registers[register.index()] = cell.clone();
         }
         let stamp = self.unroller.stamp;
-        self.push(Work::Launch(launch.clone(), params));
+        let audience_size = self.push(Work::Launch(launch.clone(), params));
         if !results.is_empty() {
             self.open_reduction(stamp, launch, results);
+            if audience_size == 0 {
+                self.on_all_contributed(stamp.tick);
+            }
         }
     }
 

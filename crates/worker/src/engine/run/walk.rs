@@ -26,6 +26,9 @@ impl Run {
         let mut partition = slot.partition.take().expect("a woken partition is here");
         let mut inbox = std::mem::take(&mut slot.inbox);
         let stop = loop {
+            let is_for_others = |step: &&TapeStep| !partition.is_in(step.work.audience());
+            partition.cursor.0 +=
+                self.tape.from(partition.cursor).take_while(is_for_others).count() as u64;
             match self.take_step(&mut partition, &mut inbox) {
                 Ok(()) => self.pass(&mut partition),
                 Err(stop) => break stop,
@@ -40,6 +43,7 @@ impl Run {
             Stop::Wait(mut state) => {
                 match &mut state {
                     State::Parked => self.parked.push(id),
+                    State::Idle => _ = self.idle.insert(id),
                     State::Ready(kind) => {
                         let planner = Planner {
                             context: &self.context,
@@ -82,7 +86,7 @@ impl Run {
         }
     }
 
-    /// Moves the cursor over a step that the partition has taken, or has no part in.
+    /// Moves the cursor over a step that the partition has taken.
     pub(super) fn pass(&mut self, partition: &mut Partition) {
         let step = self.tape.get(partition.cursor).expect("a step is taken before it is passed");
         match &step.work {
@@ -101,7 +105,7 @@ impl Run {
         let (schema, here, id) =
             (&*self.context.schema, self.context.assignment.rank, partition.id);
         let TapeStep { work, .. } =
-            self.tape.get_mut(partition.cursor).ok_or(Stop::Wait(State::Parked))?;
+            self.tape.get_mut(partition.cursor).ok_or(Stop::Wait(State::Idle))?;
         match work {
             Work::Mark(_) => {}
             Work::Send(exchange) => {
@@ -124,7 +128,7 @@ impl Run {
                 }
             }
             Work::Launch(launch, params) => {
-                if partition.runs(launch) {
+                if partition.is_member(id, launch.over) {
                     let known = params.iter().all(|cell| cell.get().is_some());
                     return Err(Stop::Wait(if known {
                         State::Ready(TaskKind::Launch)

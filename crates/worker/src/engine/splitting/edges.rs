@@ -34,7 +34,7 @@ impl HaloHash {
 /// Whether the edges of `launch` can supply the halos of `exchange`. Those that it can all go
 /// through the grid of the first field that it writes, so that one set of strips serves them.
 pub fn can_supply(schema: &Schema, launch: &Launch, exchange: Exchange) -> bool {
-    let Exchange { channel, new_links_only } = exchange;
+    let Exchange { channel, new_links_only, .. } = exchange;
     !new_links_only
         && launch.writes.contains(&channel.field)
         && schema
