@@ -5,6 +5,7 @@ One file for each key design decision: the problem, the options with their numbe
 ## Running tasks
 
 - [tape.md](tape.md): a worker's share is a tape and a cursor for each partition, not a task graph.
+- [subsets.md](subsets.md): an exchange names its readers, and partitions that a step does not concern sleep through it.
 - [exact-sums.md](exact-sums.md): the integer accumulator, and an oracle that was wrong.
 - [small-tasks.md](small-tasks.md): tasks of microseconds: flat combining halved the lock's cost and gained nothing; when to send matters more.
 - [real-kernels.md](real-kernels.md): memory-bound kernels against MPI; keeping tiles on their cores, and where the rest of the time goes.

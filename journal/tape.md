@@ -20,8 +20,8 @@ waiting for one value. A patch is one more step on the tape, and touches no temp
 step too, at which a partition hands over references to its fields; the next kernel to write one copies it.
 
 **What it costs.** Two independent launches on one partition run one after the other, so a job needs
-at least as many partitions as cores. Every partition walks past a launch over a subset that it is not
-in, and halos are exchanged over a whole topology even when only a subset reads them.
+at least as many partitions as cores. At first every partition also walked past a launch over a subset, and
+exchanged its halos; [that has changed](subsets.md).
 
 **Credits came for nothing.** A source in a directed graph would run ahead without limit. Instead of
 credit counters, every link has its reverse, which carries an empty halo. The source then waits for its
