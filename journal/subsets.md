@@ -42,4 +42,5 @@ Real, from `bench/python/subsets.py`, on eight CPUs of a busy host. The figures 
 ## What is left
 
 A launch that receives messages still involves every partition, since [a reader outside the subset keeps its messages](numpy-answers.md#messages).
+The links of a subset's exchange are picked out at each use, so its tasks, unlike others, make a few small allocations.
 A reduction over a subset goes through every worker's place in the tree, though not through their partitions.

@@ -32,10 +32,11 @@ impl HaloHash {
 }
 
 /// Whether the edges of `launch` can supply the halos of `exchange`. Those that it can all go
-/// through the grid of the first field that it writes, so that one set of strips serves them.
+/// over every link of the grid of the first field that it writes, so that one set of strips serves them.
 pub fn can_supply(schema: &Schema, launch: &Launch, exchange: Exchange) -> bool {
-    let Exchange { channel, new_links_only, .. } = exchange;
+    let Exchange { channel, readers, new_links_only } = exchange;
     !new_links_only
+        && readers.is_none()
         && launch.writes.contains(&channel.field)
         && schema
             .auto_grid(launch.writes[0])
