@@ -21,7 +21,8 @@ TILE = 8
 SOURCE = """
 #include <stencil.h>
 int relax(stencil_task *task) {
-  stencil_array new = stencil_write(task, 0, STENCIL_F64, 2), old = stencil_read(task, 1, STENCIL_F64, 2);
+  stencil_array new = stencil_write(task, 0, STENCIL_F64, 2);
+  stencil_array old = stencil_read(task, 1, STENCIL_F64, 2);
   int64_t row = old.shape[1] + 2;
   for (int64_t i = 0; i < old.shape[0]; i++)
     for (int64_t j = 0; j < old.shape[1]; j++) {
@@ -37,7 +38,9 @@ def expected(start, window, steps):
     """The window after some steps, with the cells around it left as they began."""
     part = start[tuple(slice(each.start - 1, each.stop + 1) for each in window)].copy()
     for _ in range(steps):
-        part[1:-1, 1:-1] = 0.25 * (part[:-2, 1:-1] + part[2:, 1:-1] + part[1:-1, :-2] + part[1:-1, 2:])
+        part[1:-1, 1:-1] = 0.25 * (
+            part[:-2, 1:-1] + part[2:, 1:-1] + part[1:-1, :-2] + part[1:-1, 2:]
+        )
     return part[1:-1, 1:-1]
 
 
