@@ -24,7 +24,8 @@ impl ClusterArg {
 /// Chooses between a running cluster, a temporary one, and the reference run.
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct Target {
-    /// Run on this cluster, instead of starting one for the job [env: STENCIL_CLUSTER]
+    /// Run on this cluster, instead of starting one for the job. To use only some of its workers,
+    /// write stencil.Job(workers=N) [env: STENCIL_CLUSTER]
     #[arg(long, value_name = "DIR", conflicts_with_all = ["reference", "Shape"])]
     pub cluster: Option<PathBuf>,
     /// Run in this process with no scheduler, which defines the right answer
@@ -49,11 +50,25 @@ impl Target {
         if self.reference {
             return Ok(None);
         }
-        // A typed size outranks a cluster that came from the environment.
-        Ok(Some(match &self.cluster {
-            Some(folder) if self.shape == Shape::default() => JobCluster::Existing(folder.clone()),
-            _ => JobCluster::Temporary(TemporaryCluster::start(&context.program, &self.shape)?),
+        Ok(Some(match self.running_cluster(context) {
+            Some(folder) => JobCluster::Existing(folder.into()),
+            None => JobCluster::Temporary(TemporaryCluster::start(&context.program, &self.shape)?),
         }))
+    }
+
+    /// The folder of the running cluster to use, if any. A typed size outranks a cluster that came
+    /// from the environment or the config file, and the user is told so.
+    pub fn running_cluster(&self, context: &Context) -> Option<&Path> {
+        let folder = self.cluster.as_deref().filter(|_| !self.reference)?;
+        if self.shape == Shape::default() {
+            return Some(folder);
+        }
+        context.note(format_args!(
+            "A size is given, so this starts a cluster of its own and does not use {}. To use only \
+             some workers of that one, write stencil.Job(workers=N).",
+            folder.display()
+        ));
+        None
     }
 }
 

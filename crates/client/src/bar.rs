@@ -42,7 +42,8 @@ impl Bar {
         let _ = self.0.suspend(|| writeln!(std::io::stderr(), "{text}"));
     }
 
-    fn set_total(&self, total: Option<u64>) {
+    /// Says how many iterations to expect.
+    pub fn set_total(&self, total: Option<u64>) {
         let rate = |state: &ProgressState, out: &mut dyn std::fmt::Write| {
             let _ = write!(out, "{:.1} it/s", state.per_sec());
         };

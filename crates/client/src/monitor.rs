@@ -52,7 +52,7 @@ impl Monitor {
         self.0.notices.lock().drain(..).collect()
     }
 
-    /// Says how many iterations a progress bar should expect.
+    /// Says how many iterations to expect, for progress bars and the job's status.
     pub fn expect(&self, iterations: Option<Iteration>) {
         self.update(|progress| progress.expected = iterations);
     }

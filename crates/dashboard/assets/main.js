@@ -2,7 +2,7 @@
 
 import { drawTimeline, drawWorkers } from "./charts.js";
 import { drawMaps, layOut } from "./maps.js";
-import { isStalled, showCluster, showEvents, showFigures, showLostTime } from "./panels.js";
+import { isStalled, showCluster, showEvents, showFigures, showKernels, showLostTime, showMemory } from "./panels.js";
 import { $, say } from "./tools.js";
 
 const PERIOD_MS = 1000;
@@ -30,6 +30,8 @@ function draw() {
   const began = performance.now();
   showFigures(job);
   showLostTime(job);
+  showKernels(job);
+  showMemory(job);
   showEvents(job);
   drawMaps(map, job);
   drawWorkers(job);

@@ -1,6 +1,6 @@
 // The parts of the page that are text.
 
-import { $, clock, count, duration, element, number, percent, rounded, say } from "./tools.js";
+import { $, clock, count, duration, element, micros, number, percent, rounded, say, size } from "./tools.js";
 
 const LOSSES = [
   ["network", "network", "Network", "halos and reductions"],
@@ -10,7 +10,7 @@ const LOSSES = [
   ["recovery", "recovery", "Recovery", "stalls after failures, and replay"],
   ["spares", "spares", "Spares", "workers held in reserve"],
 ];
-const EVENTS_SHOWN = 100;
+const ROWS_SHOWN = 100;
 const SPEED_WINDOW_MS = 10000;
 
 const sum = (parts) => Object.values(parts).reduce((a, b) => a + b, 0);
@@ -21,6 +21,13 @@ function dot(colour) {
   const made = element("i", "dot");
   made.style.background = `var(--${colour})`;
   return made;
+}
+
+/** A table's cell, with a bar that fills this share of it. */
+function bar(share, colour) {
+  const made = element("div", "bar");
+  Object.assign(made.style, { width: `${100 * share}%`, background: `var(--${colour})` });
+  return element("td", "", made);
 }
 
 /** Replaces children only if they differ, so that a selection or a click survives. */
@@ -92,22 +99,40 @@ export function showFigures(job) {
 
 export function showLostTime(job) {
   const most = Math.max(0.01, ...LOSSES.map(([key]) => share(job.total, key)));
-  const rows = LOSSES.map(([key, colour, title, meaning]) => {
-    const bar = element("div", "bar");
-    bar.style.width = `${(100 * share(job.total, key)) / most}%`;
-    bar.style.background = `var(--${colour})`;
-    return element("tr", "",
+  const rows = LOSSES.map(([key, colour, title, meaning]) =>
+    element("tr", "",
       element("td", "", dot(colour), title),
       element("td", "dim", meaning),
-      element("td", "", bar),
+      bar(share(job.total, key) / most, colour),
       element("td", "number", percent(share(job.total, key))),
-      element("td", "number dim", isOver(job) ? "–" : percent(share(job.recent, key))));
-  });
+      element("td", "number dim", isOver(job) ? "–" : percent(share(job.recent, key)))));
   fill($("lost").tBodies[0], rows);
 }
 
+export function showKernels(job) {
+  const total = sum(job.kernels.map((time) => time.iteration_ns)) || 1;
+  const rows = job.kernels.slice(0, ROWS_SHOWN).map(({ kernel, iteration_ns }) =>
+    element("tr", "",
+      element("td", "", kernel),
+      bar(iteration_ns / total, "tasks"),
+      element("td", "number", percent(iteration_ns / total)),
+      element("td", "number dim", micros(Math.ceil(iteration_ns / 1000)))));
+  fill($("kernels"), rows);
+}
+
+export function showMemory(job) {
+  const used = (worker) => Math.max(worker.resident_bytes, worker.field_bytes);
+  const rows = job.memory.slice(0, ROWS_SHOWN).map((worker) =>
+    element("tr", "",
+      element("td", "", worker.worker),
+      bar(used(worker) / (used(job.memory[0]) || 1), "checkpoint"),
+      element("td", "number", worker.resident_bytes ? size(worker.resident_bytes) : "–"),
+      element("td", "number dim", `fields: ${size(worker.field_bytes)} of ${size(worker.field_bytes_max)}`)));
+  fill($("memory"), rows);
+}
+
 export function showEvents(job) {
-  const rows = job.events.slice(-EVENTS_SHOWN).reverse().map((event) =>
+  const rows = job.events.slice(-ROWS_SHOWN).reverse().map((event) =>
     element("tr", "",
       element("td", "dim", dot(event.kind), clock(event.time)),
       element("td", "number dim", number(event.iteration)),

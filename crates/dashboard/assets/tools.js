@@ -9,6 +9,11 @@ export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
 export const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 export const micros = (us) => (us < 1000 ? `${us} µs` : `${rounded(us / 1000)} ms`);
 
+export function size(bytes) {
+  const power = Math.min(4, Math.floor(Math.log2(bytes || 1) / 10));
+  return `${rounded(bytes / 1024 ** power)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}
+
 export function duration(ms) {
   const s = Math.max(0, Math.round(ms / 1000));
   if (s < 120) return `${s} s`;

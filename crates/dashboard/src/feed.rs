@@ -48,6 +48,9 @@ pub(crate) struct Record {
     /// Times in milliseconds and iterations, evenly thinned. The last is the latest commit.
     pub progress: Vec<(u64, u64)>,
     progress_gap_ms: u64,
+    /// The iteration of the export that the job began from. Progress starts there, since the jump
+    /// to it is no measure of speed.
+    imported: u64,
     /// The latest, other than commits.
     pub events: VecDeque<Event>,
 }
@@ -138,6 +141,7 @@ impl Record {
                 loads: HashMap::new(),
                 progress: Vec::new(),
                 progress_gap_ms: 100,
+                imported: 0,
                 events: VecDeque::new(),
             },
         };
@@ -152,7 +156,10 @@ impl Record {
     }
 
     fn note(&mut self, event: Event) {
-        if matches!(event.kind, EventKind::Committed | EventKind::Started { .. }) {
+        if matches!(event.kind, EventKind::Imported { .. }) {
+            self.imported = event.iteration.0;
+        }
+        if event.kind == EventKind::Committed && event.iteration.0 >= self.imported {
             if let [.., before, last] = self.progress[..]
                 && last.0 < before.0 + self.progress_gap_ms
             {
@@ -164,8 +171,7 @@ impl Record {
                 self.progress_gap_ms = span_ms / self.progress.len() as u64;
             }
             self.progress.push((event.time_ms, event.iteration.0));
-        }
-        if event.kind != EventKind::Committed {
+        } else if event.kind != EventKind::Committed {
             if self.events.len() == EVENTS_MAX {
                 // A month of checkpoints must not push out the one recovery.
                 let is_routine = |event: &Event| {

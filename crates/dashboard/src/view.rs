@@ -62,6 +62,8 @@ pub(crate) fn job(cached: &Cached<Record>) -> Value {
         "progress": record.progress,
         "events": record.events.iter().map(event).collect::<Value>(),
         "busy": busy.collect::<Value>(),
+        "kernels": status_snapshot.kernels,
+        "memory": status_snapshot.memory,
         "map": version(record),
         "loads_us": loads.collect::<Value>(),
     })

@@ -115,6 +115,8 @@ def test_it_shows_a_job_through_a_move_a_crash_a_failover_and_a_stall(cluster, p
             expect(page.locator("#saved")).to_contain_text("iteration")
             expect(page.locator("#scale")).to_be_visible()
             expect(page.locator("#goodput")).to_have_text(re.compile(r"^[1-9]\d?\.\d%"))
+            expect(page.locator("#kernels tr").first).to_have_text(re.compile(r"^ocean.*%.*s$"))
+            expect(page.locator("#memory tr", has_text=re.compile("MiBfields"))).to_have_count(4)
             # Loads come worker by worker, and are blank for a moment when the map changes.
             wait_for(lambda: colours(page, "#owners") >= 4 and colours(page, "#loads") >= 10)
 
@@ -140,6 +142,22 @@ def test_it_shows_a_job_through_a_move_a_crash_a_failover_and_a_stall(cluster, p
         with cluster.running("bench", "ring", "--name", "big", "--use-workers", "9"):
             expect(page.locator("#why")).to_contain_text("workers")
     expect(page.locator("#alert")).to_contain_text("No news")
+
+
+def test_the_jump_to_an_export_is_not_drawn_as_speed(cluster, page, tmp_path):
+    ring = ["bench", "ring", "--grid", "2x2", "--steps", "100000000", "--task-us", "1"]
+    with cluster.running(*ring, "--name", "first"):
+        wait_for(lambda: any(job["iteration"] > 100 for job in cluster.ask("status")["jobs"]))
+        exported = cluster.ask("export", "first", tmp_path / "export")["iteration"]
+        cluster.ask("cancel", "first")
+    resume = ["--name", "second", "--resume-from", tmp_path / "export"]
+    with cluster.dashboard() as site, cluster.running(*ring, *resume):
+        wait_for(lambda: len(cluster.ask("status")["jobs"]) == 2)
+        url = site["url"] + "api/job?name=second"
+        points = wait_for(lambda: fetch(url) != 404 and json.loads(fetch(url)).get("progress"))
+        assert points[0][1] >= exported > 100
+        page.goto(site["url"])
+        wait_for(lambda: page.locator("#timeline").is_visible() and colours(page, "#timeline") > 2)
 
 
 @pytest.mark.parametrize("grid", [[], [24000], [120, 200], [20, 30, 40], [2**31, 2]])

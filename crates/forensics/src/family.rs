@@ -12,13 +12,22 @@ pub fn members(pid: u32) -> Vec<u32> {
 
 /// The memory that a process has to itself. Files and shared mappings are left out.
 pub fn private_bytes(pid: u32) -> Option<u64> {
+    resident_and_shared(pid).map(|(resident, shared)| resident.saturating_sub(shared))
+}
+
+/// The memory of a worker and its descendants. What those share with it is counted once.
+pub fn resident_bytes(worker: u32) -> u64 {
+    let own = resident_and_shared(worker).map_or(0, |(resident, _)| resident);
+    own + members(worker).into_iter().skip(1).filter_map(private_bytes).sum::<u64>()
+}
+
+fn resident_and_shared(pid: u32) -> Option<(u64, u64)> {
     let statm = read_to_string(format!("/proc/{pid}/statm")).ok()?;
     let mut pages = statm.split(' ').skip(1).flat_map(str::parse::<u64>);
-    let (resident, shared) = (pages.next()?, pages.next()?);
     // SAFETY: it takes no pointers.
     #[allow(unsafe_code)]
-    let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) };
-    Some(resident.saturating_sub(shared) * page_bytes as u64)
+    let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64;
+    Some((pages.next()? * page_bytes, pages.next()? * page_bytes))
 }
 
 /// If a signal has stopped the process, the CPU time that it has used, in ticks. One that is under

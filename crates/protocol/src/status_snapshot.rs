@@ -34,12 +34,39 @@ pub struct StatusSnapshot {
     pub recent: CoreTime,
     /// For each of the status's workers, the thousandths of that time that it spent in tasks.
     pub busy: Vec<u16>,
+    /// The kernels, the costliest first. Their times are from the workers that have answered
+    /// since somebody began to watch.
+    pub kernels: Vec<KernelTime>,
+    /// The memory of the status's workers, the fullest first.
+    pub memory: Vec<WorkerMemory>,
     /// Where the partitions are, unless that is known.
     pub map: Option<Map>,
     /// Newly measured task times of an iteration, in nanoseconds.
     pub loads: Vec<(PartitionId, u64)>,
     /// The new events.
     pub events: Vec<Event>,
+}
+
+/// What one kernel costs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KernelTime {
+    /// Its name.
+    pub kernel: String,
+    /// Its task time in an average recent iteration, on an average worker, in nanoseconds.
+    pub iteration_ns: u64,
+}
+
+/// One worker's memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerMemory {
+    /// Its name.
+    pub worker: String,
+    /// The size of its partitions' fields.
+    pub field_bytes: u64,
+    /// The most that those may take.
+    pub field_bytes_max: u64,
+    /// All that its processes use, or zero until it has answered.
+    pub resident_bytes: u64,
 }
 
 /// Where a job's partitions are.

@@ -368,6 +368,7 @@ impl Run {
             partitions: held().map(load).collect(),
             exchanges_per_mille: 1000 * STAGES as u32,
             exchange_bytes: self.world.exchange_bytes,
+            ..Loads::default()
         }
     }
 }

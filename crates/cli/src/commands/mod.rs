@@ -62,7 +62,7 @@ pub(crate) enum Command {
     Wait(JobArg),
     /// Show what has happened to a job
     Events(events::Args),
-    /// Say what a slow or stalled job waits for
+    /// Say what a slow or stalled job waits for, with its time by kernel and memory by worker
     Why(JobArg),
     /// Show what a job printed, or the logs of the cluster's processes
     Logs(logs::Args),

@@ -10,7 +10,7 @@ use stencil_kernels::python::interpreter;
 
 use super::options::DriverGraceArg;
 use super::resume::{ResumeArg, resume_from};
-use crate::{Context, Error, Result, Shape, Target};
+use crate::{Context, Error, Result, Target};
 
 const HAS_PACKAGE: &str = "import importlib.util as u; exit(not u.find_spec('stencil._driver'))";
 
@@ -45,11 +45,11 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
         return Err(Error::bad_input(format!("cannot read {}: {error}", args.script.display())));
     }
     check_package()?;
+    let cluster = args.target.running_cluster(context);
     if let Some(from) = &args.resume.resume_from {
-        let cluster =
-            args.target.cluster.as_ref().filter(|_| args.target.shape == Shape::default());
-        let needs_one =
-            || Error::bad_input("--resume-from needs --cluster; `stencil up` starts one");
+        let needs_one = || {
+            Error::bad_input("--resume-from needs --cluster, and no size; `stencil up` starts one")
+        };
         let cluster = Cluster::connect(cluster.ok_or_else(needs_one)?)?;
         args.name = Some(resume_from(&cluster, from, args.name.as_deref())?.0);
     }
@@ -65,11 +65,11 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
     python.envs(args.submitted_from.map(|folder| ("STENCIL_SUBMITTED_FROM", folder)));
     python
         .envs(args.grace.driver_grace.map(|seconds| ("STENCIL_DRIVER_GRACE", seconds.to_string())));
-    let Target { cluster, reference, shape } = args.target;
     match cluster {
-        _ if reference => python.env("STENCIL_REFERENCE", "1"),
-        Some(folder) if shape == Shape::default() => python.env("STENCIL_CLUSTER", folder),
-        _ => {
+        Some(folder) => python.env("STENCIL_CLUSTER", folder),
+        None if args.target.reference => python.env("STENCIL_REFERENCE", "1"),
+        None => {
+            let shape = &args.target.shape;
             let sizes = [shape.controllers, shape.machines, shape.workers, shape.cores];
             let sizes = sizes.map(|size| size.map_or(String::new(), |size| size.to_string()));
             python.env_remove("STENCIL_CLUSTER").env("STENCIL_SHAPE", sizes.join(","))

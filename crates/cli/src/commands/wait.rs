@@ -1,5 +1,7 @@
 //! `stencil wait`.
 
+use std::time::{Duration, Instant};
+
 use stencil_client::Cluster;
 use stencil_client::bar::Bar;
 use stencil_client::words::count;
@@ -8,19 +10,22 @@ use stencil_protocol::status::{Event, EventKind};
 use super::events::{to_json, to_text};
 use crate::{Context, Result};
 
+/// How often it asks for the job's length, which the driver says as each of its loops begins.
+const LENGTH_PERIOD: Duration = Duration::from_secs(3);
+
 pub(crate) fn run(cluster: &Cluster, name: &str, context: &Context) -> Result<()> {
     let expected = || {
         let jobs =
             cluster.status_with_leader().ok()?.jobs.into_iter().filter(|job| job.name == name);
         Some(jobs.max_by_key(|job| job.id)?.iterations?.0)
     };
-    // A submitted job's length is known only once its driver has run.
-    let (mut bar, mut has_begun, mut last) = (Bar::new(name, None), false, None);
+    let (bar, mut next_look, mut last) = (Bar::new(name, None), Instant::now(), None);
     let outcome = cluster.wait(name, |event| {
         match event.kind {
             EventKind::Committed => {
-                if !std::mem::replace(&mut has_begun, true) {
-                    bar = Bar::new(name, expected());
+                if Instant::now() >= next_look {
+                    bar.set_total(expected());
+                    next_look = Instant::now() + LENGTH_PERIOD;
                 }
                 bar.set(event.iteration.0);
             }

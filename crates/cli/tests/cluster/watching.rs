@@ -43,6 +43,27 @@ fn why_names_a_frozen_worker_and_then_a_frozen_driver() {
     await_why(lab, &["driver is gone"]);
 }
 
+#[test]
+fn why_lists_the_kernels_by_time_and_the_workers_by_memory() {
+    let cluster = small_cluster();
+    let lab = Lab(cluster.folder());
+    let _job = lab.start(ENDLESS);
+    await_why(lab, &[r#""kernel":"ring""#]);
+    eventually("every worker has answered", || {
+        let answer = &lab.ask("why j")[0];
+        let number = |value: &Value| value.as_u64().unwrap();
+        let is_plausible = |worker: &Value| {
+            let [fields, resident] =
+                ["field_bytes", "resident_bytes"].map(|it| number(&worker[it]));
+            0 < fields && fields < resident && fields < number(&worker["field_bytes_max"])
+        };
+        // An average worker has four tasks an iteration, and none is shorter than it declares.
+        answer["kernels"][0]["iteration_ns"].as_u64().is_some_and(|ns| ns >= 3 * 500_000)
+            && answer["memory"].as_array().unwrap().iter().filter(|it| is_plausible(it)).count()
+                == 4
+    });
+}
+
 fn pid(raw: u32) -> rustix::process::Pid {
     rustix::process::Pid::from_raw(raw as i32).unwrap()
 }

@@ -102,7 +102,10 @@ impl Link {
             loop {
                 tokio::select! {
                     () = self.due.notified() => break,
-                    _ = heartbeats.tick() => drop(sender.send(&FromDriver::Heartbeat).await),
+                    _ = heartbeats.tick() => {
+                        let expected = self.monitor.progress().expected;
+                        drop(sender.send(&FromDriver::Heartbeat { expected }).await);
+                    }
                 }
             }
             let is_ahead = self.session.lock().backlog() >= AHEAD_STATEMENTS;

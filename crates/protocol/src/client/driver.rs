@@ -114,7 +114,10 @@ pub enum FromDriver {
     /// This many more parts of a fetch have come, not counting its last. That makes room for others.
     Taken(u32),
     /// The driver is alive, even if it has nothing to say. A job whose driver is silent is suspended.
-    Heartbeat,
+    Heartbeat {
+        /// How many iterations it now expects the job to have, for those who watch.
+        expected: Option<Iteration>,
+    },
     /// Answer with [`ToDriver::Record`], as soon as the record is longer than this.
     ReadRecord(u64),
     /// The driver is blocked until it hears of this value, so its commit should not be postponed.

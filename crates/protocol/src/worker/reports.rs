@@ -1,5 +1,6 @@
 //! What a worker tells the leader.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -176,6 +177,10 @@ pub struct Loads {
     pub exchanges_per_mille: u32,
     /// How many bytes it sends to all its neighbours each time.
     pub exchange_bytes: u64,
+    /// The task time of an average recent iteration by kernel, in nanoseconds.
+    pub kernels: BTreeMap<String, u64>,
+    /// The memory in use by the worker's process and those that run its Python kernels.
+    pub resident_bytes: u64,
 }
 
 /// What one partition costs.

@@ -112,6 +112,12 @@ impl PartitionTimes {
         self.average_ns.unwrap_or(self.total_ns)
     }
 
+    /// The part of that time that each kernel takes, from the partition's third iteration on.
+    pub fn kernel_costs_ns(&self) -> impl Iterator<Item = (KernelId, u64)> {
+        let (first, current) = self.span.unwrap_or_default();
+        self.kernels.iter().filter_map(move |it| Some((it.kernel, it.cost_ns(first, current)?)))
+    }
+
     /// How long the latest such task took, if one has run.
     pub fn latest(&self, kernel: KernelId, kind: TaskKind) -> Option<Duration> {
         let times = self.kernels.iter().find(|times| times.kernel == kernel)?;

@@ -107,6 +107,9 @@ fn complete(message: &mut FromWorker, shared: &Shared, grant_wait: &Mutex<GrantW
         FromWorker::Report(report) => {
             report.ungranted_us = grant_wait.lock().on_report(report.done).as_micros() as u64;
         }
+        FromWorker::Loads(_, loads) => {
+            loads.resident_bytes = stencil_forensics::family::resident_bytes(std::process::id());
+        }
         FromWorker::ProbeReply(_, probe_reply) => {
             // One large frame on a slow link is progress too.
             probe_reply.unsent_bytes = shared.unsent_bytes();

@@ -135,7 +135,7 @@ impl World {
                     && world.now >= driver.heartbeat_due
                 {
                     driver.heartbeat_due = world.now + HEARTBEAT;
-                    world.send(pid, id, &FromDriver::Heartbeat);
+                    world.send(pid, id, &FromDriver::Heartbeat { expected: None });
                 }
             });
         });

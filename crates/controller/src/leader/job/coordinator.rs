@@ -55,6 +55,8 @@ pub struct JobCoordinator {
     pub inherited: bool,
     pub driver: Option<Session>,
     pub driver_absence: DriverAbsence,
+    /// As the driver last said. It is only shown, so it is not logged.
+    pub expected_iterations: Option<stencil_model::Iteration>,
     pub memory_admission: MemoryAdmission,
     pub notices: Notices,
     pub transcript: Transcript,

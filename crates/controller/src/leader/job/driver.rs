@@ -226,7 +226,7 @@ impl JobCoordinator {
         };
         self.driver_absence.on_heard(scene.now_ms);
         match message {
-            FromDriver::Heartbeat => {}
+            FromDriver::Heartbeat { expected } => self.expected_iterations = expected,
             FromDriver::Await { value } => session.awaited = Some(value),
             FromDriver::Watch(value) => (session.watch, session.told) = (Some(value), None),
             FromDriver::Issue(first, mut statements) => {

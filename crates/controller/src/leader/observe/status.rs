@@ -103,6 +103,7 @@ impl Leader {
         else {
             return;
         };
+        status.iterations = status.iterations.or(coordinator.expected_iterations);
         status.traffic = coordinator.traffic(job, &self.out);
         if let Some(schedule) =
             coordinator.checkpoints.schedule().filter(|_| job.why_not_saved().is_none())

@@ -1,10 +1,11 @@
 //! Answers those who watch a job. Nothing here happens unless somebody asks.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use stencil_model::{PartitionId, Topology};
 use stencil_protocol::RankId;
-use stencil_protocol::status_snapshot::{Known, Map, StatusSnapshot};
+use stencil_protocol::status_snapshot::{KernelTime, Known, Map, StatusSnapshot, WorkerMemory};
 use stencil_protocol::worker::{Loads, ToWorker};
 
 use crate::State;
@@ -21,7 +22,7 @@ const KEEP_MS: u64 = 30_000;
 #[derive(Default)]
 pub struct LoadCache {
     /// With the count of answers before each.
-    answers: BTreeMap<RankId, (u64, Vec<(PartitionId, u64)>)>,
+    answers: BTreeMap<RankId, (u64, Loads)>,
     count: u64,
     next: RankId,
     asked_ms: Option<u64>,
@@ -32,8 +33,7 @@ impl LoadCache {
         if self.asked_ms.is_none_or(|asked| now_ms > asked + KEEP_MS) {
             return self.answers.clear();
         }
-        let loads = loads.partitions.iter().map(|load| (load.partition, load.iteration_ns));
-        self.answers.insert(rank, (self.count, loads.collect()));
+        self.answers.insert(rank, (self.count, loads.clone()));
         self.count += 1;
     }
 
@@ -41,7 +41,30 @@ impl LoadCache {
     fn since(&self, count: u64) -> Vec<(PartitionId, u64)> {
         let mut fresh: Vec<_> = self.answers.values().filter(|answer| answer.0 >= count).collect();
         fresh.sort_by_key(|answer| answer.0);
-        fresh.into_iter().flat_map(|answer| answer.1.iter().copied()).collect()
+        let loads = fresh.into_iter().flat_map(|answer| &answer.1.partitions);
+        loads.map(|load| (load.partition, load.iteration_ns)).collect()
+    }
+
+    fn kernels(&self) -> Vec<KernelTime> {
+        let mut means = BTreeMap::<_, u64>::new();
+        for (kernel, ns) in self.answers.values().flat_map(|answer| &answer.1.kernels) {
+            *means.entry(kernel.clone()).or_default() += ns / self.answers.len() as u64;
+        }
+        let time = |(kernel, iteration_ns)| KernelTime { kernel, iteration_ns };
+        let mut kernels: Vec<_> = means.into_iter().map(time).collect();
+        kernels.sort_by_key(|time| Reverse(time.iteration_ns));
+        kernels
+    }
+
+    fn memory(&self, job: &Job, field_bytes: impl Fn(RankId) -> u64) -> Vec<WorkerMemory> {
+        let mut memory = Vec::from_iter(job.allocation.iter().map(|(id, rank)| WorkerMemory {
+            worker: rank.info.name.to_string(),
+            field_bytes: field_bytes(id),
+            field_bytes_max: rank.info.memory_bytes,
+            resident_bytes: self.answers.get(&id).map_or(0, |answer| answer.1.resident_bytes),
+        }));
+        memory.sort_by_key(|each| Reverse(each.resident_bytes.max(each.field_bytes)));
+        memory
     }
 }
 
@@ -55,7 +78,7 @@ impl Leader {
         self.coordinate(state, job.id, JobCoordinator::ask_for_loads);
         let mut status = job.status();
         self.complete(state, &mut status);
-        let JobCoordinator { load_cache, ledger, .. } = self.jobs.entry(job.id).or_default();
+        let JobCoordinator { load_cache, ledger, view, .. } = self.jobs.entry(job.id).or_default();
         let known = known.filter(|known| known.job == job.id);
         let map = (job.attempt, job.placement.epoch(), job.run.structure.partitions().len() as u64);
         let term = self.out.term;
@@ -75,6 +98,8 @@ impl Leader {
                 .iter()
                 .map(|(id, _)| (ledger.busy(id).min(1.0) * 1e3) as u16)
                 .collect(),
+            kernels: load_cache.kernels(),
+            memory: load_cache.memory(job, |rank| view.assignments.state_bytes_of(rank)),
             map: (job.run.placed && known.is_none_or(|known| known.map != map))
                 .then(|| map_of(job)),
             loads: load_cache.since(known.filter(|k| k.term == term).map_or(0, |k| k.loads)),
@@ -94,9 +119,10 @@ impl JobCoordinator {
         let turn: Vec<_> =
             job.allocation.iter_from(load_cache.next).take(ASKED_MAX).map(|m| m.0).collect();
         let following = turn.last().and_then(|last| job.allocation.iter_from(last.next()).next());
+        let is_fresh = load_cache.asked_ms.is_some_and(|at| scene.now_ms <= at + KEEP_MS);
         (load_cache.next, load_cache.asked_ms) =
             (following.map_or(RankId(0), |m| m.0), Some(scene.now_ms));
-        load_cache.answers.retain(|&rank, _| job.allocation.get(rank).is_some());
+        load_cache.answers.retain(|&rank, _| is_fresh && job.allocation.get(rank).is_some());
         for rank in turn {
             self.tell_rank(scene, rank, ToWorker::Measure(job.assignment(rank), u32::MAX));
         }

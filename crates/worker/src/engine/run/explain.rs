@@ -1,6 +1,7 @@
 //! Answers the leader's questions about load and delay.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use stencil_model::{PartitionId, Place};
 use stencil_protocol::worker::{
@@ -24,13 +25,17 @@ impl Run {
         partitions.sort_unstable_by_key(|load| (Reverse(load.iteration_ns), load.partition));
         partitions.truncate(most);
 
-        let (mut exchanges, mut exchange_bytes) = (0.0, 0);
+        let (mut exchanges, mut exchange_bytes, mut kernels) = (0.0, 0, BTreeMap::new());
         for times in partitions.iter().map(|load| &self.slots[&load.partition].times) {
             exchanges += times.exchanges_per_iteration() / partitions.len() as f32;
             exchange_bytes += times.bytes_per_exchange() / partitions.len() as u64;
+            for (kernel, ns) in times.kernel_costs_ns() {
+                *kernels.entry(self.context.schema.kernel(kernel).name.clone()).or_default() += ns;
+            }
         }
         let exchanges_per_mille = (exchanges * 1e3) as u32;
-        let loads = Loads { partitions, exchanges_per_mille, exchange_bytes };
+        let loads =
+            Loads { partitions, exchanges_per_mille, exchange_bytes, kernels, resident_bytes: 0 };
         self.tell(FromWorker::Loads(self.assignment(), loads));
     }
 
