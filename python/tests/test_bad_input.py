@@ -222,7 +222,7 @@ def test_mistakes_in_the_driver_are_refused_at_once_and_harm_nothing(job, tmp_pa
         "cannot be split": lambda: job.grid((2,), (3,)),
         "the mask has shape": lambda: job.grid((4,), (2,), mask=[1, 1, 1]),
         "both reads and writes `u`": lambda: job.launch(print, u, write(u)),
-        "not ndarray": lambda: job.launch(print, np.ones(3)),
+        "not list": lambda: job.launch(print, [1, 2, 3]),
         "must be a function": lambda: job.launch(u),
         "not 'mean'": lambda: job.launch(print, reduce="mean"),
         "does not fit": lambda: job.launch(print, 2**70),
