@@ -46,8 +46,10 @@ if TYPE_CHECKING:
     from stencil.topologies import Graph as Graph
     from stencil.topologies import Grid as Grid
     from stencil.topologies import Subset as Subset
+    from stencil.values import Bins as Bins
     from stencil.values import Value as Value
     from stencil.values import Variable as Variable
+    from stencil.values import Vector as Vector
 else:
     # Names are imported on first use: every process of a cluster starts through this package, and
     # must not pay for NumPy.
@@ -64,7 +66,7 @@ else:
         "state": ["State"],
         "task": ["TASK", "List", "Outbox", "Task"],
         "topologies": ["Graph", "Grid", "Subset"],
-        "values": ["Value", "Variable"],
+        "values": ["Bins", "Value", "Variable", "Vector"],
     }
     _HOMES = {name: module for module, names in _EXPORTS.items() for name in names}
     # `from stencil import *` must not hide the standard module `random`.

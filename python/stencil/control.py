@@ -17,7 +17,7 @@ from stencil import _native
 from stencil._lints.carried import is_temporary
 from stencil._lints.rebinding import Bindings
 from stencil.errors import BadInput, Error
-from stencil.values import Value, Variable, operand
+from stencil.values import Value, Variable, Vector, operand
 
 _HISTORY_LIMIT = 1000
 
@@ -62,6 +62,8 @@ class _Scope:
         """
         if isinstance(thing, Value) and not isinstance(thing, Variable):
             return thing._handle.scope() >= self._number
+        if isinstance(thing, Vector):
+            return all(map(self._is_safe_to_keep, thing))
         return thing is self or isinstance(thing, History)
 
     def _mistake(self) -> str | None:

@@ -28,7 +28,7 @@ from stencil.launches import Argument, Kernel, Launcher, write
 from stencil.output import Output
 from stencil.state import State, resumable_steps
 from stencil.topologies import Edges, Graph, Grid, Subset
-from stencil.values import Value, Variable
+from stencil.values import Bins, Value, Variable, Vector
 
 Reduce: TypeAlias = Literal["sum", "min", "max"]
 
@@ -246,30 +246,41 @@ class Job(JobCore):
     ) -> Value: ...
     @overload
     def launch(
+        self, kernel: Kernel, *arguments: Argument, reduce: Bins, over: Subset | None = None
+    ) -> Vector: ...
+    @overload
+    def launch(
         self,
         kernel: Kernel,
         *arguments: Argument,
-        reduce: tuple[Reduce, ...],
+        reduce: tuple[Reduce | Bins, ...],
         over: Subset | None = None,
-    ) -> tuple[Value, ...]: ...
+    ) -> tuple[Any, ...]: ...
     def launch(
         self, kernel: Kernel, *arguments: Argument, reduce: Any = None, over: Subset | None = None
     ) -> Any:
         """Calls `kernel(*arguments)` in every partition, or in those of `over`, and does not wait.
 
         A field arrives as a read-only NumPy view; see `write`, `out` and `halo` for more. Numbers
-        and values arrive as numbers. The views are valid until the kernel returns.
+        and values arrive as numbers. A NumPy array of up to 10,000 items arrives whole and
+        read-only, and so does a `Vector`. The views are valid until the kernel returns.
 
         With `reduce`, the kernel returns a number or an array of terms, and the launch returns
         their exact sum, minimum or maximum as a `Value`. With a tuple, both return tuples. If all
         terms are integers, so is the result. Masked items are left out, and so is land if the
-        array has the tile's shape. A NaN fails the job.
+        array has the tile's shape. A NaN fails the job. `Bins` reduces to a `Vector`.
         """
-        if reduce is None or isinstance(reduce, str):
-            values = self._launcher.launch(kernel, arguments, reduce, over)
-            return Value(self._native, values[0]) if values else None
-        values = self._launcher.launch(kernel, arguments, tuple(reduce), over)
-        return tuple(Value(self._native, value) for value in values)
+        is_one = isinstance(reduce, str | Bins)
+        reductions = (reduce,) if is_one else tuple(reduce or ())
+        handles = self._launcher.launch(kernel, arguments, reductions, over)
+        if reduce is None:
+            return None
+        values = (Value(self._native, handle) for handle in handles)
+        results = tuple(
+            Vector(itertools.islice(values, each.count)) if isinstance(each, Bins) else next(values)
+            for each in reductions
+        )
+        return results[0] if is_one else results
 
     def setup(self, function: Callable[[], object]) -> None:
         """Calls `function` now, and in every process before it runs a Python kernel launched later.

@@ -5,7 +5,7 @@ from __future__ import annotations
 import itertools
 import operator
 import pickle
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import lru_cache, partial
 from numbers import Integral, Number
@@ -21,8 +21,8 @@ from stencil.draws import Draws, Form
 from stencil.errors import BadInput
 from stencil.fields import Adapted, Field, LocalField, TiledField, Use
 from stencil.library import NativeKernel, Setup
-from stencil.task import TaskMark
-from stencil.values import Value
+from stencil.task import WHOLE_TASK, Array, TaskMark, unmasked
+from stencil.values import ITEMS_MAX, Bins, Value, Vector, operand
 
 if TYPE_CHECKING:
     from stencil.topologies import Subset, Topology
@@ -32,11 +32,14 @@ Kernel: TypeAlias = Callable[..., Any] | NativeKernel
 
 _PREPARED_MAX = 4096
 _KERNELS_MAX = 256
+_AXES_MAX = 8
 _SETUPS_MAX = 128
 """Every later kernel of a library carries all of its set-up calls."""
 
 
-Argument: TypeAlias = Field | Use | Value | float | np.number[Any] | TaskMark | Draws
+Argument: TypeAlias = (
+    Field | Use | Value | Vector | float | np.number[Any] | Array | TaskMark | Draws
+)
 
 
 def write(field: Field | Use) -> Use:
@@ -98,6 +101,26 @@ class _Parameter(NamedTuple):
 _VALUE = _Parameter(Value)
 
 
+class _Items(NamedTuple):
+    """A kind of argument that travels as a parameter for each of its items."""
+
+    dtype: np.dtype[Any]
+    shape: tuple[int, ...]
+
+    @staticmethod
+    def of(argument: Array | Vector) -> tuple[_Items, list[Any]]:
+        """The kind of `argument`, and its parameters."""
+        if isinstance(argument, Vector):
+            return _Items(np.dtype(float), (len(argument),)), [*map(operand, argument)]
+        array = unmasked(argument, "an array in a launch")
+        if array.size > ITEMS_MAX or array.ndim > _AXES_MAX:
+            raise BadInput(
+                f"a launch takes arrays of up to {ITEMS_MAX:,} items on {_AXES_MAX} axes, not one "
+                f"of shape {array.shape}; put it in a field, or bind it with functools.partial"
+            )
+        return _Items(array.dtype, array.shape), array.ravel().tolist()
+
+
 @dataclass(frozen=True)
 class _Insert:
     """Calls a kernel with one more argument, a number that no parameter can hold."""
@@ -147,6 +170,10 @@ class Launcher:
             elif kind is _VALUE:
                 key.append(kind)
                 params.append(argument._operand())
+            elif kind is _Items:
+                kind, items = _Items.of(argument)
+                key.append(kind)
+                params += items
             elif kind is not Number:
                 key.append(kind)
                 params.append(kind.convert(argument))
@@ -156,7 +183,7 @@ class Launcher:
             else:
                 kernel = Adapted(_Insert(len(key) - 2, type(argument), argument), kernel)
         if type(kernel) is NativeKernel and self._is_setup(kernel, *key):
-            return self._set_up(kernel, arguments)
+            return self._set_up(kernel, key[2:], params)
         identity = _identity(kernel)
         known = self._known.get(identity)
         if known is None or not known.is_current():
@@ -192,20 +219,20 @@ class Launcher:
         self, kernel: NativeKernel, reduce: Any, over: Subset | None, *kinds: Any
     ) -> bool:
         return (
-            all(isinstance(kind, _Parameter) for kind in kinds)
+            all(isinstance(kind, _Parameter | _Items) for kind in kinds)
             and not (reduce or over is not None or self._job.is_in_loop())
             and len(self._setups.get(kernel.code, ())) < _SETUPS_MAX
         )
 
-    def _set_up(self, kernel: NativeKernel, arguments: tuple[Any, ...]) -> list[_native.Value]:
+    def _set_up(
+        self, kernel: NativeKernel, kinds: list[Any], params: list[Any]
+    ) -> list[_native.Value]:
         """Makes a launch whose only possible effect is on its library's variables."""
-        known = (it._number() if isinstance(it, Value) else it for it in arguments)
-        numbers = [int(it) if isinstance(it, Integral | np.bool_) else float(it) for it in known]
-        launch = _native.Launch([])
-        for number in numbers:
-            launch.param(integer=isinstance(number, int))
-        launch.task(whole_tiles=True)
-        call = Setup(kernel.name, numbers, self._job.iteration(), kernel._context())
+        numbers = [
+            it if isinstance(it, int | float) else Value(self._job, it)._number() for it in params
+        ]
+        launch = _bound([*kinds, WHOLE_TASK])
+        call = Setup(kernel.name, _bound(kinds), numbers, self._job.iteration(), kernel._context())
         setups = [*self._setups.get(kernel.code, ()), call]
         kernel._declare(self._job, launch, setups, is_setup=True)
         values = self._job.launch(launch, [*numbers])
@@ -243,19 +270,11 @@ class Launcher:
         self, known: _Known, reduce: Any, over: Subset | None, *kinds: Any
     ) -> _native.Launch:
         _check_grids(known.name, kinds, bool(reduce))
-        launch = _native.Launch([reduce] if isinstance(reduce, str) else list(reduce or ()))
+        launch = _bound(kinds)
+        for each in reduce:
+            launch.reduce(*((each.reduce, each.count) if isinstance(each, Bins) else (each, None)))
         if over is not None:
             launch.over(over._handle)
-        for kind in kinds:
-            if isinstance(kind, Field | Use):
-                use = _use(kind, "launch")
-                use.field._bind(launch, use)
-            elif isinstance(kind, Form):
-                launch.random(kind.like._handle if kind.like else None, kind.is_normal)
-            elif isinstance(kind, TaskMark):
-                launch.task(kind.whole_tiles)
-            else:
-                launch.param(integer=kind.convert is int)
         if isinstance(known.kernel, NativeKernel):
             setups = self._setups.get(known.kernel.code, ())
             known.is_current = known.kernel._declare(self._job, launch, setups, is_setup=False)
@@ -266,6 +285,24 @@ class Launcher:
             launch.captured(code, data + repr(typed).encode(), len(known.snapshot.words))
             self._job.declare(launch, known.name, known.snapshot.manifest + pickle.dumps(typed, 5))
         return launch
+
+
+def _bound(kinds: Iterable[Any]) -> _native.Launch:
+    """A launch with arguments of these kinds, and no kernel yet."""
+    launch = _native.Launch()
+    for kind in kinds:
+        if isinstance(kind, Field | Use):
+            use = _use(kind, "launch")
+            use.field._bind(launch, use)
+        elif isinstance(kind, Form):
+            launch.random(kind.like._handle if kind.like else None, kind.is_normal)
+        elif isinstance(kind, TaskMark):
+            launch.task(kind.whole_tiles)
+        elif isinstance(kind, _Items):
+            launch.array(kind.dtype.name, kind.shape)
+        else:
+            launch.param(integer=kind.convert is int)
+    return launch
 
 
 def name_of(kernel: Callable[..., Any]) -> str:
@@ -310,14 +347,16 @@ def _identity(kernel: Any) -> Any:
 
 @lru_cache
 def _kind(kind: type) -> Any:
-    """How an argument of this type travels: as a `_Parameter`, as `Draws`, or as a `Number` that
-    is part of the kernel. None stands for fields and `TASK`."""
+    """How an argument of this type travels: as a `_Parameter`, as `_Items`, as `Draws`, or as a
+    `Number` that is part of the kernel. None stands for fields and `TASK`."""
     if issubclass(kind, Field | Use | TaskMark):
         return None
     if kind is Draws:
         return Draws
     if issubclass(kind, Value):
         return _VALUE
+    if kind is np.ndarray or issubclass(kind, Vector | np.ma.MaskedArray | np.memmap):
+        return _Items
     if kind is int or kind is float:
         return _Parameter(kind)
     if kind is bool or (kind.__module__ == "numpy" and np.dtype(kind).char in "?bBhHiIlLqQefd"):
@@ -325,6 +364,6 @@ def _kind(kind: type) -> Any:
     if issubclass(kind, Number):
         return Number
     raise BadInput(
-        f"a launch takes fields, numbers, values and TASK, not {kind.__name__}; "
+        f"a launch takes fields, numbers, NumPy arrays, values and TASK, not {kind.__name__}; "
         "put data in a field, or bind it with functools.partial"
     )

@@ -31,9 +31,10 @@ class _Context(NamedTuple):
 
 
 class Setup(NamedTuple):
-    """A launch with numbers alone, which every copy of its library repeats before later tasks."""
+    """A launch with no fields, which every copy of its library repeats before later tasks."""
 
     name: str
+    launch: _native.Launch
     numbers: list[float]
     iteration: int
     context: _Context

@@ -24,7 +24,7 @@ from stencil._shipping import files
 from stencil.control import History
 from stencil.errors import BadInput
 from stencil.fields import Field, TiledField
-from stencil.values import Value, Variable
+from stencil.values import Value, Variable, Vector
 
 # Restart points are this far apart in the workers' time, or take this share of it.
 _PERIOD_S = 0.25
@@ -70,7 +70,7 @@ def _is_plain_object(item: Any) -> bool:
 def _is_fixture(item: Any) -> bool:
     """Whether it is a part of the job that the script's set-up makes again, such as a grid."""
     is_ours = type(item).__module__.partition(".")[0] == "stencil"
-    return is_ours and not isinstance(item, Field | Value | History | State)
+    return is_ours and not isinstance(item, Field | Value | Vector | History | State)
 
 
 def _contents(holder: Any) -> Any:

@@ -4,15 +4,22 @@ from __future__ import annotations
 
 import math
 import operator
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 from numbers import Integral, Real
 from typing import Any, NoReturn
 
 import numpy as np
+from numpy.lib.mixins import NDArrayOperatorsMixin
 
 from stencil import _native
 from stencil._lints import stalls
 from stencil._lints.rebinding import alias
 from stencil.errors import BadInput
+from stencil.task import Array
+
+ITEMS_MAX = 10_000
+"""The most bins of a reduction, or items of an array in a launch. Each goes through the log."""
 
 
 class Value:
@@ -46,6 +53,8 @@ class Value:
         return self._handle
 
     def _compute(self, arithmetic: str, first: Value | float, second: Value | float) -> Value:
+        if isinstance(second, Vector):
+            return NotImplemented  # type: ignore[no-any-return]
         return Value(self._job, self._job.compute(arithmetic, operand(first), operand(second)))
 
     def _read(self, advice: str) -> tuple[float, bool]:
@@ -83,6 +92,8 @@ class Value:
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
         """NumPy's functions wait for the value, unless the workers can compute them."""
+        if any(isinstance(each, Vector) for each in inputs):
+            return NotImplemented
         are_numbers = all(isinstance(each, Value | Real | np.bool_) for each in inputs)
         if method == "__call__" and are_numbers and not options:
             plain = [each.item() if isinstance(each, np.generic) else each for each in inputs]
@@ -291,6 +302,65 @@ class Variable(Value):
     def __itruediv__(self, other: Value | float) -> Variable:
         self.set(self / other)
         return self
+
+
+@dataclass(frozen=True)
+class Bins:
+    """As `reduce=`, makes a launch return a `Vector` of `count` sums, minima or maxima.
+
+    A Python kernel returns a pair: its terms, and the bin of each, counted from 0. The two are
+    broadcast together, so `return heat, np.arange(levels)` gives a total for each level.
+    """
+
+    count: int
+    reduce: str = "sum"
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.count, Integral) or not 0 < self.count <= ITEMS_MAX:
+            raise BadInput(f"a reduction has from 1 to {ITEMS_MAX:,} bins, not {self.count!r}")
+
+
+class Vector(NDArrayOperatorsMixin):
+    """A row of values, such as the result of a reduction with `Bins`.
+
+    Indexing it, and computing with it item by item, wait only where they would for a `Value`.
+    Nor does passing it to a launch, whose kernel gets an array of float64.
+    """
+
+    def __init__(self, items: Iterable[Value | float]) -> None:
+        self._items = tuple(items)
+
+    def __len__(self) -> int:
+        return len(self._items)
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self._items)
+
+    def __getitem__(self, index: int | slice) -> Any:
+        return Vector(self._items[index]) if isinstance(index, slice) else self._items[index]
+
+    def __bool__(self) -> bool:
+        return bool(self.fetch())
+
+    def __str__(self) -> str:
+        return str(self.fetch())
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> Array:
+        return np.asarray(self.fetch(), dtype)
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
+        if any(isinstance(each, Vector) for each in options.get("out", ())):
+            raise BadInput("a vector cannot be changed in place; write `a = a + b`")
+        shapes = {(len(each),) if isinstance(each, Vector) else np.shape(each) for each in inputs}
+        if method != "__call__" or options or ufunc.signature or shapes - {(), (len(self),)}:
+            known = (each.fetch() if isinstance(each, Vector) else each for each in inputs)
+            return getattr(ufunc, method)(*known, **options)
+        rows = (it if isinstance(it, Vector) or np.ndim(it) else [it] * len(self) for it in inputs)
+        return Vector(map(ufunc, *rows))
+
+    def fetch(self) -> Array:
+        """Waits for the values, and returns them."""
+        return np.array([_awaited(each) for each in self._items])
 
 
 def operand(value: Any) -> _native.Value | float:

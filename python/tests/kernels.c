@@ -92,3 +92,23 @@ int c_add_integers(stencil_task *task) {
   stencil_contribute_i64(task, 1, &offset, 1);
   return STENCIL_OK;
 }
+
+/* Sums weights[level] * u by level and by band, and counts the cells of each band. */
+int c_by_band(stencil_task *task) {
+  stencil_array u = stencil_read(task, 0, STENCIL_F64, 3), band = stencil_read(task, 1, STENCIL_I32, 2);
+  stencil_array weights = stencil_read(task, 2, STENCIL_F64, 1);
+  int64_t cells = u.shape[0] * u.shape[1], ones[cells];
+  double terms[cells];
+  int bins[cells];
+  for (int level = 0; level < weights.shape[0]; level++) {
+    for (int64_t n = 0; n < cells; n++) {
+      int64_t j = n / u.shape[1], i = n % u.shape[1];
+      terms[n] = STENCIL_AT1(double, weights, level) * STENCIL_AT3(double, u, j, i, level);
+      bins[n] = STENCIL_AT2(int32_t, band, j, i), ones[n] = 1;
+    }
+    stencil_contribute_binned(task, 0, terms, cells, &level, 1);
+    stencil_contribute_binned(task, 1, terms, cells, bins, cells);
+  }
+  stencil_contribute_binned_i64(task, 2, ones, cells, bins, cells);
+  return STENCIL_OK;
+}

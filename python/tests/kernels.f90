@@ -83,4 +83,18 @@ contains
     call stencil_contribute(task, 2, stencil_integer(task, 2))
     f_add_integers = STENCIL_OK
   end function
+
+  integer(c_int) function f_by_band(task) bind(C)
+    type(stencil_task) :: task
+    real(c_double), pointer :: u(:, :, :), weights(:)
+    integer(c_int32_t), pointer :: band(:, :)
+    integer :: level
+    call stencil_read(task, 1, u); call stencil_read(task, 2, band); call stencil_read(task, 3, weights)
+    do level = 1, size(weights)
+      call stencil_contribute(task, 1, weights(level) * u(level, :, :), bin=level)
+      call stencil_contribute(task, 2, weights(level) * u(level, :, :), bin=band + 1)
+    end do
+    call stencil_contribute(task, 3, 0_c_int64_t * band + 1, bin=band + 1)
+    f_by_band = STENCIL_OK
+  end function
 end module

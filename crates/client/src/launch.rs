@@ -1,5 +1,7 @@
 //! A launch as a driver describes it.
 
+use std::ops::Range;
+
 use stencil_model::{Reduce, Scalar};
 
 use crate::{FieldRef, KernelRef, SubsetRef, TopologyRef, Value};
@@ -49,6 +51,8 @@ pub struct Launch {
     pub halos: Vec<(FieldRef, TopologyRef)>,
     /// Scalars that every task is given.
     pub params: Vec<Param>,
+    /// The ranges of `params` that are arrays.
+    pub arrays: Vec<Range<usize>>,
     /// What its tasks contribute to.
     pub reductions: Vec<Reduce>,
     /// Whether tasks get whole tiles even where those are automatic. This is for launches that
@@ -81,6 +85,7 @@ impl Launch {
             outputs: Vec::new(),
             halos: Vec::new(),
             params: Vec::new(),
+            arrays: Vec::new(),
             reductions: Vec::new(),
             whole_tiles: false,
             captured: None,
@@ -124,6 +129,15 @@ impl Launch {
         self
     }
 
+    /// Gives tasks a small array, such as a launch's vector of values, as consecutive parameters.
+    /// One that does not change from launch to launch is sent to workers only once.
+    pub fn array(mut self, items: impl IntoIterator<Item = impl Into<Param>>) -> Self {
+        let first = self.params.len();
+        self.params.extend(items.into_iter().map(Into::into));
+        self.arrays.push(first..self.params.len());
+        self
+    }
+
     /// Gives tasks two parameters that name a stream of [`Task::random`](stencil_model::Task::random).
     /// Take `stream` from [`Job::next_random_stream`](crate::Job::next_random_stream).
     pub fn random(self, seed: u64, stream: Param) -> Self {
@@ -134,6 +148,11 @@ impl Launch {
     pub fn reduce(mut self, reduce: Reduce) -> Self {
         self.reductions.push(reduce);
         self
+    }
+
+    /// Lets tasks contribute to a vector, whose `bins` are consecutive reductions.
+    pub fn reduce_to_bins(self, reduce: Reduce, bins: usize) -> Self {
+        std::iter::repeat_n(reduce, bins).fold(self, Self::reduce)
     }
 }
 

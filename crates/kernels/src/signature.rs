@@ -5,6 +5,8 @@ use stencil_model::{
     Distribution, Dtype, FieldId, KernelError, KernelSpec, Link, Task, TopologyId,
 };
 
+use crate::view::AXES_MAX;
+
 /// One argument. Each `index` is into the launch's list of that kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
@@ -21,6 +23,8 @@ pub enum Argument {
     Real { index: usize },
     /// A parameter that is an integer.
     Integer { index: usize },
+    /// A small array whose items are consecutive parameters. Only `shape[..axes]` counts.
+    Array { index: usize, dtype: Dtype, axes: usize, shape: [usize; AXES_MAX] },
     /// Where and when the task runs.
     Task,
     /// A generator of the partition's own, which two parameters name.
@@ -29,9 +33,15 @@ pub enum Argument {
     Noise { index: usize, like: FieldId, distribution: Distribution },
 }
 
-/// A kernel's arguments, in order. Encoded, it is the [`KernelSpec::config`] of a shipped kernel.
+/// A kernel's arguments and results. Encoded, it is the [`KernelSpec::config`] of a shipped kernel.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signature(pub Vec<Argument>);
+pub struct Signature {
+    /// In order.
+    pub arguments: Vec<Argument>,
+    /// For each reduction as the kernel counts them, its number of bins if it has any. Each bin is
+    /// one of the launch's reductions.
+    pub bins: Vec<Option<usize>>,
+}
 
 impl Signature {
     /// The bytes for [`KernelSpec::config`].

@@ -2,6 +2,8 @@
 
 use stencil_model::{Buffer, Distribution, Dtype, FieldId, KernelError, Layout, Task};
 
+use crate::Argument;
+
 /// The most axes that a kernel's argument can have.
 pub const AXES_MAX: usize = 8;
 
@@ -86,8 +88,29 @@ impl View {
         whole.unwrap_or_else(|| Self::flat(dtype, bytes))
     }
 
-    /// Makes the array of an [`Argument::Noise`](crate::Argument::Noise).
-    pub fn of_noise(
+    /// Makes the array of an argument that no field stores: noise, or an array of parameters.
+    pub fn made_for(task: &Task<'_>, argument: Argument) -> Result<(Self, Buffer), KernelError> {
+        match argument {
+            Argument::Noise { index, like, distribution } => {
+                Self::of_noise(task, index, like, distribution)
+            }
+            Argument::Array { index, dtype, axes, shape } => {
+                let mut items = Buffer::default();
+                for item in &task.params[index..][..shape[..axes].iter().product()] {
+                    let bits = match dtype {
+                        Dtype::F64 => item.f64().to_bits(),
+                        Dtype::F32 => (item.f64() as f32).to_bits().into(),
+                        _ => item.u64(),
+                    };
+                    items.append(&bits.to_le_bytes()[..dtype.bytes()]);
+                }
+                Ok((Self { axes, shape, ..Self::flat(dtype, 0) }, items))
+            }
+            _ => unreachable!("{argument:?} is not made for each task"),
+        }
+    }
+
+    fn of_noise(
         task: &Task<'_>,
         index: usize,
         like: FieldId,

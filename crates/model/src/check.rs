@@ -315,6 +315,7 @@ fn check_scalars(body: &Body, args: usize) -> Checked {
         let is_readable = |operand: &Operand| match operand {
             Operand::Arg(index) => (*index as usize) < args,
             Operand::Register(register) => set.contains(register),
+            Operand::Constant(_) => true,
         };
         malformed(operands.iter().all(is_readable), "a scalar is used before it is set")
     };

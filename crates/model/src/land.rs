@@ -106,12 +106,12 @@ impl Coast {
         self.extent.iter().product()
     }
 
-    /// The runs of `terms` that belong to sea cells. There must be equally many for each cell.
-    pub fn at_sea<'a, T>(&'a self, terms: &'a [T]) -> impl Iterator<Item = &'a [T]> {
-        let per_cell = terms.len() / self.cells();
+    /// Which of so many `terms` belong to sea cells. There must be equally many for each cell.
+    pub fn at_sea(&self, terms: usize) -> impl Iterator<Item = Range<usize>> {
+        let per_cell = terms / self.cells();
         let starts = [0].into_iter().chain(self.land.iter().map(|run| run.end));
         let ends = self.land.iter().map(|run| run.start).chain([self.cells()]);
-        starts.zip(ends).map(move |(start, end)| &terms[start * per_cell..end * per_cell])
+        starts.zip(ends).map(move |(start, end)| start * per_cell..end * per_cell)
     }
 }
 

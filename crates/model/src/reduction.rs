@@ -70,6 +70,14 @@ impl Accumulator {
         }
     }
 
+    /// The accumulator of `bin` among those of a reduction to a vector, which the kernel counts
+    /// from `first`.
+    pub fn of_bin(bins: &mut [Self], bin: i64, first: i64) -> Result<&mut Self, KernelError> {
+        let (count, index) = (bins.len(), bin.wrapping_sub(first) as usize);
+        let missing = || format!("it asked for bin {bin}, but has {count}, counted from {first}");
+        bins.get_mut(index).ok_or_else(|| missing().into())
+    }
+
     /// Contributes every term of `other`.
     pub fn merge(&mut self, other: &Self) {
         match self.reduce {

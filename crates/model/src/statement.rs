@@ -129,6 +129,8 @@ pub enum Operand {
     Arg(u32),
     /// Set by an earlier op of this block.
     Register(Register),
+    /// The same in every run of the block, and so sent to workers only with its template.
+    Constant(Scalar),
 }
 
 /// One thing that a block does.

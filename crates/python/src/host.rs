@@ -11,7 +11,7 @@ use stencil_kernels::DTYPES;
 use stencil_kernels::python::{Array, Given, Mailbox, Neighbour, Output, Reply, Request};
 use stencil_model::{Accumulator, Coast, CodeHash, Dtype, Reduce};
 
-use crate::convert::number;
+use crate::convert::{BadInput, number};
 
 type Object<'py> = Bound<'py, PyAny>;
 
@@ -21,6 +21,7 @@ pub struct Host {
     mailbox: Mailbox,
     views: Views,
     reductions: Vec<Reduce>,
+    bins: Vec<Option<usize>>,
     /// The land in the current task's tile.
     coast: Option<Coast>,
 }
@@ -47,7 +48,8 @@ impl Host {
             memory,
             classes: py.import("stencil.task")?.unbind(),
         };
-        Ok(Self { mailbox: Mailbox::open(mailbox)?, views, reductions: Vec::new(), coast: None })
+        let (reductions, bins, coast) = Default::default();
+        Ok(Self { mailbox: Mailbox::open(mailbox)?, views, reductions, bins, coast })
     }
 
     /// Makes this process end when its worker does.
@@ -68,12 +70,13 @@ impl Host {
         self.mailbox.skip_to_next_request();
     }
 
-    /// Waits for a task: its kernel's hash, its place, its arguments, how many results it
-    /// must return, and the positions of its lists and outboxes.
+    /// Waits for a task: its kernel's hash, its place, its arguments, the number of bins of each
+    /// result that it must return, and the positions of its lists and outboxes.
     fn next<'py>(&mut self, py: Python<'py>) -> PyResult<Object<'py>> {
         py.detach(|| while !self.mailbox.wait() {});
         let mut request: Request<'_> = self.mailbox.read().map_err(broken)?;
         self.reductions = std::mem::take(&mut request.reductions);
+        self.bins = std::mem::take(&mut request.bins);
         let arguments = request.arguments.iter().map(|given| self.views.of(py, given, &request));
         let arguments = PyTuple::new(py, arguments.collect::<PyResult<Vec<_>>>()?)?;
         self.coast = request.coast.take();
@@ -82,19 +85,24 @@ impl Host {
         let sized: Vec<usize> = (0..request.arguments.len()).filter(is_sized).collect();
         let place = (request.name, request.partition.0, request.iteration.0);
         let hash = PyBytes::new(py, &request.kernel.0);
-        (hash, place, arguments, self.reductions.len(), sized).into_bound_py_any(py)
+        (hash, place, arguments, &self.bins, sized).into_bound_py_any(py)
     }
 
-    /// Replies with a float or a flat array for each reduction, and with the outputs. The arrays
-    /// hold 64-bit numbers, or bytes that stand for booleans.
+    /// Replies with the terms of each result and their bins, and with the outputs. Terms are a float
+    /// or a flat array, which holds 64-bit numbers, or bytes that stand for booleans.
     fn done(
         &mut self,
-        results: Vec<Object<'_>>,
+        results: Vec<(Object<'_>, Option<PyBuffer<i64>>)>,
         outputs: Vec<(usize, usize, Bound<'_, PyBytes>)>,
     ) -> PyResult<()> {
-        let reductions = self.reductions.iter().zip(&results);
-        let reductions = reductions.map(|(&reduce, terms)| accumulate(reduce, terms));
-        let reductions: Vec<_> = reductions.collect::<PyResult<_>>()?;
+        let mut reductions: Vec<_> =
+            self.reductions.iter().copied().map(Accumulator::new).collect();
+        let mut unused = &mut reductions[..];
+        for ((terms, bins), count) in results.iter().zip(&self.bins) {
+            let totals = unused.split_off_mut(..count.unwrap_or(1)).expect("each bin has a total");
+            let bins = bins.as_ref().map(|bins| bins.to_vec(terms.py())).transpose()?;
+            accumulate(totals, terms, bins.as_deref())?;
+        }
         if let Err(why) = reductions.iter().try_for_each(Accumulator::check) {
             return self.failed(&why.message);
         }
@@ -111,7 +119,7 @@ impl Host {
         self.coast.as_ref().map(|coast| self.views.sea(py, coast)).transpose()
     }
 
-    /// What each of the current task's reductions is: `sum`, `min` or `max`.
+    /// What each of the current task's reductions is: `sum`, `min` or `max`. Each bin is one.
     fn reductions(&self) -> Vec<String> {
         self.reductions.iter().map(|reduce| format!("{reduce:?}").to_lowercase()).collect()
     }
@@ -193,21 +201,36 @@ fn key<'py>(py: Python<'py>, neighbour: &Neighbour) -> PyResult<Object<'py>> {
     }
 }
 
-fn accumulate(reduce: Reduce, terms: &Object<'_>) -> PyResult<Accumulator> {
-    let mut total = Accumulator::new(reduce);
+fn accumulate(
+    totals: &mut [Accumulator],
+    terms: &Object<'_>,
+    bins: Option<&[i64]>,
+) -> PyResult<()> {
     let py = terms.py();
     if let Ok(term) = terms.cast::<PyFloat>() {
-        total.add(term.value());
+        add_each(totals, &[term.value()], bins, Accumulator::add)
     } else if let Ok(floats) = PyBuffer::<f64>::get(terms) {
-        floats.to_vec(py)?.into_iter().for_each(|term| total.add(term));
+        add_each(totals, &floats.to_vec(py)?, bins, Accumulator::add)
     } else if let Ok(signed) = PyBuffer::<i64>::get(terms) {
-        signed.to_vec(py)?.into_iter().for_each(|term| total.add_integer(term));
+        add_each(totals, &signed.to_vec(py)?, bins, Accumulator::add_integer)
     } else if let Ok(booleans) = PyBuffer::<u8>::get(terms) {
-        booleans.to_vec(py)?.into_iter().for_each(|term| total.add_boolean(term != 0));
+        add_each(totals, &booleans.to_vec(py)?, bins, |total, term| total.add_boolean(term != 0))
     } else {
-        PyBuffer::<u64>::get(terms)?.to_vec(py)?.into_iter().for_each(|t| total.add_integer(t));
+        add_each(totals, &PyBuffer::<u64>::get(terms)?.to_vec(py)?, bins, Accumulator::add_integer)
     }
-    Ok(total)
+}
+
+fn add_each<T: Copy>(
+    totals: &mut [Accumulator],
+    terms: &[T],
+    bins: Option<&[i64]>,
+    add: impl Fn(&mut Accumulator, T),
+) -> PyResult<()> {
+    for (at, &term) in terms.iter().enumerate() {
+        let total = Accumulator::of_bin(totals, bins.map_or(0, |bins| bins[at]), 0);
+        add(total.map_err(|why| BadInput::new_err(why.message))?, term);
+    }
+    Ok(())
 }
 
 fn broken(error: impl std::fmt::Display) -> PyErr {

@@ -1,5 +1,6 @@
 //! A launch, built once from its arguments and issued many times.
 
+use std::ops::Range;
 use std::path::PathBuf;
 
 use pyo3::prelude::*;
@@ -27,6 +28,7 @@ pub struct Launch {
     halos: Vec<(FieldRef, TopologyRef)>,
     /// For each parameter, whether it is an integer.
     integers: Vec<bool>,
+    arrays: Vec<Range<usize>>,
     reductions: Vec<Reduce>,
     whole_tiles: bool,
     captured: Option<Captured>,
@@ -35,9 +37,14 @@ pub struct Launch {
 #[pymethods]
 impl Launch {
     #[new]
-    fn new(reductions: Vec<String>) -> PyResult<Self> {
-        let reductions = reductions.iter().map(|name| convert::reduce(name));
-        Ok(Self { reductions: reductions.collect::<PyResult<_>>()?, ..Self::default() })
+    fn new() -> Self {
+        Self::default()
+    }
+
+    fn reduce(&mut self, name: &str, bins: Option<usize>) -> PyResult<()> {
+        self.reductions.extend(std::iter::repeat_n(convert::reduce(name)?, bins.unwrap_or(1)));
+        self.signature.bins.push(bins);
+        Ok(())
     }
 
     fn over(&mut self, subset: Subset) {
@@ -46,7 +53,7 @@ impl Launch {
 
     fn field(&mut self, field: Field, writes: bool, padded_through: Option<Topology>) {
         let padded = padded_through.map(|grid| place(&mut self.halos, (field.0, grid.0))).is_some();
-        self.signature.0.push(if writes {
+        self.signature.arguments.push(if writes {
             self.writes.push(field.0);
             Argument::Write { index: self.writes.len() - 1, padded }
         } else {
@@ -65,7 +72,7 @@ impl Launch {
         self.integers.extend([false; 2]);
         self.shapes.extend(like.map(|like| like.0));
         let distribution = if is_normal { Distribution::Normal } else { Distribution::Uniform };
-        self.signature.0.push(match like {
+        self.signature.arguments.push(match like {
             Some(like) => Argument::Noise { index, like: like.0.id(), distribution },
             None => Argument::Random { index },
         });
@@ -73,14 +80,14 @@ impl Launch {
 
     fn halos(&mut self, field: Field, through: Topology, dtype: &str) -> PyResult<()> {
         let index = place(&mut self.halos, (field.0, through.0));
-        self.signature.0.push(Argument::Halos { index, dtype: convert::dtype(dtype)? });
+        self.signature.arguments.push(Argument::Halos { index, dtype: convert::dtype(dtype)? });
         Ok(())
     }
 
     fn outbox(&mut self, field: Field, through: Topology, dtype: &str) -> PyResult<()> {
         let (index, topology, dtype) = (self.writes.len(), through.0.id(), convert::dtype(dtype)?);
         self.writes.push(field.0);
-        self.signature.0.push(Argument::Outbox { index, topology, dtype });
+        self.signature.arguments.push(Argument::Outbox { index, topology, dtype });
         Ok(())
     }
 
@@ -88,7 +95,17 @@ impl Launch {
         let index = self.integers.len();
         self.integers.push(integer);
         let argument = if integer { Argument::Integer { index } } else { Argument::Real { index } };
-        self.signature.0.push(argument);
+        self.signature.arguments.push(argument);
+    }
+
+    /// Takes a parameter for each item.
+    fn array(&mut self, dtype: &str, lengths: Vec<usize>) -> PyResult<()> {
+        let (index, dtype, axes) = (self.integers.len(), convert::dtype(dtype)?, lengths.len());
+        let shape = std::array::from_fn(|axis| lengths.get(axis).copied().unwrap_or(0));
+        self.integers.resize(index + lengths.iter().product::<usize>(), false);
+        self.arrays.push(index..self.integers.len());
+        self.signature.arguments.push(Argument::Array { index, dtype, axes, shape });
+        Ok(())
     }
 
     /// Takes the digests of a Python kernel, and the last parameters, which encode what it captures.
@@ -100,14 +117,14 @@ impl Launch {
 
     fn task(&mut self, whole_tiles: bool) {
         self.whole_tiles |= whole_tiles;
-        self.signature.0.push(Argument::Task);
+        self.signature.arguments.push(Argument::Task);
     }
 }
 
 impl Launch {
     /// Whether its tasks draw random numbers by partition.
     pub fn has_generator(&self) -> bool {
-        self.signature.0.iter().any(|argument| matches!(argument, Argument::Random { .. }))
+        self.signature.arguments.iter().any(|argument| matches!(argument, Argument::Random { .. }))
     }
 
     pub fn with(&self, params: &[Bound<'_, PyAny>]) -> PyResult<client::Launch> {
@@ -128,6 +145,7 @@ impl Launch {
             writes: self.writes.clone(),
             halos: self.halos.clone(),
             params: params.collect::<PyResult<_>>()?,
+            arrays: self.arrays.clone(),
             reductions: self.reductions.clone(),
         })
     }
@@ -150,6 +168,7 @@ struct Context {
 #[derive(FromPyObject)]
 struct Setup<'py> {
     name: String,
+    launch: Bound<'py, Launch>,
     numbers: Vec<Bound<'py, PyAny>>,
     iteration: u64,
     context: Context,
@@ -163,6 +182,7 @@ impl Preamble<'_> {
             let number = |given| Ok(integer(given)?.literal().unwrap_or_default());
             Ok(SetupCall {
                 name: setup.name,
+                signature: setup.launch.borrow().signature.clone(),
                 params: setup.numbers.iter().map(number).collect::<PyResult<_>>()?,
                 iteration: Iteration(setup.iteration),
                 context: Some(convert(setup.context)).filter(|own| *own != context),

@@ -148,6 +148,7 @@ impl Reference {
             let scalar = |operand: &Operand| match *operand {
                 Operand::Arg(index) => args[index as usize],
                 Operand::Register(register) => registers[register.index()],
+                Operand::Constant(scalar) => scalar,
             };
             match op {
                 Op::Launch(launch) => {

@@ -47,7 +47,9 @@ def check_subtotals(
             # On the true mask, terms that match cells are no subtotal.
             return [
                 _REDUCE[how](it)
-                if np.size(it) and (mask is not sea or is_subtotal(it, sea))
+                if type(it) is not tuple
+                and np.size(it)
+                and (mask is not sea or is_subtotal(it, sea))
                 else None
                 for it, how in pairs
             ]

@@ -53,7 +53,7 @@ def serve(host: _native.Host, printer: Labelled) -> None:
 
 def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer: Labelled) -> None:
     """Runs the task that `host.next` gave, and replies."""
-    key, printer.place, arguments, reductions, sized = task
+    key, printer.place, arguments, bins, sized = task
     try:
         try:
             result = kernels.run(*kernels.load(key, arguments))
@@ -62,7 +62,7 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
             if printer.unfinished:
                 printer.write("\n")
         outputs = [(at, to, data) for at in sized for to, data in arguments[at]._outputs()]
-        host.done(terms(result, arguments, reductions, host), outputs)
+        host.done(terms(result, arguments, bins, host), outputs)
     except UnlikeMachine as unlike:
         host.unlike(unlike.difference, unlike.variables)
     except BadInput as mistake:
@@ -79,22 +79,41 @@ def missing(error: ModuleNotFoundError) -> str:
 
 
 def terms(
-    result: Any, arguments: tuple[Any, ...], reductions: int, host: _native.Host
-) -> list[Any]:
-    """What the kernel returned, as a float or a flat array of numbers for each reduction."""
-    if reductions == 0:
+    result: Any, arguments: tuple[Any, ...], bins: list[int | None], host: _native.Host
+) -> list[tuple[Any, Any]]:
+    """What the kernel returned, as terms and their bins for each reduction."""
+    if not bins:
         if result is None:
             return []
         raise BadInput(
             "it returned a result, but nothing takes it; write to an argument in place, "
             "launch it with reduce=, or use map_overlap"
         )
-    results = result if isinstance(result, tuple) else (result,)
-    if len(results) != reductions or any(each is None for each in results):
-        raise BadInput(f"it must return {reductions} result(s), a number or array for each reduce")
-    if (sea := host.sea()) is not None:
-        results = tuple(at_sea(each, arguments, sea) for each in results)
-    return [each if isinstance(each, float) else flat(each) for each in results]
+    is_one = not isinstance(result, tuple) or (len(result) == 2 and len(bins) == 1 and bins[0])
+    results = (result,) if is_one else result
+    if len(results) != len(bins) or any(each is None for each in results):
+        raise BadInput(f"it must return {len(bins)} result(s), a number or array for each reduce")
+    sea = host.sea()
+
+    def counted(each: Any) -> Any:
+        each = each if sea is None else at_sea(each, arguments, sea)
+        return each if isinstance(each, float) else flat(each)
+
+    return [
+        tuple(map(counted, binned(each))) if count else (counted(each), None)
+        for each, count in zip(results, bins, strict=True)
+    ]
+
+
+def binned(pair: Any) -> tuple[Any, Any]:
+    """The terms of a reduction to a vector and their bins, with one shape and one mask."""
+    if not isinstance(pair, tuple) or len(pair) != 2 or np.asarray(pair[1]).dtype.kind not in "iu":
+        raise BadInput("for stencil.Bins it must return a pair: terms, and their bins as integers")
+    terms, bins = np.broadcast_arrays(pair[0], np.asarray(pair[1], np.int64))
+    if not any(hasattr(each, "compressed") for each in pair):
+        return terms, bins
+    mask = np.ma.getmaskarray(pair[0]) | np.ma.getmaskarray(pair[1])
+    return np.ma.array(terms, mask=mask), np.ma.array(bins, mask=mask)
 
 
 def flat(result: Any) -> Any:

@@ -43,7 +43,7 @@ from stencil.values import Value, Variable
 _NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)|RAISE|RERAISE")
 # Code that calls one of these can read any variable.
 _REFLECTIVE = {"eval", "exec", "globals", "locals", "vars"}
-_HOLD_DATA = ("State", "History")
+_HOLD_DATA = ("State", "History", "Vector")
 """Stencil's classes whose objects are compared by what they hold."""
 
 

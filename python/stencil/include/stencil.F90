@@ -33,6 +33,7 @@ module stencil
   type, bind(C) :: calls
     type(c_funptr) :: array, real, integer, contribute, resize
     type(c_funptr) :: neighbours, halo, reader, send, fail, contribute_integers, random
+    type(c_funptr) :: contribute_binned
   end type
 
   !> One launch in one partition.
@@ -48,8 +49,8 @@ module stencil
     integer(c_int64_t) :: has_halos, neighbour, side
   end type
 
-  !> Points `a` at a field that the kernel does not change, or at a stencil.noise().
-  !> `a` has 1 to 4 axes.
+  !> Points `a` at a field that the kernel does not change, at a NumPy array or a vector of values
+  !> that was given to the launch, or at a stencil.noise(). `a` has 1 to 4 axes.
   interface stencil_read
     module procedure read_f64, read_f32, read_i64, read_i32, read_u8
   end interface
@@ -72,9 +73,10 @@ module stencil
 
   !> Adds a term, or an array of them, to one of the launch's reductions. A sum of them is exact,
   !> and is an integer if they all are. On a grid with a mask by cell, give an array with the tile's
-  !> shape, and land is left out.
+  !> shape, and land is left out. For a reduction with stencil.Bins, also give `bin`, counted from 1:
+  !> one for all the terms, or an array with one for each.
   interface stencil_contribute
-    module procedure contribute, contribute_i64
+    module procedure contribute, contribute_i64, contribute_binned, contribute_binned_i64
   end interface
 
   abstract interface
@@ -106,6 +108,13 @@ module stencil
       integer(c_int), value :: reduction, are_unsigned
       type(c_ptr), value :: terms
       integer(c_int64_t), value :: count
+    end subroutine
+    subroutine binned_call(task, reduction, are_integers, terms, count, bins, bin_count) bind(C)
+      import
+      type(stencil_task) :: task
+      integer(c_int), value :: reduction, are_integers
+      type(c_ptr), value :: terms, bins
+      integer(c_int64_t), value :: count, bin_count
     end subroutine
     subroutine random_call(task, arg, is_normal, draws, count) bind(C)
       import
@@ -149,7 +158,7 @@ contains
 
   !> Tells the worker which interface the library was built for.
   integer(c_int) function stencil_interface_version() bind(C)
-    stencil_interface_version = 2
+    stencil_interface_version = 3
   end function
 
   !> The global index, from 0, of the tile's first cell along one of its axes.
@@ -199,6 +208,30 @@ contains
     task%first = 1
     call c_f_procpointer(task%calls%contribute_integers, f)
     call f(task, reduction, c_loc(terms), size(terms, kind=c_int64_t), 0)
+  end subroutine
+
+  subroutine contribute_binned(task, reduction, terms, bin)
+    type(stencil_task) :: task
+    integer, intent(in) :: reduction
+    real(c_double), intent(in), contiguous, target :: terms(..)
+    integer(c_int), intent(in), contiguous, target :: bin(..)
+    procedure(binned_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%contribute_binned, f)
+    call f(task, reduction, 0, c_loc(terms), size(terms, kind=c_int64_t), &
+           c_loc(bin), size(bin, kind=c_int64_t))
+  end subroutine
+
+  subroutine contribute_binned_i64(task, reduction, terms, bin)
+    type(stencil_task) :: task
+    integer, intent(in) :: reduction
+    integer(c_int64_t), intent(in), contiguous, target :: terms(..)
+    integer(c_int), intent(in), contiguous, target :: bin(..)
+    procedure(binned_call), pointer :: f
+    task%first = 1
+    call c_f_procpointer(task%calls%contribute_binned, f)
+    call f(task, reduction, 1, c_loc(terms), size(terms, kind=c_int64_t), &
+           c_loc(bin), size(bin, kind=c_int64_t))
   end subroutine
 
   !> Fills a number or an array with the next draws of a stencil.random(), uniform in [0, 1).

@@ -25,7 +25,7 @@
 extern "C" {
 #endif
 
-#define STENCIL_INTERFACE_VERSION 2
+#define STENCIL_INTERFACE_VERSION 3
 
 /* What a kernel returns when it has finished. Anything else, 0 included, fails the job. */
 #define STENCIL_OK 0x600D
@@ -76,6 +76,7 @@ struct stencil_calls {
   void (*fail)(stencil_task *, const char *);
   void (*contribute_integers)(stencil_task *, int, const void *, int64_t, int);
   void (*random)(stencil_task *, int, int, double *, int64_t);
+  void (*contribute_binned)(stencil_task *, int, int, const void *, int64_t, const int *, int64_t);
 };
 
 /* One launch in one partition. */
@@ -86,7 +87,8 @@ struct stencil_task {
   struct stencil_calls calls; /* Private. */
 };
 
-/* A field that the kernel does not change, or the float64 array of a stencil.noise(). */
+/* A field that the kernel does not change, a NumPy array that was given to the launch, or the
+ * float64 array of a stencil.noise() or of a vector of values. */
 static inline stencil_array stencil_read(stencil_task *t, int arg, stencil_dtype dtype, int axes) {
   return t->calls.array(t, arg, dtype, axes, 0);
 }
@@ -125,6 +127,19 @@ static inline void stencil_contribute_i64(stencil_task *t, int reduction, const 
 static inline void stencil_contribute_u64(stencil_task *t, int reduction, const uint64_t *terms,
                                           int64_t count) {
   t->calls.contribute_integers(t, reduction, terms, count, 1);
+}
+
+/* Adds terms to a reduction with stencil.Bins. `bins` holds the bin of each term, counted from 0.
+ * If `bin_count` is 1 and not `count`, it holds the bin of them all. */
+static inline void stencil_contribute_binned(stencil_task *t, int reduction, const double *terms,
+                                             int64_t count, const int *bins, int64_t bin_count) {
+  t->calls.contribute_binned(t, reduction, 0, terms, count, bins, bin_count);
+}
+
+static inline void stencil_contribute_binned_i64(stencil_task *t, int reduction,
+                                                 const int64_t *terms, int64_t count,
+                                                 const int *bins, int64_t bin_count) {
+  t->calls.contribute_binned(t, reduction, 1, terms, count, bins, bin_count);
 }
 
 /* Fills `draws` with the next numbers of a stencil.random(), uniform in [0, 1). */

@@ -1,9 +1,11 @@
 //! The block that a driver's calls are being added to.
 //!
 //! Every use of a literal, or of an earlier block's value, takes the next arg, whatever it holds.
-//! So the same calls make the same body, and the controller sees that the block recurs.
+//! So the same calls make the same body, and the controller sees that the block recurs. The
+//! exception is an array that seems [constant](super::constants).
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use stencil_model::*;
 
@@ -129,8 +131,21 @@ impl OpenBlock {
     }
 
     /// Adds `launch` with these parameters and reductions, and returns the reduced values.
-    pub fn launch(&mut self, launch: Launch, params: &[Arg], reduces: &[Reduce]) -> Vec<ValueId> {
-        let params = params.iter().map(|&param| self.operand(param)).collect();
+    /// Literals among the `constants`, which are ranges of `params`, go into the body.
+    pub fn launch(
+        &mut self,
+        launch: Launch,
+        params: &[Arg],
+        constants: &[&Range<usize>],
+        reduces: &[Reduce],
+    ) -> Vec<ValueId> {
+        let operand = |(index, &param)| match param {
+            Arg::Literal(item) if constants.iter().any(|array| array.contains(&index)) => {
+                Operand::Constant(item)
+            }
+            _ => self.operand(param),
+        };
+        let params = params.iter().enumerate().map(operand).collect();
         let reductions: Vec<_> = reduces.iter().map(|&reduce| (reduce, self.register())).collect();
         let values = reductions.iter().map(|&(_, register)| self.value(register)).collect();
         self.body.ops.push(Op::Launch(Launch { params, reductions, ..launch }));

@@ -40,7 +40,9 @@ impl Job {
             self.scratch.on_overwritten(self.structure.schema(), field, checked.over, owner.scope);
         }
         self.fingerprinter.on_launch(checked.kernel, launch.captured);
-        let values = self.block.launch(checked, &params, &launch.reductions);
+        let is_constant = |array: &&_| self.constants.admit(checked.kernel, &params, array);
+        let constants: Vec<_> = launch.arrays.iter().filter(is_constant).collect();
+        let values = self.block.launch(checked, &params, &constants, &launch.reductions);
         Ok(values.into_iter().map(|value| Value(owner, value)).collect())
     }
 

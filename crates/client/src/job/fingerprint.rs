@@ -77,6 +77,7 @@ impl Fingerprinter {
             for operand in operands {
                 match *operand {
                     Operand::Arg(index) => block.args[index as usize].hash(&mut data),
+                    Operand::Constant(scalar) => Arg::Literal(scalar).hash(&mut data),
                     register => register.hash(&mut data),
                 }
             }
@@ -85,7 +86,7 @@ impl Fingerprinter {
     }
 }
 
-fn digest(item: impl Hash) -> u64 {
+pub(super) fn digest(item: impl Hash) -> u64 {
     let mut hasher = Xxh3Default::new();
     item.hash(&mut hasher);
     hasher.finish()

@@ -6,6 +6,7 @@
 
 mod block;
 mod compute;
+mod constants;
 mod data;
 mod declare;
 mod fingerprint;
@@ -47,6 +48,7 @@ pub struct Job {
     on_cluster: Option<Structure>,
     block: OpenBlock,
     fingerprinter: Fingerprinter,
+    constants: constants::Constants,
     scratch: ScratchFields,
     iteration: Iteration,
     monitor: Monitor,
@@ -82,6 +84,7 @@ impl Job {
             on_cluster: backend.is_catching_up().then(|| past.on_demand.clone()),
             block: OpenBlock::default(),
             fingerprinter: Fingerprinter::default(),
+            constants: Default::default(),
             scratch: ScratchFields::default(),
             iteration: Iteration(0),
             monitor: backend.monitor(),

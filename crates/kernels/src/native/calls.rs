@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::{CStr, c_char, c_int};
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use stencil_model::{
@@ -17,7 +18,7 @@ use crate::signature::{Argument, Signature, readers};
 use crate::view::{AXES_MAX, DTYPES, View, dtype_name};
 
 /// `STENCIL_INTERFACE_VERSION`. Each version only adds calls, so older libraries still work.
-pub const INTERFACE_VERSION: c_int = 2;
+pub const INTERFACE_VERSION: c_int = 3;
 /// `STENCIL_OK`. It is not zero, which is what a function that gave up half way tends to return.
 const OK: c_int = 0x600D;
 /// In place of whether an array is written: Fortran asks if an outbox has the type that it sends.
@@ -37,8 +38,8 @@ pub struct Call<'a, 'b> {
     task: &'a mut Task<'b>,
     /// The generators that the kernel has used, by argument.
     generators: BTreeMap<c_int, RandomStream>,
-    /// The noise that it has been shown, by argument.
-    noise: BTreeMap<c_int, (View, Buffer)>,
+    /// The noise and the arrays of parameters that it has been shown, by argument.
+    made: BTreeMap<c_int, (View, Buffer)>,
     /// The land in its tile, if it has any and the launch reduces.
     coast: Option<Coast>,
 }
@@ -72,6 +73,8 @@ struct Table {
     fail: unsafe extern "C-unwind" fn(&mut Call, *const c_char),
     contribute_integers: unsafe extern "C-unwind" fn(&mut Call, c_int, *const i64, i64, c_int),
     random: unsafe extern "C-unwind" fn(&mut Call, c_int, c_int, *mut f64, i64),
+    contribute_binned:
+        unsafe extern "C-unwind" fn(&mut Call, c_int, c_int, *const u64, i64, *const c_int, i64),
 }
 
 const TABLE: Table = Table {
@@ -87,13 +90,14 @@ const TABLE: Table = Table {
     fail,
     contribute_integers,
     random,
+    contribute_binned,
 };
 
 /// Runs one task.
 pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<(), KernelError> {
     let (partition, iteration) = (task.partition.0.into(), task.iteration.0 as i64);
     let coast = if task.reductions.is_empty() { None } else { task.coast() };
-    let (generators, noise) = Default::default();
+    let (generators, made) = Default::default();
     let mut call = Call {
         partition,
         iteration,
@@ -102,7 +106,7 @@ pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<
         signature,
         task,
         generators,
-        noise,
+        made,
         coast,
     };
     // SAFETY: the library was built for this version of the interface. The rest is up to its author.
@@ -128,7 +132,7 @@ impl Call<'_, '_> {
     }
 
     fn argument(&self, number: c_int) -> Argument {
-        self.signature.0[self.pick("argument", number, self.signature.0.len())]
+        self.signature.arguments[self.pick("argument", number, self.signature.arguments.len())]
     }
 
     fn mistaken(&self, number: c_int, wanted: &str) -> ! {
@@ -143,6 +147,7 @@ impl Call<'_, '_> {
             }
             Argument::Real { .. } => "a float".to_owned(),
             Argument::Integer { .. } => "an integer".to_owned(),
+            Argument::Array { .. } => "an array of numbers, read-only".to_owned(),
             Argument::Task => "TASK".to_owned(),
             Argument::Random { .. } => "a random generator".to_owned(),
             Argument::Noise { .. } => "noise, read-only".to_owned(),
@@ -171,19 +176,38 @@ impl Call<'_, '_> {
     }
 
     /// Adds `terms` to a reduction. If there is one for each cell or item of a tile, land is left out.
+    /// For a reduction to a vector, `bins` holds the bin of all the terms, or that of each.
     fn contribute<T: Copy>(
         &mut self,
         number: c_int,
         terms: &[T],
+        bins: Option<&[c_int]>,
         add: impl Fn(&mut Accumulator, T),
     ) {
-        let index = self.pick("reduction", number, self.task.reductions.len());
+        let counts = &self.signature.bins;
+        let index = self.pick("reduction", number, counts.len());
+        match (bins, counts[index]) {
+            (None, Some(_)) => abandon(format!("it gave no bin, but reduction {number} has bins")),
+            (Some(bins), _) if bins.len() != 1 && bins.len() != terms.len() => {
+                abandon(format!("it gave {} bins for {} terms", bins.len(), terms.len()))
+            }
+            _ => {}
+        }
         let Task { launch, schema, .. } = *self.task;
-        let mut add_all = |terms: &[T]| {
-            terms.iter().for_each(|&term| add(&mut self.task.reductions[index], term))
+        let start: usize = counts[..index].iter().map(|count| count.unwrap_or(1)).sum();
+        let totals = &mut self.task.reductions[start..][..counts[index].unwrap_or(1)];
+        let mut add_to = |bin: i64, terms: &[T]| {
+            let total = Accumulator::of_bin(totals, bin, self.first);
+            let total = total.unwrap_or_else(|why| abandon(why));
+            terms.iter().for_each(|&term| add(total, term));
+        };
+        let mut add_all = |run: Range<usize>| match bins {
+            None => add_to(self.first, &terms[run]),
+            Some(&[bin]) if !run.is_empty() => add_to(bin.into(), &terms[run]),
+            Some(bins) => run.for_each(|at| add_to(bins[at].into(), &terms[at..=at])),
         };
         let Some(coast) = self.coast.as_ref().filter(|_| !terms.is_empty()) else {
-            return add_all(terms);
+            return add_all(0..terms.len());
         };
         let has_as_many = |&field| {
             let Layout::Tiled { dtype, .. } = schema.field(field).layout else { return false };
@@ -193,9 +217,9 @@ impl Call<'_, '_> {
         let mut fields = launch.writes.iter().chain(&launch.reads);
         if terms.len() == coast.cells() || (terms.len() > coast.cells() && fields.any(has_as_many))
         {
-            coast.at_sea(terms).for_each(add_all);
+            coast.at_sea(terms.len()).for_each(add_all);
         } else if coast.is_visible {
-            add_all(terms);
+            add_all(0..terms.len());
         } else {
             abandon(Coast::SUBTOTAL_ADVICE);
         }
@@ -226,13 +250,10 @@ extern "C-unwind" fn array(
         return call.describe(number, [dtype, axes], &nothing, std::ptr::null_mut());
     }
     let (field, stored, bytes, padded) = match call.argument(number) {
-        Argument::Noise { index, like, distribution } if writes == 0 => {
-            let make = || {
-                View::of_noise(call.task, index, like, distribution)
-                    .unwrap_or_else(|why| abandon(why))
-            };
-            let (view, draws) = call.noise.entry(number).or_insert_with(make);
-            let (view, stored) = (view.clone(), draws.as_mut_ptr());
+        made @ (Argument::Noise { .. } | Argument::Array { .. }) if writes == 0 => {
+            let make = || View::made_for(call.task, made).unwrap_or_else(|why| abandon(why));
+            let (view, items) = call.made.entry(number).or_insert_with(make);
+            let (view, stored) = (view.clone(), items.as_mut_ptr());
             return call.describe(number, [dtype, axes], &view, stored);
         }
         Argument::Read { index, padded } if writes == 0 => {
@@ -272,7 +293,7 @@ extern "C-unwind" fn integer(call: &mut Call, number: c_int) -> i64 {
 
 unsafe extern "C-unwind" fn contribute(call: &mut Call, number: c_int, terms: *const f64, n: i64) {
     // SAFETY: the kernel says that there are `n` terms.
-    call.contribute(number, unsafe { items(terms, n) }, Accumulator::add);
+    call.contribute(number, unsafe { items(terms, n) }, None, Accumulator::add);
 }
 
 unsafe extern "C-unwind" fn contribute_integers(
@@ -283,9 +304,26 @@ unsafe extern "C-unwind" fn contribute_integers(
     are_unsigned: c_int,
 ) {
     // SAFETY: the kernel says that there are `n` terms.
-    call.contribute(number, unsafe { items(terms, n) }, |total, term| match are_unsigned {
+    call.contribute(number, unsafe { items(terms, n) }, None, |total, term| match are_unsigned {
         0 => total.add_integer(term),
         _ => total.add_integer(term as u64),
+    });
+}
+
+unsafe extern "C-unwind" fn contribute_binned(
+    call: &mut Call,
+    number: c_int,
+    are_integers: c_int,
+    terms: *const u64,
+    n: i64,
+    bins: *const c_int,
+    bin_count: i64,
+) {
+    // SAFETY: the kernel says that there are `n` terms of 64 bits, and `bin_count` bins.
+    let (terms, bins) = unsafe { (items(terms, n), items(bins, bin_count)) };
+    call.contribute(number, terms, Some(bins), |total, bits| match are_integers {
+        0 => total.add(f64::from_bits(bits)),
+        _ => total.add_integer(bits as i64),
     });
 }
 

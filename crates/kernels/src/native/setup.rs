@@ -1,4 +1,4 @@
-//! Set-up calls: launches that take only numbers and give nothing back.
+//! Set-up calls: launches that take only numbers and arrays of them, and give nothing back.
 //!
 //! All that such a launch can do is to set its library's variables. So each later kernel carries the
 //! calls that came before it, and an instance makes those that it has missed before it runs a task.
@@ -10,14 +10,16 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::{DriverContext, Environment};
 use super::instance::{Function, Instance};
-use crate::{Argument, Role, Signature};
+use crate::{Role, Signature};
 
 /// One set-up call, as the driver made it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetupCall {
     /// The kernel's name.
     pub name: String,
-    /// Its arguments.
+    /// How its parameters become arguments.
+    pub signature: Signature,
+    /// Its numbers, and the items of its arrays.
     pub params: Vec<Scalar>,
     /// When it was launched.
     pub iteration: Iteration,
@@ -28,7 +30,6 @@ pub struct SetupCall {
 struct Call {
     made: SetupCall,
     function: Function,
-    signature: Signature,
     environment: Environment,
 }
 
@@ -55,16 +56,14 @@ impl Setups {
         role: Role,
     ) -> Result<Self, KernelError> {
         let hash = |call: &SetupCall| {
-            let identity = (&call.name, &call.params, call.iteration);
+            let identity = (&call.name, &call.signature, &call.params, call.iteration);
             xxh3_64(&postcard::to_stdvec(&identity).expect("a call always encodes"))
         };
         let hashes = calls.iter().map(hash).collect();
         let find = |mut made: SetupCall| {
-            let arguments = (0..made.params.len()).map(|index| Argument::Real { index });
             let own = made.context.take().map(|context| Environment::new(context, role));
             Ok(Call {
                 function: instance.find(&made.name)?,
-                signature: Signature(arguments.collect()),
                 environment: own.unwrap_or(environment),
                 made,
             })
@@ -86,7 +85,7 @@ impl Setups {
         task: &Task<'_>,
     ) -> Result<(), KernelError> {
         for (call, &hash) in self.calls.iter().zip(&self.hashes).skip(progress.hashes.len()) {
-            let (SetupCall { name, params, iteration, .. }, statics) =
+            let (SetupCall { name, signature, params, iteration, .. }, statics) =
                 (&call.made, instance.watch());
             let mut task = Task {
                 iteration: *iteration,
@@ -98,7 +97,7 @@ impl Setups {
                 ..*task
             };
             instance
-                .set_up(call.function, &call.signature, call.environment, &mut task)
+                .set_up(call.function, signature, call.environment, &mut task)
                 .map_err(|why| format!("its set-up call `{name}` failed: {why}"))?;
             progress.hashes.push(hash);
             progress.has_set_variables = statics.has_changed() || instance.has_allocated();

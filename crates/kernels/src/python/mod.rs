@@ -58,7 +58,7 @@ impl PythonKernel {
         };
         task.reductions.iter_mut().zip(&reductions).for_each(|(total, part)| total.merge(part));
         for Output { argument, reader, bytes } in outputs {
-            match self.signature.0[argument] {
+            match self.signature.arguments[argument] {
                 Argument::Write { index, .. } => task.writes[index].assign(bytes),
                 Argument::Outbox { index, topology, .. } => {
                     let link =
@@ -75,17 +75,19 @@ impl PythonKernel {
 impl Kernel for PythonKernel {
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
         // The host reads these arrays, so they must outlive the task.
-        let mut noise = Vec::new();
-        let wants_coast = !task.reductions.is_empty() || self.signature.0.contains(&Argument::Task);
+        let mut made = Vec::new();
+        let wants_coast =
+            !task.reductions.is_empty() || self.signature.arguments.contains(&Argument::Task);
         let mut request = Request {
             kernel: self.hash.unwrap_or(CodeHash([0; 32])),
             name: &self.name,
             code: &[],
             partition: task.partition,
             iteration: task.iteration,
-            arguments: request::arguments(&self.signature, task, &mut noise)?,
+            arguments: request::arguments(&self.signature, task, &mut made)?,
             coast: wants_coast.then(|| task.coast()).flatten(),
             reductions: task.launch.reductions.iter().map(|&(reduce, _)| reduce).collect(),
+            bins: self.signature.bins.clone(),
         };
         if self.hash.is_none() {
             return self.hosts.ask_driver(&request, |reply| self.accept(task, reply)).map(drop);

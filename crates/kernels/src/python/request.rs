@@ -11,20 +11,20 @@ use crate::view::View;
 pub fn arguments(
     signature: &Signature,
     task: &mut Task<'_>,
-    noise: &mut Vec<Buffer>,
+    made: &mut Vec<Buffer>,
 ) -> Result<Vec<Given>, KernelError> {
     for written in &mut *task.writes {
         arena::share(written)?;
         // Counts as a change, which frees the private copy that it may have had.
         _ = written.as_mut_ptr();
     }
-    signature.0.iter().map(|&argument| given(argument, task, noise)).collect()
+    signature.arguments.iter().map(|&argument| given(argument, task, made)).collect()
 }
 
 fn given(
     argument: Argument,
     task: &Task<'_>,
-    noise: &mut Vec<Buffer>,
+    made: &mut Vec<Buffer>,
 ) -> Result<Given, KernelError> {
     let launch = task.launch;
     let field = |field: FieldId, buffer: &Buffer, padded| {
@@ -56,9 +56,9 @@ fn given(
         Argument::Random { index } => {
             Given::Random(task.random(index).for_partition(task.partition))
         }
-        Argument::Noise { index, like, distribution } => {
-            let (view, draws) = View::of_noise(task, index, like, distribution)?;
-            Given::Array(array(&view, noise.push_mut(draws), false)?)
+        Argument::Noise { .. } | Argument::Array { .. } => {
+            let (view, items) = View::made_for(task, argument)?;
+            Given::Array(array(&view, made.push_mut(items), false)?)
         }
         Argument::Task => {
             let mut fields = launch.writes.iter().chain(&launch.reads);

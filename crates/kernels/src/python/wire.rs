@@ -6,7 +6,7 @@ use stencil_model::{
 };
 
 /// Changes with anything in this file or in the mailbox. The host refuses to start on another.
-pub const WIRE_VERSION: u32 = 5;
+pub const WIRE_VERSION: u32 = 6;
 
 /// One task.
 #[derive(Debug, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub struct Request<'a> {
     pub coast: Option<Coast>,
     /// What its results contribute to.
     pub reductions: Vec<Reduce>,
+    /// How those are grouped into results; see [`Signature::bins`](crate::Signature::bins).
+    pub bins: Vec<Option<usize>>,
 }
 
 /// One argument.

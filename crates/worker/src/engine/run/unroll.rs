@@ -56,10 +56,11 @@ struct Frame {
 }
 
 impl Frame {
-    fn cell(&self, operand: Operand) -> &Cell {
+    fn cell(&self, operand: Operand) -> Cell {
         match operand {
-            Operand::Arg(index) => &self.args[index as usize],
-            Operand::Register(register) => &self.registers[register.index()],
+            Operand::Arg(index) => self.args[index as usize].clone(),
+            Operand::Register(register) => self.registers[register.index()].clone(),
+            Operand::Constant(scalar) => Cell::Known(scalar),
         }
     }
 }
@@ -251,14 +252,14 @@ impl Run {
             Step::Receive(halos) => self.push_receive(*halos, false),
             Step::Launch(launch) => self.push_launch(launch),
             Step::Compute(compute) => {
-                let inputs = compute.operands.map(|operand| frame.cell(operand).clone());
+                let inputs = compute.operands.map(|operand| frame.cell(operand));
                 frame.registers[compute.out.index()] =
                     self.values.compute(compute.arithmetic, inputs);
             }
             Step::Record(record) => {
                 let (slot, count) = record.next(frame.registers[record.count.index()].get()?);
                 if let Some(slot) = slot {
-                    frame.registers[slot.index()] = frame.cell(record.value).clone();
+                    frame.registers[slot.index()] = frame.cell(record.value);
                 }
                 frame.registers[record.count.index()] = Cell::Known(count);
             }
@@ -282,7 +283,7 @@ impl Run {
     fn push_launch(&mut self, launch: &Arc<Launch>) {
         let frame = &mut self.unroller.frame;
         frame.rounds_without_launch = 0;
-        let params = launch.params.iter().map(|&operand| frame.cell(operand).clone()).collect();
+        let params = launch.params.iter().map(|&operand| frame.cell(operand)).collect();
         let results: Vec<_> = launch.reductions.iter().map(|_| Cell::pending()).collect();
         for (&(_, register), cell) in launch.reductions.iter().zip(&results) {
             frame.registers[register.index()] = cell.clone();
