@@ -1,9 +1,6 @@
 """Kernels written in C, C++ and Fortran."""
 
 import os
-import shlex
-import shutil
-import subprocess
 import tempfile
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -11,16 +8,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from stencil import _native
-from stencil._capture import platform, settings
+from stencil._capture import settings
+from stencil._capture.platform import compares_machines
 from stencil._driver import venue
-from stencil._libraries import elf, linking
+from stencil._libraries import compiling, linking
 from stencil.errors import BadInput
-
-# With fused multiply-adds, which the compiler may use on one machine and not on another, about one
-# result in five differs in its last bit.
-_FLAGS = ["-O3", "-fPIC", "-ffp-contract=off", "-fexceptions"]
-_COMPILERS = {"CC": "cc", "CXX": "c++", "FC": "gfortran"}
-_LANGUAGES = {".c": "CC", ".cc": "CXX", ".cpp": "CXX", ".f": "FC", ".f90": "FC"}
 
 
 class _Context(NamedTuple):
@@ -100,11 +92,7 @@ class Library:
             raise BadInput(f"{path} is not a shared library; stencil.build makes one from source")
         shipped, compared = linking.dependencies(Path(path).absolute(), search)
         files = [("its library", code), *shipped.items()]
-        self._code, *self._habits = _native.pack_library(
-            [(name, elf.without_unique_symbols(each)) for name, each in files],
-            compared,
-            platform.compares_machines(),
-        )
+        self._code, *self._habits = _native.pack_library(files, compared, compares_machines())
 
     def __getattr__(self, name: str) -> NativeKernel:
         if name.startswith("_"):
@@ -115,57 +103,18 @@ class Library:
 
 def include_folder() -> Path:
     """Where `stencil.h` and `stencil.F90` are, for building a library in your own way."""
-    return Path(__file__).parent / "include"
+    return compiling.INCLUDE_FOLDER
 
 
 def build(*sources: str | os.PathLike[str], flags: Sequence[str] = ()) -> Library:
     """Compiles C, C++ and Fortran files, in order, into one library with reproducible arithmetic.
 
     `CC`, `CXX` and `FC` choose the compilers. `flags` are given to every command, after ours.
+    A file is compiled again only if it, something that it includes or uses, the flags or the
+    compiler have changed. The results are kept for a month in `~/.cache/stencil`.
     """
-    paths = [Path(source).absolute() for source in sources]
-    languages = {_language(path) for path in paths}
-    if not paths:
+    if not sources:
         raise BadInput("give stencil.build at least one source file")
-    if "FC" in languages:
-        paths.insert(0, include_folder() / "stencil.F90")
     with tempfile.TemporaryDirectory(prefix="stencil-build-") as folder:
-        objects = [_compile(path, Path(folder, str(n)), flags) for n, path in enumerate(paths)]
-        linker = next(each for each in ("FC", "CXX", "CC") if each in languages)
-        extra = ["-lstdc++"] if "CXX" in languages else []
-        # Symbolic, so that a kernel's helper called `step` is not the C library's.
-        # Symbols are kept, so that messages can name variables. Debugging data would name `folder`.
-        link = ["-shared", "-Wl,--strip-debug,-Bsymbolic", "-o", "kernels.so", *objects, *flags]
-        _run(linker, [*link, *extra, "-lm"], folder)
-        search = [flag[2:] for flag in flags if flag.startswith("-L")]
-        return Library(Path(folder, "kernels.so"), search=search)
-
-
-def _language(path: Path) -> str:
-    if path.suffix.lower() not in _LANGUAGES:
-        raise BadInput(f"cannot compile {path}: it does not end in {', '.join(_LANGUAGES)}")
-    if not path.is_file():
-        raise BadInput(f"cannot compile {path}: there is no such file")
-    return _LANGUAGES[path.suffix.lower()]
-
-
-def _compile(path: Path, folder: Path, flags: Sequence[str]) -> str:
-    """Compiles a copy, so that the library's bytes do not depend on where the source lies."""
-    folder.mkdir()
-    shutil.copy(path, folder)
-    language, source = _language(path), f"{folder.name}/{path.name}"
-    # Fortran would otherwise keep large local arrays in static memory, where writes cause audits.
-    ours = [*_FLAGS, *(["-frecursive"] if language == "FC" else [])]
-    includes = [f"-I{path.parent}", f"-I{include_folder()}"]
-    _run(language, [*ours, *includes, *flags, "-c", source, "-o", f"{source}.o"], folder.parent)
-    return f"{source}.o"
-
-
-def _run(language: str, arguments: list[str], folder: str | Path) -> None:
-    compiler = shlex.split(os.environ.get(language, _COMPILERS[language]))
-    try:
-        run = subprocess.run([*compiler, *arguments], cwd=folder, capture_output=True, text=True)
-    except FileNotFoundError:
-        raise BadInput(f"`{compiler[0]}` is not installed; install it, or set {language}") from None
-    if run.returncode != 0:
-        raise BadInput(f"`{compiler[0]}` failed:\n{run.stderr.rstrip()}")
+        library = compiling.build([Path(it).absolute() for it in sources], flags, Path(folder))
+        return Library(library, search=[flag[2:] for flag in flags if flag.startswith("-L")])

@@ -1,7 +1,10 @@
-//! Evidence of who killed a process: itself, or the lack of memory.
+//! Evidence of why a process died: a crash, a signal that it sent itself, or the lack of memory.
 //!
-//! Without either, a kill came from outside, and says nothing against the kernel that was running.
+//! Without such evidence, the process was killed from outside, and the kernel that was running is
+//! not to blame.
 
+pub mod backtrace;
 pub mod family;
+pub mod faults;
 pub mod oom;
 pub mod tripwire;

@@ -18,12 +18,8 @@ pub fn kills() -> Option<u64> {
 
 /// The machine's memory in bytes: how much is available, and how much there is.
 pub fn available_and_total() -> Option<(u64, u64)> {
-    let info = read_to_string("/proc/meminfo").ok()?;
-    let kib = |name: &str| {
-        let value = info.lines().find_map(|line| line.strip_prefix(name))?;
-        value.split_whitespace().next()?.parse::<u64>().ok()
-    };
-    Some((kib("MemAvailable:")? << 10, kib("MemTotal:")? << 10))
+    let info = <procfs::Meminfo as procfs::Current>::current().ok()?;
+    Some((info.mem_available?, info.mem_total))
 }
 
 fn read(file: &Path) -> Option<u64> {

@@ -9,7 +9,6 @@ pub mod float_modes;
 mod native;
 mod platform;
 pub mod python;
-mod signals;
 mod signature;
 mod view;
 

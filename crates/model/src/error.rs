@@ -87,10 +87,7 @@ impl std::fmt::Display for Place {
 pub enum Failure {
     #[error("{place} failed: {message}")]
     Kernel { place: Place, message: String },
-    #[error(
-        "{place} crashed its worker {times} times ({how}); if it uses C or Fortran variables that \
-         another kernel sets or allocates, do that in `stencil_init`, or in a launch with numbers alone"
-    )]
+    #[error("{place} crashed its worker {times} times: {how}")]
     Crashes { place: Place, times: u32, how: String },
     #[error(
         "{place} is not deterministic, or reads from a kernel or a file that has changed: a replay \

@@ -5,48 +5,28 @@ use std::process::ExitStatus;
 use std::sync::{Once, OnceLock};
 
 use libc::{c_int, c_void, siginfo_t};
-use stencil_forensics::{oom, tripwire};
+use stencil_forensics::{backtrace, faults, oom, tripwire};
 
 use crate::Scoreboard;
-
-/// The signals that a thread brings on itself.
-const FAULTS: [(c_int, &str); 7] = [
-    (libc::SIGSEGV, "segmentation fault"),
-    (libc::SIGBUS, "bus error"),
-    (libc::SIGILL, "illegal instruction"),
-    (libc::SIGFPE, "arithmetic exception"),
-    (libc::SIGABRT, "aborted"),
-    (libc::SIGTRAP, "trap"),
-    (libc::SIGSYS, "bad system call"),
-];
 
 static BOARD: OnceLock<Scoreboard> = OnceLock::new();
 
 /// Makes a thread that faults, aborts or calls `exit` mark its task on the way out.
-#[allow(unsafe_code)]
 pub(crate) fn confess_on_death(board: Scoreboard) {
-    if BOARD.set(board).is_err() {
-        return;
-    }
-    // SAFETY: all zeroes is a valid `sigaction`, and both handlers touch only atomics and make
-    // only async-signal-safe calls.
-    unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        action.sa_sigaction = on_fault as *const () as usize;
-        action.sa_flags = libc::SA_ONSTACK | libc::SA_SIGINFO;
-        for (signal, _) in FAULTS {
-            libc::sigaction(signal, &action, std::ptr::null_mut());
-        }
-        libc::atexit(confess);
+    if BOARD.set(board).is_ok() {
+        faults::install(on_fault, confess);
     }
 }
 
-/// Does the same for fatal signals that the calling thread sends, if this process is a worker.
-pub(crate) fn confess_on_kill() {
+/// Prepares the calling thread to run tasks, if this process is a worker. It gets a stack for the
+/// handlers, and also marks its task if it sends the process a fatal signal.
+pub(crate) fn prepare_thread() {
     static WARNING: Once = Once::new();
-    if BOARD.get().is_some()
-        && let Err(error) = tripwire::arm()
-    {
+    if BOARD.get().is_none() {
+        return;
+    }
+    faults::reserve_handler_stack();
+    if let Err(error) = tripwire::arm() {
         WARNING.call_once(
             || tracing::warn!(%error, "a kernel that kills this worker will go unnamed"),
         );
@@ -54,8 +34,10 @@ pub(crate) fn confess_on_kill() {
 }
 
 extern "C" fn confess() {
-    if let Some(board) = BOARD.get() {
-        board.confess();
+    faults::begin_report();
+    // The task is marked first, since reading a damaged stack can end the process.
+    if let Some(board) = BOARD.get().filter(|board| board.confess()) {
+        board.add_backtrace(&backtrace::of_kernel());
     }
 }
 
@@ -113,9 +95,9 @@ impl Coroner {
         // A worker aborts when its allocator fails, or its Python process is killed for memory.
         let lacked_memory = memory.is_some()
             || (ran_out && matches!(status.signal(), Some(libc::SIGKILL | libc::SIGABRT)));
-        let fault = FAULTS.iter().find(|(signal, _)| Some(*signal) == status.signal());
-        let (how, self_inflicted) = match (status.signal(), fault) {
-            (_, Some((_, words))) => ((*words).to_owned(), true),
+        let (how, self_inflicted) = match (status.signal(), status.signal().and_then(faults::name))
+        {
+            (_, Some(fault)) => (fault.to_owned(), true),
             (Some(signal), _) if confessed => (format!("it sent itself signal {signal}"), true),
             (Some(libc::SIGKILL), _) if ran_out => {
                 ("killed, probably for lack of memory".to_owned(), true)

@@ -1,10 +1,11 @@
 //! What each of a worker's cores is running, in memory that outlives the worker.
 //!
 //! The worker writes and its node reads, but names a task only once the worker is dead. So plain stores are
-//! enough. A wild kernel can scribble here too, so the reader trusts nothing.
+//! enough. A wild kernel can scribble here too, so the reader trusts nothing. A worker that crashes in
+//! a kernel appends a backtrace to the file, after the slots.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
@@ -25,6 +26,8 @@ const NAME_BYTES: usize = 5;
 const NAME: usize = 6;
 const NAME_BYTES_MAX: usize = (SLOT_WORDS - NAME) * 8;
 
+const BACKTRACE_BYTES_MAX: usize = 4096;
+
 const IDLE: u64 = 0;
 const RUNNING: u64 = 1;
 const GUILTY: u64 = 2;
@@ -33,12 +36,14 @@ const GUILTY: u64 = 2;
 #[derive(Clone, Copy)]
 pub struct Scoreboard {
     slots: &'static [[AtomicU64; SLOT_WORDS]],
+    /// Open for appending.
+    file: &'static File,
 }
 
 thread_local! {
     /// First read as a core begins its first task.
     static THIS_THREAD: u64 = {
-        crate::crash::confess_on_kill();
+        crate::crash::prepare_thread();
         thread_id()
     };
 }
@@ -50,7 +55,8 @@ fn thread_id() -> u64 {
 impl Scoreboard {
     /// Maps the board for the rest of the process's life.
     #[allow(unsafe_code)]
-    pub(crate) fn map(file: &File) -> io::Result<Self> {
+    pub(crate) fn map(file: File) -> io::Result<Self> {
+        let file = &*Box::leak(Box::new(file));
         let bytes = file.metadata()?.len() as usize;
         let (access, anywhere) = (ProtFlags::READ | ProtFlags::WRITE, std::ptr::null_mut());
         // SAFETY: the mapping is new, page-aligned, as long as the file, and never unmapped. Any
@@ -59,7 +65,7 @@ impl Scoreboard {
             let start = mmap(anywhere, bytes, access, MapFlags::SHARED, file, 0)?;
             std::slice::from_raw_parts(start.cast(), bytes / (SLOT_WORDS * 8))
         };
-        Ok(Self { slots })
+        Ok(Self { slots, file })
     }
 
     /// Records that the calling thread, as this core, begins a task.
@@ -95,6 +101,11 @@ impl Scoreboard {
         self.slots.iter().filter(|slot| slot[THREAD].load(Relaxed) == thread).any(blame)
     }
 
+    /// Leaves a backtrace for the node.
+    pub(crate) fn add_backtrace(mut self, text: &str) {
+        _ = self.file.write_all(text.as_bytes());
+    }
+
     /// Blames every running task. Safe in a signal handler.
     pub(crate) fn blame_all(&self) {
         self.slots.iter().for_each(|slot| _ = blame(slot));
@@ -128,6 +139,13 @@ pub(crate) fn suspects(file: &File, cores: u32) -> (Vec<(JobId, Place)>, bool) {
     (in_state(if confessed { GUILTY } else { RUNNING }).map(task).collect(), confessed)
 }
 
+/// The backtrace that the worker has left, or an empty text.
+pub(crate) fn backtrace(file: &File, cores: u32) -> String {
+    let mut text = [0; BACKTRACE_BYTES_MAX];
+    let len = file.read_at(&mut text, u64::from(cores) * SLOT_WORDS as u64 * 8).unwrap_or(0);
+    String::from_utf8_lossy(&text[..len]).into_owned()
+}
+
 fn task(slot: &[[u8; 8]; SLOT_WORDS]) -> (JobId, Place) {
     let word = |index: usize| u64::from_le_bytes(slot[index]);
     let name = &slot[NAME..].as_flattened()[..NAME_BYTES_MAX.min(word(NAME_BYTES) as usize)];
@@ -146,7 +164,7 @@ mod tests {
     #[test]
     fn a_confession_clears_the_other_running_tasks() {
         let file = create(3).unwrap();
-        let board = Scoreboard::map(&file).unwrap();
+        let board = Scoreboard::map(file.try_clone().unwrap()).unwrap();
         let begin =
             move |core, name| board.begin(core, JobId(7), name, PartitionId(5), Iteration(9));
         let names =
@@ -168,7 +186,7 @@ mod tests {
     #[test]
     fn a_scribbled_length_is_survived() {
         let file = create(1).unwrap();
-        let board = Scoreboard::map(&file).unwrap();
+        let board = Scoreboard::map(file.try_clone().unwrap()).unwrap();
         board.begin(0, JobId(1), &"é".repeat(500), PartitionId(0), Iteration(0));
         board.slots[0][NAME_BYTES].store(u64::MAX, Relaxed);
         assert_eq!(suspects(&file, 1).0[0].1.kernel.len(), NAME_BYTES_MAX);

@@ -64,8 +64,8 @@ impl Supervised {
         rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
         let mut tie = BufReader::new(socket);
         let setup: WorkerSetup = read(&mut tie)?;
-        let board = File::options().read(true).write(true).open(&setup.scoreboard)?;
-        let scoreboard = Scoreboard::map(&board)?;
+        let board = File::options().read(true).append(true).open(&setup.scoreboard)?;
+        let scoreboard = Scoreboard::map(board)?;
         crash::confess_on_death(scoreboard);
         let (announce, leader) = watch::channel(None);
         std::thread::Builder::new().name("node-tie".into()).spawn(move || {

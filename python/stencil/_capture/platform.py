@@ -142,7 +142,7 @@ def check(drivers: Facts) -> None:
             variables["NPY_ENABLE_CPU_FEATURES"] = ""
         elif kind == "blas":
             differences.append(f"the code that OpenBLAS picks ({_versus(found, wanted)})")
-            if _FLAG_FOR_BLAS.get(wanted) in _processor_flags():
+            if _FLAG_FOR_BLAS.get(wanted) in processor_flags():
                 variables["OPENBLAS_CORETYPE"] = wanted
         elif kind == "processor":
             differences.append(f"the processor's vector instructions ({_versus(found, wanted)})")
@@ -166,7 +166,7 @@ def _measure(kind: str, subject: str) -> Any:
     if kind == "blas":
         return _blas()
     if kind == "processor":
-        return " ".join(sorted(_processor_flags() & _VECTOR_FLAGS))
+        return " ".join(sorted(processor_flags() & _VECTOR_FLAGS))
     if kind == "release":
         from importlib import metadata  # It takes 20 ms, which every kernel's process would pay.
 
@@ -238,7 +238,7 @@ def _blas() -> str | None:
 
 
 @functools.cache
-def _processor_flags() -> frozenset[str]:
+def processor_flags() -> frozenset[str]:
     with open("/proc/cpuinfo") as lines:
         flags = next((line for line in lines if line.startswith(("flags", "Features"))), "")
     return frozenset(flags.split())

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::thread::ThreadId;
 
 use parking_lot::Mutex;
+use stencil_forensics::backtrace::KNOWN_CAUSE;
 use stencil_model::{Accumulator, Buffer, KernelError, Task};
 
 use super::instance::{Image, Instance, Voice};
@@ -25,6 +26,10 @@ const ADVICE: &str = "Static and module variables may hold scratch data, and con
     same for every task. Keep anything else in a field or pass it as an argument, and set constants \
     in `stencil_init`, or in a kernel that is launched with numbers alone. Only some tasks are \
     audited; `stencil run --check` tests them all";
+
+const CAUSE_OF_CRASH: &str = "The task had just succeeded, and crashed when it was run again in a fresh \
+    copy of its library. If it uses variables that another kernel sets or allocates, do that in \
+    `stencil_init`, or in a launch with numbers alone";
 
 /// The instances of one library that run tasks again. There is one for each thread if the
 /// library has thread-local variables, and otherwise one in all.
@@ -68,14 +73,21 @@ impl Auditors {
         };
         let fresh = instance.insert(fresh);
         let mut inputs = std::iter::repeat_n((writes, reductions), 2);
-        Ok(inputs.find_map(|(mut writes, mut reductions)| {
+        KNOWN_CAUSE.set(Some(CAUSE_OF_CRASH));
+        let symptom = inputs.find_map(|(mut writes, mut reductions)| {
             let again = &mut Task { writes: &mut writes, reductions: &mut reductions, ..*done };
             let caught_up = kernel.setups.catch_up(fresh, progress, again);
             match caught_up.and_then(|()| kernel.run(fresh, again)) {
                 Err(why) => Some(format!("failed ({why})")),
                 Ok(()) => difference(done, again).map(|what| format!("gave another {what}")),
             }
-        }))
+        });
+        KNOWN_CAUSE.set(None);
+        if symptom.is_some() {
+            // It may have stopped while it held a lock.
+            (*instance, *progress) = Default::default();
+        }
+        Ok(symptom)
     }
 }
 

@@ -88,5 +88,5 @@ pub(super) fn is_about_files(function: &str) -> bool {
 
 /// The symbols that any of `files` takes from another library.
 pub(super) fn imports(files: &[(String, Elf)]) -> BTreeSet<String> {
-    files.iter().flat_map(|(_, elf)| elf.imports()).map(str::to_owned).collect()
+    files.iter().flat_map(|(_, elf)| elf.imports.clone()).collect()
 }

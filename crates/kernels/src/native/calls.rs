@@ -14,6 +14,7 @@ use stencil_model::{
     RandomStream, Task, TopologyId, messages,
 };
 
+use super::stops;
 use crate::signature::{Argument, Signature, readers};
 use crate::view::{AXES_MAX, DTYPES, View, dtype_name};
 
@@ -110,7 +111,8 @@ pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<
         coast,
     };
     // SAFETY: the library was built for this version of the interface. The rest is up to its author.
-    match catch_unwind(AssertUnwindSafe(|| unsafe { entry(&mut call) })) {
+    // On Linux, `catch_unwind` keeps no state that a jump over it would lose.
+    match unsafe { stops::catch(|| catch_unwind(AssertUnwindSafe(|| entry(&mut call)))) }? {
         Ok(OK) => Ok(()),
         Ok(code) => Err(format!("it returned {code} instead of STENCIL_OK").into()),
         Err(why) => Err(*why.downcast::<KernelError>().unwrap_or_else(|bug| resume_unwind(bug))),
@@ -328,7 +330,7 @@ unsafe extern "C-unwind" fn contribute_binned(
 }
 
 /// The `n` items at `first`, which may be null if there are none.
-unsafe fn items<'a, T>(first: *const T, n: i64) -> &'a [T] {
+pub unsafe fn items<'a, T>(first: *const T, n: i64) -> &'a [T] {
     // SAFETY: the caller vouches for them.
     if n > 0 { unsafe { std::slice::from_raw_parts(first, n as usize) } } else { &[] }
 }

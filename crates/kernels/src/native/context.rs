@@ -9,10 +9,14 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::relative_paths::MISSING_FOLDER;
+use super::files::MISSING_FOLDER;
 use crate::Role;
 
 const WORKER: &str = "STENCIL_WORKER";
+/// These make Fortran's run-time library print at once, so that an error can quote a task's output,
+/// and leave out its own backtrace, which would list Stencil's frames.
+const FORTRAN_SETTINGS: [(&str, &str); 2] =
+    [("GFORTRAN_UNBUFFERED_PRECONNECTED", "y"), ("GFORTRAN_ERROR_BACKTRACE", "0")];
 
 /// The driver's process, as of one launch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +52,9 @@ impl Environment {
         let in_c = |(name, value)| Some((name, CString::new(value).ok()?));
         // Each worker has a value of its own for this one.
         let worker = std::env::var(WORKER).map(|name| (WORKER.into(), name.into_bytes()));
-        let variables = variables.into_iter().chain(worker).filter_map(in_c).collect();
+        let fortran = FORTRAN_SETTINGS.map(|(name, value)| (name.into(), value.into()));
+        let variables =
+            variables.into_iter().chain(worker).chain(fortran).filter_map(in_c).collect();
         let new = Interned { variables, folder, is_in_driver: role != Role::Worker };
         let mut interned = INTERNED.lock();
         let known = interned.get(&new).copied().unwrap_or_else(|| Box::leak(Box::new(new)));

@@ -15,16 +15,17 @@ use std::path::PathBuf;
 
 use libloading::os::unix::{Library, RTLD_LAZY, RTLD_LOCAL, RTLD_NOW};
 use rustix::fs::{MemfdFlags, memfd_create};
+use stencil_forensics::backtrace;
 use stencil_model::{KernelError, Task};
 
 use super::bundle::{self, Bundle};
 use super::calls::{self, Entry, INTERFACE_VERSION};
 use super::context::Environment;
 use super::elf::Elf;
-use super::muted;
+use super::files;
 use super::redirect::{self, OwnVariables};
-use super::relative_paths;
 use super::statics::{self, Statics};
+use super::stops;
 use crate::Signature;
 use crate::float_modes::StartingModes;
 use crate::platform::Platform;
@@ -56,7 +57,7 @@ impl Image {
         let is_shipped = |name: &str| files.iter().any(|(shipped, _)| shipped == name);
         let runtime = files
             .iter()
-            .flat_map(|(_, elf)| elf.needed())
+            .flat_map(|(_, elf)| &elf.needed)
             .find(|name| name.starts_with(FORTRAN_RUNTIME) && !is_shipped(name));
         let runtime = runtime.and_then(|name| {
             let (_, path) = locate(name, 0)?;
@@ -79,7 +80,7 @@ impl Image {
 
     /// Whether an instance has variables for each thread, and so must stay on the one that set it up.
     pub fn has_thread_locals(&self) -> bool {
-        self.user_files().any(|(_, elf)| elf.has_thread_locals())
+        self.user_files().any(|(_, elf)| elf.has_thread_locals)
     }
 
     /// This machine's side of the comparison with the driver's. An instance must be loaded.
@@ -105,7 +106,7 @@ impl Image {
         let mut files: Vec<File> = self.files.iter().map(create).collect::<Result<_, _>>()?;
         let mut is_copied = vec![true; files.len()];
         for (index, elf) in self.user_files().filter(|_| self.uses_loaded_files) {
-            if let Some(original) = mapped_file(elf.bytes()) {
+            if let Some(original) = mapped_file(&elf.bytes) {
                 (files[index], is_copied[index]) = (original, false);
             }
         }
@@ -117,8 +118,8 @@ impl Image {
             let own_path = path(file);
             let path_of = |name: &str| paths.get(name).map(String::as_str);
             let of_voice = match voice {
-                Voice::Heard => relative_paths::address_of,
-                Voice::Muted => muted::address_of,
+                Voice::Heard => files::address_of::<false>,
+                Voice::Muted => files::address_of::<true>,
             };
             let address_of = |name: &str| redirect::address_of(name).or_else(|| of_voice(name));
             let relinked = elf.relinked(&own_path, path_of, address_of);
@@ -129,7 +130,7 @@ impl Image {
 
     /// OpenMP's idle threads would crash if its library went with the last instance.
     fn keep_openmp_loaded(&self) {
-        let needed = self.files.iter().flat_map(|(_, elf)| elf.needed());
+        let needed = self.files.iter().flat_map(|(_, elf)| &elf.needed);
         for name in needed.filter(|name| name.contains("omp")) {
             locate(name, libc::RTLD_NOLOAD | libc::RTLD_NODELETE);
         }
@@ -226,8 +227,8 @@ impl Instance {
         let (mut segments, mut variables) = (Vec::new(), Vec::new());
         for (base, elf) in loaded {
             let shifted = |range: &Range<usize>| base + range.start..base + range.end;
-            segments.extend(elf.writable().map(|range| shifted(&range)));
-            variables.extend(elf.variables().iter().map(|(name, at)| (name.clone(), shifted(at))));
+            segments.extend(elf.writable.iter().map(shifted));
+            variables.extend(elf.variables.iter().map(|(name, at)| (name.clone(), shifted(at))));
         }
         // SAFETY: each of them takes one integer.
         let setters = THREAD_SETTERS.iter().filter_map(|&name| unsafe { library.get(name) }.ok());
@@ -249,9 +250,11 @@ impl Instance {
             let init = unsafe { std::mem::transmute::<usize, unsafe extern "C" fn()>(init) };
             instance.hold_to_one_thread();
             // SAFETY: it is the user's code.
-            instance.process.set_up(environment, || unsafe { init() });
+            let (outcome, _) =
+                instance.process.set_up(environment, || unsafe { stops::catch(|| init()) });
+            outcome.map_err(|why| format!("its library's `stencil_init` failed: {why}"))?;
         }
-        relative_paths::check()?;
+        files::check()?;
         Ok(instance)
     }
 
@@ -287,7 +290,7 @@ impl Instance {
     fn own_symbol(&self, name: &str) -> Option<usize> {
         // SAFETY: only the address is taken.
         let address = *unsafe { self.library.as_ref()?.get::<*const c_void>(name) }.ok()?;
-        (library_at(address as usize) == Some(self.base)).then_some(address as usize)
+        (backtrace::locate(address as usize)?.base == self.base).then_some(address as usize)
     }
 
     /// Runs one task.
@@ -300,7 +303,7 @@ impl Instance {
     ) -> Result<(), KernelError> {
         let entry = self.prepare(function);
         let outcome = self.process.run(environment, || calls::call(entry, signature, task));
-        relative_paths::check()?;
+        files::check()?;
         match outcome {
             (Ok(()), true) => {
                 Err("it drew from `rand` or a relative without seeding it first, so the \
@@ -322,7 +325,7 @@ impl Instance {
     ) -> Result<(), KernelError> {
         let entry = self.prepare(function);
         let (result, _) = self.process.set_up(environment, || calls::call(entry, signature, task));
-        relative_paths::check().and(result)
+        files::check().and(result)
     }
 
     fn prepare(&self, function: Function) -> Entry {
@@ -379,7 +382,8 @@ impl Drop for Instance {
 }
 
 fn path(file: &File) -> String {
-    format!("/proc/self/fd/{}", file.as_raw_fd())
+    // With the id, and not `self`, a debugger finds the file too.
+    format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd())
 }
 
 /// A file with these contents that this process has mapped.
@@ -417,15 +421,6 @@ fn locate(name: &str, flags: c_int) -> Option<(usize, PathBuf)> {
     }
 }
 
-/// Where the library that holds `address` is loaded, if one does.
-fn library_at(address: usize) -> Option<usize> {
-    // SAFETY: zeros are a valid `Dl_info`, and `dladdr` accepts any address.
-    unsafe {
-        let mut info: libc::Dl_info = std::mem::zeroed();
-        (libc::dladdr(address as *const c_void, &mut info) != 0).then_some(info.dli_fbase as usize)
-    }
-}
-
 /// Whether `word` is an aligned address in memory that is mapped and belongs to no library.
 fn is_on_heap(word: usize) -> bool {
     const ADDRESSES: Range<usize> = 1 << 22..1 << 48;
@@ -434,7 +429,10 @@ fn is_on_heap(word: usize) -> bool {
         // SAFETY: this changes nothing, and fails if the page is not mapped.
         unsafe { libc::msync(page as *mut c_void, 1, libc::MS_ASYNC) == 0 }
     };
-    word.is_multiple_of(8) && ADDRESSES.contains(&word) && is_mapped() && library_at(word).is_none()
+    word.is_multiple_of(8)
+        && ADDRESSES.contains(&word)
+        && is_mapped()
+        && backtrace::locate(word).is_none()
 }
 
 /// C holds back what it prints to a pipe, and a worker's output is one.

@@ -144,12 +144,14 @@ impl Library {
             false if is_checked => kernel.run(&mut pooled.instance, task),
             false => self.run_and_audit(kernel, &mut pooled, task),
         };
+        // An instance that has failed is dropped, since it may have stopped while it held a lock.
+        outcome?;
         if self.role == Role::Isolated && pooled.may_have_state() {
             let fresh = pooled.instance.reload(&self.image, kernel.environment)?;
             pooled = Pooled::new(&self.image, fresh);
         }
         *self.kept.get_or_default().lock() = Some(pooled);
-        outcome
+        Ok(())
     }
 
     /// The variables that have changed in the instances that are not running a task.

@@ -8,14 +8,14 @@ mod bundle;
 mod calls;
 mod context;
 mod elf;
+mod files;
 mod instance;
 mod last_words;
 mod library;
-mod muted;
 mod redirect;
-mod relative_paths;
 mod setup;
 mod statics;
+mod stops;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -115,8 +115,7 @@ impl Kernel for NativeKernel {
 
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
         if self.role != Role::Worker {
-            let _running = last_words::Running::begin(&self.name, task);
-            return self.run_checked(task);
+            return last_words::reporting(&self.name, task, |task| self.run_checked(task));
         }
         if self.checked.load(Relaxed) < CHECKED_TASKS {
             self.checked.fetch_add(1, Relaxed);

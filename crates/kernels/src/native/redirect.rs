@@ -11,6 +11,7 @@ use std::ffi::{CStr, c_char, c_int, c_long, c_uint};
 use std::mem::MaybeUninit;
 
 use super::context::Environment;
+use super::stops;
 
 /// The environment variables that one instance has set or unset itself. Values are never freed.
 #[derive(Default)]
@@ -71,6 +72,7 @@ pub fn address_of(name: &str) -> Option<usize> {
         "drand48" => drand48 as _,
         "lrand48" => lrand48 as _,
         "mrand48" => mrand48 as _,
+        "exit" | "_exit" | "_Exit" | "quick_exit" => stops::exit as _,
         _ => return None,
     };
     Some(function as usize)

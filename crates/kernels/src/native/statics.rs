@@ -5,6 +5,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use stencil_forensics::backtrace::source_name;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// In a range that is larger than this, only the pages that have been written are read. Fortran models often declare
@@ -41,17 +42,6 @@ impl Statics {
     pub fn changed_variables(&self) -> Vec<String> {
         let changed = self.variables.iter().filter(|(_, range, before)| hash(range) != *before);
         changed.map(|(symbol, ..)| source_name(symbol)).collect()
-    }
-}
-
-/// Undoes what compilers add: gfortran's `__model_MOD_flux`, and the number in a local `count.1`.
-fn source_name(symbol: &str) -> String {
-    match symbol.strip_prefix("__").and_then(|rest| rest.split_once("_MOD_")) {
-        Some((module, name)) => format!("`{name}` of module `{module}`"),
-        None => format!(
-            "`{}`",
-            symbol.trim_end_matches(char::is_numeric).strip_suffix('.').unwrap_or(symbol)
-        ),
     }
 }
 

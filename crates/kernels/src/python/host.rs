@@ -7,12 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::ThreadId;
 
 use parking_lot::Mutex;
-use stencil_forensics::{oom, tripwire};
+use stencil_forensics::{faults, oom, tripwire};
 use stencil_model::KernelError;
 
 use super::{Mailbox, Reply, Request, WIRE_VERSION, arena};
 use crate::Role;
-use crate::signals::{FAULTS, signal_name};
 
 /// Each core has a host already, and a sum split over threads is not reproducible.
 const THREAD_COUNTS: [&str; 4] =
@@ -141,12 +140,14 @@ fn died_in_task(status: Option<ExitStatus>, memory_ran_out: bool, role: Role) ->
     let Some(signal) = status.and_then(|status| status.signal()) else {
         return "it made its Python process exit".into();
     };
+    // The tripwire turns a kill by the kernel itself into SIGSYS, which is then no crash.
+    let crash = faults::name(signal).filter(|_| signal != libc::SIGSYS);
     let (how, is_to_blame) = match signal {
         libc::SIGSYS => ("killed by the kernel itself", true),
         libc::SIGKILL if memory_ran_out => ("killed, probably for lack of memory", true),
-        _ => (signal_name(signal), false),
+        _ => (crash.unwrap_or("killed from outside"), false),
     };
-    if role == Role::Worker && !FAULTS.contains(&signal) {
+    if role == Role::Worker && crash.is_none() {
         // Its fields are half written, which only a rollback fixes, so the worker ends too.
         eprintln!("a kernel's Python process was {how}");
         if !is_to_blame {

@@ -93,7 +93,8 @@ impl Run {
         let (mut suspects, confessed) = scoreboard::suspects(&watch.board, cores);
         let death = watch.coroner.examine(status, confessed, watch.vitals.memory_evidence());
         suspects.retain(|_| death.self_inflicted);
-        Ok(Ending { how: death.how, suspects, lacked_memory: death.lacked_memory })
+        let how = death.how + &scoreboard::backtrace(&watch.board, cores);
+        Ok(Ending { how, suspects, lacked_memory: death.lacked_memory })
     }
 
     fn setup(&self, board: &File) -> WorkerSetup {

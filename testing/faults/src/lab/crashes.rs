@@ -51,6 +51,6 @@ fn read(path: &Path) -> String {
 
 fn crashes_in(log: &str) -> impl Iterator<Item = String> {
     let ends = log.lines().filter(|line| line.contains("a worker ended"));
-    ends.filter(|line| CRASHES.iter().any(|how| line.contains(&format!("\"{how}\""))))
+    ends.filter(|line| CRASHES.iter().any(|how| line.contains(&format!("\"{how}"))))
         .map(String::from)
 }

@@ -1,0 +1,35 @@
+# The public names. `__init__.py` reads this list at run time, and imports each on first use.
+
+from stencil._capture.scratch import scratch as scratch
+from stencil.control import Branch as Branch
+from stencil.control import History as History
+from stencil.control import Loop as Loop
+from stencil.draws import noise as noise
+from stencil.draws import random as random
+from stencil.errors import BadInput as BadInput
+from stencil.errors import Error as Error
+from stencil.errors import JobFailed as JobFailed
+from stencil.errors import OutcomeUnknown as OutcomeUnknown
+from stencil.errors import Refused as Refused
+from stencil.fields import Field as Field
+from stencil.fields import LocalField as LocalField
+from stencil.fields import Messages as Messages
+from stencil.fields import TiledField as TiledField
+from stencil.job import Job as Job
+from stencil.launches import halo as halo
+from stencil.launches import out as out
+from stencil.launches import write as write
+from stencil.library import Library as Library
+from stencil.library import build as build
+from stencil.library import include_folder as include_folder
+from stencil.output import Output as Output
+from stencil.state import State as State
+from stencil.task import TASK as TASK
+from stencil.task import List as List
+from stencil.task import Outbox as Outbox
+from stencil.task import Task as Task
+from stencil.topologies import Graph as Graph
+from stencil.topologies import Grid as Grid
+from stencil.topologies import Subset as Subset
+from stencil.values import Value as Value
+from stencil.values import Variable as Variable

@@ -1,0 +1,130 @@
+"""Compiles source files into a library, and caches the object files.
+
+The library's bytes must not depend on where its sources lie, since a driver that is run again, even
+on another machine, must ship the same code. So each file is compiled as a copy in a temporary
+folder, and no folder's name is left in the debugging data.
+
+An object file is cached under a digest of its command, its compiler, and every file that the
+compiler reads. A quick pass of the compiler lists those files at each build. For Fortran, that pass
+also writes the module files that later sources use.
+"""
+
+import functools
+import gzip
+import hashlib
+import os
+import shlex
+import shutil
+import subprocess
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from stencil._capture.platform import processor_flags
+from stencil.errors import BadInput
+
+INCLUDE_FOLDER = Path(__file__).parents[1] / "include"
+# With fused multiply-adds, which the compiler may use on one machine and not on another, about one
+# result in five differs in its last bit.
+_FLAGS = ["-O3", "-fPIC", "-ffp-contract=off", "-fexceptions"]
+# Backtraces need line numbers. The recorded switches would name temporary files.
+_LINE_NUMBERS = ["-g1", "-gno-record-gcc-switches"]
+_COMPILERS = {"CC": "cc", "CXX": "c++", "FC": "gfortran"}
+_LANGUAGES = {".c": "CC", ".cc": "CXX", ".cpp": "CXX", ".f": "FC", ".f90": "FC"}
+_KEPT_S = 30 * 86400
+"""How long an object file stays in the cache without being used."""
+
+
+def build(sources: list[Path], flags: Sequence[str], folder: Path) -> Path:
+    """Builds a library in the empty `folder`, and returns its path."""
+    languages = {_language(source) for source in sources}
+    if "FC" in languages:
+        sources = [INCLUDE_FOLDER / "stencil.F90", *sources]
+    objects = [_compile(it, folder / str(number), flags) for number, it in enumerate(sources)]
+    linker = next(each for each in ("FC", "CXX", "CC") if each in languages)
+    runtimes = ["-lstdc++", "-lm"] if "CXX" in languages else ["-lm"]
+    # Symbolic, so that a kernel's helper called `step` is not the C library's.
+    link = ["-shared", "-Wl,-Bsymbolic", "-o", "kernels.so", *objects, *flags, *runtimes]
+    _run(linker, link, folder)
+    return folder / "kernels.so"
+
+
+def _language(path: Path) -> str:
+    if path.suffix.lower() not in _LANGUAGES:
+        raise BadInput(f"cannot compile {path}: it does not end in {', '.join(_LANGUAGES)}")
+    if not path.is_file():
+        raise BadInput(f"cannot compile {path}: there is no such file")
+    return _LANGUAGES[path.suffix.lower()]
+
+
+def _compile(path: Path, own_folder: Path, flags: Sequence[str]) -> str:
+    """Makes the object file of `path`, and returns its name as the linker needs it."""
+    own_folder.mkdir()
+    shutil.copy(path, own_folder)
+    language, source, folder = _language(path), f"{own_folder.name}/{path.name}", own_folder.parent
+    # Fortran would otherwise keep large local arrays in static memory, where writes cause audits.
+    options = [*_FLAGS, *_LINE_NUMBERS, *(["-frecursive"] if language == "FC" else [])]
+    for included in (path.parent, INCLUDE_FOLDER):
+        options += [f"-I{included}", f"-fdebug-prefix-map={included}=."]
+    options += flags
+    made, cached = folder / f"{source}.o", None
+    # The file is compiled if it is not in the cache, or if the cache cannot be used.
+    with suppress(BadInput, OSError, RuntimeError, ValueError):
+        cached = _cache() / _digest(language, source, options, folder)
+        shutil.copy(cached, made)
+        os.utime(cached)
+        return f"{source}.o"
+    unnamed = f"-fdebug-prefix-map={folder.resolve()}=."
+    _run(language, [*options, unnamed, "-c", source, "-o", f"{source}.o"], folder)
+    with suppress(OSError):
+        if cached:
+            # Another driver must never find half a file.
+            Path(shutil.copy(made, cached.with_suffix(f".{folder.name}"))).replace(cached)
+    return f"{source}.o"
+
+
+def _digest(language: str, source: str, options: list[str], folder: Path) -> str:
+    """A digest of all on which the object file of `source` depends."""
+    scanned = Path(source)
+    if scanned.suffix in (".f", ".f90") and "-cpp" not in options:
+        # Only the preprocessor lists files, and it could change this one. It leaves Fortran's own
+        # `include` lines to the compiler.
+        scanned = scanned.with_name("_scan" + scanned.suffix.upper())
+        (folder / scanned).write_text(f'      include "{Path(source).name}"\n')
+    rule = _run(language, [*options, "-M", str(scanned)], folder).partition(": ")[2]
+    read = [folder / name for name in (source, *shlex.split(rule.replace("\\\n", " ")))]
+    contents = [hashlib.sha256(_contents(path)).digest() for path in read]
+    compiler = os.environ.get(language), _run(language, ["--version"], folder)
+    # With -march=native, the code depends on the processor.
+    described = compiler, sorted(processor_flags()), source, options, contents
+    return hashlib.sha256(repr(described).encode()).hexdigest()
+
+
+def _contents(path: Path) -> bytes:
+    """A module file's first line is left out, since it names the pass that wrote the file."""
+    data = path.read_bytes()
+    return gzip.decompress(data).partition(b"\n")[2] if path.suffix == ".mod" else data
+
+
+@functools.cache
+def _cache() -> Path:
+    """The folder of cached object files, from which old ones have been deleted."""
+    folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "stencil", "objects")
+    folder.mkdir(0o700, parents=True, exist_ok=True)
+    for cached in folder.iterdir():
+        if cached.stat().st_mtime < time.time() - _KEPT_S:
+            cached.unlink()
+    return folder
+
+
+def _run(language: str, arguments: list[str], folder: Path) -> str:
+    """Runs the compiler of `language` in `folder`, and returns its output."""
+    compiler = shlex.split(os.environ.get(language, _COMPILERS[language]))
+    try:
+        run = subprocess.run([*compiler, *arguments], cwd=folder, capture_output=True, text=True)
+    except FileNotFoundError:
+        raise BadInput(f"`{compiler[0]}` is not installed; install it, or set {language}") from None
+    if run.returncode != 0:
+        raise BadInput(f"`{compiler[0]}` failed:\n{run.stderr.rstrip()}")
+    return run.stdout
