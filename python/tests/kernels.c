@@ -1,3 +1,4 @@
+#include <dlfcn.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <stencil.h>
@@ -53,8 +54,10 @@ int crashes(stencil_task *task) {
   return STENCIL_OK;
 }
 
+/* As a system library would, this calls the real exit, and not Stencil's replacement. */
 int exits(stencil_task *task) {
-  if (task->partition == 1) exit(0);
+  void (*real_exit)(int) = (void (*)(int))dlsym(dlopen(NULL, RTLD_LAZY), "exit");
+  if (task->partition == 1) real_exit(0);
   return STENCIL_OK;
 }
 
