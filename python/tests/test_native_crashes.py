@@ -21,6 +21,8 @@ contains
     if (mistake == 3) error stop 7 ! error stops
     if (mistake == 4) u(size(u) + mistake) = 0 ! overruns
     if (mistake == 5) open(10, file="/no/such/file", status="old") ! opens
+    if (mistake == 7) open(10, file="/dev/null")
+    if (mistake == 7) read(10, *) u(1) ! reads
     if (mistake == 6) print *, "too salty"
     if (mistake == 6) stop ! stops silently
   end subroutine
@@ -139,6 +141,7 @@ def checked(tmp_path_factory):
         (3, "! error stops", "it executed a STOP statement", "ERROR STOP 7"),
         (4, "! overruns", "it met a Fortran run-time error", "above upper bound of 1"),
         (5, "! opens", "it met a Fortran run-time error", "No such file or directory"),
+        (7, "! reads", "it met a Fortran run-time error", "End of file"),
         (6, "! stops silently", "it executed a STOP statement", "too salty"),
     ],
 )
@@ -167,6 +170,24 @@ extern "C" int step(stencil_task *) {{ quit("step"); return STENCIL_OK; }}""")
         job.launch(stencil.build(tmp_path / "k.cpp").step, write(job.grid((1,), (1,)).field("u")))
     assert "it called exit(3)\n  in `quit" in str(caught.value)
     assert f"`{culprit}` at k.cpp:" in str(caught.value)
+
+
+@pytest.mark.parametrize("call", ["exit", "_exit"])
+def test_a_child_that_a_kernel_forks_can_exit(job, tmp_path, call):
+    (tmp_path / "k.c").write_text(f"""#include <stdlib.h>
+#include <sys/wait.h>
+#include <unistd.h>
+#include "stencil.h"
+int forks(stencil_task *task) {{
+  int status = 0;
+  pid_t child = fork();
+  if (child == 0) {call}(5);
+  waitpid(child, &status, 0);
+  stencil_contribute(task, 0, WEXITSTATUS(status));
+  return STENCIL_OK;
+}}""")
+    job.graph(2)
+    assert job.launch(stencil.build(tmp_path / "k.c").forks, reduce="sum") == 10
 
 
 @pytest.fixture

@@ -12,7 +12,11 @@ use stencil_model::{Place, Task};
 thread_local! {
     /// The task that this thread is running. It has no destructor, since `exit` would run that first.
     static PLACE: Cell<ManuallyDrop<Option<Place>>> = const { Cell::new(ManuallyDrop::new(None)) };
-    static HANDLER_STACK: () = faults::reserve_handler_stack();
+    /// The process in which this thread began its first task. A forked child inherits `PLACE`.
+    static PROCESS: u32 = {
+        faults::reserve_handler_stack();
+        std::process::id()
+    };
 }
 
 /// The action that each fault had before.
@@ -21,7 +25,7 @@ static EARLIER: OnceLock<[(c_int, libc::sigaction); faults::FAULTS.len()]> = Onc
 /// Calls `run`. If it faults or calls `exit`, the process ends with an error that names the task.
 pub fn reporting<T>(kernel: &str, task: &mut Task<'_>, run: impl FnOnce(&mut Task<'_>) -> T) -> T {
     EARLIER.get_or_init(|| faults::install(on_fault, on_exit));
-    HANDLER_STACK.with(|()| {});
+    PROCESS.with(|_| {});
     let (partition, iteration) = (Some(task.partition), task.iteration);
     PLACE.set(ManuallyDrop::new(Some(Place { kernel: kernel.to_owned(), partition, iteration })));
     let outcome = run(task);
@@ -47,6 +51,9 @@ extern "C" fn on_exit() {
 /// Ends the process, if this thread is in a task.
 fn blame_task(how: &str) {
     let Some(place) = &*PLACE.take() else { return };
+    if PROCESS.with(|id| *id != std::process::id()) {
+        return;
+    }
     faults::begin_report();
     // This is printed first, since reading a damaged stack can end the process.
     eprint!("error: {place} crashed the reference run: {how}");

@@ -72,7 +72,7 @@ pub fn address_of(name: &str) -> Option<usize> {
         "drand48" => drand48 as _,
         "lrand48" => lrand48 as _,
         "mrand48" => mrand48 as _,
-        "exit" | "_exit" | "_Exit" | "quick_exit" => stops::exit as _,
+        "exit" => stops::exit as _,
         _ => return None,
     };
     Some(function as usize)

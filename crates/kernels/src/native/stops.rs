@@ -18,6 +18,8 @@ const QUOTED_BYTES_MAX: usize = 600;
 thread_local! {
     /// Where `exit` jumps to, or null if this thread is not inside [`catch`].
     static LANDING: Cell<JmpBuf> = const { Cell::new(std::ptr::null()) };
+    /// The process that this thread was in when it first set `LANDING`. A forked child inherits both.
+    static PROCESS: u32 = std::process::id();
     /// The end of what Fortran has printed inside `catch`, which includes the text of a `STOP`.
     static PRINTED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
     static REASON: Cell<String> = const { Cell::new(String::new()) };
@@ -29,6 +31,7 @@ thread_local! {
 /// `action` must not unwind, nor own anything with a destructor, since a jump may skip its frames.
 pub unsafe fn catch<T>(action: impl FnOnce() -> T) -> Result<T, KernelError> {
     let mut result = None;
+    PROCESS.with(|_| {});
     PRINTED.with_borrow_mut(Vec::clear);
     call_with_setjmp(|landing| {
         LANDING.set(landing);
@@ -49,10 +52,11 @@ pub fn note_output(bytes: &[u8]) {
     }
 }
 
-/// Replaces `exit` and its relatives. On a thread that the kernel has started, it does exit.
+/// Replaces `exit`. In a thread or a process that the kernel has started, it does exit.
 pub extern "C" fn exit(status: c_int) -> ! {
-    if LANDING.get().is_null() {
-        std::process::exit(status);
+    if LANDING.get().is_null() || PROCESS.with(|id| *id != std::process::id()) {
+        // SAFETY: this is the call that the user's code made.
+        unsafe { libc::exit(status) };
     }
     REASON.set(reason(status));
     // SAFETY: `catch` is still running, and the frames in between have nothing to drop.
