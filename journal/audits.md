@@ -18,7 +18,7 @@ would, on one busy host. **No answer was wrong and nothing saved was lost. Promi
 | 34 scripts from earlier reviews, and 22 new ones for the contract and `--check` | | Each was right, or failed loudly. Five need one declaration |
 | The simulator, in 13 ranges | 23,400 new seeds, and 10,400 more with a last change to the balancer's undoing | Two failed, and one |
 
-**What is open.**
+**What was open.** The first two are [fixed now](lost-work-cap.md#slow-start).
 
 - *A capped job with long iterations commits late:* seeds 41001469, 40983691 and 40983789 stall for 72 to 103 s. Several iterations are granted before they prove slow. The checkpoint that the cap needs
   is cut beyond those grants, and nothing is committed until it is saved. The workers compute all the while.

@@ -54,3 +54,21 @@ that it did not need. The published times of local recovery are from before this
 
 **Left alone.** A rollback during a checkpoint leaves the next one due, so that begins almost at the restored position. Putting it off
 would starve a job that fails more often than the delay, and we know of no delay that suits all jobs.
+
+## Slow start
+
+The seventh audit found three seeds (41001469, 40983691 and 40983789) in which a capped job committed nothing for 72 to 103 s. Each attempt began with seven blocks granted. Those
+took 20 to 30 s each, the cap was used up in the first, and the checkpoint that it needed stood behind the seventh.
+
+| Option | Verdict |
+|---|---|
+| Commit what was granted, and only stop granting | A failure would undo just as much as now. But the cap would no longer bound what is committed, which is what we promise |
+| Roll back, and grant less | The replay of what was committed is slow too, so the wait gets longer |
+| Recall grants | Every rank would have to agree on a place to stop. That gives up the rule that orders follow from the log |
+| Grant one block until one is timed | A script's set-up is quick, so two such blocks would open the horizon to 24 |
+| **Grant one block, and one more for each that is timed** | Chosen. It is TCP's slow start, and costs a capped job a few trips through the log in each attempt |
+
+Only the last was built. It leaves one case: blocks that were timed, and then become far slower for a reason other than computing. The two promises then conflict, and the cap wins.
+
+The audit's fourth seed, 40006630, was taken for a wrong check, since every machine was drained. The check was right. The leader refuses to drain the last machine, but it judged
+several drains in one turn against the same state, and each left the other machine. It now judges a drain only once the one before is applied.

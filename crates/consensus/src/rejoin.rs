@@ -96,11 +96,11 @@ async fn resume(member: &Member, catch_up_point: CatchUpPoint) -> Result<(), Fau
 /// Runs beside Raft. Whenever this member is not a full voter under a live leader, it looks for a
 /// cluster to found or to join.
 pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> {
-    let mut pace = Backoff::new();
+    let (mut pace, mut seemed_lost) = (Backoff::new(), false);
     loop {
         if member.is_settled() {
             member.set_waiting(None);
-            pace = Backoff::new();
+            (pace, seemed_lost) = (Backoff::new(), false);
             tokio::time::sleep(Backoff::SLOW).await;
             continue;
         }
@@ -116,6 +116,10 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
             let mut catch_up_point = member.catch_up_point.lock();
             *catch_up_point = latest.last_log_id.min(*catch_up_point);
         }
+        // The reports of one round are from different moments. While a cluster forms, they can show
+        // both blank members and a log. Members that are still blank in the next round have lost theirs.
+        let seemed_lost_before =
+            std::mem::replace(&mut seemed_lost, peer_reports.has_lost_quorum());
         let mut waiting = peer_reports.missing_to_form().map(Waiting::ToForm);
         if let Some(founders) = peer_reports.founders() {
             found(member, raft, founders).await?;
@@ -125,7 +129,7 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
             if let Ok(Joined::Stranger) = member.dialer.link(leader).call(&join).await {
                 waiting = Some(Waiting::ToBeAdded);
             }
-        } else if peer_reports.has_lost_quorum() {
+        } else if seemed_lost_before && seemed_lost {
             waiting = Some(Waiting::ForRecovery);
         } else if !absent.is_empty()
             && peer_reports.catch_up_point().last_log_id < *member.catch_up_point.lock()

@@ -20,6 +20,8 @@ pub struct Sweep {
     pub duration: Micros,
     /// What they reached.
     pub counts: Counts,
+    /// The sum of their fingerprints. A change that only rearranges code leaves it as it was.
+    pub fingerprint: u64,
     /// The first problems of each seed that had one.
     pub failures: BTreeMap<u64, String>,
 }
@@ -53,6 +55,7 @@ fn words(problem: &str) -> impl Iterator<Item = char> {
 impl Sweep {
     fn add(&mut self, seed: u64, report: Report) {
         self.seeds += 1;
+        self.fingerprint = self.fingerprint.wrapping_add(report.fingerprint);
         self.duration += report.duration;
         report.counts.into_iter().for_each(|(path, n)| *self.counts.entry(path).or_default() += n);
         let mut problems = report.problems;
@@ -75,8 +78,9 @@ impl std::fmt::Display for Sweep {
         let hours = (self.duration / SECOND) as f64 / 3600.0;
         write!(
             f,
-            "{} seeds, {hours:.1} simulated hours, {} failed",
+            "{} seeds, {hours:.1} simulated hours, fingerprint {:016x}, {} failed",
             self.seeds,
+            self.fingerprint,
             self.failures.len()
         )
     }

@@ -7,7 +7,7 @@ use stencil_protocol::JobId;
 use stencil_protocol::client::{Refusal, Reply, Request, RetryKey};
 
 use super::observe::why::Inquiry;
-use super::{Leader, bare_status};
+use super::{Leader, Proposal, bare_status};
 use crate::state::{Answer, Ask, Op};
 use crate::{Action, ConnId, State, Ticket};
 
@@ -16,9 +16,13 @@ use crate::{Action, ConnId, State, Ticket};
 pub(super) struct Requests {
     /// The ticket is the connection's number, since it has one request at a time.
     confirming: BTreeMap<ConnId, Request>,
-    /// Confirmed, but not to be judged until nodes and workers have found this leader.
+    /// Confirmed, but not to be judged until nodes and workers have found this leader, or until an
+    /// earlier drain is applied.
     deferred: BTreeMap<ConnId, Request>,
     proposed: BTreeMap<RetryKey, Vec<(ConnId, Request)>>,
+    /// The latest drain. The next is judged only once this is applied, since two drains that each
+    /// leave enough machines may not do so together.
+    drain: Proposal,
     /// The job and the next event for each client that follows one.
     followers: BTreeMap<ConnId, (JobId, u64)>,
     pub inquiries: BTreeMap<ConnId, Inquiry>,
@@ -213,12 +217,18 @@ impl Leader {
                 }
                 _ => return, // Only a request with a key is proposed.
             };
-            let hasty =
-                matches!(ask, Err(Refusal::Invalid(_))) || matches!(ask, Ok(Ask::Drain(_, true)));
-            if hasty && self.inherited && self.now_ms() < self.timeouts.failure_ms() {
+            let is_drain = matches!(ask, Ok(Ask::Drain(_, true)));
+            let hasty = is_drain || matches!(ask, Err(Refusal::Invalid(_)));
+            if (hasty && self.inherited && self.now_ms() < self.timeouts.failure_ms())
+                || (is_drain && !self.out.is_applied(self.requests.drain))
+            {
                 return drop(self.requests.deferred.insert(conn, request));
             }
-            self.out.propose(Op::Ask(key, Box::new(ask.unwrap_or_else(Ask::Refuse))));
+            let proposal =
+                self.out.propose(Op::Ask(key, Box::new(ask.unwrap_or_else(Ask::Refuse))));
+            if is_drain {
+                self.requests.drain = proposal;
+            }
         }
         self.requests.proposed.entry(key).or_default().push((conn, request));
     }

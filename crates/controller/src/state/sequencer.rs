@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use stencil_checkpoint::binding_cap_ms;
 use stencil_model::{Arg, Block, Change, FieldId, PartitionId, Pieces, Statement, ValueId};
 use stencil_protocol::RankId;
 use stencil_protocol::worker::{Instance, Order, Plan};
@@ -17,12 +18,17 @@ const BATCH_BYTES: u64 = 16 << 20;
 const AHEAD_BYTES: u64 = 128 << 20;
 const AHEAD_BATCHES: usize = 4096;
 
-impl Horizon {
-    /// Lets out grants of 1, 2 and 4 blocks before anything is known of their cost.
-    pub(crate) const FIRST: Self = Self { grant_blocks: 8, ahead_blocks: 7 };
-}
-
 impl Job {
+    /// How far blocks may be sequenced. Before anything is known of their cost, that allows grants of
+    /// 1, 2 and 4 blocks. A job with a cap on lost work gets one block, since it may be unable to
+    /// commit anything until a checkpoint behind all its grants is saved.
+    pub fn horizon(&self) -> Horizon {
+        self.run.horizon.unwrap_or(match binding_cap_ms(&self.spec) {
+            Some(_) => Horizon { grant_blocks: 1, ahead_blocks: 1 },
+            None => Horizon { grant_blocks: 8, ahead_blocks: 7 },
+        })
+    }
+
     pub(super) fn sequence(&mut self, cx: &mut Applying) {
         if !self.is_running() || !self.admit_declarations() {
             return;
@@ -58,7 +64,7 @@ impl Job {
         if run.sequenced == head || full || self.outcome.is_some() || self.is_paused_for_export() {
             return None;
         }
-        let horizon = run.horizon.unwrap_or(Horizon::FIRST);
+        let horizon = self.horizon();
         let size = u64::from(horizon.grant_blocks.clamp(1, 1 << run.block_batches.min(16)));
         let (ahead, ready) = (run.blocks_ahead(), head.blocks - run.sequenced.blocks);
         let driver_waits = self.history.finished || run.fetch.is_some();

@@ -170,3 +170,29 @@ fn a_job_whose_copies_are_destroyed_names_more_than_a_machine_that_never_had_one
     assert!(holders.iter().all(|host| machines.contains(&host.machine_name())), "{machines:?}");
     assert_eq!(conclude(world)["a job waits for good, since every copy was destroyed"], 1);
 }
+
+/// Seeds 41001469, 40983691 and 40983789. An iteration takes 20 s, and the cap is 2 s.
+#[test]
+fn a_capped_job_commits_its_first_long_iterations_one_by_one() {
+    let mut world = World::new(Setup { cores_max: 1, task_time: 20 * SECOND, ..setup(0, 3) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { work_lost_max_ms: Some(2_000), ..job_spec(NAME) };
+    world.add_job(spec, ring(3, 10), false);
+    for iteration in 1..=4 {
+        let committed = wait_for_event(&mut world, |kind| matches!(kind, EventKind::Committed));
+        assert_eq!(committed.iteration, Iteration(iteration));
+    }
+    conclude(world);
+}
+
+/// Seed 40006630.
+#[test]
+fn drains_that_arrive_together_leave_a_machine() {
+    let mut world = cluster(0, 2);
+    for machine in world.machine_hosts().into_iter().map(Host::machine_name) {
+        world.request(|key| Request::Drain { key, machine, drained: true });
+    }
+    world.run_for(SECOND);
+    assert_eq!(world.status().excluded.len(), 1);
+    conclude(world);
+}

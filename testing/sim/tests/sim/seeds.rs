@@ -134,3 +134,12 @@ fn a_seed_replays_exactly() {
         assert!(fingerprints.insert(first.fingerprint));
     }
 }
+
+/// Seeds that once missed the bound of promise 9. Any change to the system makes a seed play
+/// differently, so `regressions.rs` also has each cause as a scenario.
+#[test]
+fn the_seeds_that_once_stalled_keep_every_promise() {
+    for seed in [41_001_469, 40_983_691, 40_983_789, 40_006_630] {
+        check_seeds(seed..seed + 1, &[]);
+    }
+}

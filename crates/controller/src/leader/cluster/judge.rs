@@ -61,7 +61,7 @@ impl Leader {
         let stays = |name: &MachineName| *name != machine && !state.is_drained(name);
         let left =
             self.registry.nodes.iter().filter(|(name, n)| n.conn.is_some() && stays(name)).count();
-        if self.registry.node_conn(&machine).is_some() && (left == 0 || left == 2) {
+        if left == 0 || (left == 2 && self.registry.node_conn(&machine).is_some()) {
             let need = if left == 0 { "jobs need one" } else { "checkpoints need three" };
             return refuse(format!(
                 "{left} machines would be left, and {need}; add a machine first"

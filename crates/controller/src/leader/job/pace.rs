@@ -85,8 +85,9 @@ impl Pacer {
         if self.horizon.is_none() && job.run.horizon.is_some() {
             self.doubted = COMMITS_DOUBTED;
         }
-        let before = *self.horizon.get_or_insert(job.run.horizon.unwrap_or(Horizon::FIRST));
-        if blocks <= self.samples.back().map_or(job.run.committed_mark.blocks, |last| last.1) {
+        let before = *self.horizon.get_or_insert(job.horizon());
+        let timed = self.samples.back().map_or(job.run.committed_mark.blocks, |last| last.1);
+        if blocks <= timed {
             return before;
         }
         self.doubted = self.doubted.saturating_sub(u64::from(!self.samples.is_empty()));
@@ -110,11 +111,15 @@ impl Pacer {
         self.reserve_blocks = Some(reserve.max(GRANTS_AHEAD_MIN * grant));
         // It at most doubles, since a few quick blocks say little about those that follow.
         let ahead = by_time.min(2 * u64::from(before.ahead_blocks)).min(AHEAD_BLOCKS_MAX);
-        let ahead = ahead.max(GRANTS_AHEAD_MIN * grant);
-        // A checkpoint waits behind all of it, however long the blocks are.
-        let by_cap = binding_cap_ms(&job.spec).map(|ms| ms.saturating_mul(500) / block_us);
-        let ahead = by_cap.map_or(ahead, |most| ahead.min(most.max(grant)));
-        let mut horizon = Horizon { grant_blocks: grant as u32, ahead_blocks: ahead as u32 };
+        let mut ahead = ahead.max(GRANTS_AHEAD_MIN * grant);
+        // The checkpoint that a cap needs waits behind all grants. So they last at most half the cap,
+        // and grow by one block for each that is timed, in case the first were only the job's set-up.
+        if let Some(cap_ms) = binding_cap_ms(&job.spec) {
+            let slow_start = u64::from(before.ahead_blocks) + blocks - timed;
+            ahead = ahead.min(cap_ms.saturating_mul(500) / block_us).clamp(1, slow_start);
+        }
+        let mut horizon =
+            Horizon { grant_blocks: grant.min(ahead) as u32, ahead_blocks: ahead as u32 };
         if self.doubted > 0 {
             horizon.grant_blocks = horizon.grant_blocks.min(before.grant_blocks);
             horizon.ahead_blocks = horizon.ahead_blocks.min(before.ahead_blocks);
