@@ -1,11 +1,10 @@
-"""Outputs and scratch fields: checkpoints leave them out, and no answer shows it."""
+"""Outputs and scratch fields. Checkpoints leave out the latter, and no answer shows it."""
 
 import os
 import signal
 
 import numpy as np
 import pytest
-import xarray
 from support import finish, start, wait_for
 
 import stencil
@@ -78,16 +77,16 @@ with stencil.Job(checkpoint_every=0.3) as job:
 """
 
 
-def test_a_rollback_needs_only_what_is_live_and_an_export_holds_more(own_cluster, tmp_path):
+def test_a_rollback_needs_only_what_is_live(own_cluster, tmp_path):
     script, where = tmp_path / "model.py", ["--cluster", own_cluster.folder]
     script.write_text(SCRIPT)
 
-    def saved_with_one_field():
+    def saved_without_scratch():
         saved = own_cluster.job("first") and own_cluster.events("first", "checkpoint_saved")
-        return saved and len(saved[-1]["left_out"]) == 2 and saved[-1]
+        return saved and saved[-1]["left_out"] == [2] and saved[-1]
 
     driver = start("run", script, *where, "--name", "first", "--", tmp_path / "first")
-    assert wait_for(saved_with_one_field)["bytes"] < 1.5 * 8 * 8000
+    assert wait_for(saved_without_scratch)["bytes"] < 2.5 * 8 * 8000
     os.kill(own_cluster.pids("worker")[0], signal.SIGKILL)
     wait_for(lambda: own_cluster.events("first", "resumed"))
     own_cluster.run("export", "first", tmp_path / "export")
@@ -97,36 +96,3 @@ def test_a_rollback_needs_only_what_is_live_and_an_export_holds_more(own_cluster
     for _ in range(result["steps"]):
         old, new = (3 * old + np.roll(old, -1) - np.roll(old, 1) + 1) % 1009, old
     np.testing.assert_array_equal(result["buffers"], [old, new])
-    # The export's checkpoint holds both buffers, since a resumed script may read either.
-    assert any(e["left_out"] == [2] for e in own_cluster.events("first", "checkpoint_saved"))
-
-
-def test_a_checkpoint_that_leaves_out_a_field_is_exported_if_no_other_can_be(own_cluster, tmp_path):
-    script, where = tmp_path / "model.py", ["--cluster", own_cluster.folder]
-    # The driver stays far ahead, so that every checkpoint comes before an overwriting launch.
-    script.write_text(SCRIPT.replace("committed + 200", "committed + 5000"))
-    driver = start("run", script, *where, "--name", "first", "--", tmp_path / "first")
-    wait_for(lambda: own_cluster.job("first").get("checkpoint", None))
-    driver.kill()
-    for machine in ("m0", "m1"):
-        os.kill(*own_cluster.pids("node", machine=machine), signal.SIGKILL)
-    wait_for(lambda: own_cluster.events("first", "resumed"))
-    own_cluster.run("export", "first", tmp_path / "export")
-    own_cluster.run("cancel", "first")
-    export = xarray.open_zarr(*(tmp_path / "export").glob("export-*"))
-    steps, (lacking,) = export.attrs["iteration"], export.attrs["left_out"]
-    assert lacking == "ba"[steps % 2]
-
-    def resume(more_steps, code):
-        until = f"while job.iteration < {steps + more_steps}:"
-        loop = SCRIPT[SCRIPT.index("while not") : SCRIPT.index("\n        job.launch(slope")]
-        script.write_text(SCRIPT.replace(loop, until))
-        words = ["--name", f"more{more_steps}", "--resume-from", tmp_path / "export"]
-        return finish(start("run", script, *where, *words, "--", tmp_path / "second"), code)
-
-    resume(3, code=0)
-    old = np.arange(8000)
-    for _ in range(steps + 3):
-        old, new = (3 * old + np.roll(old, -1) - np.roll(old, 1) + 1) % 1009, old
-    np.testing.assert_array_equal(np.load(tmp_path / "second.npz")["buffers"], [old, new])
-    assert f"it leaves out `{lacking}`" in resume(0, code=2)[1]

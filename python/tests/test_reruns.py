@@ -3,7 +3,6 @@
 import functools
 import json
 import os
-from contextlib import nullcontext
 from time import sleep
 
 import numpy as np
@@ -14,16 +13,11 @@ from support import Cluster, finish, run, start, wait_for
 from test_restart import abandon
 
 import stencil
-from stencil import out, write
+from stencil import write
 
 
 def add(u, amount):
     u += amount
-
-
-def slow_successor(to, source):
-    sleep(0.005)
-    to[...] = source + 1
 
 
 @pytest.fixture(autouse=True)
@@ -38,64 +32,7 @@ def export(cluster, name, folder):
     return json.loads(cluster.run("export", name, folder, "--json")[0])["folder"]
 
 
-@pytest.fixture(scope="module")
-def export_without_b(cluster, tmp_path_factory):
-    """The export of a suspended job, whose checkpoint lacks `b` since each step overwrites that."""
-    job = stencil.Job("lacking", cluster=cluster.folder, driver_grace=0.1)
-    grid = job.grid((4,), (2,))
-    a, b = grid.field("a"), grid.field("b")
-    for _ in job.steps(6000, stencil.State(more=0)):
-        job.launch(slow_successor, out(b), a)
-    wait_for(lambda: job.committed > 10)
-    abandon(job)
-    wait_for(lambda: cluster.events("lacking", "suspended"))
-    folder = export(cluster, "lacking", tmp_path_factory.mktemp("lacking"))
-    cluster.run("cancel", "lacking")
-    assert xarray.open_zarr(folder).attrs["left_out"] == ["b"]
-    return folder
-
-
-@pytest.mark.parametrize("overwrites", [False, True])
-def test_what_an_export_left_out_stays_undefined_until_it_is_overwritten(
-    cluster, export_without_b, tmp_path, overwrites
-):
-    def drive(more):
-        job = stencil.Job(name, cluster=cluster.folder)
-        grid = job.grid((4,), (2,))
-        a, b = grid.field("a"), grid.field("b", 7.0)
-        try:
-            for step in job.steps(first + more, stencil.State(more=0)):
-                if overwrites and step == first + 1:
-                    job.launch(slow_successor, out(b), a)
-                elif step - first in (35, 45):
-                    assert b.max() == 1
-                else:
-                    job.launch(add, write(a), 0)
-                sleep(0.02 * (step > first))
-            job.wait()
-        finally:
-            abandon(job)
-
-    def reading():
-        refusal = pytest.raises(stencil.BadInput, match="it leaves out `b`")
-        return nullcontext() if overwrites else refusal
-
-    name, first = f"lacks{overwrites}", xarray.open_zarr(export_without_b).attrs["iteration"]
-    cluster.run("resume", export_without_b, "--name", name)
-    drive(30)
-    with reading():
-        drive(40)
-    # The second export must not pass off what the set-up put in the field as its contents.
-    second = export(cluster, name, tmp_path)
-    cluster.run("cancel", name)
-    assert xarray.open_zarr(second).attrs["left_out"] == ["b"] * (not overwrites)
-    cluster.run("resume", second)
-    with reading():
-        drive(50)
-
-
-@pytest.mark.parametrize("use", [lambda it: it.fetch(), lambda it: it.upload({0: [1.0]})])
-def test_a_field_that_was_scratch_in_the_export_is_undefined(cluster, tmp_path, use):
+def test_a_field_that_was_scratch_in_the_export_must_stay_so(cluster, tmp_path):
     def drive(steps, scratch):
         job = stencil.Job("was scratch", cluster=cluster.folder)
         grid = job.grid((4,), (2,))
@@ -103,16 +40,15 @@ def test_a_field_that_was_scratch_in_the_export_is_undefined(cluster, tmp_path, 
         for _ in job.steps(steps, stencil.State()):
             job.launch(lambda work, a: work.fill(a[0]), write(work), a)
         job.wait()
-        return job, work
+        return job
 
-    abandon(drive(3, True)[0])
+    abandon(drive(3, True))
     folder = export(cluster, "was scratch", tmp_path)
     cluster.run("cancel", "was scratch")
     cluster.run("resume", folder)
-    job, work = drive(3, False)
     with pytest.raises(stencil.BadInput, match="it leaves out `work`"):
-        use(work)
-    abandon(job)
+        drive(3, False)
+    abandon(drive(3, True))
 
 
 def as_an_argument(job, u, amount):

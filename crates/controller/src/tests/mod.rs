@@ -3,7 +3,6 @@
 mod cap;
 mod commits;
 mod confirmation;
-mod dead_fields;
 mod driver;
 mod faults;
 pub mod fuzzing;
