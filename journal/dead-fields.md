@@ -1,5 +1,7 @@
 # Leaving dead fields out of checkpoints
 
+Looking ahead has since been [removed](#looking-ahead-is-gone). Scratch fields stay.
+
 A checkpoint wrote every field that had changed since the last one. In a real model most of those are work space:
 the ocean example changes nine fields in each step, and only three carry anything into the next.
 
@@ -58,3 +60,13 @@ the inputs of every task with the reference run's. When we made the look-ahead f
 
 A driver that waits for a value in every step has issued nothing beyond the checkpoint, which then usually falls inside an
 iteration. Such a job saves its scratch fields and its outputs as before. Cutting checkpoints only at iteration ends would fix the first half.
+
+## Looking ahead is gone
+
+It was to stay only if it shortened a real model's saves. The table above shows that it does not: with scratch fields declared, the ocean example saves the same three fields without it.
+The one case that it alone covers is the dead half of a double buffer, where it halves the bytes ([93 MB a machine against 155](striped-checkpoints.md#looking-ahead-for-dead-fields-stays), never timed).
+Even there it was off with periodic exports, and for a job that its cap holds back, which is the job whose saves cost most.
+
+Its price was spread widely. A checkpoint depended on later statements, so it could be dropped on healthy disks, and tight caps reported `checkpoint_failed` for nothing. An export could lack a
+field that was not scratch, so the history, the protocol and the client each tracked which fields were still undefined. Now a resumed script is simply refused if it stops declaring such a field as scratch.
+The parent of the commit "Stop looking ahead for dead fields" has the code.

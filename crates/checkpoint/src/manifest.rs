@@ -31,8 +31,6 @@ pub struct Manifest {
     marked: BTreeSet<FieldId>,
     /// The fields whose present contents nothing can read.
     dead: BTreeSet<FieldId>,
-    /// More fields for the next checkpoint alone to treat as dead.
-    omitted: BTreeSet<FieldId>,
     /// Those that the pending checkpoint neither writes nor inherits for that reason.
     left_out: BTreeSet<FieldId>,
     cuts: BTreeMap<CheckpointId, Sharding>,
@@ -76,7 +74,6 @@ impl Manifest {
             pending: None,
             marked: BTreeSet::new(),
             dead: BTreeSet::new(),
-            omitted: BTreeSet::new(),
             left_out: BTreeSet::new(),
             cuts: BTreeMap::new(),
             record: CheckpointId(created_ms | 1 << 63),
@@ -122,12 +119,6 @@ impl Manifest {
         self.dead.insert(field);
     }
 
-    /// Has only the next checkpoint leave this field out. Returns false if it would hold nothing of
-    /// it in any case.
-    pub fn omit(&mut self, field: FieldId) -> bool {
-        self.has_contents(field) && !self.dead.contains(&field) && self.omitted.insert(field)
-    }
-
     /// The fields that have been written, but that the pending checkpoint leaves out.
     pub fn left_out(&self) -> impl Iterator<Item = FieldId> {
         self.left_out.iter().copied().filter(|_| self.pending.is_some())
@@ -154,8 +145,8 @@ impl Manifest {
         }
         let checkpoint = self.next;
         self.next = checkpoint.next();
-        let unwanted = &std::mem::take(&mut self.omitted) | &self.dead;
-        self.left_out = unwanted.into_iter().filter(|&field| self.has_contents(field)).collect();
+        let has_contents = |id: &&FieldId| self.marked.contains(id) || self.stores(**id);
+        self.left_out = self.dead.iter().filter(has_contents).copied().collect();
         let fields = &std::mem::replace(&mut self.marked, self.left_out.clone()) - &self.left_out;
         let mut cut = Sharding::default();
         let mut write = |machine, mut partitions: Vec<PartitionId>| {
@@ -330,10 +321,6 @@ impl Manifest {
             self.cuts.get(&pack.checkpoint).filter(|_| self.uses(pack.field, pack.checkpoint));
         let repaired = cut.and_then(|cut| cut.repaired.get(&(pack.shard, pack.field)));
         repaired.or_else(|| cut?.holders.get(pack.shard.index())).map_or(&[], Vec::as_slice)
-    }
-
-    fn has_contents(&self, field: FieldId) -> bool {
-        self.marked.contains(&field) || self.sources.contains_key(&field)
     }
 
     fn drop_unused_cuts(&mut self) {

@@ -110,7 +110,6 @@ impl Backend for ReferenceBackend {
                 at,
                 point: point.clone(),
                 structure: Some(saved.structure.clone().into()),
-                undefined: Vec::new(),
             }
         });
         Arc::new(Past { newest_point, ..Past::default() })

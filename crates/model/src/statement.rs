@@ -34,8 +34,6 @@ pub enum Statement {
         iteration: Iteration,
         /// How many statements follow before the job has all that the export holds.
         statements: u64,
-        /// The fields that the export lacks. They are undefined until a statement overwrites them.
-        left_out: Vec<FieldId>,
     },
 }
 
@@ -67,16 +65,6 @@ impl Statement {
         match self {
             Self::Block(Block { args, .. }) | Self::RestartPoint(RestartPoint { args, .. }) => args,
             _ => &mut [],
-        }
-    }
-
-    /// The fields that it overwrites in every partition, without reading them. An upload may be one
-    /// of several that do so together.
-    pub fn overwritten(&self) -> Vec<FieldId> {
-        match self {
-            Self::Upload(field, _) => vec![*field],
-            Self::Block(block) => block.body.overwrites().flat_map(|(_, fields)| fields).collect(),
-            _ => Vec::new(),
         }
     }
 }
@@ -263,30 +251,6 @@ impl Record {
 }
 
 impl Body {
-    /// The launches in order of appearance, each with the fields that it is certain to overwrite in
-    /// every partition. There are none if it runs over a subset, or if a break may skip it.
-    pub fn overwrites(&self) -> impl Iterator<Item = (&Launch, impl Iterator<Item = FieldId>)> {
-        // `skippable` is the depth of the outermost open scope that has had a break.
-        let (mut depth, mut skippable) = (0, None::<u32>);
-        self.ops.iter().filter_map(move |op| {
-            match op {
-                Op::Launch(launch) => {
-                    let is_certain = launch.over.is_none() && skippable.is_none();
-                    let fields = launch.outputs.iter().copied().filter(move |_| is_certain);
-                    return Some((launch, fields));
-                }
-                Op::Begin => depth += 1,
-                Op::End(_) => {
-                    depth -= 1;
-                    skippable.take_if(|outermost| *outermost == depth);
-                }
-                Op::Break(exit) => skippable = Some(exit.depth.min(skippable.unwrap_or(depth))),
-                Op::Compute(_) | Op::Record(_) => {}
-            }
-            None
-        })
-    }
-
     /// The launches, in order of appearance.
     pub fn launches(&self) -> impl Iterator<Item = &Launch> {
         self.ops

@@ -52,8 +52,7 @@ pub struct Description {
     /// What its driver must repeat. `None` if the export was cut exactly at the restart point. If
     /// there is neither, the job's record was lost, and the export can only be read.
     pub record: Option<RecordDescription>,
-    /// The fields that it lacks because the job was about to overwrite them. A resumed script must
-    /// do so too, before it reads them.
+    /// The fields that it lacks, although they are not scratch. Only earlier versions wrote any.
     #[serde(default)]
     pub left_out: BTreeSet<String>,
 }

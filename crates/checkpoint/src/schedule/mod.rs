@@ -300,14 +300,9 @@ impl Schedule {
 
     /// Notes that the pending checkpoint could not be saved. Each retry waits longer.
     pub fn on_failed(&mut self, now_ms: u64) {
-        self.on_dropped(now_ms);
-        self.misses += 1;
-    }
-
-    /// Notes that the pending checkpoint was abandoned, although nothing is wrong with the stores.
-    pub fn on_dropped(&mut self, now_ms: u64) {
         let rest_ms = (RETRY_MS << self.misses.min(10)).min(self.interval_ms().max(RETRY_MS));
         (self.pending, self.retry_at_ms) = (None, now_ms + rest_ms);
+        self.misses += 1;
         self.meter.restart();
     }
 

@@ -36,10 +36,6 @@ impl Job {
             self.scratch.check_read(self.structure.schema(), field, None)?;
         }
         self.cut("upload")?;
-        if !is_everywhere {
-            self.make_room()?;
-            self.check_is_not_left_out(field)?;
-        }
         let mut pieces = pieces.into_iter().peekable();
         while let Some(first) = pieces.next() {
             let mut bytes = first.1.len();
@@ -53,7 +49,6 @@ impl Job {
         }
         if is_everywhere {
             self.scratch.on_overwritten(self.structure.schema(), field, None, None);
-            self.on_left_out_overwritten(field);
         }
         Ok(())
     }
@@ -84,7 +79,6 @@ impl Job {
         }
         self.make_room()?;
         self.check_recorded_fetch(field)?;
-        self.check_is_not_left_out(field)?;
         let pieces = self.backend()?.fetch(field, some)?;
         if !pieces.iter().map(|(id, _)| id).eq(&wanted) {
             return Err(Error::Protocol("a fetch returned other partitions than it named".into()));

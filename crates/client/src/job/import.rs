@@ -24,18 +24,16 @@ pub(super) struct Import {
     is_loaded: bool,
     /// The kernels that the user has heard about.
     reported: BTreeSet<String>,
-    /// The fields that the export left out, and that no driver has overwritten yet.
-    undefined: BTreeSet<FieldId>,
 }
 
 impl Import {
     pub fn new(origin: Arc<Origin>) -> Self {
-        Self { origin, is_loaded: false, reported: BTreeSet::new(), undefined: BTreeSet::new() }
+        Self { origin, is_loaded: false, reported: BTreeSet::new() }
     }
 
-    /// Notes that the job has all that the export holds, and has yet to overwrite these fields.
-    pub fn set_loaded(&mut self, undefined: &[FieldId]) {
-        (self.is_loaded, self.undefined) = (true, undefined.iter().copied().collect());
+    /// Notes that the job has all that the export holds.
+    pub fn set_loaded(&mut self) {
+        self.is_loaded = true;
     }
 
     /// How this kernel differs from the exported job's, unless that has been said.
@@ -94,6 +92,14 @@ impl Import {
                 });
                 return Err(self.refusal(format!(
                     "`{name}` is now {ours}, and was exported as {theirs}; rename it to begin it afresh"
+                )));
+            }
+            let was_dead =
+                (theirs.is_scratch && !theirs.is_stored) || description.left_out.contains(name);
+            if was_dead && !field.is_scratch {
+                return Err(self.refusal(format!(
+                    "it leaves out `{name}`, which the exported job did not need; declare that as \
+                     scratch, or rename it to begin it afresh"
                 )));
             }
             if ours.tiles != theirs.tiles && !std::mem::replace(&mut found.is_retiled, true) {
@@ -210,37 +216,6 @@ impl Job {
         }
     }
 
-    /// Refuses a block that reads a field which the export left out, before it has been overwritten.
-    pub(super) fn check_left_out_fields(&mut self, block: &Block) -> Result<(), Misuse> {
-        if self.import.as_ref().is_none_or(|import| import.undefined.is_empty()) {
-            return Ok(());
-        }
-        for (launch, overwritten) in block.body.overwrites() {
-            launch.inputs().try_for_each(|field| self.check_is_not_left_out(field))?;
-            overwritten.for_each(|field| self.on_left_out_overwritten(field));
-        }
-        Ok(())
-    }
-
-    pub(super) fn check_is_not_left_out(&mut self, field: FieldId) -> Result<(), Misuse> {
-        let Some(import) = self.import.as_ref().filter(|it| it.undefined.contains(&field)) else {
-            return Ok(());
-        };
-        let refusal = import.refusal(format!(
-            "it leaves out `{}`, which the exported job was about to overwrite, and this script \
-             reads that first; give it to a launch as out(field), as that one did",
-            self.structure.schema().field(field).name
-        ));
-        self.detach();
-        Err(refusal)
-    }
-
-    pub(super) fn on_left_out_overwritten(&mut self, field: FieldId) {
-        if let Some(import) = &mut self.import {
-            import.undefined.remove(&field);
-        }
-    }
-
     /// Refuses a recorded fetch whose pieces were cut for other tiles.
     pub(super) fn check_recorded_fetch(&self, field: FieldId) -> Result<(), Misuse> {
         let import =
@@ -278,17 +253,8 @@ impl Job {
         last: Option<Statement>,
     ) -> Result<()> {
         let Some(import) = &mut self.import else { return Ok(()) };
-        let (origin, fields) = (import.origin.clone(), &self.structure.schema().fields);
-        // Scratch fields have a check of their own, which knows about subsets.
-        let is_left_out = |id: &FieldId| {
-            let field = &fields[id.index()];
-            let was_scratch =
-                import.exported(&field.name).is_some_and(|it| it.is_scratch && !it.is_stored);
-            !field.is_scratch
-                && (was_scratch || origin.contents.description.left_out.contains(&field.name))
-        };
-        let left_out: Vec<_> = (0..fields.len() as u32).map(FieldId).filter(is_left_out).collect();
-        import.set_loaded(&left_out);
+        let origin = import.origin.clone();
+        import.set_loaded();
         let (name, config) = (LOAD_KERNEL.into(), origin.folder.clone().into());
         let spec = KernelSpec { name, source: KernelSource::Builtin, config };
         let kernel = self.declare_kernel(spec).inspect_err(|_| self.detach())?.id();
@@ -305,7 +271,7 @@ impl Job {
         statements.extend(last);
         self.iteration = self.iteration.max(Iteration(origin.contents.description.iteration));
         let (iteration, count) = (self.iteration, statements.len() as u64);
-        let start = Statement::Import { iteration, statements: count, left_out };
+        let start = Statement::Import { iteration, statements: count };
         compared.changes.into_iter().for_each(|change| self.report_change(change));
         let backend = self.backend()?;
         let issue = |statement| backend.make_room().and_then(|()| backend.issue(statement));

@@ -217,7 +217,6 @@ impl Job {
         self.make_room()?;
         let mut block = self.block.close(ends_iteration);
         block.fingerprint = self.fingerprinter.finish(&block);
-        self.check_left_out_fields(&block)?;
         self.is_between_iterations = ends_iteration;
         self.backend()?.issue(Statement::Block(block))?;
         if !self.discarding.is_empty() {

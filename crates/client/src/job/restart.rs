@@ -90,7 +90,7 @@ impl Job {
 
     fn skip_to(
         &mut self,
-        LoggedPoint { at, point, structure, undefined }: &LoggedPoint,
+        LoggedPoint { at, point, structure }: &LoggedPoint,
     ) -> Result<DriverState> {
         if structure.as_ref().is_some_and(|later| !leads_to(&self.structure, later)) {
             let why = format!(
@@ -105,7 +105,7 @@ impl Job {
             Some(later) => {
                 let earlier = std::mem::replace(&mut self.structure, (**later).clone());
                 self.structure.adopt_on_demand(&earlier);
-                self.import.iter_mut().for_each(|import| import.set_loaded(undefined));
+                self.import.iter_mut().for_each(super::import::Import::set_loaded);
             }
             None => self.take_exported_graph()?,
         }

@@ -132,8 +132,7 @@ fn history_from(contents: &Contents, page_bytes: u32) -> Result<History, &'stati
             args: decode_scalars(&contents.driver_scalars).map(Arg::Literal).collect(),
             handles: point.handles.iter().map(|handle| handle.map(ValueId)).collect(),
         };
-        history
-            .inherit_points(first, LoggedPoint { at, point, structure: None, undefined: vec![] });
+        history.inherit_points(first, LoggedPoint { at, point, structure: None });
     }
     let is_sound = is_sound && history.skipped_pages() == record.skipped_pages;
     is_sound.then_some(history).ok_or("it does not add up")
@@ -167,9 +166,7 @@ impl Job {
             return false;
         };
         self.saved.as_ref().is_none_or(|CheckpointPosition { mark, .. }| {
-            mark.statement < from
-                || self.is_saved_with_history()
-                || self.has_export_boundary_after(*mark)
+            mark.statement < from || self.has_export_boundary_after(*mark)
         })
     }
 
@@ -230,15 +227,6 @@ impl Job {
             }),
             ..Description::default()
         };
-        let undefined = history.undefined_at(mark);
-        for (id, field) in (0..).map(FieldId).zip(&mut description.fields) {
-            let is_dead = self.saved.as_ref().is_some_and(|cut| cut.overwritten.contains(&id));
-            // The checkpoint may hold what the script's set-up put in an undefined field.
-            if (is_dead && !field.is_stored) || undefined.contains(&id) {
-                field.is_stored = false;
-                description.left_out.insert(field.name.clone());
-            }
-        }
         for kernel in schema.kernels.iter().filter(|kernel| kernel.name != LOAD_KERNEL) {
             let hashes: &mut BTreeSet<_> =
                 description.kernels.entry(kernel.name.clone()).or_default();

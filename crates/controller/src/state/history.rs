@@ -4,14 +4,14 @@
 //! record, which gains an entry as each statement is committed. Nothing that is held here grows with
 //! the length of the run.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Arg, FieldId, Iteration, ModelError, Scalar, Statement, StatementId, Structure, ValueId,
+    Arg, Iteration, ModelError, Scalar, Statement, StatementId, Structure, ValueId,
 };
 use stencil_protocol::client::{Bookmark, LoggedPoint, RUN_AHEAD_MAX};
 use stencil_protocol::record::Entry;
@@ -101,8 +101,6 @@ pub(crate) struct History {
     points: VecDeque<Mark>,
     /// The statements that load the job's export.
     import: Option<Range<StatementId>>,
-    /// The fields that the export left out, each with the first statement that overwrites it.
-    left_out: BTreeMap<FieldId, Option<StatementId>>,
 }
 
 impl History {
@@ -156,19 +154,13 @@ impl History {
             (self.head, Kept { bytes: bytes.into_boxed_slice().into(), entry_len, is_change });
         self.head = before.after(&statement, &kept);
         self.statements.push(kept);
-        if self.left_out.values().any(Option::is_none) {
-            for field in statement.overwritten() {
-                self.left_out.entry(field).and_modify(|at| *at = at.or(Some(before.statement)));
-            }
-        }
         match statement {
             Statement::Fetched(_) => return Ok(()),
             Statement::RestartPoint(_) => {
                 self.first_point.get_or_insert(self.head.bookmark());
                 self.points.push_back(before);
             }
-            Statement::Import { statements, left_out, .. } => {
-                self.left_out = left_out.into_iter().map(|field| (field, None)).collect();
+            Statement::Import { statements, .. } => {
                 let end = StatementId(self.head.statement.0.saturating_add(statements));
                 self.import = Some(before.statement..end);
             }
@@ -255,13 +247,6 @@ impl History {
         self.import.as_ref().is_some_and(|import| import.end <= mark.statement)
     }
 
-    /// The fields that the job's export left out, and that no statement before `mark` overwrites.
-    pub fn undefined_at(&self, mark: Mark) -> Vec<FieldId> {
-        let undefined =
-            self.left_out.iter().filter(|(_, at)| at.is_none_or(|at| at >= mark.statement));
-        undefined.map(|(&field, _)| field).collect()
-    }
-
     /// The pages of the record that lie wholly between the first restart point and the saved one.
     pub fn skipped_pages(&self) -> Range<u64> {
         self.skipped_pages_at(self.base)
@@ -304,10 +289,7 @@ impl History {
         self.answers.clear();
         self.points.retain(|point| point.statement < mark.statement);
         self.first_point.take_if(|first| first.record > mark.record);
-        if self.import.take_if(|import| import.start >= mark.statement).is_some() {
-            self.left_out.clear();
-        }
-        self.left_out.values_mut().for_each(|at| *at = at.filter(|&at| at < mark.statement));
+        self.import.take_if(|import| import.start >= mark.statement);
         self.unchanged_from = self.unchanged_from.min(mark.statement);
         (self.head, self.finished) = (mark, false);
     }
@@ -325,8 +307,7 @@ impl History {
         let (Statement::RestartPoint(point), _) = self.read(mark)? else { return None };
         let mut structure = self.advanced(self.base_structure.clone(), mark);
         Arc::make_mut(&mut structure).adopt_on_demand(&Structure::default());
-        let (structure, undefined) = (Some(structure), self.undefined_at(mark));
-        Some(LoggedPoint { at: mark.bookmark(), point, structure, undefined })
+        Some(LoggedPoint { at: mark.bookmark(), point, structure: Some(structure) })
     }
 
     /// The structure at `mark`, given the one at the base.

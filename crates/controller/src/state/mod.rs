@@ -6,7 +6,6 @@ mod checkpoints;
 mod cluster_recovery;
 mod command;
 mod commit;
-mod dead_fields;
 mod driver;
 mod events;
 mod exports;

@@ -35,8 +35,6 @@ pub(crate) struct Run {
     pub placed_at: Iteration,
     /// The checkpoint that is being written.
     pub pending: Option<CheckpointPosition>,
-    /// How many of the next checkpoints must not rely on later statements.
-    pub self_contained_checkpoints: u32,
     /// As last logged.
     pub horizon: Option<Horizon>,
     /// A fetch that waits for the sequencer.

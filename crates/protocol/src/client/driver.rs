@@ -75,8 +75,6 @@ pub struct LoggedPoint {
     /// The job's structure, without what is declared on demand. `None` if the point came with the
     /// job's export, which describes it.
     pub structure: Option<Arc<Structure>>,
-    /// The fields that the job's export left out, and that no statement had overwritten yet.
-    pub undefined: Vec<FieldId>,
 }
 
 /// The export that a job was resumed from.

@@ -95,7 +95,6 @@ impl Leader {
             (Some(request), _) => (&request.folder, Some(request.number)),
             (None, Some((folder, every_ms)))
                 if self.out.wall_ms.saturating_sub(exports.last_ms) >= *every_ms
-                    && !job.is_saved_with_history()
                     && job.manifest.saved() > exports.exported =>
             {
                 if can_save && is_on_workers && !job.is_export_boundary(job.history.base) {

@@ -179,7 +179,6 @@ impl Checkpointer {
                     "a part of the job's record is lost, so no driver could continue from it";
                 self.give_up(scene, pending.id, None, reason);
             }
-            Some(pending) if job.awaits_history(pending) => self.wait_for_history(scene, pending),
             Some(pending) => return self.wait_for_copies(scene, pending, progress),
         }
         None
@@ -297,25 +296,6 @@ impl Checkpointer {
             );
         }
         safety
-    }
-
-    /// The statements that a checkpoint needs may never be committed, if the cap on lost work holds
-    /// commits back or an export cannot wait. It is then exchanged for one that needs none.
-    fn wait_for_history(&mut self, scene: &mut Scene, pending: &CheckpointPosition) {
-        let (job, Some(schedule)) = (scene.job, &mut self.schedule) else { return };
-        if !job.export_needs_checkpoint() {
-            schedule.on_unreached(scene.now_ms);
-        }
-        if schedule.is_held() || schedule.is_overdue(scene.now_ms) {
-            schedule.on_dropped(scene.now_ms);
-            let reason = format!(
-                "checkpoint {} was dropped: it left out fields that later launches overwrite, and \
-                 the job could not wait for those",
-                pending.id
-            );
-            self.proposal =
-                scene.out.propose_for_job(job, JobOp::NotSaved(Some(pending.id), reason));
-        }
     }
 
     fn observe_load(&mut self, scene: &Scene, progress: &JobProgress, notices: &mut Notices) {
