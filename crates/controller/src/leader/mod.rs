@@ -218,6 +218,7 @@ impl Leader {
             now_us: self.awake_us,
             now_ms: self.awake_us / 1000,
             timeouts: self.timeouts,
+            has_heard_all: !self.inherited || self.now_ms() >= self.timeouts.failure_ms(),
             out: &mut self.out,
             registry: &mut self.registry,
             inventory: &mut self.inventory,

@@ -9,7 +9,6 @@ use stencil_protocol::node::StoreRequestId;
 use stencil_protocol::{JobId, MachineName};
 
 use crate::State;
-use crate::leader::job::notices::Topic;
 use crate::leader::{JobCoordinator, Leader, Proposal};
 use crate::state::{Exported, Job, JobOp, WrittenExport};
 
@@ -58,7 +57,7 @@ impl Leader {
                 work => work,
             };
             if let Some(work) = work.or_else(|| self.begin_export_or_import(job)) {
-                let work = self.advance(state, job, work);
+                let work = self.advance(job, work);
                 self.exports.0.insert(job.id, work);
             }
         }
@@ -138,16 +137,10 @@ impl Leader {
         Some(Work::Exporting { export, request, written })
     }
 
-    fn advance(&mut self, state: &State, job: &Job, mut work: Work) -> Work {
+    fn advance(&mut self, job: &Job, mut work: Work) -> Work {
         let now = self.now_ms();
         let step = match &mut work {
-            Work::Importing(import) => {
-                let text = "the job waits for its export's record to be read onto three machines";
-                self.coordinate(state, job.id, |job, _| {
-                    job.notices.set(Topic::Workers, Some(text))
-                });
-                import.poll(&mut self.inventory, now)
-            }
+            Work::Importing(import) => import.poll(&mut self.inventory, now),
             Work::Exporting { export, .. } => export.poll(&self.inventory, now),
             Work::Ending(_) => return work,
         };
@@ -160,10 +153,7 @@ impl Leader {
                 let outcome = outcome.map(|()| written);
                 self.end_with(job, JobOp::Exported(Exported { request, outcome }))
             }
-            (Step::Done(Ok(())), _) => {
-                self.allocator.mark_dirty();
-                self.end_with(job, JobOp::Imported)
-            }
+            (Step::Done(Ok(())), _) => self.end_with(job, JobOp::Imported),
             (Step::Done(Err(why)), _) => {
                 self.end_with(job, JobOp::Fail(Failure::Unrecoverable(why)))
             }

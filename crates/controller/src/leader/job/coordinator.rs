@@ -33,6 +33,7 @@ pub struct Scene<'a> {
     pub now_us: u64,
     pub now_ms: u64,
     pub timeouts: Timeouts,
+    pub has_heard_all: bool,
     pub out: &'a mut Output,
     pub registry: &'a mut Registry,
     pub inventory: &'a mut Inventory,
@@ -97,7 +98,7 @@ impl JobCoordinator {
 
     /// Whether whoever is not connected is really away, and not just finding the new leader.
     pub fn has_heard_all(&self, scene: &Scene) -> bool {
-        !self.inherited || scene.now_ms >= scene.timeouts.failure_ms()
+        scene.has_heard_all
     }
 
     /// Catches up with a command, before any other event is handled.
@@ -113,6 +114,9 @@ impl JobCoordinator {
             self.view = View { attempt, ..View::default() };
             self.refetch();
             self.checkpoints.on_new_attempt(scene, is_inherited);
+            scene.allocator.mark_dirty();
+        }
+        if !scene.job.started {
             scene.allocator.mark_dirty();
         }
         if attempt.is_some() {

@@ -174,6 +174,10 @@ impl JobCoordinator {
         if let Some(hold) = self.checkpoints.why_held(job) {
             self.notices.set(Topic::Cap, Some(&hold));
         }
+        if job.exports.is_importing {
+            let text = "the job waits for its export's record to be read onto three machines";
+            self.notices.set(Topic::Workers, Some(text));
+        }
         let overfull = "the driver is held back until a checkpoint is saved, since the controllers \
                         hold 1 GiB of its statements";
         self.notices.set(Topic::History, self.is_history_full(job).then_some(overfull));

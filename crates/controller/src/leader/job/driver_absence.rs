@@ -48,7 +48,6 @@ impl DriverAbsence {
             self.goal = None;
             if job.is_suspended && (is_connected || job.history.finished) {
                 self.proposal = scene.out.propose_for_job(job, JobOp::Wake);
-                scene.allocator.mark_dirty();
             }
             return;
         }

@@ -36,7 +36,7 @@ pub struct FaultSet {
 
 impl FaultSet {
     pub fn is_raised(&self) -> bool {
-        self.reason.is_some() || self.since_ms.is_some()
+        self.reason.is_some()
     }
 
     pub fn raise(&mut self, reason: String) {

@@ -118,8 +118,8 @@ impl JobCoordinator {
         if waited < gather || (may_wait && self.is_unfolding(scene, &lost, waited)) {
             return;
         }
-        if !(self.has_checkpoint(scene) && self.roll_back(scene, &lost)) {
-            self.view.fault_set.next_try_ms = now + RETRY_MS;
+        if self.has_checkpoint(scene) {
+            self.roll_back(scene, &lost);
         }
     }
 
@@ -142,6 +142,7 @@ impl JobCoordinator {
     /// Whether every pack can be read. If not, says which machines the job waits for.
     fn has_checkpoint(&mut self, scene: &mut Scene) -> bool {
         let (job, mut needed) = (scene.job, scene.inventory.needed(&scene.job.manifest));
+        self.view.fault_set.next_try_ms = scene.now_ms + RETRY_MS;
         let readable = needed.is_empty();
         if !self.has_heard_all(scene) {
             needed.clear();
@@ -160,7 +161,6 @@ impl JobCoordinator {
         if self.view.assignments.held_back.is_empty() && scene.job.waiting.is_empty() {
             return self.notices.set(Topic::Machines, None);
         }
-        self.view.fault_set.next_try_ms = scene.now_ms + RETRY_MS;
         if self.has_checkpoint(scene) {
             for rank in std::mem::take(&mut self.view.assignments.held_back) {
                 let view = self.view.assignments.all.get(&rank);
@@ -171,8 +171,7 @@ impl JobCoordinator {
         }
     }
 
-    /// Returns false if there are too few workers.
-    fn roll_back(&mut self, scene: &mut Scene, lost: &BTreeMap<RankId, String>) -> bool {
+    fn roll_back(&mut self, scene: &mut Scene, lost: &BTreeMap<RankId, String>) {
         let (job, state, faults) = (scene.job, scene.state, &self.view.fault_set);
         let incident = faults.incident(job, lost, scene.now_ms);
         let actions = scene.health.judge(&incident, scene.registry.quarantine_room(state), state);
@@ -182,12 +181,10 @@ impl JobCoordinator {
             Some((plan::plan_rollback(scene, lost, &actions.unfit, reason, bytes)?, actions))
         });
         let Some((rollback, actions)) = planned else {
-            self.wait_for_workers(scene);
-            return false;
+            return self.wait_for_workers(scene);
         };
         scene.health.record(incident, actions, state, scene.out);
         self.rearranging = scene.out.propose_for_attempt(job, AttemptOp::Rollback(rollback.into()));
-        true
     }
 
     /// Tells the driver that the job lacks workers, or fails the job if no machine suits its kernels.
