@@ -47,8 +47,8 @@ def test_a_field_that_was_scratch_in_the_export_must_stay_so(cluster, tmp_path):
     cluster.run("cancel", "was scratch")
     cluster.run("resume", folder)
     with pytest.raises(stencil.BadInput, match="it leaves out `work`"):
-        drive(3, False)
-    abandon(drive(3, True))
+        drive(4, False)
+    abandon(drive(4, True))
 
 
 def as_an_argument(job, u, amount):
