@@ -9,6 +9,9 @@ use stencil_protocol::worker::ToWorker;
 
 use crate::Command;
 
+/// The longest that an owner should leave between calls to [`on_tick`](crate::Controller::on_tick).
+pub const TICK_MS: u64 = 20;
+
 id_type! {
     /// A connection. Never reused.
     ConnId(u64)

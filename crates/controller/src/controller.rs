@@ -12,9 +12,6 @@ use crate::decisions::DecisionLog;
 use crate::leader::{self, Leader};
 use crate::{Action, Command, ConnId, Now, Outgoing, State, Ticket};
 
-/// The longest that an owner should leave between calls to [`Controller::on_tick`].
-pub const TICK_MS: u64 = 20;
-
 /// The replicated state, and the leader's logic while this controller leads.
 ///
 /// Call [`on_tick`](Self::on_tick), then any number of the other `on_` methods, and then

@@ -8,9 +8,9 @@
 use std::collections::BTreeMap;
 
 use stencil_protocol::status::{Event, EventKind};
+use stencil_protocol::words::list;
 use stencil_protocol::{JobId, MachineName, words};
 
-use crate::leader::list;
 use crate::state::{Applying, Ask, AttemptOp, Exclusion, Job, JobOp, Op, Quarantine};
 use crate::{Command, Now, State};
 

@@ -17,8 +17,8 @@ pub mod state;
 #[cfg_attr(fuzzing, allow(unused))]
 mod tests;
 
-pub use action::{Action, ConnId, Now, Outgoing, Ticket};
-pub use controller::{Controller, TICK_MS};
+pub use action::{Action, ConnId, Now, Outgoing, TICK_MS, Ticket};
+pub use controller::Controller;
 pub use server::{Config, ServeError, recover, serve};
 pub use state::{AttemptOp, Command, State};
 #[cfg(fuzzing)]

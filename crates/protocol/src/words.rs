@@ -61,3 +61,14 @@ pub fn size(bytes: u64) -> String {
     let decimals = if power == 0 { 0 } else { 2 };
     format!("{:.decimals$} {}", bytes as f64 / 1024_f64.powi(power as i32), UNITS[power as usize])
 }
+
+/// The first few of some names, for a sentence.
+pub fn list(names: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
+    const SHOWN: usize = 8;
+    let mut names = names.into_iter();
+    let shown: Vec<_> = names.by_ref().take(SHOWN).map(|name| name.to_string()).collect();
+    match names.count() {
+        0 => shown.join(", "),
+        more => format!("{} and {more} more", shown.join(", ")),
+    }
+}

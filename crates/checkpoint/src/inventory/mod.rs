@@ -210,7 +210,8 @@ impl Inventory {
         self.copies.get(pack).into_iter().flat_map(|entry| &entry.holders)
     }
 
-    pub(crate) fn connected(&self) -> impl Iterator<Item = &MachineName> {
+    /// The machines whose nodes are connected.
+    pub fn connected(&self) -> impl Iterator<Item = &MachineName> {
         self.machines.keys()
     }
 

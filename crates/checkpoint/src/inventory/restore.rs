@@ -46,6 +46,12 @@ impl Inventory {
         self.needed_for(manifest, manifest.saved_packs())
     }
 
+    /// Whether every part of the saved checkpoint is within reach. If not, a rollback would wait,
+    /// perhaps for ever, so no mere suspicion may cause one. It costs O(packs).
+    pub fn can_restore(&self, manifest: &Manifest) -> bool {
+        self.needed(manifest).is_empty()
+    }
+
     fn needed_for(
         &self,
         manifest: &Manifest,

@@ -19,10 +19,12 @@ const ENTRY_BYTES_MAX: usize = 16 << 20;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Proposal(u64);
 
+#[derive(Default)]
 pub(super) struct Output {
-    pub term: Term,
-    pub wall_ms: u64,
-    pub actions: VecDeque<Action>,
+    term: Term,
+    /// What proposals are stamped with.
+    wall_ms: u64,
+    actions: VecDeque<Action>,
     proposed: u64,
     applied: u64,
     /// When a proposal was last applied, or the first of those that now wait was made.
@@ -31,14 +33,23 @@ pub(super) struct Output {
 
 impl Output {
     pub fn new(term: Term, wall_ms: u64) -> Self {
-        Self {
-            term,
-            wall_ms,
-            actions: VecDeque::new(),
-            proposed: 0,
-            applied: 0,
-            progress_wall_ms: 0,
-        }
+        Self { term, wall_ms, ..Self::default() }
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    pub fn on_tick(&mut self, wall_ms: u64) {
+        self.wall_ms = wall_ms;
+    }
+
+    pub fn push(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    pub fn pop(&mut self) -> Option<Action> {
+        self.actions.pop_front()
     }
 
     pub fn propose(&mut self, op: Op) -> Proposal {
@@ -78,23 +89,23 @@ impl Output {
     }
 
     pub fn reply(&mut self, conn: ConnId, reply: Reply) {
-        self.actions.push_back(Action::Send(conn, Outgoing::Reply(reply)));
+        self.push(Action::Send(conn, Outgoing::Reply(reply)));
     }
 
     pub fn tell_driver(&mut self, conn: ConnId, message: ToDriver) {
-        self.actions.push_back(Action::Send(conn, Outgoing::Driver(message)));
+        self.push(Action::Send(conn, Outgoing::Driver(message)));
     }
 
     pub fn tell_worker(&mut self, conn: ConnId, message: ToWorker) {
-        self.actions.push_back(Action::Send(conn, Outgoing::Worker(message)));
+        self.push(Action::Send(conn, Outgoing::Worker(message)));
     }
 
     pub fn tell_node(&mut self, conn: ConnId, message: ToNode) {
-        self.actions.push_back(Action::Send(conn, Outgoing::Node(message)));
+        self.push(Action::Send(conn, Outgoing::Node(message)));
     }
 
     pub fn close(&mut self, conn: ConnId) {
-        self.actions.push_back(Action::Close(conn));
+        self.push(Action::Close(conn));
     }
 
     fn append(&mut self, op: Op) {
@@ -102,6 +113,6 @@ impl Output {
             self.progress_wall_ms = self.wall_ms;
         }
         self.proposed += 1;
-        self.actions.push_back(Action::Propose(self.term, Command { time_ms: self.wall_ms, op }));
+        self.push(Action::Propose(self.term, Command { time_ms: self.wall_ms, op }));
     }
 }

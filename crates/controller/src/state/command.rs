@@ -9,8 +9,7 @@ use stencil_model::{
     Failure, FieldId, Iteration, PartitionId, Place, Scalar, Statement, StatementId, ValueId,
 };
 use stencil_placement::Rearrangement;
-use stencil_protocol::client::{Exporting, JobSpec, Origin, Refusal, RetryKey};
-use stencil_protocol::node::Driver;
+use stencil_protocol::client::{Refusal, Request, RetryKey};
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
 
@@ -101,12 +100,8 @@ pub enum QuarantineEnd {
 /// A request that changes something.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Ask {
-    /// Become a job's driver.
-    Open(JobSpec),
-    /// Start a job whose driver the cluster runs.
-    Submit(JobSpec, Driver),
-    /// End the named job.
-    Cancel(String),
+    /// Do as the client asked.
+    Request(Request),
     /// Move partitions, as the leader planned.
     Move {
         /// The job.
@@ -116,21 +111,6 @@ pub enum Ask {
         /// The plan.
         patch: PlannedPatch,
     },
-    /// Drain a machine, or let it back.
-    Drain(MachineName, bool),
-    /// Export the named job to this folder.
-    Export {
-        /// The job's name.
-        name: String,
-        /// Where to write.
-        folder: String,
-        /// When to export, and what follows.
-        how: Exporting,
-    },
-    /// Make a job from this export.
-    Resume(JobSpec, Box<Origin>),
-    /// Take up the named job again from its checkpoint, after it has failed.
-    Retry(String),
     /// Refuse it for good, so that an earlier sending that is still on its way is refused too.
     Refuse(Refusal),
 }

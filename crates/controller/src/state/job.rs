@@ -123,6 +123,11 @@ impl Job {
         Assignment { job: self.id, attempt: self.attempt, rank }
     }
 
+    /// The machine that is to run the job's driver, if the cluster runs that.
+    pub fn driver_host(&self) -> Option<&MachineName> {
+        self.submitted.as_ref()?.host.as_ref()
+    }
+
     pub fn is_running(&self) -> bool {
         self.started && self.outcome.is_none()
     }

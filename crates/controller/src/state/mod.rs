@@ -29,7 +29,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub(crate) use checkpoints::CheckpointPosition;
 pub use command::{
     Acknowledgement, Advance, Ask, AttemptOp, Command, Fetch, Horizon, JobOp, Op, PlannedPatch,
     Quarantine, QuarantineEnd, Rollback,

@@ -1,7 +1,7 @@
 //! Applies clients' requests.
 
 use stencil_protocol::JobId;
-use stencil_protocol::client::{JobSpec, Outcome, Refusal, RetryKey};
+use stencil_protocol::client::{JobSpec, Outcome, Refusal, Request, RetryKey};
 use stencil_protocol::status::ScriptState;
 
 use super::job::Submitted;
@@ -44,8 +44,19 @@ impl State {
         ask: Ask,
         cx: &mut Applying,
     ) -> Result<Option<Answer>, Refusal> {
-        match ask {
-            Ask::Open(spec) => {
+        let request = match ask {
+            Ask::Request(request) => request,
+            Ask::Refuse(refusal) => return Err(refusal),
+            Ask::Move { job: id, attempt, patch } => {
+                let mut moved = false;
+                self.change_job(id, cx, |job, cx| {
+                    moved = job.attempt == attempt && job.apply_patch(patch, cx);
+                });
+                return Ok(moved.then_some(Answer::Accepted));
+            }
+        };
+        match request {
+            Request::Open(_, spec) => {
                 check_spec(&spec)?;
                 self.check_submission(&spec)?;
                 let id = match self.live_job(&spec.name) {
@@ -61,7 +72,7 @@ impl State {
                 });
                 return Ok(Some(Answer::Opened(id)));
             }
-            Ask::Submit(spec, driver) => {
+            Request::Submit { spec, driver, .. } => {
                 check_spec(&spec)?;
                 let id = match self.live_job(&spec.name) {
                     Ok(job) if job.awaits_first_driver() => job.id,
@@ -71,22 +82,17 @@ impl State {
                 let submitted = Some(Submitted { driver, host: None, script: None });
                 self.change_job(id, cx, |job, _| (job.spec, job.submitted) = (spec, submitted));
             }
-            Ask::Cancel(name) => match self.live_job(&name).map(|job| job.id) {
+            Request::Cancel(_, name) => match self.live_job(&name).map(|job| job.id) {
                 Ok(id) => self.change_job(id, cx, |job, cx| job.end(Outcome::Cancelled, cx)),
                 Err(_) if self.discard_shelved(&name, cx) => {}
                 Err(refusal) => return Err(refusal),
             },
-            Ask::Retry(name) => self.retry(name, cx)?,
-            Ask::Move { job: id, attempt, patch } => {
-                let mut moved = false;
-                self.change_job(id, cx, |job, cx| {
-                    moved = job.attempt == attempt && job.apply_patch(patch, cx);
-                });
-                return Ok(moved.then_some(Answer::Accepted));
+            Request::Retry(_, name) => self.retry(name, cx)?,
+            Request::Drain { machine, drained: true, .. } => {
+                drop(self.excluded.insert(machine, Exclusion::Drained))
             }
-            Ask::Drain(machine, true) => drop(self.excluded.insert(machine, Exclusion::Drained)),
-            Ask::Drain(machine, false) => drop(self.excluded.remove(&machine)),
-            Ask::Export { name, folder, how: when } => {
+            Request::Drain { machine, .. } => drop(self.excluded.remove(&machine)),
+            Request::Export { name, folder, how: when, .. } => {
                 let mut outcome = Ok(());
                 if let Some(id) = self.shelved_as(&name) {
                     self.change_shelved(id, |job| outcome = job.want_export(folder, when, cx));
@@ -96,11 +102,11 @@ impl State {
                 }
                 outcome?;
             }
-            Ask::Resume(spec, origin) => {
+            Request::Resume { spec, origin, .. } => {
                 check_spec(&spec)?;
                 self.resume(spec, *origin, cx)?;
             }
-            Ask::Refuse(refusal) => return Err(refusal),
+            _ => {} // A leader logs no other kind.
         }
         Ok(Some(Answer::Accepted))
     }
@@ -110,7 +116,7 @@ impl State {
     fn check_submission(&self, spec: &JobSpec) -> Result<(), Refusal> {
         let Some((id, machine)) = &spec.submission else { return Ok(()) };
         let job = self.live.get(id).ok_or_else(|| Refusal::Ended(spec.name.clone()))?;
-        let is_host = job.submitted.as_ref().is_some_and(|s| s.host.as_ref() == Some(machine));
+        let is_host = job.driver_host() == Some(machine);
         if is_host { Ok(()) } else { Err(Refusal::Replaced(spec.name.clone())) }
     }
 

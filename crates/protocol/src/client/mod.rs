@@ -22,7 +22,9 @@ pub use driver::{
 pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec, PlacementStyle};
 
 /// Makes a request safe to repeat: it is applied once, and a repeat gets the first reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct RetryKey(pub u128);
 
 impl std::fmt::Display for RetryKey {
@@ -133,6 +135,20 @@ pub enum Request {
         /// Where to record them, or empty for everywhere.
         workers: Vec<WorkerName>,
     },
+}
+
+impl Request {
+    /// The key of a request that changes something.
+    pub fn key(&self) -> Option<RetryKey> {
+        use Request::*;
+        match *self {
+            Open(key, _) | Cancel(key, _) | Retry(key, _) | Submit { key, .. } => Some(key),
+            Move { key, .. } | Drain { key, .. } | Export { key, .. } | Resume { key, .. } => {
+                Some(key)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// When to export a job.

@@ -13,17 +13,19 @@ pub(super) mod record;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_checkpoint::{COPIES, Demand, Load, Safety, Schedule, span};
+use stencil_checkpoint::{COPIES, Demand, Inventory, Load, Safety, Schedule, span};
 use stencil_protocol::{CheckpointId, ConfirmationId, MachineName, Position};
 
 use self::proof::Proof;
-use super::job::grants::Assignments;
-use super::job::notices::{Notices, Topic};
-use super::{Proposal, Scene};
-use crate::state::{Acknowledgement, Advance, AttemptOp, CheckpointPosition, Job, JobOp};
+use super::job::{Notices, Ranks, Topic};
+use super::{Clock, Output, Proposal, Registry};
+use crate::State;
+use crate::state::{Acknowledgement, Advance, AttemptOp, Job, JobOp};
 
 /// A history this large is worth even a provisional checkpoint, if there are too few machines.
 const HISTORY_BYTES_PROVISIONAL: u64 = 512 << 20;
+/// The driver is held back while this much of its history awaits a checkpoint.
+const HISTORY_BYTES_MAX: u64 = 1 << 30;
 const OBSERVE_EVERY_MS: u64 = 100;
 
 /// The leader's side of one job's checkpoints.
@@ -42,40 +44,21 @@ pub(super) struct Checkpointer {
     next_observation_ms: u64,
 }
 
-/// What the job's coordinator knows, and the checkpointer needs.
-pub(super) struct JobProgress<'a> {
-    pub assignments: &'a Assignments,
-    /// Every rank has finished the orders before this.
-    pub finished: Position,
-    /// The time that one block takes.
-    pub block_us: u64,
-    /// Whether every rank is present and working, with no fault raised.
-    pub is_sound: bool,
-    /// Whether machines that are not connected are really away, and not just finding a new leader.
-    pub has_heard_all: bool,
-    pub has_driver: bool,
-    /// Whether some page of the job's record may be lost. No checkpoint is acknowledged meanwhile.
-    pub is_record_in_doubt: bool,
-    /// Whether the job is to be suspended as soon as its work is saved.
-    pub is_suspending: bool,
-}
-
 const TOO_FEW_MACHINES: &str = "no checkpoint can be saved, since fewer than three machines are up; \
     a failure would undo all work since the last one, or since the start";
 
 impl Checkpointer {
     /// `is_inherited` says that the attempt began under another leader. All its time is then taken
     /// to be progress.
-    pub fn on_new_attempt(&mut self, scene: &Scene, is_inherited: bool) {
-        let (job, now) = (scene.job, scene.now_ms);
+    pub fn on_new_attempt(&mut self, job: &Job, is_inherited: bool, now: Clock) {
         self.saved = job.manifest.saved();
         match &mut self.schedule {
             _ if !job.is_running() => self.schedule = None,
-            Some(schedule) => schedule.on_rollback(now),
+            Some(schedule) => schedule.on_rollback(now.ms),
             None => {
-                let since = |began_ms| scene.out.wall_ms.saturating_sub(began_ms);
+                let since = |began_ms| now.wall_ms.saturating_sub(began_ms);
                 let age_ms = since(job.saved.as_ref().map_or(job.started_ms, |it| it.began_ms));
-                let schedule = self.schedule.insert(Schedule::new(&job.spec, now, age_ms));
+                let schedule = self.schedule.insert(Schedule::new(&job.spec, now.ms, age_ms));
                 let has_unsaved = is_inherited && job.run.sequenced != job.history.base;
                 let pending_ms = job.run.pending.as_ref().map(|it| since(it.began_ms));
                 schedule.inherit(
@@ -89,19 +72,19 @@ impl Checkpointer {
 
     /// Brings the unsaved work up to date. Call it whenever workers may have gained or finished
     /// orders, and after each command.
-    pub fn count_progress(&mut self, scene: &Scene, is_working: bool) {
+    pub fn count_progress(&mut self, job: &Job, ranks: &Ranks, now: Clock) {
         let Some(schedule) = &mut self.schedule else { return };
-        schedule.count_progress(scene.now_ms, scene.out.wall_ms, is_working);
-        if std::mem::replace(&mut self.saved, scene.job.manifest.saved()) != self.saved {
-            schedule.on_saved(scene.now_ms);
+        schedule.count_progress(now.ms, now.wall_ms, ranks.watermark().is_some());
+        if std::mem::replace(&mut self.saved, job.manifest.saved()) != self.saved {
+            schedule.on_saved(now.ms);
             self.cut_off.clear();
         }
     }
 
     /// Decides whether the finished orders before `until` must wait for a checkpoint. `None` means
     /// that there are none to commit.
-    pub fn should_hold(&mut self, scene: &Scene, until: Option<Position>) -> bool {
-        let (job, run, can_save) = (scene.job, &scene.job.run, self.can_save(scene));
+    pub fn should_hold(&mut self, state: &State, job: &Job, until: Option<Position>) -> bool {
+        let (run, can_save) = (&job.run, self.can_save(state, job));
         let ends_job =
             job.history.finished && run.sequenced == job.history.head && until == Some(run.next);
         let could_hold =
@@ -115,18 +98,29 @@ impl Checkpointer {
     }
 
     /// Whether a checkpoint can be expected, even if nothing more is committed.
-    pub fn can_save(&self, scene: &Scene) -> bool {
-        !self.has_too_few_machines && !self.is_failing() && !self.is_leaving_cut_off(scene)
+    pub fn can_save(&self, state: &State, job: &Job) -> bool {
+        !self.has_too_few_machines && !self.is_failing() && !self.is_leaving_cut_off(state, job)
     }
 
-    /// Whether there are too few machines to save one, and provisional ones keep failing.
-    pub fn are_hopeless(&self) -> bool {
-        self.has_too_few_machines && self.is_failing()
+    /// Whether the driver must wait for a checkpoint to shorten the history. A job that has never
+    /// saved one, and whose few machines cannot even store a provisional one, would wait for ever.
+    pub fn is_history_full(&self, job: &Job) -> bool {
+        let is_hopeless = self.has_too_few_machines && self.is_failing();
+        job.history.bytes() > HISTORY_BYTES_MAX
+            && (job.replicated_checkpoint().is_some() || !is_hopeless)
     }
 
-    /// Why no checkpoint can begin. The driver hears this at once, however short its job.
-    pub fn why_impossible(&self) -> Option<&'static str> {
-        self.has_too_few_machines.then_some(TOO_FEW_MACHINES)
+    /// Says why the job's work is not being saved, or is held back.
+    pub fn update_notices(&self, job: &Job, notices: &mut Notices) {
+        let impossible = self.has_too_few_machines.then_some(TOO_FEW_MACHINES);
+        notices.set(Topic::Checkpoints, job.why_not_saved().or(impossible));
+        // It stands from the first hold on, so that a driver hears it once.
+        if let Some(hold) = self.why_held(job) {
+            notices.set(Topic::Cap, Some(&hold));
+        }
+        let overfull = "the driver is held back until a checkpoint is saved, since the controllers \
+                        hold 1 GiB of its statements";
+        notices.set(Topic::History, self.is_history_full(job).then_some(overfull));
     }
 
     /// The reason for the user, while the job is held back.
@@ -138,9 +132,15 @@ impl Checkpointer {
         ))
     }
 
-    /// The job's schedule, while it runs.
-    pub fn schedule(&self) -> Option<&Schedule> {
-        self.schedule.as_ref()
+    /// How often the job checkpoints and why, if that is more recent than what the log says.
+    pub fn policy(&self, job: &Job) -> Option<String> {
+        let schedule = self.schedule.as_ref().filter(|_| job.why_not_saved().is_none());
+        self.why_held(job).or_else(|| Some(schedule?.policy().reason))
+    }
+
+    /// Whether a proposal about checkpoints is in flight. No other may be made meanwhile.
+    pub fn is_proposing(&self, out: &Output) -> bool {
+        !out.is_applied(self.proposal)
     }
 
     /// Whether this was the last answer to this job's replica confirmation.
@@ -149,79 +149,110 @@ impl Checkpointer {
     }
 
     /// Logs that there are too few machines, as soon as that is known.
-    pub fn check_machines(&mut self, scene: &mut Scene, has_heard_all: bool) {
-        let are_few = scene.registry.node_conns().len() < COPIES && has_heard_all;
+    pub fn check_machines(&mut self, job: &Job, machines: usize, now: Clock, out: &mut Output) {
+        let are_few = machines < COPIES && now.has_heard_all();
         if !std::mem::replace(&mut self.has_too_few_machines, are_few) && are_few {
-            scene.out.propose_for_job(scene.job, JobOp::NotSaved(None, TOO_FEW_MACHINES.into()));
+            out.propose_for_job(job, JobOp::NotSaved(None, TOO_FEW_MACHINES.into()));
         }
     }
 
-    /// Begins a checkpoint, or moves the pending one along. Returns the evidence for that one once
-    /// it is complete, and the caller must then [acknowledge](Self::acknowledge) it.
-    pub fn review(
-        &mut self,
-        scene: &mut Scene,
-        progress: &JobProgress,
-        notices: &mut Notices,
-    ) -> Option<Safety> {
-        self.observe_load(scene, progress, notices);
-        let (job, inventory) = (scene.job, &scene.inventory);
-        match &job.run.pending {
-            _ if !scene.out.is_applied(self.proposal) => {}
-            None => self.begin(scene, progress),
-            Some(pending) if progress.has_heard_all && inventory.lacks_inherited(&job.manifest) => {
-                let reason = "no machine has a sound copy of a field that it inherits, so the next \
-                              one writes every field afresh";
-                self.give_up(scene, pending.id, None, reason);
-            }
-            Some(pending) if is_futile(job, pending) => {
-                let reason =
-                    "a part of the job's record is lost, so no driver could continue from it";
-                self.give_up(scene, pending.id, None, reason);
-            }
-            Some(pending) => return self.wait_for_copies(scene, pending, progress),
+    /// Whether all ranks have passed the pending checkpoint's order, and the orders before it are
+    /// committed or can be with its acknowledgement.
+    pub fn is_reached(&mut self, job: &Job, ranks: &Ranks, now_ms: u64) -> bool {
+        let (Some(pending), Some(schedule)) = (&job.run.pending, &mut self.schedule) else {
+            return false;
+        };
+        let is_committed = pending.until <= job.run.committed;
+        let is_passed = is_committed || pending.until <= ranks.finished();
+        // An export cannot wait out a long kernel. It takes the saved checkpoint once this one fails.
+        if !is_passed && !job.export_needs_checkpoint() {
+            schedule.on_unreached(now_ms);
         }
-        None
+        is_committed || (is_passed && schedule.is_held())
+    }
+
+    /// Moves the pending checkpoint along. Returns the evidence for it once that is complete, and the
+    /// caller must then [acknowledge](Self::acknowledge) it. An error is the reason to give it up.
+    pub fn poll(
+        &mut self,
+        job: &Job,
+        may_save: bool,
+        inventory: &mut Inventory,
+        registry: &Registry,
+        now: Clock,
+        out: &mut Output,
+    ) -> Result<Option<Safety>, &'static str> {
+        let (Some(pending), Some(schedule)) = (&job.run.pending, &self.schedule) else {
+            return Ok(None);
+        };
+        if now.has_heard_all() && inventory.lacks_inherited(&job.manifest) {
+            return Err(
+                "no machine has a sound copy of a field that it inherits, so the next one \
+                        writes every field afresh",
+            );
+        }
+        // One that could not be reported must not replace the last that was. It may if the job needs
+        // it to shorten its history, or if its export would need no record.
+        let is_for_export = job.exports.request.is_some() && job.history.is_at_point(pending.mark);
+        let is_history_short = job.history.bytes() <= Demand::HISTORY_BYTES_EARLY;
+        if job.needs_lost_pages(pending.mark) && is_history_short && !is_for_export {
+            return Err("a part of the job's record is lost, so no driver could continue from it");
+        }
+        let safety = match pending.is_provisional {
+            _ if !may_save => None,
+            true => inventory.provisional_safety(&job.manifest),
+            false => self.proof.poll(&job.manifest, inventory, registry, out),
+        };
+        if safety.is_none() && schedule.is_overdue(now.ms) {
+            return Err("its copies did not reach three machines in time");
+        }
+        Ok(safety)
     }
 
     /// Has the pending checkpoint called saved. `advance` commits the orders before it, if need be.
-    pub fn acknowledge(&mut self, scene: &mut Scene, safety: Safety, advance: Option<Advance>) {
-        let (job, Safety { machines_min, bytes }) = (scene.job, safety);
+    pub fn acknowledge(
+        &mut self,
+        job: &Job,
+        safety: Safety,
+        advance: Option<Advance>,
+        now_ms: u64,
+        out: &mut Output,
+    ) {
+        let Safety { machines_min, bytes } = safety;
         let checkpoint = job.manifest.pending().expect("the evidence is for a pending checkpoint");
         // The schedule itself learns of it from the log, but the event gives the next interval.
         let mut next = self.schedule.clone().expect("a running job has a schedule");
-        next.on_saved(scene.now_ms);
+        next.on_saved(now_ms);
         let mut policy = next.policy().reason;
         if self.is_holding() {
             policy += "; the job was held back for this one";
         }
         let saved = Box::new(Acknowledgement { checkpoint, machines_min, bytes, policy, advance });
-        self.proposal = scene.out.propose_for_attempt(job, AttemptOp::Acknowledge(saved));
+        self.proposal = out.propose_for_attempt(job, AttemptOp::Acknowledge(saved));
     }
 
-    /// Does nothing unless this checkpoint is pending. The one before it stays.
-    /// `writer` is the machine of a worker that no store took a copy from.
+    /// Abandons this checkpoint if it is pending, and returns whether it did. The one before it stays.
     pub fn give_up(
         &mut self,
-        scene: &mut Scene,
+        job: &Job,
         id: CheckpointId,
-        writer: Option<&MachineName>,
         reason: &str,
-    ) {
-        let job = scene.job;
-        if job.manifest.pending() != Some(id) || !scene.out.is_applied(self.proposal) {
-            return;
+        now_ms: u64,
+        out: &mut Output,
+    ) -> bool {
+        if job.manifest.pending() != Some(id) || self.is_proposing(out) {
+            return false;
         }
         let reason = format!("checkpoint {id} was not saved: {reason}");
-        self.proposal = scene.out.propose_for_job(job, JobOp::NotSaved(Some(id), reason));
-        self.schedule.iter_mut().for_each(|schedule| schedule.on_failed(scene.now_ms));
-        // Exclude a machine after it has blocked two checkpoints, if it hosts ranks.
-        if let Some(machine) = scene.inventory.unreachable(&job.manifest, writer).cloned()
-            && job.allocation.ranks_on(&machine).next().is_some()
-            && !self.cut_off.insert(machine.clone())
-        {
-            scene.health.quarantine_unreachable(machine, scene.state, scene.registry, scene.out);
-        }
+        self.proposal = out.propose_for_job(job, JobOp::NotSaved(Some(id), reason));
+        self.schedule.iter_mut().for_each(|schedule| schedule.on_failed(now_ms));
+        true
+    }
+
+    /// Notes that a machine alone has blocked a checkpoint. Returns whether to exclude it, which is
+    /// after it has blocked two, if it hosts ranks.
+    pub fn blame(&mut self, job: &Job, machine: &MachineName) -> bool {
+        job.allocation.has_ranks_on(machine) && !self.cut_off.insert(machine.clone())
     }
 
     fn is_failing(&self) -> bool {
@@ -229,91 +260,69 @@ impl Checkpointer {
     }
 
     /// A checkpoint that began before the work has left a cut-off machine could only time out.
-    fn is_leaving_cut_off(&self, scene: &Scene) -> bool {
+    pub fn is_leaving_cut_off(&self, state: &State, job: &Job) -> bool {
         self.cut_off.iter().any(|machine| {
-            scene.state.excluded.contains_key(machine)
-                && scene.job.allocation.staying().any(|(_, worker)| worker.name.machine == *machine)
+            state.excluded.contains_key(machine)
+                && job.allocation.staying().any(|(_, worker)| worker.name.machine == *machine)
         })
     }
 
-    fn begin(&mut self, scene: &mut Scene, progress: &JobProgress) {
-        let (job, now, assignments) = (scene.job, scene.now_ms, progress.assignments);
-        let demand = Demand {
-            is_saved_lost: progress.has_heard_all && scene.inventory.lacks_saved(&job.manifest),
-            is_suspending: progress.is_suspending,
-            is_exporting: job.is_export_checkpoint_due(progress.has_driver, scene.out.wall_ms),
-            history_bytes: job.history.bytes(),
-        };
+    pub fn begin_if_due(
+        &mut self,
+        job: &Job,
+        ranks: &Ranks,
+        demand: Demand,
+        inventory: &Inventory,
+        now: Clock,
+        out: &mut Output,
+    ) {
         let has_news = job.run.sequenced != job.history.base || demand.is_saved_lost;
-        let is_well = progress.is_sound && !self.is_leaving_cut_off(scene);
         let Some(schedule) = &mut self.schedule else { return };
-        if !(job.run.placed && has_news && is_well && schedule.should_begin(now, demand)) {
+        if !(job.run.placed && has_news && schedule.should_begin(now.ms, demand)) {
             return;
         }
         let wants_provisional = job.replicated_checkpoint().is_none()
             && (demand.history_bytes > HISTORY_BYTES_PROVISIONAL || demand.is_saved_lost);
-        let provisional = || scene.inventory.ring().filter(|_| wants_provisional);
-        if let Some(mut copysets) = scene.inventory.copysets(now).or_else(provisional) {
-            let bytes = bytes_by_machine(job, assignments);
+        let provisional = || inventory.ring().filter(|_| wants_provisional);
+        if let Some(mut copysets) = inventory.copysets(now.ms).or_else(provisional) {
+            let bytes = bytes_by_machine(job, ranks);
             copysets.balance(|machine| bytes.get(machine).copied().unwrap_or(0));
-            let deadline_ms = schedule.begin_for(now, demand);
+            let deadline_ms = schedule.begin_for(now.ms, demand);
             if schedule.needs_stripes(deadline_ms) {
                 copysets.stripe();
             }
             // If part of the saved checkpoint is lost, this one inherits nothing.
             let begin =
                 AttemptOp::Checkpoint(Box::new(copysets), deadline_ms, demand.is_saved_lost);
-            self.proposal = scene.out.propose_for_attempt(job, begin);
+            self.proposal = out.propose_for_attempt(job, begin);
         }
-        self.check_machines(scene, progress.has_heard_all);
+        self.check_machines(job, inventory.connected().count(), now, out);
     }
 
-    fn wait_for_copies(
+    /// Tells the schedule the job's size and speed. `block_us` is the time that one block takes.
+    pub fn observe_load(
         &mut self,
-        scene: &mut Scene,
-        pending: &CheckpointPosition,
-        progress: &JobProgress,
-    ) -> Option<Safety> {
-        let (job, schedule) = (scene.job, self.schedule.as_mut()?);
-        let is_committed = pending.until <= job.run.committed;
-        let is_reached = is_committed || pending.until <= progress.finished;
-        // An export cannot wait out a long kernel. It takes the saved checkpoint once this one fails.
-        if !is_reached && !job.export_needs_checkpoint() {
-            schedule.on_unreached(scene.now_ms);
-        }
-        let can_acknowledge = is_committed || (is_reached && schedule.is_held());
-        let safety = match pending.is_provisional {
-            _ if !can_acknowledge || progress.is_record_in_doubt => None,
-            true => scene.inventory.provisional_safety(&job.manifest),
-            false => self.proof.poll(scene),
-        };
-        if safety.is_none() && schedule.is_overdue(scene.now_ms) {
-            self.give_up(
-                scene,
-                pending.id,
-                None,
-                "its copies did not reach three machines in time",
-            );
-        }
-        safety
-    }
-
-    fn observe_load(&mut self, scene: &Scene, progress: &JobProgress, notices: &mut Notices) {
-        let job = scene.job;
+        job: &Job,
+        ranks: &Ranks,
+        block_us: u64,
+        registry: &Registry,
+        notices: &mut Notices,
+        now_ms: u64,
+    ) {
         if let Some(schedule) = &mut self.schedule
-            && scene.now_ms >= self.next_observation_ms
+            && now_ms >= self.next_observation_ms
         {
-            self.next_observation_ms = scene.now_ms + OBSERVE_EVERY_MS;
-            let bytes = bytes_by_machine(job, progress.assignments);
+            self.next_observation_ms = now_ms + OBSERVE_EVERY_MS;
+            let bytes = bytes_by_machine(job, ranks);
             let load = Load {
-                machines: job.allocation.iter().len().min(scene.registry.node_conns().len()) as u32,
+                machines: job.allocation.iter().len().min(registry.node_conns().len()) as u32,
                 cores: job.allocation.cores,
-                state_bytes: progress.assignments.state_bytes,
+                state_bytes: ranks.state_bytes(),
                 machine_bytes_max: bytes.into_values().max().unwrap_or(0),
                 iterations: job.run.committed_mark.iteration,
-                lag_ms: job.run.blocks_ahead() * progress.block_us / 1000,
+                lag_ms: job.run.blocks_ahead() * block_us / 1000,
             };
-            schedule.observe(scene.now_ms, load);
+            schedule.observe(now_ms, load);
             // Until every rank has reported, the size of the state is not known.
             let topic = Topic::CapCost { is_measured: schedule.has_measured_cost() };
             if load.iterations.0 > 0 && notices.get(topic).is_none() {
@@ -323,20 +332,12 @@ impl Checkpointer {
     }
 }
 
-/// Whether `pending` must not replace the last checkpoint that was reported, because it could not be
-/// reported itself. It may if the job needs it to shorten its history, or if its export would need no record.
-fn is_futile(job: &Job, pending: &CheckpointPosition) -> bool {
-    let is_for_export = job.exports.request.is_some() && job.history.is_at_point(pending.mark);
-    let is_history_short = job.history.bytes() <= Demand::HISTORY_BYTES_EARLY;
-    job.needs_lost_pages(pending.mark) && is_history_short && !is_for_export
-}
-
 /// The size of the job's state on each of its machines, as their workers last reported it.
-fn bytes_by_machine<'a>(job: &'a Job, assignments: &Assignments) -> BTreeMap<&'a MachineName, u64> {
+fn bytes_by_machine<'a>(job: &'a Job, ranks: &Ranks) -> BTreeMap<&'a MachineName, u64> {
     let mut bytes = BTreeMap::<_, u64>::new();
     for (rank, worker) in job.allocation.staying() {
         let total = bytes.entry(&worker.name.machine).or_default();
-        *total = total.saturating_add(assignments.state_bytes_of(rank));
+        *total = total.saturating_add(ranks.state_bytes_of(rank));
     }
     bytes
 }

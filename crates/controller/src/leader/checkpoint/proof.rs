@@ -1,10 +1,10 @@
 //! Gathers the evidence that a pending checkpoint may be called saved.
 
-use stencil_checkpoint::{ConfirmationStatus, ReplicaConfirmation, Safety};
+use stencil_checkpoint::{ConfirmationStatus, Inventory, Manifest, ReplicaConfirmation, Safety};
 use stencil_protocol::node::ToNode;
 use stencil_protocol::{CheckpointId, ConfirmationId, PackId};
 
-use crate::leader::Scene;
+use crate::leader::{Output, Registry};
 
 /// The evidence comes in three steps. Every pack is reported by three machines, the inherited ones
 /// are read again, and then the holders confirm that they are still there. A step that a failure
@@ -30,47 +30,40 @@ impl Proof {
     }
 
     /// Takes the next step if it can, and is `None` until the evidence is complete.
-    pub fn poll(&mut self, scene: &mut Scene) -> Option<Safety> {
-        let manifest = &scene.job.manifest;
+    pub fn poll(
+        &mut self,
+        manifest: &Manifest,
+        inventory: &mut Inventory,
+        registry: &Registry,
+        out: &mut Output,
+    ) -> Option<Safety> {
         if self.checkpoint != manifest.pending() {
             *self = Self { checkpoint: manifest.pending(), ..Self::default() };
         }
-        while self.unverified.pop_if(|pack| scene.inventory.is_verified(manifest, *pack)).is_some()
-        {
-        }
+        while self.unverified.pop_if(|pack| inventory.is_verified(manifest, *pack)).is_some() {}
         if let Some(&pack) = self.unverified.last() {
             // It may have a new holder since the first request.
-            request_verification(scene, &[pack]);
+            registry.tell_nodes(out, inventory.request_verification(manifest, &[pack]));
             return None;
         }
-        let status =
-            self.confirmation.as_ref().map(|call| scene.inventory.confirmation_status(call));
+        let status = self.confirmation.as_ref().map(|call| inventory.confirmation_status(call));
         if status == Some(ConfirmationStatus::Waiting) {
             return None;
         }
         // Unless the evidence is complete now, a copy may be younger than this confirmation.
         self.confirmation = None;
-        let safety = scene.inventory.safety(manifest)?;
-        self.unverified = scene.inventory.unverified(manifest);
+        let safety = inventory.safety(manifest)?;
+        self.unverified = inventory.unverified(manifest);
         if !self.unverified.is_empty() {
-            request_verification(scene, &self.unverified);
+            registry.tell_nodes(out, inventory.request_verification(manifest, &self.unverified));
         } else if let Some(ConfirmationStatus::Enough(present)) = status {
             return Some(Safety { machines_min: safety.machines_min.min(present), ..safety });
         } else {
-            let call = scene.inventory.begin_confirmation(manifest);
-            for conn in call.machines().filter_map(|machine| scene.registry.node_conn(machine)) {
-                scene.out.tell_node(conn, ToNode::ReplicaConfirmation(call.id));
-            }
+            let call = inventory.begin_confirmation(manifest);
+            let ask = ToNode::ReplicaConfirmation(call.id);
+            registry.tell_nodes(out, call.machines().map(|machine| (machine.clone(), ask.clone())));
             (self.unheard, self.confirmation) = (call.machines().count(), Some(call));
         }
         None
-    }
-}
-
-fn request_verification(scene: &mut Scene, packs: &[PackId]) {
-    for (machine, request) in scene.inventory.request_verification(&scene.job.manifest, packs) {
-        if let Some(conn) = scene.registry.node_conn(&machine) {
-            scene.out.tell_node(conn, request);
-        }
     }
 }

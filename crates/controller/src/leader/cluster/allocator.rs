@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use stencil_protocol::words::list;
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{RankId, WorkerName};
 
 use super::memory_admission::arrange;
 use crate::State;
-use crate::leader::job::notices::Topic;
-use crate::leader::{JobCoordinator, Leader, Proposal, Scene, list};
+use crate::leader::job::{Ranks, Topic};
+use crate::leader::{Clock, Jobs, Output, Proposal, Registry};
 use crate::state::{AttemptOp, Job, JobOp, PlannedPatch};
 
 /// Workers that connect within this of each other join a job in one patch.
@@ -35,40 +36,60 @@ impl Allocator {
     pub fn hurry(&mut self) {
         self.reviewed_ms = None;
     }
-}
 
-impl Leader {
-    pub fn allocate(&mut self, state: &State) {
-        let now = self.now_ms();
-        let gap = if self.allocator.dirty { DIRTY_REVIEW_MS } else { REVIEW_MS };
-        if self.allocator.reviewed_ms.is_some_and(|then| now < then + gap)
-            || !self.out.is_applied(self.allocator.proposal)
+    /// Makes at most one proposal that takes idle workers, if a review is due.
+    pub fn poll(
+        &mut self,
+        state: &State,
+        registry: &Registry,
+        jobs: &mut Jobs,
+        now: Clock,
+        out: &mut Output,
+    ) {
+        let gap_ms = if self.dirty { DIRTY_REVIEW_MS } else { REVIEW_MS };
+        if self.reviewed_ms.is_some_and(|then_ms| now.ms < then_ms + gap_ms)
+            || !out.is_applied(self.proposal)
             || state.live.is_empty()
         {
             return;
         }
-        (self.allocator.reviewed_ms, self.allocator.dirty) = (Some(now), false);
-        let idle: Vec<_> = self.registry.idle(state).cloned().collect();
+        let idle = registry.idle(state).cloned().collect();
+        let mut review = Review { state, registry, idle, now, must_repeat: false };
         // Jobs that run come first, but only for what they started with.
-        let running = || state.live.values().filter(|job| job.started).map(|job| job.id);
-        let reallocate = |leader: &mut Self, expand| {
-            running().find_map(|id| {
-                leader.coordinate(state, id, |job, s| job.reallocate(s, &idle, expand))?
-            })
-        };
-        let proposal = reallocate(self, false).or_else(|| match self.admit(state, &idle) {
-            Queue::Admitted(proposal) => Some(proposal),
-            Queue::Blocked => None,
-            Queue::Empty => reallocate(self, true),
-        });
+        let proposal =
+            review.reallocate(jobs, false, out).or_else(|| match review.admit(jobs, out) {
+                Queue::Admitted(proposal) => Some(proposal),
+                Queue::Blocked => None,
+                Queue::Empty => review.reallocate(jobs, true, out),
+            });
+        (self.reviewed_ms, self.dirty) = (Some(now.ms), review.must_repeat);
         if let Some(proposal) = proposal {
-            self.allocator = Allocator { proposal, ..Allocator::default() };
+            *self = Self { proposal, ..Self::default() };
         }
     }
+}
 
-    /// First come, first served, but a job that the cluster is too small for blocks nobody.
-    fn admit(&mut self, state: &State, idle: &[WorkerInfo]) -> Queue {
-        if self.registry.used.are_expected_back(self.now_ms()) {
+enum Queue {
+    Empty,
+    Blocked,
+    Admitted(Proposal),
+}
+
+/// One look at the idle workers.
+struct Review<'a> {
+    state: &'a State,
+    registry: &'a Registry,
+    idle: Vec<WorkerInfo>,
+    now: Clock,
+    /// Whether some job is due a change that it cannot take yet.
+    must_repeat: bool,
+}
+
+impl Review<'_> {
+    /// First come, first served, but a job that the cluster is too small for blocks no other.
+    fn admit(&self, jobs: &mut Jobs, out: &mut Output) -> Queue {
+        let Self { state, registry, ref idle, now, .. } = *self;
+        if registry.expects_fresh_worker(now.ms) {
             return Queue::Blocked;
         }
         let mut queue = Queue::Empty;
@@ -85,18 +106,12 @@ impl Leader {
             {
                 let start =
                     JobOp::Start(idle[..wanted].to_vec(), idle[idle.len() - spares..].to_vec());
-                let proposal = self.out.propose_for_job(job, start);
-                self.coordinate(state, job.id, |job, scene| {
-                    job.notices.set(Topic::Workers, None);
-                    let has_heard_all = job.has_heard_all(scene);
-                    job.checkpoints.check_machines(scene, has_heard_all);
-                });
+                let (proposal, it) = (out.propose_for_job(job, start), jobs.touch(job.id));
+                it.notices.set(Topic::Workers, None);
+                it.checkpoints.check_machines(job, registry.node_conns().len(), now, out);
                 return Queue::Admitted(proposal);
             }
-            let fit = |worker: &&WorkerInfo| !state.is_drained(&worker.name.machine);
-            let all = all.get_or_insert_with(|| {
-                Vec::from_iter(self.registry.all_usable().filter(fit).cloned())
-            });
+            let all = all.get_or_insert_with(|| registry.undrained(state));
             let total = all.len();
             let most = job.spec.workers.map_or(total.saturating_sub(spares), |n| n as usize);
             let is_too_large = arrange(job, all, most).is_none();
@@ -111,94 +126,82 @@ impl Leader {
                 }
                 false => "the job is queued until other jobs free the workers that it needs".into(),
             };
-            let known = self.coordinate(state, job.id, |job, scene| {
-                let known = job.has_heard_all(scene);
-                job.notices.set(Topic::Workers, known.then_some(&text));
-                known
-            });
-            if (asked <= total && !is_too_large) || known != Some(true) {
+            jobs.touch(job.id).notices.set(Topic::Workers, now.has_heard_all().then_some(&text));
+            if (asked <= total && !is_too_large) || !now.has_heard_all() {
                 queue = Queue::Blocked;
             }
         }
         queue
     }
-}
 
-enum Queue {
-    Empty,
-    Blocked,
-    Admitted(Proposal),
-}
+    fn reallocate(&mut self, jobs: &mut Jobs, expand: bool, out: &mut Output) -> Option<Proposal> {
+        let mut running = self.state.live.values().filter(|job| job.started);
+        running.find_map(|job| self.step(job, &mut jobs.touch(job.id).ranks, expand, out))
+    }
 
-impl JobCoordinator {
     /// Makes one step toward the allocation that the job should have. With `expand`, a job that asked
     /// for all workers takes all.
-    fn reallocate(
+    fn step(
         &mut self,
-        scene: &mut Scene,
-        idle: &[WorkerInfo],
+        job: &Job,
+        ranks: &mut Ranks,
         expand: bool,
+        out: &mut Output,
     ) -> Option<Proposal> {
-        let (job, state) = (scene.job, scene.state);
-        let ranks = job.allocation.staying().count();
+        let Self { state, registry, ref idle, now, .. } = *self;
         let is_excluded = |name: &WorkerName| {
             state.excluded.contains_key(&name.machine) || job.unlike.contains_key(&name.machine)
         };
         let evicted = job.allocation.staying().filter(|(_, worker)| is_excluded(&worker.name));
         let evicted: BTreeSet<_> = evicted.map(|(id, _)| id).collect();
         let spares = job.allocation.spares().filter(|name| !is_excluded(name));
-        let spares: Vec<_> = spares.filter_map(|name| scene.registry.usable(name)).collect();
+        let spares: Vec<_> = spares.filter_map(|name| registry.usable(name)).collect();
         let idle = idle.iter().filter(|worker| !is_excluded(&worker.name));
         let mut candidates: VecDeque<_> = spares.iter().copied().chain(idle).cloned().collect();
 
-        let mut vacancies = (job.allocation.strength + evicted.len()).saturating_sub(ranks);
+        let mut vacancies = (job.allocation.strength + evicted.len())
+            .saturating_sub(job.allocation.staying().count());
         if expand && job.spec.workers.is_none() {
             vacancies = vacancies.max(candidates.len().saturating_sub(job.spec.spares as usize));
         }
         let new_workers: Vec<_> = candidates.drain(..vacancies.min(candidates.len())).collect();
         if !evicted.is_empty() || !new_workers.is_empty() {
-            let more_may_come = scene.now_ms < scene.registry.changed_ms + ARRIVALS_MS;
-            if !self.is_steady(scene) || (more_may_come && evicted.is_empty()) {
-                scene.allocator.mark_dirty();
+            let more_may_come = !registry.is_unchanged_for(ARRIVALS_MS, now.ms);
+            if !ranks.is_steady(job, out) || (more_may_come && evicted.is_empty()) {
+                self.must_repeat = true;
                 return None;
             }
-            let patch = self.plan_allocation(scene, evicted, new_workers)?;
-            self.rearranging =
-                scene.out.propose_for_attempt(job, AttemptOp::Patch(Box::new(patch)));
-            return Some(self.rearranging);
+            let patch = Box::new(plan_allocation(job, ranks, evicted, new_workers)?);
+            let proposal = out.propose_for_attempt(job, AttemptOp::Patch(patch));
+            ranks.await_change(proposal);
+            return Some(proposal);
         }
         // A spare that is away may only be restarting, or finding the new leader.
-        let settled = scene.now_ms >= scene.registry.changed_ms + scene.timeouts.failure_ms();
+        let settled = registry.is_unchanged_for(now.timeouts.failure_ms(), now.ms);
         let away = job.allocation.spares().len() - spares.len();
         candidates.truncate(job.spec.spares as usize);
         let improves = if away > 0 { settled } else { candidates.len() > spares.len() };
-        improves.then(|| scene.out.propose_for_job(job, JobOp::Reserve(candidates.into())))
+        improves.then(|| out.propose_for_job(job, JobOp::Reserve(candidates.into())))
     }
+}
 
-    /// Whether the job has its shares and all its ranks, and no change to them is in flight.
-    pub fn is_steady(&self, scene: &Scene) -> bool {
-        scene.job.run.placed && self.is_sound() && scene.out.is_applied(self.rearranging)
-    }
-
-    fn plan_allocation(
-        &self,
-        scene: &Scene,
-        evicted: BTreeSet<RankId>,
-        new_workers: Vec<WorkerInfo>,
-    ) -> Option<PlannedPatch> {
-        let job: &Job = scene.job;
-        let held = |rank| self.view.assignments.state_bytes_of(rank);
-        let planner = job.placement.planner(&job.run.structure, &held);
-        let joining = job.allocation.capacities(&new_workers);
-        let (plan, reason) = if evicted.is_empty() {
-            let names = list(new_workers.iter().map(|worker| &worker.name));
-            (planner.grow(&joining), format!("{names} joined"))
-        } else {
-            let machines =
-                evicted.iter().filter_map(|&id| Some(&job.allocation.get(id)?.info.name.machine));
-            let machines = list(machines.collect::<BTreeSet<_>>());
-            (planner.drain(&evicted, &joining), format!("{machines} must be left without work"))
-        };
-        Some(PlannedPatch { base: job.placement.epoch(), plan: plan.ok()?, new_workers, reason })
-    }
+fn plan_allocation(
+    job: &Job,
+    ranks: &Ranks,
+    evicted: BTreeSet<RankId>,
+    new_workers: Vec<WorkerInfo>,
+) -> Option<PlannedPatch> {
+    let held = |rank| ranks.state_bytes_of(rank);
+    let planner = job.placement.planner(&job.run.structure, &held);
+    let joining = job.allocation.capacities(&new_workers);
+    let (plan, reason) = if evicted.is_empty() {
+        let names = list(new_workers.iter().map(|worker| &worker.name));
+        (planner.grow(&joining), format!("{names} joined"))
+    } else {
+        let machines =
+            evicted.iter().filter_map(|&id| Some(&job.allocation.get(id)?.info.name.machine));
+        let machines = list(machines.collect::<BTreeSet<_>>());
+        (planner.drain(&evicted, &joining), format!("{machines} must be left without work"))
+    };
+    Some(PlannedPatch { base: job.placement.epoch(), plan: plan.ok()?, new_workers, reason })
 }

@@ -9,7 +9,8 @@ use stencil_model::Failure;
 use stencil_protocol::words::{count, size};
 use stencil_protocol::worker::WorkerInfo;
 
-use crate::leader::{Proposal, Scene};
+use crate::State;
+use crate::leader::{Clock, Output, Proposal, Registry};
 use crate::state::{Footprint, Job, JobOp};
 
 #[derive(Default)]
@@ -19,20 +20,24 @@ pub struct MemoryAdmission {
 }
 
 impl MemoryAdmission {
-    pub fn review(&mut self, scene: &mut Scene) {
-        let (job, now_ms) = (scene.job, scene.now_ms);
-        if now_ms < self.next_look_ms || !scene.out.is_applied(self.proposal) || job.is_suspended {
+    pub fn review(
+        &mut self,
+        state: &State,
+        job: &Job,
+        registry: &Registry,
+        now: Clock,
+        out: &mut Output,
+    ) {
+        if now.ms < self.next_look_ms || !out.is_applied(self.proposal) || job.is_suspended {
             return;
         }
         let Some(declared) = job.unadmitted() else { return };
-        self.next_look_ms = now_ms + scene.timeouts.heartbeat_ms();
-        let is_fit = |worker: &&WorkerInfo| !scene.state.is_drained(&worker.name.machine);
-        let all: Vec<_> = scene.registry.all_usable().filter(is_fit).cloned().collect();
+        self.next_look_ms = now.ms + now.timeouts.heartbeat_ms();
+        let all = registry.undrained(state);
         let spares = job.spec.spares as usize;
         let wanted = job.spec.workers.map_or(all.len().saturating_sub(spares), |n| n as usize);
         // A fault must not fail a job, so nothing is decided while workers are missing or arriving.
-        let is_settled = now_ms >= scene.registry.changed_ms + scene.timeouts.failure_ms();
-        if !is_settled
+        if !registry.is_unchanged_for(now.timeouts.failure_ms(), now.ms)
             || wanted == 0
             || wanted + spares > all.len()
             || wanted < job.allocation.strength
@@ -49,7 +54,7 @@ impl MemoryAdmission {
                 format!("its workers cannot hold the {} that it declares", size(declared.bytes));
             JobOp::Suspend { reason }
         };
-        self.proposal = scene.out.propose_for_job(job, op);
+        self.proposal = out.propose_for_job(job, op);
     }
 }
 

@@ -4,17 +4,33 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use stencil_protocol::client::Resources;
-use stencil_protocol::node::{Hello, ToNode, WorkerProcess};
+use stencil_protocol::node::{FromNode, Hello, ToNode, WorkerProcess};
 use stencil_protocol::worker::{self, ToWorker, WorkerInfo};
 use stencil_protocol::{Incarnation, JobId, MachineName, Timeouts, WorkerName};
 
-use super::used_workers::UsedWorkers;
 use crate::leader::Output;
 use crate::state::Job;
 use crate::{ConnId, State};
 
 /// An order, and the machine that it is for.
-type NodeOrder = (MachineName, ToNode);
+pub type NodeOrder = (MachineName, ToNode);
+
+/// How long queued jobs wait for a restarted worker, so that they start on all that they would have.
+const RETURN_MS: u64 = 10_000;
+/// A worker has this long to send the end of a trace, and its node what the kernels printed last.
+const LINGER_MS: u64 = 60;
+/// The order to restart is repeated this often, in case it was lost with the node's session.
+const REPEAT_MS: u64 = 1000;
+
+/// A worker that has left a job which ran C or Fortran code in it.
+///
+/// Such code can change anything in its process, and only a new process is known to be clean. The
+/// leader orders the restart, so that it never gives a job to a worker that is about to end.
+struct Used {
+    job: JobId,
+    since_ms: u64,
+    ordered_ms: Option<u64>,
+}
 
 /// A node, as of its latest session.
 pub struct Node {
@@ -32,7 +48,7 @@ pub struct Node {
 #[derive(Default)]
 pub struct Registry {
     timeouts: Timeouts,
-    pub nodes: BTreeMap<MachineName, Node>,
+    nodes: BTreeMap<MachineName, Node>,
     machines: BTreeMap<ConnId, MachineName>,
     workers: BTreeMap<ConnId, WorkerInfo>,
     /// The round trip to each machine, as its latest worker to connect has timed it.
@@ -40,11 +56,11 @@ pub struct Registry {
     /// By incarnation too, so that a worker that wakes late cannot displace its successor.
     sessions: BTreeMap<WorkerName, BTreeMap<Incarnation, ConnId>>,
     /// The kernels compiled into the latest worker to connect.
-    pub builtins: Option<Vec<String>>,
+    builtins: Option<Vec<String>>,
     /// The workers that must be restarted before they are given another job.
-    pub used: UsedWorkers,
+    used: BTreeMap<(WorkerName, Incarnation), Used>,
     /// When a worker last came or went.
-    pub changed_ms: u64,
+    changed_ms: u64,
 }
 
 impl Registry {
@@ -62,6 +78,26 @@ impl Registry {
         self.changed_ms = now_ms;
     }
 
+    /// Notes that a node has spoken, and what it says of its workers and drivers.
+    pub fn on_message(&mut self, machine: &MachineName, message: &FromNode, now_ms: u64) {
+        let Some(node) = self.nodes.get_mut(machine) else { return };
+        node.heard_ms = now_ms;
+        match message {
+            FromNode::Workers(all) => (node.workers, self.changed_ms) = (all.clone(), now_ms),
+            FromNode::WorkerEnded(end) => {
+                node.workers.retain(|it| it.incarnation != end.process.incarnation)
+            }
+            FromNode::DriverEnded(job, _) => _ = node.drivers.remove(job),
+            _ => {}
+        }
+    }
+
+    /// The jobs whose drivers a connected node runs, for the caller to update as it gives orders.
+    pub fn drivers_on(&mut self, machine: &MachineName) -> Option<(ConnId, &mut BTreeSet<JobId>)> {
+        let node = self.nodes.get_mut(machine)?;
+        Some((node.conn?, &mut node.drivers))
+    }
+
     pub fn remove_node(&mut self, conn: ConnId) -> Option<MachineName> {
         let machine = self.machines.remove(&conn)?;
         self.nodes.get_mut(&machine)?.conn = None;
@@ -73,7 +109,7 @@ impl Registry {
         self.round_trips_us.insert(worker.name.machine.clone(), hello.round_trip_us);
         self.sessions.entry(worker.name.clone()).or_default().insert(worker.incarnation, conn);
         self.workers.insert(conn, worker);
-        self.changed_ms = now_ms;
+        (self.builtins, self.changed_ms) = (Some(hello.builtins.clone()), now_ms);
     }
 
     pub fn remove_worker(&mut self, conn: ConnId, now_ms: u64) -> Option<WorkerInfo> {
@@ -104,6 +140,28 @@ impl Registry {
             resources.round_trip_us = *round_trips[round_trips.len() / 2];
         }
         resources
+    }
+
+    pub fn builtins(&self) -> Option<Vec<String>> {
+        self.builtins.clone()
+    }
+
+    /// Whether no worker has come or gone for this long.
+    pub fn is_unchanged_for(&self, duration_ms: u64, now_ms: u64) -> bool {
+        now_ms >= self.changed_ms + duration_ms
+    }
+
+    pub fn node(&self, machine: &MachineName) -> Option<&Node> {
+        self.nodes.get(machine)
+    }
+
+    /// Every machine that this leader has heard from.
+    pub fn machines(&self) -> impl Iterator<Item = &MachineName> {
+        self.nodes.keys()
+    }
+
+    pub fn connected_nodes(&self) -> impl Iterator<Item = (&MachineName, &Node)> {
+        self.nodes.iter().filter(|(_, node)| node.conn.is_some())
     }
 
     pub fn machine_on(&self, conn: ConnId) -> Option<&MachineName> {
@@ -142,14 +200,16 @@ impl Registry {
         self.session(worker).into_iter().for_each(|conn| out.tell_worker(conn, message.clone()));
     }
 
-    pub fn has_session(&self, name: &WorkerName, incarnation: Incarnation) -> bool {
-        self.sessions.get(name).is_some_and(|runs| runs.contains_key(&incarnation))
-    }
-
-    pub fn sessions_on(&self, machine: &MachineName) -> Vec<ConnId> {
-        let name = |index| WorkerName { machine: machine.clone(), index };
-        let runs = self.sessions.range(name(0)..=name(u32::MAX));
-        runs.flat_map(|(_, runs)| runs.values().copied()).collect()
+    /// The connections of the machines whose heartbeats have stopped, and of their workers.
+    pub fn silent_conns(&self, now_ms: u64) -> Vec<ConnId> {
+        let is_silent = |node: &Node| now_ms - node.heard_ms >= self.timeouts.failure_ms();
+        let silent = self.nodes.iter().filter(|(_, node)| is_silent(node));
+        let conns = silent.flat_map(|(machine, node)| {
+            let name = |index| WorkerName { machine: machine.clone(), index };
+            let runs = self.sessions.range(name(0)..=name(u32::MAX));
+            node.conn.into_iter().chain(runs.flat_map(|(_, runs)| runs.values().copied()))
+        });
+        conns.collect()
     }
 
     /// How long a machine has not been heard, by this leader.
@@ -171,10 +231,14 @@ impl Registry {
     /// The worker of this name, if it is connected and so is a node that vouches for it, and it is
     /// not about to be restarted.
     pub fn usable(&self, name: &WorkerName) -> Option<&WorkerInfo> {
+        let is_used = |it: &WorkerInfo| self.used.contains_key(&(name.clone(), it.incarnation));
+        self.listed(name).filter(|worker| self.used.is_empty() || !is_used(worker))
+    }
+
+    fn listed(&self, name: &WorkerName) -> Option<&WorkerInfo> {
         let node = self.nodes.get(&name.machine).filter(|node| node.conn.is_some())?;
         let process = node.workers.iter().find(|process| process.index == name.index)?;
-        let worker = self.workers.get(self.sessions.get(name)?.get(&process.incarnation)?)?;
-        (!self.used.contains(worker)).then_some(worker)
+        self.workers.get(self.sessions.get(name)?.get(&process.incarnation)?)
     }
 
     /// One of a machine's usable workers.
@@ -185,8 +249,7 @@ impl Registry {
 
     /// The connected machines that run workers.
     pub fn worker_machines(&self) -> impl Iterator<Item = &MachineName> {
-        let has_workers = |node: &Node| node.conn.is_some() && !node.workers.is_empty();
-        self.nodes.iter().filter(move |(_, node)| has_workers(node)).map(|(machine, _)| machine)
+        self.connected_nodes().filter(|(_, node)| !node.workers.is_empty()).map(|(name, _)| name)
     }
 
     /// How many more machines may be quarantined for their own faults. If more than a third have
@@ -199,6 +262,11 @@ impl Registry {
     /// In order of name, so that one machine's workers get neighbouring partitions.
     pub fn all_usable(&self) -> impl Iterator<Item = &WorkerInfo> {
         self.sessions.keys().filter_map(|name| self.usable(name))
+    }
+
+    /// The usable workers that a job could ever be given, which are those that are not drained.
+    pub fn undrained(&self, state: &State) -> Vec<WorkerInfo> {
+        self.all_usable().filter(|it| !state.is_drained(&it.name.machine)).cloned().collect()
     }
 
     /// The workers that could take the place of one of a job's ranks: its spares, and then idle ones.
@@ -216,5 +284,48 @@ impl Registry {
             state.holder(name).is_none() && !state.excluded.contains_key(&name.machine)
         };
         self.sessions.keys().filter(is_free).filter_map(|name| self.usable(name))
+    }
+
+    /// Notes that `worker` has left a job with native code, unless a rollback has taken it back at
+    /// once. A worker that is not connected says so itself, in its next hello.
+    pub fn mark_used(&mut self, state: &State, worker: &WorkerInfo, job: JobId, now_ms: u64) {
+        let is_rank = state.live.get(&job).is_some_and(|job| job.allocation.rank(worker).is_some());
+        if !is_rank && self.session(worker).is_some() {
+            let used = Used { job, since_ms: now_ms, ordered_ms: None };
+            self.used.entry((worker.name.clone(), worker.incarnation)).or_insert(used);
+        }
+    }
+
+    /// Whether the successor of a used worker should connect at any moment.
+    pub fn expects_fresh_worker(&self, now_ms: u64) -> bool {
+        self.used.values().any(|used| now_ms < used.since_ms + RETURN_MS)
+    }
+
+    /// Orders the restart of used workers. Returns whether any worker has become usable.
+    pub fn restart_used_workers(&mut self, state: &State, now_ms: u64, out: &mut Output) -> bool {
+        let (mut all, mut has_freed) = (std::mem::take(&mut self.used), false);
+        all.retain(|(name, incarnation), used| {
+            let job = state.live.get(&used.job);
+            let Some(worker) = self.listed(name) else {
+                return now_ms < used.since_ms + RETURN_MS
+                    || self.sessions.get(name).is_some_and(|runs| runs.contains_key(incarnation));
+            };
+            let is_rank = job.is_some_and(|job| job.allocation.rank(worker).is_some());
+            if worker.incarnation != *incarnation || is_rank {
+                has_freed = true;
+                return false;
+            }
+            // A worker that a patch took out may still be writing its part of a checkpoint.
+            if job.is_none_or(|job| job.run.pending.is_none())
+                && now_ms >= used.since_ms + LINGER_MS
+                && used.ordered_ms.is_none_or(|then_ms| now_ms >= then_ms + REPEAT_MS)
+            {
+                used.ordered_ms = Some(now_ms);
+                self.tell_nodes(out, [(name.machine.clone(), ToNode::RestartWorker(*incarnation))]);
+            }
+            true
+        });
+        self.used = all;
+        has_freed
     }
 }

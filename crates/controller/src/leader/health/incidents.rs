@@ -1,30 +1,18 @@
 //! Quarantines the machines that cause rollbacks, or that keep checkpoints from being saved.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use stencil_protocol::MachineName;
+use stencil_protocol::words::list;
 
-use super::Health;
 use super::links::BrokenLinks;
+use super::{Health, Incident};
 use crate::State;
-use crate::leader::cluster::registry::Registry;
-use crate::leader::{Output, list};
+use crate::leader::{Clock, Output, Registry};
 use crate::state::{Op, Quarantine, QuarantineEnd};
 
 /// A machine that has caused this many rollbacks is flapping.
 const STRIKES_MAX: usize = 3;
-
-/// One rollback, and the machines that had a part in it.
-pub struct Incident {
-    pub at_ms: u64,
-    /// The machines whose workers were lost, or could not do their part.
-    pub culprits: BTreeSet<MachineName>,
-    /// Those of them that could not read the checkpoint. Finding that out can take 20 s, so
-    /// they get one chance fewer.
-    pub unrestored: BTreeSet<MachineName>,
-    /// The broken links between machines that were both alive, from the one that complained.
-    pub links: BTreeSet<(MachineName, MachineName)>,
-}
 
 /// What a rollback does about machines.
 #[derive(Default)]
@@ -80,6 +68,7 @@ impl Health {
         incident: Incident,
         mut actions: MachineActions,
         state: &State,
+        now: Clock,
         out: &mut Output,
     ) {
         for machine in actions.cleared {
@@ -95,7 +84,7 @@ impl Health {
             // A drained machine stays drained, so a probation of it would never end.
             let until = match actions.cut_off.remove(&machine) {
                 Some(peers) if !state.is_drained(&machine) => self.cut_off(&machine, peers, now_ms),
-                _ => QuarantineEnd::Time { wall_ms: out.wall_ms + self.tolerances.quarantine_ms },
+                _ => QuarantineEnd::Time { wall_ms: now.wall_ms + self.tolerances.quarantine_ms },
             };
             out.propose(Op::Quarantine(machine, Quarantine { reason, until }));
         }
@@ -105,17 +94,18 @@ impl Health {
     /// checkpoint can be saved while it has work.
     pub fn quarantine_unreachable(
         &self,
-        machine: MachineName,
+        machine: &MachineName,
         state: &State,
         registry: &Registry,
+        now: Clock,
         out: &mut Output,
     ) {
         let excluded = &state.excluded;
-        if !excluded.contains_key(&machine) && registry.node_conns().len() > excluded.len() + 3 {
+        if !excluded.contains_key(machine) && registry.node_conns().len() > excluded.len() + 3 {
             let reason = "its checkpoints reach no other machine's store".into();
-            let wall_ms = out.wall_ms + self.tolerances.quarantine_ms;
+            let wall_ms = now.wall_ms + self.tolerances.quarantine_ms;
             let until = QuarantineEnd::Time { wall_ms };
-            out.propose(Op::Quarantine(machine, Quarantine { reason, until }));
+            out.propose(Op::Quarantine(machine.clone(), Quarantine { reason, until }));
         }
     }
 

@@ -14,15 +14,27 @@ mod links;
 mod machine;
 mod quarantine;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stencil_protocol::{MachineName, Timeouts};
 
-pub(super) use self::incidents::{Incident, MachineActions};
+pub(super) use self::incidents::MachineActions;
 use self::machine::MachineRecord;
 pub(super) use self::quarantine::{JobNeeds, Review};
 use super::Proposal;
 use super::tolerances::Tolerances;
+
+/// One rollback, and the machines that had a part in it.
+pub(super) struct Incident {
+    pub at_ms: u64,
+    /// The machines whose workers were lost, or could not do their part.
+    pub culprits: BTreeSet<MachineName>,
+    /// Those of them that could not read the checkpoint. Finding that out can take 20 s, so
+    /// they get one chance fewer.
+    pub unrestored: BTreeSet<MachineName>,
+    /// The broken links between machines that were both alive, from the one that complained.
+    pub links: BTreeSet<(MachineName, MachineName)>,
+}
 
 /// What this leader has seen of the machines' health.
 #[derive(Default)]

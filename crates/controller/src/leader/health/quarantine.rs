@@ -6,8 +6,7 @@ use stencil_protocol::{JobId, MachineName};
 use super::Health;
 use super::machine::STUTTER_WINDOWS;
 use crate::State;
-use crate::leader::Output;
-use crate::leader::cluster::registry::Registry;
+use crate::leader::{Clock, Output, Registry};
 use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
 
 /// A machine stutters if it loses this share of its time, beyond what a typical machine loses.
@@ -26,40 +25,40 @@ pub struct JobNeeds {
     pub lacks_workers: bool,
 }
 
-/// What one review reads, and where its proposals and messages go.
+/// What one review reads.
+#[derive(Clone, Copy)]
 pub struct Review<'a> {
     pub state: &'a State,
     pub registry: &'a Registry,
     pub needs: &'a dyn Fn(JobId) -> JobNeeds,
-    pub out: &'a mut Output,
-    pub now_ms: u64,
+    pub now: Clock,
 }
 
 impl Health {
     /// Quarantines or readmits at most one machine, since each decision bears on the next.
-    pub fn review(&mut self, mut review: Review) {
-        let Review { registry, now_ms, .. } = review;
+    pub fn review(&mut self, review: Review, out: &mut Output) {
+        let Review { registry, now, .. } = review;
         // A node that is held up by itself holds no job up. Its workers' answers show that.
         for (machine, record) in &mut self.machines {
-            if record.take_ping(self.tolerances.gap_allowance_ms, now_ms)
+            if record.take_ping(self.tolerances.gap_allowance_ms, now.ms)
                 && let Some(worker) = registry.usable_on(machine)
             {
-                registry.tell_worker(review.out, worker, ToWorker::Ping);
+                registry.tell_worker(out, worker, ToWorker::Ping);
             }
         }
-        if !review.out.is_applied(self.proposal) || now_ms < self.next_review_ms {
+        if !out.is_applied(self.proposal) || now.ms < self.next_review_ms {
             return;
         }
-        self.next_review_ms = now_ms + self.tolerances.link_test_every_ms;
-        if let Some(op) = self.readmission(&mut review).or_else(|| self.eviction(&review)) {
-            (self.proposal, self.next_review_ms) = (review.out.propose(op), now_ms);
+        self.next_review_ms = now.ms + self.tolerances.link_test_every_ms;
+        if let Some(op) = self.readmission(review, out).or_else(|| self.eviction(review)) {
+            (self.proposal, self.next_review_ms) = (out.propose(op), now.ms);
         }
     }
 
     /// Quarantines the worst stuttering machine whose jobs would be faster without it. Its
     /// partitions then move off it with no rollback.
-    fn eviction(&mut self, review: &Review) -> Option<Op> {
-        let Review { state, registry, now_ms, .. } = *review;
+    fn eviction(&mut self, review: Review) -> Option<Op> {
+        let Review { state, registry, now, .. } = review;
         let is_worth_evicting = |&(machine, lost): &(&MachineName, f64)| {
             let hosted = state.live.values().filter(|job| job.allocation.has_ranks_on(machine));
             let costs = hosted.map(|job| cost_of_losing(machine, job, review));
@@ -72,15 +71,15 @@ impl Health {
         let worst = losses.into_iter().rfind(is_worth_evicting);
         let (machine, lost) = worst.filter(|_| registry.quarantine_room(state) > 0)?;
         let reason = format!("it keeps stalling, for {:.0}% of the time", lost * 100.0);
-        let healthy_ms = self.begin_probation(machine, now_ms);
+        let healthy_ms = self.begin_probation(machine, now.ms);
         let until = QuarantineEnd::Probation { healthy_ms, peers: Vec::new() };
         Some(Op::Quarantine(machine.clone(), Quarantine { reason, until }))
     }
 
     /// Tests the machines that are on probation, and finds a quarantine that should end.
-    fn readmission(&mut self, review: &mut Review) -> Option<Op> {
-        let Review { state, registry, needs, now_ms, .. } = *review;
-        if state.excluded.is_empty() || now_ms <= self.tolerances.reconnection_ms {
+    fn readmission(&mut self, review: Review, out: &mut Output) -> Option<Op> {
+        let Review { state, registry, needs, now, .. } = review;
+        if state.excluded.is_empty() || now.ms <= self.tolerances.reconnection_ms {
             return None;
         }
         // A queued job counts only if none is running, since it may just be waiting its turn.
@@ -90,8 +89,7 @@ impl Health {
             registry.all_usable().all(|it| state.excluded.contains_key(&it.name.machine))
                 || state.live.values().any(is_short);
         // An end that is too far off was set by a clock that was ahead of this one.
-        let to_come =
-            review.out.wall_ms + 1..review.out.wall_ms + 2 * self.tolerances.quarantine_ms;
+        let to_come = now.wall_ms + 1..now.wall_ms + 2 * self.tolerances.quarantine_ms;
         let mut unsteady = self.excess_losses(1, review);
         unsteady.retain(|(_, lost)| *lost >= STEADY_SHARE_MAX);
         for (machine, exclusion) in &state.excluded {
@@ -101,16 +99,16 @@ impl Health {
                     (!to_come.contains(wall_ms)).then_some("its quarantine has run out")
                 }
                 QuarantineEnd::Probation { healthy_ms, peers } => {
-                    let is_healthy = self.test_links(machine, peers, review)
+                    let is_healthy = self.test_links(machine, peers, review, out)
                         && unsteady.iter().all(|(other, _)| *other != machine);
-                    let so_far_ms = self.record_of(machine).observe_probation(is_healthy, now_ms);
+                    let so_far_ms = self.record_of(machine).observe_probation(is_healthy, now.ms);
                     (so_far_ms >= *healthy_ms).then_some("it is healthy again")
                 }
             };
             if let Some(reason) =
                 ended.or(is_needed.then_some("a job has too few workers without it"))
             {
-                self.on_readmitted(machine, now_ms);
+                self.on_readmitted(machine, now.ms);
                 return Some(Op::Readmit { machine: machine.clone(), reason: reason.into() });
             }
         }
@@ -133,25 +131,26 @@ impl Health {
         &self,
         machine: &MachineName,
         peers: &[MachineName],
-        review: &mut Review,
+        review: Review,
+        out: &mut Output,
     ) -> bool {
-        let Review { state, registry, now_ms, .. } = *review;
+        let Review { state, registry, now, .. } = review;
         let Some(own) = registry.usable_on(machine) else { return false };
         let peers = peers.iter().filter(|peer| !state.excluded.contains_key(peer));
         let mut all_work = true;
         for other in peers.filter_map(|peer| registry.usable_on(peer)).take(TESTED_PEERS_MAX) {
-            registry.tell_worker(review.out, own, ToWorker::TestLink { address: other.address });
-            registry.tell_worker(review.out, other, ToWorker::TestLink { address: own.address });
-            all_work &= self.link_works(machine, &other.name.machine, now_ms);
+            registry.tell_worker(out, own, ToWorker::TestLink { address: other.address });
+            registry.tell_worker(out, other, ToWorker::TestLink { address: own.address });
+            all_work &= self.link_works(machine, &other.name.machine, now.ms);
         }
         all_work
     }
 
     /// The share of time that each machine with workers has lost in all of the latest few `windows`,
     /// in rising order. What a typical machine loses is held against none.
-    fn excess_losses<'a>(&self, windows: u64, review: &Review<'a>) -> Vec<(&'a MachineName, f64)> {
-        let Review { registry, now_ms, .. } = *review;
-        let lost = |name| self.machines[name].lost_share(windows, now_ms, &self.tolerances);
+    fn excess_losses<'a>(&self, windows: u64, review: Review<'a>) -> Vec<(&'a MachineName, f64)> {
+        let Review { registry, now, .. } = review;
+        let lost = |name| self.machines[name].lost_share(windows, now.ms, &self.tolerances);
         let mut shares: Vec<_> = registry.worker_machines().map(|it| (it, lost(it))).collect();
         shares.sort_by(|a, b| a.1.total_cmp(&b.1));
         let median = shares.get(shares.len().saturating_sub(1) / 2).map_or(0.0, |median| median.1);
@@ -162,8 +161,8 @@ impl Health {
 
 /// The share of its speed that a job would lose with a machine's cores, after replacements. It is
 /// all of it if the job would not fit in the memory that is left.
-fn cost_of_losing(machine: &MachineName, job: &Job, review: &Review) -> f64 {
-    let Review { state, registry, needs, .. } = *review;
+fn cost_of_losing(machine: &MachineName, job: &Job, review: Review) -> f64 {
+    let Review { state, registry, needs, .. } = review;
     let stays = |worker: &&WorkerInfo| {
         worker.name.machine != *machine && !state.excluded.contains_key(&worker.name.machine)
     };

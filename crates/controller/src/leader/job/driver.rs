@@ -2,36 +2,47 @@
 
 use std::collections::VecDeque;
 
-use stencil_model::{Failure, Statement, StatementId, ValueId};
-use stencil_protocol::client::{
-    FromDriver, Opened, Progress, RUN_AHEAD_MAX, Refusal, Reply, RetryKey, ToDriver,
-};
+use bytes::Bytes;
+use stencil_checkpoint::Inventory;
+use stencil_model::{Iteration, Failure, Statement, StatementId, ValueId};
+use stencil_protocol::client::*;
+use stencil_protocol::{PackId, encoded_len};
 
+use super::driver_absence::DriverAbsence;
 use super::fetch::Fetching;
-use super::notices::Topic;
-use crate::leader::checkpoint::record::Reading;
-use crate::leader::{JobCoordinator, Leader, Proposal, Scene};
+use super::reading::Reading;
+use super::{Notices, Ranks, Topic};
+use crate::leader::{Clock, Output, Proposal, Registry, limits};
 use crate::state::{Fetch, Job, JobOp};
 use crate::{Action, ConnId, State, TICK_MS};
-use stencil_protocol::encoded_len;
 
 /// Reading stops while this much of a driver's input is not yet logged, or not yet committed.
 const UNLOGGED_BYTES_MAX: usize = 32 << 20;
 const UNCOMMITTED_BYTES_MAX: u64 = 256 << 20;
-/// It also stops once this much awaits a checkpoint.
-const HISTORY_BYTES_MAX: u64 = 1 << 30;
-/// And once this much of the record is in the controllers, and not yet in the stores.
+/// It also stops once this much of the record is in the controllers, and not yet in the stores.
 const UNSTORED_RECORD_BYTES_MAX: u64 = 64 << 20;
 const VALUES_PER_MESSAGE: usize = 1 << 16;
 
+/// The leader's side of a job's driver, whether or not that is connected.
+#[derive(Default)]
+pub struct Driver {
+    session: Option<Session>,
+    absence: DriverAbsence,
+    /// How many sessions have ended because another driver took the job over.
+    takeovers: u64,
+    /// As the driver last said. It is only shown, so it is not logged.
+    expected_iterations: Option<Iteration>,
+}
+
 /// One connection from a job's driver.
-pub struct Session {
-    pub conn: ConnId,
-    pub key: RetryKey,
-    pub fetch: Option<Fetching>,
-    pub reading: Option<Reading>,
+#[derive(Default)]
+struct Session {
+    conn: ConnId,
+    key: RetryKey,
+    fetch: Option<Fetching>,
+    reading: Option<Reading>,
     /// The value for which the driver last said that it waits.
-    pub awaited: Option<ValueId>,
+    awaited: Option<ValueId>,
     /// The next value to send. Nothing is sent before the driver says.
     watch: Option<ValueId>,
     /// Statements to propose together at the next poll, and the id of the first.
@@ -46,84 +57,125 @@ pub struct Session {
     throttled: bool,
 }
 
-impl Leader {
-    pub fn on_driver(&mut self, state: &State, conn: ConnId, message: FromDriver) {
-        self.unsettled = true;
-        let taken = self.drivers.get(&conn).copied().and_then(|id| {
-            self.coordinate(state, id, |job, scene| job.on_driver(scene, conn, message))
-        });
-        if taken != Some(true) {
-            self.hang_up(state, conn);
-        }
+impl Driver {
+    pub fn expected_iterations(&self) -> Option<Iteration> {
+        self.expected_iterations
     }
-}
 
-impl JobCoordinator {
+    pub fn conn(&self) -> Option<ConnId> {
+        self.session.as_ref().map(|session| session.conn)
+    }
+
+    pub fn takeovers(&self) -> u64 {
+        self.takeovers
+    }
+
+    /// The value for which the driver last said that it waits.
+    pub fn awaited(&self) -> Option<ValueId> {
+        self.session.as_ref()?.awaited
+    }
+
+    /// The driver's fetch, until it is answered.
+    pub fn fetching(&mut self) -> Option<&mut Fetching> {
+        self.session.as_mut()?.fetch.as_mut()
+    }
+
+    pub fn absence(&self) -> &DriverAbsence {
+        &self.absence
+    }
+
     /// Makes this connection the driver's, in place of any other.
-    pub fn attach_driver(&mut self, scene: &mut Scene, conn: ConnId, key: RetryKey) {
-        self.dismiss_replaced_driver(scene);
-        self.driver.take().into_iter().for_each(|earlier| scene.out.close(earlier.conn));
-        self.notices.repeat_all();
-        self.driver = Some(Session {
-            conn,
-            key,
-            fetch: None,
-            reading: None,
-            awaited: None,
-            watch: None,
-            issued: Default::default(),
-            unlogged: VecDeque::new(),
-            told: None,
-            told_ms: 0,
-            told_resources: false,
-            told_end: false,
-            throttled: false,
-        });
-        let (job, builtins) = (scene.job, scene.registry.builtins.clone());
+    pub fn attach(
+        &mut self,
+        job: &Job,
+        conn: ConnId,
+        key: RetryKey,
+        registry: &Registry,
+        now: Clock,
+        out: &mut Output,
+    ) {
+        self.dismiss_if_replaced(job, out);
+        if let Some(earlier) = self.session.replace(Session { conn, key, ..Session::default() }) {
+            out.close(earlier.conn);
+        }
         let opened = Opened {
             job: job.id,
             past: job.past().into(),
-            builtins,
+            builtins: registry.builtins(),
             auto_tiles: job.history.head_structure.schema().auto_tiles().map(<[_]>::to_vec),
-            timeouts: scene.timeouts,
+            timeouts: now.timeouts,
         };
-        scene.out.reply(conn, Reply::Opened(opened));
+        out.reply(conn, Reply::Opened(opened));
     }
 
-    pub fn dismiss_driver(&mut self, scene: &mut Scene, last_word: ToDriver) {
-        if let Some(session) = self.driver.take() {
-            scene.out.tell_driver(session.conn, last_word);
-            scene.out.close(session.conn);
+    /// Ends the session, if it is that of the driver with this key.
+    pub fn turn_away(&mut self, key: RetryKey, refusal: Refusal, out: &mut Output) {
+        if let Some(session) = self.session.take_if(|session| session.key == key) {
+            out.tell_driver(session.conn, ToDriver::Refused(refusal));
+            out.close(session.conn);
         }
     }
 
-    /// Whether the driver must wait for a checkpoint to shorten the history. A job that has never
-    /// saved one, and whose few machines cannot even store a provisional one, would wait for ever.
-    fn is_history_full(&self, job: &Job) -> bool {
-        job.history.bytes() > HISTORY_BYTES_MAX
-            && (job.replicated_checkpoint().is_some() || !self.checkpoints.are_hopeless())
-    }
-
-    /// What it sent before it hung up is still logged.
-    pub fn on_driver_closed(&mut self, scene: &mut Scene, conn: ConnId) {
-        if self.driver.as_ref().is_some_and(|session| session.conn == conn) {
-            self.log_statements(scene);
+    /// What a driver sent before it hung up is still logged, unless its job is forgotten.
+    pub fn on_closed(&mut self, job: Option<&Job>, conn: ConnId, out: &mut Output) {
+        if self.conn() == Some(conn) {
+            job.inspect(|job| self.log_statements(job, out));
+            self.session = None;
         }
     }
 
-    pub fn log_statements(&mut self, scene: &mut Scene) {
-        let is_history_full = self.is_history_full(scene.job);
-        self.dismiss_replaced_driver(scene);
-        let (Some(session), job) = (&mut self.driver, scene.job) else { return };
-        while session.unlogged.pop_front_if(|issue| scene.out.is_applied(issue.0)).is_some() {}
-        let (first, statements) = std::mem::take(&mut session.issued);
-        if !statements.is_empty() && job.outcome.is_none() {
-            let bytes = encoded_len(&statements);
-            let issue = JobOp::Issue { key: session.key, first, statements };
-            session.unlogged.push_back((scene.out.propose_for_job(job, issue), bytes));
+    /// Notes that a message has come on `conn`. Returns whether that is still the driver's.
+    pub fn hear(&mut self, job: &Job, conn: ConnId, now_ms: u64, out: &mut Output) -> bool {
+        self.dismiss_if_replaced(job, out);
+        let is_driver = self.conn() == Some(conn);
+        if is_driver {
+            self.absence.on_heard(now_ms);
         }
-        let head = job.history.head;
-        let record = &job.history.record;
+        is_driver
+    }
+
+    pub fn on_message(&mut self, job: &Job, message: FromDriver, now_ms: u64, out: &mut Output) {
+        let Some(session) = &mut self.session else { return };
+        match message {
+            FromDriver::Await { value } => session.awaited = Some(value),
+            FromDriver::Watch(value) => (session.watch, session.told) = (Some(value), None),
+            FromDriver::Issue(first, mut statements) => {
+                let (start, waiting) = &mut session.issued;
+                if start.0.checked_add(waiting.len() as u64) == Some(first.0) {
+                    waiting.append(&mut statements);
+                } else {
+                    session.log_statements(job, out);
+                    session.issued = (first, statements);
+                }
+            }
+            FromDriver::Fetch { after, field, partitions } => {
+                session.fetch =
+                    Some(Fetching::new(session.conn, Fetch { after, field, partitions }));
+            }
+            FromDriver::Taken(parts) => session.fetch.iter_mut().for_each(|f| f.on_taken(parts)),
+            FromDriver::ReadRecord(offset) => {
+                session.reading = Some(Reading::new(session.conn, offset, now_ms));
+            }
+            FromDriver::Fail(why) => {
+                session.log_statements(job, out);
+                out.propose_for_job(job, JobOp::Fail(Failure::Driver(limits::shorten(why))));
+            }
+            FromDriver::Heartbeat { expected } => self.expected_iterations = expected,
+            FromDriver::Page { .. } | FromDriver::AskTraffic => {}
+        }
+    }
+
+    /// Proposes the statements that have come since the last call.
+    pub fn log_statements(&mut self, job: &Job, out: &mut Output) {
+        self.dismiss_if_replaced(job, out);
+        self.session.iter_mut().for_each(|session| session.log_statements(job, out));
+    }
+
+    /// Stops reading from a driver that is too far ahead, and resumes once it is not.
+    pub fn throttle(&mut self, job: &Job, is_history_full: bool, now_ms: u64, out: &mut Output) {
+        let Some(session) = &mut self.session else { return };
+        while session.unlogged.pop_front_if(|issue| out.is_applied(issue.0)).is_some() {}
+        let (head, record) = (job.history.head, &job.history.record);
         let unstored = head.record.saturating_sub(record.stored_pages() * record.page_bytes());
         let full = session.unlogged.iter().map(|issue| issue.1).sum::<usize>() > UNLOGGED_BYTES_MAX
             || is_history_full
@@ -134,144 +186,137 @@ impl JobCoordinator {
         let full = full && job.outcome.is_none();
         if full {
             // Its heartbeats are not being read.
-            self.driver_absence.on_heard(scene.now_ms);
+            self.absence.on_heard(now_ms);
         }
         if std::mem::replace(&mut session.throttled, full) != full {
-            scene.out.actions.push_back(Action::Throttle(session.conn, full));
+            out.push(Action::Throttle(session.conn, full));
         }
     }
 
-    pub fn reconcile_record(&mut self, scene: &mut Scene) {
-        self.archiver.poll(scene);
-        if self.has_heard_all(scene) {
-            self.page_repair.poll(scene, self.driver.as_ref().map(|session| session.conn));
-        }
-        let reading = self.driver.as_mut().map(|session| &mut session.reading);
-        let is_stuck = reading.is_some_and(|reading| {
-            reading.take_if(|reading| reading.poll(scene));
-            reading.as_ref().is_some_and(|reading| reading.is_stuck(scene))
-        });
-        if is_stuck && scene.job.outcome.is_some() {
+    /// Serves the driver's request for the record. Returns what to tell it if the page is nowhere.
+    pub fn read_record(
+        &mut self,
+        job: &Job,
+        inventory: &Inventory,
+        registry: &Registry,
+        now: Clock,
+        out: &mut Output,
+    ) -> Option<&'static str> {
+        let Session { reading, key, .. } = self.session.as_mut()?;
+        reading.take_if(|reading| reading.poll(job, inventory, registry, now, out));
+        let key = reading.as_ref()?.is_stuck(now).then_some(*key)?;
+        if job.outcome.is_some() {
             // The pages of a job that has ended are deleted as soon as its driver is not connected.
-            let refusal = Refusal::Ended(scene.job.spec.name.clone());
-            return self.dismiss_driver(scene, ToDriver::Refused(refusal));
+            self.turn_away(key, Refusal::Ended(job.spec.name.clone()), out);
+            return None;
         }
-        let missing = "the driver waits for a part of the job's record that no connected machine \
-                       has; bring back the machines that are away. If their disks are lost, this job \
-                       cannot be continued: resume from an export that was made before, or start again";
-        let late = "the machines' disks do not take the job's record, and the driver will be held \
-                    back until they do; free some space, or declare the driver's state so that old \
-                    fetches need not be kept";
-        let text = is_stuck.then_some(missing).or(self.archiver.is_late().then_some(late));
-        self.notices.set(Topic::Record, text);
+        Some(
+            "the driver waits for a part of the job's record that no connected machine has; bring back \
+             the machines that are away. If their disks are lost, this job cannot be continued: resume \
+             from an export that was made before, or start again",
+        )
     }
 
-    pub fn report_progress(&mut self, scene: &mut Scene) {
-        let job = scene.job;
-        let unsaved = job.why_not_saved().or(self.checkpoints.why_impossible());
-        self.notices.set(Topic::Checkpoints, unsaved);
-        // It stands from the first hold on, so that a driver hears it once.
-        if let Some(hold) = self.checkpoints.why_held(job) {
-            self.notices.set(Topic::Cap, Some(&hold));
+    /// Takes a page of the record that a store has read.
+    pub fn on_page(&mut self, job: &Job, pack: PackId, page: &Bytes, out: &mut Output) {
+        if let Some(session) = &mut self.session {
+            session.reading.take_if(|reading| reading.on_page(job, out, pack, page));
         }
+    }
+
+    pub fn serve_fetch(&mut self, job: &Job, ranks: &mut Ranks, out: &mut Output) {
+        if let Some(Session { fetch, key, .. }) = &mut self.session {
+            fetch.take_if(|fetch| fetch.poll(job, *key, ranks, out));
+        }
+    }
+
+    /// Suspends the job if its driver is gone, and wakes it when one is back.
+    pub fn review_absence(
+        &mut self,
+        state: &State,
+        job: &Job,
+        can_save: bool,
+        inventory: &Inventory,
+        now: Clock,
+        out: &mut Output,
+    ) {
+        if let Some(silence_ms) = self.absence.review(job, self.session.is_some(), now, out) {
+            let can_restore = inventory.can_restore(&job.manifest);
+            self.absence.suspend(state, job, silence_ms, can_save, can_restore, out);
+        }
+    }
+
+    /// Tells the driver what is new: notices, values, progress and the job's end.
+    pub fn report(
+        &mut self,
+        state: &State,
+        job: &Job,
+        notices: &mut Notices,
+        registry: &Registry,
+        now: Clock,
+        out: &mut Output,
+    ) {
         if job.exports.is_importing {
             let text = "the job waits for its export's record to be read onto three machines";
-            self.notices.set(Topic::Workers, Some(text));
+            notices.set(Topic::Workers, Some(text));
         }
-        let overfull = "the driver is held back until a checkpoint is saved, since the controllers \
-                        hold 1 GiB of its statements";
-        self.notices.set(Topic::History, self.is_history_full(job).then_some(overfull));
-        let Some(session) = &mut self.driver else { return };
+        let Some(session) = &mut self.session else { return };
         let Some(next_value) = &mut session.watch else { return };
-        for text in self.notices.take_unheard() {
-            scene.out.tell_driver(session.conn, ToDriver::Notice(text));
+        for text in notices.take_unheard() {
+            out.tell_driver(session.conn, ToDriver::Notice(text));
         }
         if !session.told_resources && job.allocation.staying().next().is_some() {
             session.told_resources = true;
-            let resources =
-                scene.registry.resources(job.allocation.staying().map(|(_, worker)| worker));
-            scene.out.tell_driver(session.conn, ToDriver::Resources(resources));
+            let resources = registry.resources(job.allocation.staying().map(|(_, worker)| worker));
+            out.tell_driver(session.conn, ToDriver::Resources(resources));
         }
         let news = (job.history.head.statement, job.committed.statement, job.allocation.cores);
         let mut due = session.told.replace(news) != Some(news)
-            || scene.now_ms >= session.told_ms + scene.timeouts.heartbeat_ms() - TICK_MS;
+            || now.ms >= session.told_ms + now.timeouts.heartbeat_ms() - TICK_MS;
         while due {
             let values = job.history.values.iter_from(next_value.0).take(VALUES_PER_MESSAGE);
             let (first_value, values) = (*next_value, values.copied().collect::<Vec<_>>());
             next_value.0 += values.len() as u64;
-            (due, session.told_ms) = (values.len() == VALUES_PER_MESSAGE, scene.now_ms);
+            (due, session.told_ms) = (values.len() == VALUES_PER_MESSAGE, now.ms);
             let ((accepted, committed, cores), iterations) = (news, job.committed.iteration);
             // A statement counts as committed only once the driver has its values.
             let committed = if due { StatementId(0) } else { committed };
             let progress = Progress { accepted, committed, iterations, first_value, values, cores };
-            scene.out.tell_driver(session.conn, ToDriver::Progress(progress));
+            out.tell_driver(session.conn, ToDriver::Progress(progress));
         }
         if let Some(outcome) = &job.outcome
             && !std::mem::replace(&mut session.told_end, true)
         {
-            if let Some(shelved) = scene.state.shelved(job.id) {
+            if let Some(shelved) = state.shelved(job.id) {
                 let (name, iteration) = (&job.spec.name, shelved.history.base.iteration);
                 let text = format!(
                     "the checkpoint of iteration {iteration} is kept: to go on from it, run \
                      `stencil retry {name}` and then the driver; `stencil export {name} DIR` writes it \
                      to a folder, and `stencil cancel {name}` frees it"
                 );
-                scene.out.tell_driver(session.conn, ToDriver::Notice(text));
+                out.tell_driver(session.conn, ToDriver::Notice(text));
             }
-            scene.out.tell_driver(session.conn, ToDriver::Ended(outcome.clone()));
+            out.tell_driver(session.conn, ToDriver::Ended(outcome.clone()));
         }
     }
 
-    /// Returns false if the connection is not the driver's.
-    fn on_driver(&mut self, scene: &mut Scene, conn: ConnId, message: FromDriver) -> bool {
-        self.dismiss_replaced_driver(scene);
-        let Some(session) = self.driver.as_mut().filter(|session| session.conn == conn) else {
-            return false;
-        };
-        self.driver_absence.on_heard(scene.now_ms);
-        match message {
-            FromDriver::Heartbeat { expected } => self.expected_iterations = expected,
-            FromDriver::Await { value } => session.awaited = Some(value),
-            FromDriver::Watch(value) => (session.watch, session.told) = (Some(value), None),
-            FromDriver::Issue(first, mut statements) => {
-                let (start, waiting) = &mut session.issued;
-                if start.0.checked_add(waiting.len() as u64) == Some(first.0) {
-                    waiting.append(&mut statements);
-                } else {
-                    self.log_statements(scene);
-                    self.driver
-                        .iter_mut()
-                        .for_each(|s| s.issued = (first, std::mem::take(&mut statements)));
-                }
-            }
-            FromDriver::Fetch { after, field, partitions } => {
-                session.fetch = Some(Fetching::new(Fetch { after, field, partitions }));
-            }
-            FromDriver::Taken(parts) => session.fetch.iter_mut().for_each(|f| f.on_taken(parts)),
-            FromDriver::ReadRecord(offset) => {
-                session.reading = Some(Reading::new(conn, offset, scene.now_ms));
-            }
-            FromDriver::Page { number, bytes } => {
-                self.page_repair.on_copy(scene.job, number, bytes)
-            }
-            FromDriver::Fail(why) => {
-                self.log_statements(scene);
-                let failure = Failure::Driver(crate::leader::limits::shorten(why));
-                scene.out.propose_for_job(scene.job, JobOp::Fail(failure));
-            }
-            FromDriver::AskTraffic => {
-                let traffic = self.traffic(scene.job, scene.out);
-                scene.out.tell_driver(conn, ToDriver::Traffic(traffic));
-            }
+    fn dismiss_if_replaced(&mut self, job: &Job, out: &mut Output) {
+        if let Some(key) =
+            self.session.as_ref().map(|it| it.key).filter(|&it| !job.is_driven_by(it))
+        {
+            self.takeovers += 1;
+            self.turn_away(key, Refusal::Replaced(job.spec.name.clone()), out);
         }
-        true
     }
+}
 
-    fn dismiss_replaced_driver(&mut self, scene: &mut Scene) {
-        if self.driver.as_ref().is_some_and(|session| !scene.job.is_driven_by(session.key)) {
-            self.hosting.displaced = true;
-            let refusal = Refusal::Replaced(scene.job.spec.name.clone());
-            self.dismiss_driver(scene, ToDriver::Refused(refusal));
+impl Session {
+    fn log_statements(&mut self, job: &Job, out: &mut Output) {
+        let (first, statements) = std::mem::take(&mut self.issued);
+        if !statements.is_empty() && job.outcome.is_none() {
+            let bytes = encoded_len(&statements);
+            let issue = JobOp::Issue { key: self.key, first, statements };
+            self.unlogged.push_back((out.propose_for_job(job, issue), bytes));
         }
     }
 }

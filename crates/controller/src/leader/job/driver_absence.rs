@@ -3,7 +3,8 @@
 use stencil_model::StatementId;
 use stencil_protocol::client::DRIVER_GRACE_DEFAULT_MS;
 
-use crate::leader::{Proposal, Scene};
+use crate::State;
+use crate::leader::{Clock, Output, Proposal};
 use crate::state::{Job, JobOp};
 
 /// Watches one job's driver. A driver that is frozen counts as gone, like one that has hung up.
@@ -35,41 +36,67 @@ impl DriverAbsence {
         )
     }
 
-    /// `is_connected` is about the driver, and `can_save` says whether a checkpoint can be expected.
-    pub fn review(&mut self, scene: &mut Scene, is_connected: bool, can_save: bool) {
-        let (job, now_ms) = (scene.job, scene.now_ms);
-        if job.driver.is_none() || !scene.out.is_applied(self.proposal) {
-            return;
+    /// Wakes a suspended job whose driver is back. Returns for how long the driver has been gone, if it
+    /// is time to consider suspending the job.
+    pub fn review(
+        &mut self,
+        job: &Job,
+        is_connected: bool,
+        now: Clock,
+        out: &mut Output,
+    ) -> Option<u64> {
+        if job.driver.is_none() || !out.is_applied(self.proposal) {
+            return None;
         }
         // However short the grace period, it outlasts a failover.
         let grace_ms = job.spec.driver_grace_ms.unwrap_or(DRIVER_GRACE_DEFAULT_MS);
-        let silence_ms = now_ms - *self.heard_ms.get_or_insert(now_ms);
-        if silence_ms < grace_ms.max(scene.timeouts.failure_ms()) || job.history.finished {
+        let silence_ms = now.ms - *self.heard_ms.get_or_insert(now.ms);
+        if silence_ms < grace_ms.max(now.timeouts.failure_ms()) || job.history.finished {
             self.goal = None;
             if job.is_suspended && (is_connected || job.history.finished) {
-                self.proposal = scene.out.propose_for_job(job, JobOp::Wake);
+                self.proposal = out.propose_for_job(job, JobOp::Wake);
             }
-            return;
+            return None;
         }
-        if job.is_suspended || now_ms < self.next_look_ms {
-            return;
+        if job.is_suspended || now.ms < self.next_look_ms {
+            return None;
         }
-        self.next_look_ms = now_ms + scene.timeouts.heartbeat_ms();
+        self.next_look_ms = now.ms + now.timeouts.heartbeat_ms();
         self.goal.get_or_insert(job.committed.statement);
-        if let Some(state) = self.state_at_suspension(scene, can_save) {
-            let reason = format!("its driver has been gone for {} s; {state}", silence_ms / 1000);
-            self.proposal = scene.out.propose_for_job(job, JobOp::Suspend { reason });
+        Some(silence_ms)
+    }
+
+    /// Suspends the job, unless that would lose work for no gain. `can_save` says whether a checkpoint
+    /// can be expected.
+    pub fn suspend(
+        &mut self,
+        state: &State,
+        job: &Job,
+        silence_ms: u64,
+        can_save: bool,
+        can_restore: bool,
+        out: &mut Output,
+    ) {
+        if let Some(fate) = self.fate_of_work(state, job, can_save, can_restore) {
+            let reason = format!("its driver has been gone for {} s; {fate}", silence_ms / 1000);
+            self.proposal = out.propose_for_job(job, JobOp::Suspend { reason });
         }
     }
 
     /// What would become of the job's work if it were suspended now, or `None` if it should not be.
-    fn state_at_suspension(&self, scene: &Scene, can_save: bool) -> Option<String> {
-        let (job, iteration) = (scene.job, scene.job.history.base.iteration);
+    fn fate_of_work(
+        &self,
+        state: &State,
+        job: &Job,
+        can_save: bool,
+        can_restore: bool,
+    ) -> Option<String> {
+        let iteration = job.history.base.iteration;
         if !job.started || !job.run.placed {
             return Some("it had nothing on workers".into());
         }
         // Workers that hold the only copy of a partition are never released.
-        if !scene.can_roll_back() && job.waiting.is_empty() {
+        if !can_restore && job.waiting.is_empty() {
             return None;
         }
         if !self.wants_checkpoint(job) && job.saved.as_ref().is_none_or(|it| !it.is_provisional) {
@@ -78,7 +105,7 @@ impl DriverAbsence {
         // Unsaved work can be done again, but that is worth it only if the workers are wanted.
         let is_queued =
             |other: &Job| !other.started && !other.is_suspended && other.driver.is_some();
-        (!can_save && scene.state.live.values().any(is_queued)).then(|| {
+        (!can_save && state.live.values().any(is_queued)).then(|| {
             format!(
                 "no checkpoint could be saved and another job needs its workers, so it will repeat \
                  its work from iteration {iteration}"

@@ -9,8 +9,10 @@ use stencil_protocol::node::{DriverEnd, ToNode};
 use stencil_protocol::record::DIVERGED;
 use stencil_protocol::status::ScriptState;
 
-use crate::leader::{JobCoordinator, Proposal, Scene};
-use crate::state::{JobOp, Op};
+use super::Driver;
+use crate::State;
+use crate::leader::{Output, Proposal, Registry};
+use crate::state::{Job, JobOp, Op};
 
 /// A driver that crashes this often without adding a statement will go on crashing. Kills from
 /// outside never count, since a fault must not fail a job.
@@ -22,8 +24,8 @@ const RESTART_MS: u64 = 100;
 
 #[derive(Default)]
 pub struct Hosting {
-    /// Whether another driver took over since the last start, so that an exit is no verdict.
-    pub displaced: bool,
+    /// The job's count of takeovers when the driver was last started. After another, its exit is no verdict.
+    takeovers: u64,
     proposal: Proposal,
     not_before_ms: u64,
     futile_runs: u32,
@@ -49,113 +51,115 @@ fn script_end(end: DriverEnd) -> Option<ScriptState> {
     Some(ScriptState::Failed { reason })
 }
 
-impl JobCoordinator {
-    pub fn host_driver(&mut self, scene: &mut Scene) {
-        let (job, now, hosting) = (scene.job, scene.now_ms, &mut self.hosting);
+impl Hosting {
+    /// Chooses a machine for the job's driver if it needs one, and has it started there.
+    pub fn review(
+        &mut self,
+        state: &State,
+        job: &Job,
+        driver: &Driver,
+        registry: &mut Registry,
+        now_ms: u64,
+        out: &mut Output,
+    ) {
         let Some(submitted) = &job.submitted else { return };
-        if job.history.finished
-            || now < hosting.not_before_ms
-            || !scene.out.is_applied(hosting.proposal)
-        {
+        if job.history.finished || now_ms < self.not_before_ms || !out.is_applied(self.proposal) {
             return;
         }
-        let stays =
-            |host: &&MachineName| !hosting.must_move && !scene.registry.is_silent(host, now);
+        let stays = |host: &&MachineName| !self.must_move && !registry.is_silent(host, now_ms);
         let Some(host) = submitted.host.as_ref().filter(stays) else {
-            let connected = scene.registry.nodes.iter().filter(|(_, node)| node.conn.is_some());
-            let best = connected.min_by_key(|(name, node)| {
+            let best = registry.connected_nodes().min_by_key(|(name, node)| {
                 (
-                    hosting.divergent.contains(*name),
-                    hosting.crowded.get(name).copied(),
-                    scene.state.excluded.contains_key(name),
+                    self.divergent.contains(*name),
+                    self.crowded.get(name).copied(),
+                    state.excluded.contains_key(name),
                     node.drivers.len(),
-                    now - node.heard_ms > 500,
+                    now_ms - node.heard_ms > 500,
                 )
             });
             if let Some((machine, _)) = best {
-                (hosting.displaced, hosting.must_move) = (false, false);
-                hosting.proposal =
-                    scene.out.propose_for_job(job, JobOp::HostDriver(machine.clone()));
+                (self.takeovers, self.must_move) = (driver.takeovers(), false);
+                self.proposal = out.propose_for_job(job, JobOp::HostDriver(machine.clone()));
             }
             return;
         };
         // Someone has taken the job over by hand. It is theirs while they stay.
-        if hosting.displaced && self.driver.is_some() {
+        if self.takeovers != driver.takeovers() && driver.conn().is_some() {
             return;
         }
-        if let Some(node) = scene.registry.nodes.get_mut(host)
-            && let Some(conn) = node.conn
-            && node.drivers.insert(job.id)
+        if let Some((conn, drivers)) = registry.drivers_on(host)
+            && drivers.insert(job.id)
         {
-            hosting.displaced = false;
+            self.takeovers = driver.takeovers();
             let start = ToNode::StartDriver {
                 job: job.id,
                 name: job.spec.name.clone(),
                 driver: submitted.driver.clone(),
             };
-            scene.out.tell_node(conn, start);
+            out.tell_node(conn, start);
         }
     }
 
-    pub fn on_driver_ended(&mut self, scene: &mut Scene, machine: &MachineName, end: DriverEnd) {
-        let (job, hosting) = (scene.job, &mut self.hosting);
-        let host = job.submitted.as_ref().and_then(|submitted| submitted.host.as_ref());
-        if host != Some(machine) {
-            return;
-        }
+    /// The driver has ended on the job's host.
+    pub fn on_ended(
+        &mut self,
+        job: &Job,
+        end: DriverEnd,
+        driver: &Driver,
+        registry: &Registry,
+        now_ms: u64,
+        out: &mut Output,
+    ) {
+        let Some(machine) = job.driver_host() else { return };
         if job.history.finished || job.outcome.is_some() {
             if let Some(end) = script_end(end) {
-                scene.out.propose(Op::ScriptEnded { job: job.id, end });
+                out.propose(Op::ScriptEnded { job: job.id, end });
             }
             return;
         }
         let logged = job.history.head.statement.0;
-        let futile = std::mem::replace(&mut hosting.logged, logged) == logged;
+        let futile = std::mem::replace(&mut self.logged, logged) == logged;
         let has_crashed = matches!(end, DriverEnd::Crashed(_));
-        hosting.futile_runs = u32::from(has_crashed) + if futile { hosting.futile_runs } else { 0 };
-        hosting.not_before_ms = scene.now_ms + (RESTART_MS << hosting.futile_runs.min(4));
+        self.futile_runs = u32::from(has_crashed) + if futile { self.futile_runs } else { 0 };
+        self.not_before_ms = now_ms + (RESTART_MS << self.futile_runs.min(4));
         if !futile {
-            hosting.divergent.clear();
+            self.divergent.clear();
         }
         if matches!(&end, DriverEnd::Exited(_, output) if output.contains(DIVERGED)) {
-            hosting.divergent.insert(machine.clone());
-            let mut others = scene.registry.nodes.iter().filter(|(_, node)| node.conn.is_some());
-            if hosting.divergent.len() < DIVERGENT_HOSTS_MAX
-                && others.any(|(name, _)| !hosting.divergent.contains(name))
+            self.divergent.insert(machine.clone());
+            if self.divergent.len() < DIVERGENT_HOSTS_MAX
+                && registry.connected_nodes().any(|(name, _)| !self.divergent.contains(name))
             {
-                hosting.must_move = true;
+                self.must_move = true;
                 return;
             }
         }
         let why = match end {
-            DriverEnd::Exited(code, output) if !hosting.displaced => {
+            DriverEnd::Exited(code, output) if self.takeovers == driver.takeovers() => {
                 format!("it exited with code {code} before finishing the job\n{output}")
             }
-            DriverEnd::Crashed(how) if hosting.futile_runs >= FUTILE_RUNS_MAX => {
+            DriverEnd::Crashed(how) if self.futile_runs >= FUTILE_RUNS_MAX => {
                 format!("it crashed {FUTILE_RUNS_MAX} times without getting further ({how})")
             }
             DriverEnd::NoRoom => {
-                hosting.must_move = true;
-                hosting.crowded.insert(machine.clone(), scene.now_ms);
+                self.must_move = true;
+                self.crowded.insert(machine.clone(), now_ms);
                 return;
             }
             _ => return,
         };
         let failure = Failure::Driver(why.trim_end().into());
-        hosting.proposal = scene.out.propose_for_job(job, JobOp::Fail(failure));
+        self.proposal = out.propose_for_job(job, JobOp::Fail(failure));
     }
 
     /// The driver of a job that has finished is left to write its results.
-    pub fn stop_hosting(&mut self, scene: &mut Scene) {
-        let job = scene.job;
+    pub fn stop(&self, job: &Job, registry: &mut Registry, out: &mut Output) {
         if job.outcome != Some(Outcome::Finished)
-            && let Some(host) = job.submitted.as_ref().and_then(|submitted| submitted.host.as_ref())
-            && let Some(node) = scene.registry.nodes.get_mut(host)
-            && let Some(conn) = node.conn
+            && let Some((conn, drivers)) = job.driver_host().and_then(|it| registry.drivers_on(it))
         {
             // Its end is not reported, and it must not count as running if the job is retried.
-            node.drivers.remove(&job.id);
-            scene.out.tell_node(conn, ToNode::StopDriver(job.id));
+            drivers.remove(&job.id);
+            out.tell_node(conn, ToNode::StopDriver(job.id));
         }
     }
 }

@@ -1,14 +1,18 @@
 //! Runs one job: its driver's statements in, grants out to its ranks, and their progress committed.
-//!
-//! Begin at `coordinator`, which holds the leader's knowledge of the job and calls the rest.
 
-mod balance;
+pub(super) mod balance;
 mod commit;
-pub(super) mod coordinator;
 mod driver;
 mod driver_absence;
 mod fetch;
-pub(super) mod grants;
 mod hosting;
-pub(super) mod notices;
+mod notices;
 mod pace;
+mod ranks;
+mod reading;
+
+pub(super) use commit::Committer;
+pub(super) use driver::Driver;
+pub(super) use hosting::Hosting;
+pub(super) use notices::{Notices, Topic};
+pub(super) use ranks::Ranks;

@@ -2,8 +2,9 @@
 //! where a job's time has gone.
 
 pub(super) mod ledger;
+pub(super) mod load_cache;
 pub(super) mod printing;
 pub(super) mod status;
-pub(super) mod status_snapshot;
 pub(super) mod traces;
+pub(super) mod waits;
 pub(super) mod why;

@@ -4,13 +4,13 @@
 
 use std::collections::VecDeque;
 
+use stencil_protocol::WorkerName;
 use stencil_protocol::client::ToDriver;
-use stencil_protocol::node::Printer;
 use stencil_protocol::status::{LOG_RECORD_MARK, Printed};
-use stencil_protocol::{MachineName, WorkerName};
 
-use crate::State;
-use crate::leader::{JobCoordinator, Leader, Scene};
+use crate::ConnId;
+use crate::leader::{Clock, Output};
+use crate::state::Job;
 
 const KEPT_BYTES_MAX: usize = 1 << 20;
 /// A thousand workers can print more than a driver could show.
@@ -46,41 +46,31 @@ impl Transcript {
         self.forwarded_bytes += bytes;
         self.forwarded_bytes <= FORWARDED_BYTES_PER_SECOND
     }
-}
 
-impl Leader {
-    pub fn on_printed(&mut self, state: &State, machine: MachineName, by: Printer, text: String) {
-        let (id, source) = match by {
-            Printer::Driver(id) => (Some(id), None),
-            Printer::Worker(index) => {
-                let name = WorkerName { machine, index };
-                (state.holder(&name).map(|job| job.id), Some(name))
-            }
-        };
-        if let Some(id) = id {
-            self.coordinate(state, id, |job, scene| job.on_printed(scene, source, text));
-        }
-    }
-}
-
-impl JobCoordinator {
-    fn on_printed(&mut self, scene: &mut Scene, worker: Option<WorkerName>, text: String) {
-        let transcript = &mut self.transcript;
+    /// Keeps what a worker or else the driver has printed, and passes a worker's lines on to the driver.
+    pub fn add(
+        &mut self,
+        job: &Job,
+        worker: Option<WorkerName>,
+        text: String,
+        driver: Option<ConnId>,
+        now: Clock,
+        out: &mut Output,
+    ) {
         // A submitted driver would only print the text back, but it has loggers for the records.
-        let is_wanted =
-            |line: &&str| scene.job.submitted.is_none() || line.starts_with(LOG_RECORD_MARK);
-        if let (Some(worker), Some(driver)) = (&worker, &self.driver)
+        let is_wanted = |line: &&str| job.submitted.is_none() || line.starts_with(LOG_RECORD_MARK);
+        if let (Some(worker), Some(driver)) = (&worker, driver)
             && text.lines().any(|line| is_wanted(&line))
-            && transcript.may_forward(text.len(), scene.now_ms)
+            && self.may_forward(text.len(), now.ms)
         {
             let lines: Vec<_> =
                 text.lines().filter(is_wanted).map(|line| format!("[{worker}] {line}")).collect();
-            scene.out.tell_driver(driver.conn, ToDriver::Notice(lines.join("\n")));
+            out.tell_driver(driver, ToDriver::Notice(lines.join("\n")));
         }
-        transcript.count += 1;
-        transcript.push(Printed {
-            index: (scene.out.term.0 << 40) + transcript.count,
-            time_ms: scene.out.wall_ms,
+        self.count += 1;
+        self.push(Printed {
+            index: (out.term().0 << 40) + self.count,
+            time_ms: now.wall_ms,
             source: worker.map_or("driver".into(), |worker| worker.to_string()),
             text,
         });

@@ -1,10 +1,12 @@
-//! Describes the cluster.
+//! Describes the cluster and its jobs. It only reads the leader's components.
 
+use stencil_model::Topology;
 use stencil_protocol::MachineName;
 use stencil_protocol::status::{ClusterStatus, DrainState, JobStatus, Process, Role, ScriptState};
+use stencil_protocol::status_snapshot::{Known, Map, StatusSnapshot};
 
 use crate::State;
-use crate::leader::Leader;
+use crate::leader::{JobCoordinator, Leader};
 use crate::state::{Exclusion, Job, Quarantine};
 
 /// What any controller knows.
@@ -42,7 +44,7 @@ impl Leader {
         status.jobs.iter_mut().for_each(|job| self.complete(state, job));
         let drained = state.excluded.keys().filter(|machine| state.is_drained(machine));
         status.drains = drained.map(|it| (it.clone(), self.drain_state(state, it))).collect();
-        for (machine, node) in self.registry.nodes.iter().filter(|(_, node)| node.conn.is_some()) {
+        for (machine, node) in self.registry.connected_nodes() {
             let process = Process {
                 role: Role::Node,
                 machine: machine.clone(),
@@ -73,11 +75,48 @@ impl Leader {
         status
     }
 
+    pub fn status_snapshot(
+        &self,
+        state: &State,
+        job: &Job,
+        known: Option<Known>,
+    ) -> Option<StatusSnapshot> {
+        let mut status = job.status();
+        self.complete(state, &mut status);
+        let JobCoordinator { load_cache, ledger, ranks, .. } = self.jobs.get(job.id)?;
+        let known = known.filter(|known| known.job == job.id);
+        let map = (job.attempt, job.placement.epoch(), job.run.structure.partitions().len() as u64);
+        let term = self.out.term();
+        Some(StatusSnapshot {
+            known: Known {
+                job: job.id,
+                term,
+                map,
+                loads: load_cache.count(),
+                events: job.events.next(),
+            },
+            time_ms: self.now.wall_ms,
+            status,
+            recent: ledger.recent(),
+            busy: job
+                .allocation
+                .iter()
+                .map(|(id, _)| (ledger.busy(id).min(1.0) * 1e3) as u16)
+                .collect(),
+            kernels: load_cache.kernels(),
+            memory: load_cache.memory(job, ranks),
+            map: (job.run.placed && known.is_none_or(|known| known.map != map))
+                .then(|| map_of(job)),
+            loads: load_cache.since(known.filter(|k| k.term == term).map_or(0, |k| k.loads)),
+            events: job.events.since(known.map_or(0, |known| known.events)),
+        })
+    }
+
     fn drain_state(&self, state: &State, machine: &MachineName) -> DrainState {
         let jobs = || state.live.values();
         let is_needed = self.inventory.relies_on(machine, |id| state.owner(id))
             || jobs().any(|job| job.manifest.is_writing_to(machine));
-        if self.inherited && self.now_ms() < self.timeouts.failure_ms() {
+        if !self.now.has_heard_all() {
             DrainState::Unknown
         } else if self.registry.node_conn(machine).is_none() {
             DrainState::Absent
@@ -92,26 +131,34 @@ impl Leader {
         }
     }
 
-    pub fn complete(&self, state: &State, status: &mut JobStatus) {
-        let mut nodes = self.registry.nodes.values().filter(|node| node.conn.is_some());
+    fn complete(&self, state: &State, status: &mut JobStatus) {
         if status.script == Some(ScriptState::Running)
-            && !nodes.any(|node| node.drivers.contains(&status.id))
+            && !self.registry.connected_nodes().any(|(_, node)| node.drivers.contains(&status.id))
         {
             status.script = Some(ScriptState::Missing);
         }
-        let (Some(job), Some(coordinator)) = (state.job(status.id), self.jobs.get(&status.id))
+        let (Some(job), Some(coordinator)) = (state.job(status.id), self.jobs.get(status.id))
         else {
             return;
         };
-        status.iterations = status.iterations.or(coordinator.expected_iterations);
+        status.iterations = status.iterations.or(coordinator.driver.expected_iterations());
         status.traffic = coordinator.traffic(job, &self.out);
-        if let Some(schedule) =
-            coordinator.checkpoints.schedule().filter(|_| job.why_not_saved().is_none())
-        {
-            status.checkpoint_policy = schedule.policy().reason;
-        }
-        if let Some(hold) = coordinator.checkpoints.why_held(job) {
-            status.checkpoint_policy = hold;
+        if let Some(policy) = coordinator.checkpoints.policy(job) {
+            status.checkpoint_policy = policy;
         }
     }
+}
+
+fn map_of(job: &Job) -> Map {
+    let structure = &job.run.structure;
+    let last = structure.partitions().last();
+    let grid = structure.topologies().find_map(|id| match structure.schema().topology(id) {
+        Topology::Grid(grid) if last.is_some_and(|&last| grid.contains(last)) => Some(&grid.tiles),
+        _ => None,
+    });
+    let ranks = job.allocation.iter().filter(|&(id, _)| job.placement.contains(id));
+    let shares = ranks.map(|(id, rank)| {
+        (rank.info.name.clone(), job.placement.partitions(id).iter().copied().collect())
+    });
+    Map { grid: grid.cloned().unwrap_or_default(), shares: shares.collect() }
 }

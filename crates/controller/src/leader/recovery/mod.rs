@@ -1,209 +1,324 @@
 //! Decides when an attempt is beyond saving, and rolls the job back (`journal/recovery.md`).
 //!
-//! - `fault_set` gathers what has gone wrong in the attempt, and says which ranks are lost.
 //! - `watchdog` finds hangs, `overruns` finds stuck tasks, and `slow_eviction` gives up on a machine
 //!   that is slow to leave. None of these can be certain. So they only ever cause a rollback, and
 //!   only when it can be carried out (`journal/suspicion.md`).
 //! - `plan` chooses the workers of the next attempt.
 
-mod fault_set;
 mod overruns;
 mod plan;
 mod slow_eviction;
 mod watchdog;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_protocol::RankId;
-use stencil_protocol::node::ToNode;
-use stencil_protocol::worker::{ProbeReply, ToWorker, WorkerInfo};
+use stencil_checkpoint::Inventory;
+use stencil_model::Failure;
+use stencil_protocol::node::{ToNode, WorkerEnd};
+use stencil_protocol::words::list;
+use stencil_protocol::worker::{ProbeReply, ToWorker, WorkerFault, WorkerInfo};
+use stencil_protocol::{MachineName, Position, RankId, WorkerName};
 
-pub(super) use self::fault_set::FaultSet;
-pub(super) use self::overruns::Overruns;
-pub(super) use self::slow_eviction::SlowEviction;
-pub(super) use self::watchdog::Watchdog;
-use super::health::MachineActions;
-use super::job::notices::Topic;
+use self::overruns::Overruns;
+pub(super) use self::plan::{plan_rollback, wait_for_workers};
+use self::slow_eviction::SlowEviction;
+use self::watchdog::Watchdog;
+use super::health::{Health, Incident};
+use super::job::{Notices, Ranks, Topic};
 use super::tolerances::Tolerances;
-use super::{JobCoordinator, Scene, list};
-use crate::state::{AttemptOp, JobOp};
+use super::{Clock, Output, Proposal, Registry};
+use crate::State;
+use crate::state::{AttemptOp, Job, JobOp};
 
 /// How long a node is given to replace a worker that ended. The new one has the data at hand.
 const RESTART_MS: u64 = 700;
 /// How often a recovery that lacks machines or workers looks again.
 const RETRY_MS: u64 = 100;
 
-impl JobCoordinator {
-    /// Looks for faults in a running job, and rolls it back once they have all shown themselves.
-    pub fn review_recovery(&mut self, scene: &mut Scene) {
-        self.probe_if_stalled(scene);
-        if let Some(reason) = self.view.slow_eviction.review(scene, &self.view.assignments) {
-            self.view.fault_set.raise(reason);
+/// What has gone wrong in a job's attempt. Only the first two fields outlast it.
+#[derive(Default)]
+pub(super) struct Recovery {
+    overruns: Overruns,
+    /// How many attempts in a row have committed nothing.
+    futile_attempts: u32,
+    watchdog: Watchdog,
+    slow_eviction: SlowEviction,
+    /// Since when a rollback has been called for.
+    since_ms: Option<u64>,
+    /// When to look again, after a look at the checkpoint's packs.
+    next_try_ms: u64,
+    /// The latest proposal to say which machines the job waits for.
+    waiting: Proposal,
+    /// The rank that complained of each broken link, and the rank to which it led.
+    broken_links: BTreeSet<(RankId, RankId)>,
+    /// Ranks that could not read the checkpoint.
+    unrestored: BTreeSet<RankId>,
+    /// Ranks that the leader had restarted for a task that seemed stuck. That is not held against
+    /// their machines.
+    restarted: BTreeSet<RankId>,
+    /// How workers ended, and whether a kernel is known to be the cause.
+    ends: BTreeMap<WorkerName, (String, bool)>,
+}
+
+/// What an attempt needs.
+pub(super) enum Need {
+    Nothing,
+    /// It is too early to say.
+    Time,
+    /// `lost` has the ranks that are not expected back, with what became of each.
+    Rollback {
+        lost: BTreeMap<RankId, String>,
+    },
+}
+
+impl Recovery {
+    /// `was_futile` says whether the attempt before committed nothing.
+    pub fn on_new_attempt(&mut self, was_futile: bool) {
+        let futile_attempts = if was_futile { self.futile_attempts + 1 } else { 0 };
+        *self = Self {
+            overruns: std::mem::take(&mut self.overruns),
+            futile_attempts,
+            ..Self::default()
+        };
+    }
+
+    pub fn on_fault(
+        &mut self,
+        job: &Job,
+        rank: RankId,
+        fault: WorkerFault,
+        ranks: &mut Ranks,
+        out: &mut Output,
+    ) {
+        let name = |id| job.allocation.get(id).map(|rank| &rank.info.name);
+        let Some(worker) = name(rank) else { return };
+        match fault {
+            WorkerFault::Failed(Failure::UnlikeMachines { place, difference }) => {
+                let machine = worker.machine.clone();
+                ranks.raise(format!(
+                    "{machine} is left out of the job, because it differs from the driver's \
+                     machine in {difference}, on which the kernel `{}` depends",
+                    place.kernel
+                ));
+                let failure = Failure::UnlikeMachines { place, difference };
+                let avoid = JobOp::AvoidMachine { machine, failure };
+                // The rollback is planned once this is in the state.
+                ranks.await_change(out.propose_for_job(job, avoid));
+            }
+            WorkerFault::Failed(failure) => _ = out.propose_for_job(job, JobOp::Fail(failure)),
+            WorkerFault::LinkBroken(peer) => {
+                let Some(other) = name(peer) else { return };
+                ranks.raise(format!("the link from {worker} to {other} broke"));
+                self.broken_links.insert((rank, peer));
+            }
+            WorkerFault::Unreadable(pack) => {
+                ranks.raise(format!("{worker} could not read checkpoint {}", pack.checkpoint));
+                self.unrestored.insert(rank);
+            }
+            WorkerFault::Inconsistent(what) => {
+                ranks.raise(format!("{worker} stopped, since {what}"))
+            }
+            WorkerFault::NotSaved(..) => {} // It needs no rollback.
         }
-        self.recover(scene);
-        // The first text stands until the job gets further, so that a driver hears it once.
-        let setbacks = scene.job.setbacks();
-        if setbacks.is_none() || self.notices.get(Topic::Setbacks).is_none() {
-            self.notices.set(Topic::Setbacks, setbacks.as_deref());
+    }
+
+    pub fn on_worker_ended(
+        &mut self,
+        job: &Job,
+        name: WorkerName,
+        end: WorkerEnd,
+        out: &mut Output,
+    ) {
+        let places: Vec<_> =
+            end.suspects.into_iter().filter(|s| s.0 == job.id).map(|s| s.1).collect();
+        let (is_rank, worker) = (job.allocation.id_of(&name).is_some(), name.clone());
+        if is_rank {
+            self.ends.insert(name, (end.how.clone(), job.has_crashed_at(&places)));
+        }
+        if end.lacked_memory && is_rank {
+            let reason = format!("worker {worker} ended ({})", end.how);
+            out.propose_for_attempt(job, AttemptOp::OutOfMemory { reason });
+        }
+        if !places.is_empty() {
+            out.propose_for_job(job, JobOp::Crashed(places, end.how));
         }
     }
 
-    /// Has the rank's worker restarted if the reply shows that one of its tasks is stuck.
-    pub fn on_probe_reply(&mut self, scene: &mut Scene, rank: RankId, reply: ProbeReply) {
-        self.overruns.on_probe_reply(rank, &reply, scene.now_ms);
-        self.view.watchdog.on_reply(rank, reply);
-        let tolerances = Tolerances::new(scene.timeouts);
-        if let Some(reason) = self.overruns.judge(rank, tolerances, || scene.can_roll_back())
-            && let Some(worker) = scene.job.allocation.get(rank).map(|rank| &rank.info)
-            && let Some(conn) = scene.registry.node_conn(&worker.name.machine)
-        {
-            let incarnation = worker.incarnation;
-            self.view.fault_set.restarted.insert(rank);
-            scene.out.tell_node(conn, ToNode::KillWorker { incarnation, reason });
-        }
+    /// A part of a fetch has come, so the job has not hung.
+    pub fn on_fetched(&mut self) {
+        self.watchdog = Watchdog::default();
     }
 
-    /// Whether every rank is present and has joined, and nothing calls for a rollback.
-    pub fn is_sound(&self) -> bool {
-        let ranks = &self.view.assignments;
-        ranks.absent.is_empty() && ranks.held_back.is_empty() && !self.view.fault_set.is_raised()
+    /// Returns an order to restart the rank's worker, if the reply shows that one of its tasks is stuck.
+    pub fn on_probe_reply(
+        &mut self,
+        job: &Job,
+        rank: RankId,
+        reply: ProbeReply,
+        inventory: &Inventory,
+        now: Clock,
+    ) -> Option<(MachineName, ToNode)> {
+        self.overruns.on_probe_reply(rank, &reply, now.ms);
+        self.watchdog.on_reply(rank, reply);
+        let may_restart = || inventory.can_restore(&job.manifest);
+        let reason = self.overruns.judge(rank, Tolerances::new(now.timeouts), may_restart)?;
+        let WorkerInfo { name, incarnation, .. } = job.allocation.get(rank)?.info.clone();
+        self.restarted.insert(rank);
+        Some((name.machine, ToNode::KillWorker { incarnation, reason }))
     }
 
-    /// Whether the job cannot be expected to get any further as things are.
-    pub fn is_stalled(&self) -> bool {
-        let stands = |topic| self.notices.get(topic).is_some();
-        self.view.attempt.is_some() && (stands(Topic::Workers) || stands(Topic::Setbacks))
-    }
-
-    fn probe_if_stalled(&mut self, scene: &mut Scene) {
-        let (now_ms, round_ms) = (scene.now_ms, Tolerances::new(scene.timeouts).probe_every_ms);
+    /// Probes the ranks of a job that is not advancing. `fetch` is the position of a fetch that they owe.
+    pub fn probe_if_stalled(
+        &mut self,
+        job: &Job,
+        ranks: &mut Ranks,
+        fetch: Option<Position>,
+        inventory: &Inventory,
+        now: Clock,
+        out: &mut Output,
+    ) {
+        let round_ms = Tolerances::new(now.timeouts).probe_every_ms;
         // While the leader knows of a reason for delay, there is nothing to find out.
-        let awaited = [self.view.watermark.lowest(), self.awaited_fetch()];
-        let awaited = if self.is_sound() { awaited } else { [None; 2] };
-        let (watchdog, ranks) = (&mut self.view.watchdog, &self.view.assignments.all);
-        if watchdog.note_awaited(awaited, now_ms + round_ms) {
+        let awaited = if ranks.is_sound() { [ranks.watermark(), fetch] } else { [None; 2] };
+        if self.watchdog.note_awaited(awaited, now.ms + round_ms) {
             return self.overruns.on_progress();
-        } else if !watchdog.end_round(ranks.len(), now_ms, round_ms) {
+        } else if !self.watchdog.end_round(job.allocation.iter().len(), now.ms, round_ms) {
             return;
         }
-        let hang = watchdog.hang(scene.job, round_ms).filter(|_| scene.can_roll_back());
+        let hang =
+            self.watchdog.hang(job, round_ms).filter(|_| inventory.can_restore(&job.manifest));
         if let Some((iteration, reason)) = hang {
-            scene.out.propose_for_attempt(scene.job, AttemptOp::Hung(iteration, reason));
-            return self.view.fault_set.raise(format!("the job hung in iteration {iteration}"));
+            out.propose_for_attempt(job, AttemptOp::Hung(iteration, reason));
+            return ranks.raise(format!("the job hung in iteration {iteration}"));
         }
-        for rank in Vec::from_iter(ranks.keys().copied()) {
-            self.tell_rank(scene, rank, ToWorker::Probe(scene.job.assignment(rank)));
+        for (rank, _) in job.allocation.iter() {
+            ranks.tell(rank, ToWorker::Probe(job.assignment(rank)), out);
+        }
+    }
+
+    /// Calls for a rollback if a stuttering machine is too slow to leave the job.
+    pub fn review_eviction(
+        &mut self,
+        state: &State,
+        job: &Job,
+        ranks: &mut Ranks,
+        health: &Health,
+        inventory: &Inventory,
+        now: Clock,
+    ) {
+        if let Some(machine) = self.slow_eviction.review(state, job, ranks, health, now)
+            && inventory.can_restore(&job.manifest)
+        {
+            ranks.raise(format!(
+                "{machine} keeps stalling, and was too slow to hand over its partitions"
+            ));
         }
     }
 
     /// Nothing is decided until the rollback is proposed: a rank that returns by then is kept.
-    fn recover(&mut self, scene: &mut Scene) {
-        let (now, faults) = (scene.now_ms, &mut self.view.fault_set);
-        if now < faults.next_try_ms || !scene.out.is_applied(self.rearranging) {
-            return;
+    pub fn poll(
+        &mut self,
+        job: &Job,
+        ranks: &Ranks,
+        registry: &Registry,
+        now: Clock,
+        out: &Output,
+    ) -> Need {
+        if now.ms < self.next_try_ms || ranks.is_changing(out) {
+            return Need::Time;
         }
-        let lost = faults.lost_ranks(scene, &self.view.assignments);
-        let Some(waited) = faults.wait_so_far_ms(!lost.is_empty(), now) else {
-            self.notices.set(Topic::Workers, None);
-            return self.admit_held_back(scene);
-        };
+        let lost = self.lost_ranks(job, ranks, registry, now);
+        if lost.is_empty() && ranks.fault().is_none() {
+            self.since_ms = None;
+            return Need::Nothing;
+        }
+        let waited_ms = now.ms - *self.since_ms.get_or_insert(now.ms);
         // One rollback should cover all the effects of one fault, so they are gathered for a while.
-        let mut gather =
-            scene.timeouts.recovery_batch_ms() << self.futile_attempts.saturating_sub(2).min(5);
+        let mut gather_ms =
+            now.timeouts.recovery_batch_ms() << self.futile_attempts.saturating_sub(2).min(5);
         // All the links of one fault are needed to tell which machine to do without.
-        if lost.is_empty() && faults.has_broken_links() {
-            gather = gather.max(Tolerances::new(scene.timeouts).link_batch_ms);
+        if lost.is_empty() && !self.broken_links.is_empty() {
+            gather_ms = gather_ms.max(Tolerances::new(now.timeouts).link_batch_ms);
         }
-        let may_wait = waited < gather + scene.timeouts.failure_ms();
-        if waited < gather || (may_wait && self.is_unfolding(scene, &lost, waited)) {
-            return;
-        }
-        if self.has_checkpoint(scene) {
-            self.roll_back(scene, &lost);
-        }
-    }
-
-    /// Whether waiting a little may show more losses, or bring better replacements.
-    fn is_unfolding(&self, scene: &Scene, lost: &BTreeMap<RankId, String>, waited: u64) -> bool {
-        let (registry, now) = (&*scene.registry, scene.now_ms);
-        let in_doubt = |(id, worker): (RankId, &WorkerInfo)| {
-            let quiet = registry.quiet_ms(&worker.name.machine, now) >= scene.timeouts.overdue_ms();
+        // Waiting a little longer may show that this rank is lost too, or bring its replacement.
+        let is_in_doubt = |(id, worker): (RankId, &WorkerInfo)| {
+            let is_quiet =
+                registry.quiet_ms(&worker.name.machine, now.ms) >= now.timeouts.overdue_ms();
             if !lost.contains_key(&id) {
-                return quiet || self.view.assignments.absent.contains_key(&id);
+                return is_quiet || ranks.absent().contains_key(&id);
             }
             registry.node_conn(&worker.name.machine).is_some()
                 && registry.usable(&worker.name).is_none()
-                && waited < RESTART_MS
-                && !quiet
+                && waited_ms < RESTART_MS
+                && !is_quiet
         };
-        scene.job.allocation.staying().any(in_doubt)
+        let may_wait = waited_ms < gather_ms + now.timeouts.failure_ms();
+        if waited_ms < gather_ms || (may_wait && job.allocation.staying().any(is_in_doubt)) {
+            return Need::Time;
+        }
+        Need::Rollback { lost }
     }
 
     /// Whether every pack can be read. If not, says which machines the job waits for.
-    fn has_checkpoint(&mut self, scene: &mut Scene) -> bool {
-        let (job, mut needed) = (scene.job, scene.inventory.needed(&scene.job.manifest));
-        self.view.fault_set.next_try_ms = scene.now_ms + RETRY_MS;
-        let readable = needed.is_empty();
-        if !self.has_heard_all(scene) {
-            needed.clear();
-        }
+    pub fn has_checkpoint(
+        &mut self,
+        job: &Job,
+        inventory: &Inventory,
+        notices: &mut Notices,
+        now: Clock,
+        out: &mut Output,
+    ) -> bool {
+        self.next_try_ms = now.ms + RETRY_MS;
+        let needed = inventory.needed(&job.manifest);
+        let is_readable = needed.is_empty();
+        let is_known = is_readable || now.has_heard_all();
         let text = format!("the job waits for a copy of its checkpoint, from {}", list(&needed));
-        self.notices.set(Topic::Machines, (!needed.is_empty()).then_some(&text));
-        let is_known = readable || !needed.is_empty();
-        if is_known && needed != job.waiting && scene.out.is_applied(self.view.fault_set.waiting) {
-            self.view.fault_set.waiting = scene.out.propose_for_job(job, JobOp::Wait(needed));
+        notices.set(Topic::Machines, (is_known && !is_readable).then_some(&text));
+        if is_known && needed != job.waiting && out.is_applied(self.waiting) {
+            self.waiting = out.propose_for_job(job, JobOp::Wait(needed));
         }
-        readable
+        is_readable
     }
 
-    /// Lets the ranks join that were waiting for a copy of the checkpoint, once there is one.
-    fn admit_held_back(&mut self, scene: &mut Scene) {
-        if self.view.assignments.held_back.is_empty() && scene.job.waiting.is_empty() {
-            return self.notices.set(Topic::Machines, None);
-        }
-        if self.has_checkpoint(scene) {
-            for rank in std::mem::take(&mut self.view.assignments.held_back) {
-                let view = self.view.assignments.all.get(&rank);
-                if view.is_some_and(|view| view.conn.is_some() && view.granted.is_none()) {
-                    self.catch_up(scene, rank);
-                }
-            }
-        }
+    /// The part that machines had in this rollback.
+    pub fn incident(&self, job: &Job, lost: &BTreeMap<RankId, String>, at_ms: u64) -> Incident {
+        let name = |id: &RankId| job.allocation.get(*id).map(|rank| &rank.info.name);
+        let machine = |id: &RankId| Some(name(id)?.machine.clone());
+        let has_crashed =
+            |id: &RankId| self.ends.get(name(id)?).filter(|(_, by_kernel)| *by_kernel);
+        let culprits =
+            lost.keys().filter(|id| !self.restarted.contains(id)).chain(&self.unrestored);
+        let culprits =
+            culprits.filter(|id| has_crashed(id).is_none()).filter_map(machine).collect();
+        let live = |id| machine(id).filter(|_| !lost.contains_key(id));
+        let links = self.broken_links.iter().filter_map(|(a, b)| live(a).zip(live(b))).collect();
+        let unrestored = self.unrestored.iter().filter_map(machine).collect();
+        Incident { at_ms, culprits, unrestored, links }
     }
 
-    fn roll_back(&mut self, scene: &mut Scene, lost: &BTreeMap<RankId, String>) {
-        let (job, state, faults) = (scene.job, scene.state, &self.view.fault_set);
-        let incident = faults.incident(job, lost, scene.now_ms);
-        let actions = scene.health.judge(&incident, scene.registry.quarantine_room(state), state);
-        // No machine is quarantined if the job cannot do without it.
-        let planned = [actions, MachineActions::default()].into_iter().find_map(|actions| {
-            let (reason, bytes) = (faults.explain(lost), self.view.assignments.state_bytes);
-            Some((plan::plan_rollback(scene, lost, &actions.unfit, reason, bytes)?, actions))
+    /// The absent ranks that are not expected back, with what became of each.
+    fn lost_ranks(
+        &self,
+        job: &Job,
+        ranks: &Ranks,
+        registry: &Registry,
+        now: Clock,
+    ) -> BTreeMap<RankId, String> {
+        let fates = ranks.absent().iter().filter_map(|(&id, absence)| {
+            let worker = &job.allocation.get(id)?.info;
+            let name = &worker.name;
+            let fate = if registry.has_ended(worker) {
+                let how = self.ends.get(name).map(|(how, _)| format!(" ({how})"));
+                format!("worker {name} ended{}", how.unwrap_or_default())
+            } else if registry.is_silent(&name.machine, now.ms) {
+                format!("machine {} fell silent", name.machine)
+            } else {
+                let is_overdue = now.ms - absence.since_ms >= now.timeouts.failure_ms();
+                let is_accused = absence.hung_up && self.broken_links.iter().any(|it| it.1 == id);
+                (is_overdue || is_accused).then(|| format!("worker {name} was cut off"))?
+            };
+            Some((id, fate))
         });
-        let Some((rollback, actions)) = planned else {
-            return self.wait_for_workers(scene);
-        };
-        scene.health.record(incident, actions, state, scene.out);
-        self.rearranging = scene.out.propose_for_attempt(job, AttemptOp::Rollback(rollback.into()));
-    }
-
-    /// Tells the driver that the job lacks workers, or fails the job if no machine suits its kernels.
-    fn wait_for_workers(&mut self, scene: &mut Scene) {
-        let (job, unlike, has_heard_all) =
-            (scene.job, &scene.job.unlike, self.has_heard_all(scene));
-        // A new leader has not heard of a machine that is down, but that one may return.
-        let held = job.allocation.iter().map(|(_, rank)| &rank.info.name.machine);
-        if let Some(failure) = unlike.values().next().filter(|_| has_heard_all)
-            && scene.registry.nodes.keys().chain(held).all(|it| unlike.contains_key(it))
-        {
-            return self.rearranging = scene.out.propose_for_job(job, JobOp::Fail(failure.clone()));
-        }
-        let mut text =
-            "the job waits for workers, since too few are left to hold it; add a machine"
-                .to_owned();
-        if !unlike.is_empty() {
-            text += &format!(" that is like the driver's, unlike {}", list(unlike.keys()));
-        }
-        self.notices.set(Topic::Workers, has_heard_all.then_some(&text));
+        fates.collect()
     }
 }

@@ -2,24 +2,27 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use stencil_protocol::words::list;
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{MachineName, RankId};
 
-use crate::leader::Scene;
-use crate::state::Rollback;
+use crate::State;
+use crate::leader::job::{Notices, Ranks, Topic};
+use crate::leader::{Clock, Output, Registry};
+use crate::state::{Job, JobOp, Rollback};
 
 /// Replaces the ranks that are `lost`, or are on `unfit` machines. A rank's place goes to its own
 /// machine's new worker, or else to a spare or an idle worker. If there is none, the job shrinks.
 ///
-/// Returns `None` if the workers that are left could not hold `state_bytes`.
+/// Returns `None` if the workers that are left could not hold the job's state.
 pub fn plan_rollback(
-    scene: &Scene,
+    state: &State,
+    job: &Job,
+    ranks: &Ranks,
+    registry: &Registry,
     lost: &BTreeMap<RankId, String>,
     unfit: &BTreeMap<MachineName, String>,
-    mut reason: String,
-    state_bytes: u64,
 ) -> Option<Rollback> {
-    let (job, state, registry) = (scene.job, scene.state, &*scene.registry);
     let suits = |machine: &_| !unfit.contains_key(machine) && !job.unlike.contains_key(machine);
     let is_fit = |it: &&WorkerInfo| {
         suits(&it.name.machine) && !state.excluded.contains_key(&it.name.machine)
@@ -42,9 +45,36 @@ pub fn plan_rollback(
         memory = memory.saturating_add(successor.map_or(0, |worker| worker.memory_bytes));
     }
     let has_ranks = gone.len() < job.allocation.staying().count() || !new_workers.is_empty();
-    let fits = new_workers.len() == gone.len() || memory >= state_bytes;
+    let fits = new_workers.len() == gone.len() || memory >= ranks.state_bytes();
+    // Lost ranks are named first, since other faults tend to follow from them.
+    let fault = ranks.fault().filter(|_| lost.is_empty());
+    let mut reason = fault.map_or_else(|| list(BTreeSet::from_iter(lost.values())), str::to_owned);
     for (machine, why) in unfit {
         reason += &format!("; {machine} is quarantined, since {why}");
     }
     (has_ranks && fits).then_some(Rollback { lost: gone, new_workers, reason })
+}
+
+/// Tells the driver that the job lacks workers, or fails the job if no machine suits its kernels.
+pub fn wait_for_workers(
+    job: &Job,
+    ranks: &mut Ranks,
+    registry: &Registry,
+    notices: &mut Notices,
+    now: Clock,
+    out: &mut Output,
+) {
+    // A new leader has not heard of a machine that is down, but that one may return.
+    let (unlike, held) = (&job.unlike, job.allocation.iter().map(|(_, it)| &it.info.name.machine));
+    if let Some(failure) = unlike.values().next().filter(|_| now.has_heard_all())
+        && registry.machines().chain(held).all(|it| unlike.contains_key(it))
+    {
+        return ranks.await_change(out.propose_for_job(job, JobOp::Fail(failure.clone())));
+    }
+    let mut text =
+        "the job waits for workers, since too few are left to hold it; add a machine".to_owned();
+    if !unlike.is_empty() {
+        text += &format!(" that is like the driver's, unlike {}", list(unlike.keys()));
+    }
+    notices.set(Topic::Workers, now.has_heard_all().then_some(&text));
 }

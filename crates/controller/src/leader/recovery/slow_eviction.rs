@@ -8,15 +8,17 @@
 //! job also gives up once it has lost a fixed time with no commit, beside the time to move the data.
 
 use stencil_model::Iteration;
+use stencil_protocol::{ASSUMED_BYTES_PER_MS, MachineName};
 
-use crate::leader::Scene;
-use crate::leader::job::grants::Assignments;
+use crate::State;
+use crate::leader::Clock;
+use crate::leader::health::Health;
+use crate::leader::job::Ranks;
 use crate::leader::tolerances::Tolerances;
+use crate::state::Job;
 
 /// What a rollback is taken to cost beside the work that it undoes.
 const ROLLBACK_OVERHEAD_MS: u64 = 15_000;
-/// The rate at which a machine is expected to send its partitions.
-const MOVE_BYTES_PER_SECOND: f64 = 100e6;
 
 /// What one attempt has lost while it waits for a stuttering machine to leave.
 #[derive(Default)]
@@ -33,13 +35,19 @@ struct Wait {
 }
 
 impl SlowEviction {
-    /// Returns a reason to roll back, once there is one.
-    pub fn review(&mut self, scene: &Scene, ranks: &Assignments) -> Option<String> {
-        let (job, now) = (scene.job, scene.now_ms);
-        let quarantined = scene.state.excluded.keys().filter(|name| !scene.state.is_drained(name));
+    /// Returns the machine to give up on, once there is one.
+    pub fn review<'a>(
+        &mut self,
+        state: &'a State,
+        job: &Job,
+        ranks: &Ranks,
+        health: &Health,
+        now: Clock,
+    ) -> Option<&'a MachineName> {
+        let quarantined = state.excluded.keys().filter(|name| !state.is_drained(name));
         let leaving = quarantined
             .filter(|machine| job.allocation.ranks_on(machine).any(|(_, it)| it.left.is_some()));
-        let shares = leaving.map(|machine| (machine, scene.health.lost_share(machine, now)));
+        let shares = leaving.map(|machine| (machine, health.lost_share(machine, now.ms)));
         let Some((machine, share)) = shares.max_by(|a, b| a.1.total_cmp(&b.1)) else {
             self.0 = None;
             return None;
@@ -47,10 +55,10 @@ impl SlowEviction {
         let committed = job.run.committed_mark.iteration;
         let wait = self.0.get_or_insert_with(|| {
             let saved_ms = job.saved.as_ref().map_or(job.started_ms, |saved| saved.began_ms);
-            let unsaved_ms = scene.out.wall_ms.saturating_sub(saved_ms);
-            Wait { unsaved_ms, lost_ms: 0.0, committed, stalled_ms: 0.0, reviewed_ms: now }
+            let unsaved_ms = now.wall_ms.saturating_sub(saved_ms);
+            Wait { unsaved_ms, lost_ms: 0.0, committed, stalled_ms: 0.0, reviewed_ms: now.ms }
         });
-        let lost_ms = share * (now - std::mem::replace(&mut wait.reviewed_ms, now)) as f64;
+        let lost_ms = share * (now.ms - std::mem::replace(&mut wait.reviewed_ms, now.ms)) as f64;
         let has_committed = std::mem::replace(&mut wait.committed, committed) != committed;
         wait.lost_ms += lost_ms;
         wait.stalled_ms = if has_committed { 0.0 } else { wait.stalled_ms + lost_ms };
@@ -58,12 +66,9 @@ impl SlowEviction {
         let rollback_ms = wait.unsaved_ms + ROLLBACK_OVERHEAD_MS;
         let hosted = job.allocation.ranks_on(machine);
         let bytes: f64 = hosted.map(|(rank, _)| ranks.state_bytes_of(rank) as f64).sum();
-        let move_ms = bytes * 1000.0 / MOVE_BYTES_PER_SECOND;
+        let move_ms = bytes / ASSUMED_BYTES_PER_MS as f64;
         let is_too_slow = wait.lost_ms >= rollback_ms as f64
-            || wait.stalled_ms
-                >= Tolerances::new(scene.timeouts).eviction_stall_ms as f64 + move_ms;
-        (is_too_slow && scene.can_roll_back()).then(|| {
-            format!("{machine} keeps stalling, and was too slow to hand over its partitions")
-        })
+            || wait.stalled_ms >= Tolerances::new(now.timeouts).eviction_stall_ms as f64 + move_ms;
+        is_too_slow.then_some(machine)
     }
 }

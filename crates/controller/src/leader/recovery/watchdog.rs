@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 
 use stencil_model::Iteration;
+use stencil_protocol::words::list;
 use stencil_protocol::worker::ProbeReply;
 use stencil_protocol::{Position, RankId};
 
-use crate::leader::list;
-use crate::leader::observe::why::{describe, name_of, urgency};
+use crate::leader::observe::waits::{describe, name_of, urgency};
 use crate::state::Job;
 
 /// This many rounds in a row with nothing done make a hang. Together they take twice as long as

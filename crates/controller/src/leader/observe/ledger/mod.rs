@@ -12,8 +12,9 @@ use split::{Baseline, Effort, Window};
 use stencil_protocol::worker::Report;
 use stencil_protocol::{Attempt, CoreTime, Position, RankId};
 
-use crate::leader::{JobCoordinator, Scene};
-use crate::state::JobOp;
+use crate::leader::job::Ranks;
+use crate::leader::{Clock, Output};
+use crate::state::{Job, JobOp};
 
 const WINDOW_US: u64 = 1_000_000;
 /// A failover forgets at most about this much, which is then estimated.
@@ -24,7 +25,7 @@ pub struct Ledger {
     /// Of the windows that are over.
     closed: CoreTime,
     /// The latest of them.
-    pub recent: CoreTime,
+    recent: CoreTime,
     baseline: Baseline,
     open: Window,
     /// Where the open window ends, once it is long enough, and how many blocks come before that.
@@ -67,6 +68,16 @@ struct Seen {
 }
 
 impl Ledger {
+    /// The ledger of a job that began under another leader.
+    pub fn inherited() -> Self {
+        Self { is_inherited: true, ..Self::default() }
+    }
+
+    /// The latest window that is over.
+    pub fn recent(&self) -> CoreTime {
+        self.recent
+    }
+
     /// Everything so far, with an estimate for the open window.
     pub fn total(&self) -> CoreTime {
         let unseen = self.closed.scaled(self.unseen as f64 / self.closed.total().max(1) as f64);
@@ -147,67 +158,65 @@ impl Ledger {
         self.accounts.clear();
         self.open.has_fault = is_rollback;
     }
-}
 
-impl JobCoordinator {
-    /// Call it whenever the job has had news.
-    pub fn keep_ledger(&mut self, scene: &mut Scene) {
-        let (job, view, is_gathered) = (scene.job, &self.view, self.has_heard_all(scene));
-        let (run, ledger) = (&job.run, &mut self.ledger);
+    /// Call it whenever the job has had news. `has_advanced` says whether the attempt has committed a
+    /// statement, and `is_held` whether it waits for a checkpoint.
+    pub fn update(
+        &mut self,
+        job: &Job,
+        ranks: &Ranks,
+        has_advanced: bool,
+        is_held: bool,
+        now: Clock,
+        out: &mut Output,
+    ) {
+        let (run, attempt) = (&job.run, ranks.attempt());
         let spare_cores = job.allocation.spare_cores();
-        let now = Seen {
-            at_us: scene.now_us,
+        let seen = Seen {
+            at_us: now.us,
             cores: job.allocation.cores.saturating_sub(spare_cores).into(),
             spare_cores: spare_cores.into(),
-            is_owed: view.watermark.lowest().is_some(),
+            is_owed: ranks.watermark().is_some(),
             committed: run.committed,
             blocks: run.committed_mark.blocks,
             blocks_max: job.committed.blocks,
         };
-        match std::mem::replace(&mut ledger.seen, view.attempt.map(|_| now)) {
-            Some(before) => ledger.pass_time(before, now),
-            None if view.attempt.is_some() => {
+        match std::mem::replace(&mut self.seen, attempt.map(|_| seen)) {
+            Some(before) => self.pass_time(before, seen),
+            None if attempt.is_some() => {
                 let since_ms = job.accounted_ms.max(job.started_ms);
-                let unseen_us = scene.out.wall_ms.saturating_sub(since_ms).saturating_mul(1000);
-                ledger.unseen = unseen_us.saturating_mul(job.allocation.cores.into());
-                (ledger.closed, ledger.is_inherited) = (job.traffic.core_time, self.inherited);
+                let unseen_us = now.wall_ms.saturating_sub(since_ms).saturating_mul(1000);
+                self.unseen = unseen_us.saturating_mul(job.allocation.cores.into());
+                self.closed = job.traffic.core_time;
             }
             None => return,
         }
-        if std::mem::replace(&mut ledger.attempt, view.attempt)
-            .is_some_and(|a| Some(a) != view.attempt)
-        {
-            return ledger.end_attempt(view.attempt.is_some());
+        if std::mem::replace(&mut self.attempt, attempt).is_some_and(|a| Some(a) != attempt) {
+            return self.end_attempt(attempt.is_some());
         }
-        let is_missing = is_gathered && run.placed && !view.assignments.absent.is_empty();
-        ledger.open.has_fault |= is_missing || !view.assignments.held_back.is_empty();
+        let is_missing = now.has_heard_all() && run.placed && !ranks.absent().is_empty();
+        self.open.has_fault |= is_missing || ranks.are_held_back();
         // The first patch only hands out the shares.
-        let is_moving = run.patched > run.committed && view.watermark.has_advanced;
-        ledger.open.is_disturbed |= is_moving || run.pending.is_some();
-        ledger.open.is_saving |= run.pending.is_some();
-        ledger.open.is_held |= self.checkpoints.is_holding();
+        let is_moving = run.patched > run.committed && has_advanced;
+        self.open.is_disturbed |= is_moving || run.pending.is_some();
+        self.open.is_saving |= run.pending.is_some();
+        self.open.is_held |= is_held;
 
-        if ledger.open.wall_us >= WINDOW_US && ledger.open.blocks > 0 {
-            let (end, blocks) =
-                *ledger.end.get_or_insert((view.assignments.dispatched, run.sequenced.blocks));
+        if self.open.wall_us >= WINDOW_US && self.open.blocks > 0 {
+            let (end, blocks) = *self.end.get_or_insert((run.next, run.sequenced.blocks));
             if run.committed < end {
                 return;
             }
-            let beyond = now.blocks.saturating_sub(blocks).min(ledger.open.blocks);
-            ledger.open.blocks -= beyond;
-            ledger.close();
-            ledger.open.blocks = beyond;
-            ledger.accounts.retain(|&rank, _| job.allocation.get(rank).is_some());
+            let beyond = seen.blocks.saturating_sub(blocks).min(self.open.blocks);
+            self.open.blocks -= beyond;
+            self.close();
+            self.open.blocks = beyond;
+            self.accounts.retain(|&rank, _| job.allocation.get(rank).is_some());
             // A successor estimates only what came after the last entry.
-            if ledger.unseen == 0 && scene.now_ms >= ledger.logged_ms + LOG_EVERY_MS {
-                ledger.logged_ms = scene.now_ms;
-                scene.out.propose_for_job(job, JobOp::Account(Box::new(ledger.closed)));
+            if self.unseen == 0 && now.ms >= self.logged_ms + LOG_EVERY_MS {
+                self.logged_ms = now.ms;
+                out.propose_for_job(job, JobOp::Account(Box::new(self.closed)));
             }
         }
-    }
-
-    /// This leader's account, or else the last that was logged.
-    pub fn core_time(&self, logged: CoreTime) -> CoreTime {
-        Some(self.ledger.total()).filter(|time| time.total() > 0).unwrap_or(logged)
     }
 }

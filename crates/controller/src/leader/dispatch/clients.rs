@@ -1,0 +1,171 @@
+//! Serves clients' requests, and takes what drivers say.
+
+use stencil_protocol::client::{FromDriver, Refusal, Reply, Request, RetryKey, ToDriver};
+
+use crate::leader::cluster::judge::judge;
+use crate::leader::observe::why::own_reason;
+use crate::leader::{Leader, bare_status};
+use crate::state::Answer;
+use crate::{ConnId, State, Ticket};
+
+impl Leader {
+    pub fn on_request(&mut self, conn: ConnId, request: Request) {
+        self.requests.confirm(conn, request, &mut self.out);
+    }
+
+    pub fn on_confirmed(&mut self, state: &State, ticket: Ticket, held: bool) {
+        self.unsettled = true;
+        match self.requests.take_confirmed(ticket) {
+            Some((conn, request)) if held => self.serve(state, conn, request),
+            Some((conn, request)) => self.decline(state, conn, &request, None),
+            None => {}
+        }
+    }
+
+    pub fn on_driver(&mut self, state: &State, conn: ConnId, message: FromDriver) {
+        self.unsettled = true;
+        let Some(job) = self.jobs.driven_by(conn).and_then(|id| state.job(id)) else {
+            return self.hang_up(state, conn);
+        };
+        let (it, out) = (self.jobs.touch(job.id), &mut self.out);
+        if !it.driver.hear(job, conn, self.now.ms, out) {
+            return self.hang_up(state, conn);
+        }
+        match message {
+            FromDriver::Page { number, bytes } => it.record.on_copy(job, number, bytes),
+            FromDriver::AskTraffic => {
+                out.tell_driver(conn, ToDriver::Traffic(it.traffic(job, out)))
+            }
+            message => it.driver.on_message(job, message, self.now.ms, out),
+        }
+    }
+
+    /// The log has dealt with the request that has this key.
+    pub(super) fn on_settled(&mut self, state: &State, key: RetryKey) {
+        let waiting = self.requests.take_settled(key);
+        // A review costs O(workers), and a move frees or claims none.
+        if !matches!(waiting.first(), Some((_, Request::Move { .. }))) {
+            self.allocator.hurry();
+        }
+        for (conn, request) in waiting {
+            if let Request::Drain { machine, .. } = &request {
+                self.inventory.set_drained(machine, state.is_drained(machine));
+            }
+            if self.requests.is_awaited(conn) {
+                self.serve(state, conn, request);
+            }
+        }
+    }
+
+    /// Answers a request as a controller that does not lead.
+    pub(in crate::leader) fn decline(
+        &mut self,
+        state: &State,
+        conn: ConnId,
+        request: &Request,
+        leader: Option<String>,
+    ) {
+        let reply = match request {
+            Request::Status => Reply::Status(Box::new(bare_status(state, &self.process, leader))),
+            _ => Reply::Refused(Refusal::NotLeader(leader)),
+        };
+        self.requests.answer(conn, reply, &mut self.out);
+    }
+
+    /// Answers a confirmed request, or passes it to whatever will.
+    pub(in crate::leader) fn serve(&mut self, state: &State, conn: ConnId, request: Request) {
+        let reply = match request.key() {
+            Some(key) => self.serve_change(state, conn, key, request),
+            None => self.serve_question(state, conn, request),
+        };
+        if let Some(reply) = reply.unwrap_or_else(|refusal| Some(Reply::Refused(refusal))) {
+            self.requests.answer(conn, reply, &mut self.out);
+        }
+    }
+
+    /// Serves a request that changes nothing.
+    fn serve_question(&mut self, state: &State, conn: ConnId, request: Request) -> Served {
+        let named = |name: String| state.named(&name).ok_or(Refusal::UnknownJob(name));
+        let (now, out) = (self.now, &mut self.out);
+        Ok(match request {
+            Request::Status => Some(Reply::Status(Box::new(self.status(state)))),
+            Request::Why(name) => {
+                let job = named(name)?;
+                let it = self.jobs.touch(job.id);
+                let reason = own_reason(job, it, out);
+                if reason.is_none() {
+                    self.inquiries.begin(conn, job, &mut it.ranks, now.ms, out);
+                }
+                reason.map(Reply::Why)
+            }
+            Request::StatusSnapshot(name, known) => {
+                let job = named(name)?;
+                let it = self.jobs.touch(job.id);
+                it.load_cache.refresh(job, &mut it.ranks, now.ms, out);
+                self.status_snapshot(state, job, known).map(Box::new).map(Reply::StatusSnapshot)
+            }
+            Request::Trace { name, window, workers } => {
+                let job = state.live_job(&name)?;
+                self.traces.begin(conn, job, window, &workers, &self.registry, out)?;
+                None
+            }
+            Request::Logs(name, from) => {
+                let entries = self.jobs.get(named(name)?.id).map(|it| it.transcript.since(from));
+                Some(Reply::Logs(entries.unwrap_or_default()))
+            }
+            Request::Events { name, from, follow } => {
+                let job = named(name)?;
+                let events = Reply::Events(job.id, job.events.since(from));
+                if !follow {
+                    return Ok(Some(events));
+                }
+                out.reply(conn, events);
+                self.requests.follow(conn, job.id, from.max(job.events.next()));
+                self.jobs.touch(job.id);
+                None
+            }
+            Request::ReplaceController(..) => {
+                let why = "replacing a controller takes the file cluster.access".into();
+                return Err(Refusal::Invalid(why));
+            }
+            _ => None,
+        })
+    }
+
+    /// Repeats the log's answer to a request with a key, or proposes the request if there is none.
+    fn serve_change(
+        &mut self,
+        state: &State,
+        conn: ConnId,
+        key: RetryKey,
+        request: Request,
+    ) -> Served {
+        match (state.answer(key), request) {
+            (None, request) => {
+                let judge = |request| judge(state, &self.registry, &self.jobs, request);
+                self.requests.propose(conn, key, request, judge, self.now, &mut self.out);
+                Ok(None)
+            }
+            (Some(Answer::Refused(refusal)), _) => Err(refusal),
+            (Some(Answer::Opened(id)), Request::Open(_, spec)) => match state.job(id) {
+                Some(job) if job.is_driven_by(key) => {
+                    self.requests.forget(conn);
+                    self.jobs.add_driver(conn, id);
+                    let it = self.jobs.touch(id);
+                    it.notices.repeat_all();
+                    it.driver.attach(job, conn, key, &self.registry, self.now, &mut self.out);
+                    Ok(None)
+                }
+                Some(_) => Err(Refusal::Replaced(spec.name)),
+                None => Err(Refusal::Ended(spec.name)),
+            },
+            (Some(Answer::Opened(_)), _) | (Some(Answer::Accepted), Request::Open(..)) => Err(
+                Refusal::Invalid("that key was used for another request; use a fresh one".into()),
+            ),
+            (Some(Answer::Accepted), _) => Ok(Some(Reply::Accepted)),
+        }
+    }
+}
+
+/// The reply, or `None` if it comes later.
+type Served = Result<Option<Reply>, Refusal>;

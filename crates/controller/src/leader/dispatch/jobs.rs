@@ -1,0 +1,221 @@
+//! Drives each job's components when the log changes the job, and as time passes.
+
+use std::collections::BTreeMap;
+
+use stencil_checkpoint::Demand;
+use stencil_protocol::worker::ToWorker;
+use stencil_protocol::{CheckpointId, MachineName, RankId};
+
+use crate::State;
+use crate::leader::health::MachineActions;
+use crate::leader::job::{Topic, balance};
+use crate::leader::recovery::{Need, plan_rollback, wait_for_workers};
+use crate::leader::{JobCoordinator, Leader};
+use crate::state::{Applying, AttemptOp, Effect, Job};
+
+impl Leader {
+    pub fn on_applied(&mut self, state: &State, applied: Applying) {
+        self.out.count_applied();
+        self.unsettled = true;
+        if let Some(job) = applied.job.and_then(|id| state.job(id)) {
+            self.follow_state(job);
+        }
+        for effect in applied.effects {
+            match effect {
+                Effect::Settled(key) => self.on_settled(state, key),
+                Effect::Released { worker, assignment, ran_native_code } => {
+                    if ran_native_code {
+                        self.registry.mark_used(state, &worker, assignment.job, self.now.ms);
+                    }
+                    self.allocator.hurry();
+                    let JobCoordinator { ranks, driver, .. } = self.jobs.touch(assignment.job);
+                    if ranks.remove(assignment) {
+                        driver.fetching().into_iter().for_each(|it| it.on_lost(assignment.rank));
+                    }
+                    self.registry.tell_worker(&mut self.out, &worker, ToWorker::Leave(assignment));
+                }
+                Effect::Strayed { job, key, refusal } => {
+                    self.jobs.touch(job).driver.turn_away(key, refusal, &mut self.out);
+                }
+                Effect::Fetching { job, fetch, position, ranks } => {
+                    if let Some(fetching) = self.jobs.touch(job).driver.fetching() {
+                        fetching.on_ordered(&fetch, position, ranks);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Catches up with a command, before any other event is handled.
+    pub(in crate::leader) fn follow_state(&mut self, job: &Job) {
+        let (it, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
+        let (before, attempt) = (it.ranks.attempt(), job.is_running().then_some(job.attempt));
+        if attempt != before {
+            if before.is_some() {
+                it.balancer.on_rollback();
+            }
+            let was_futile = !std::mem::take(&mut it.committer).has_advanced();
+            it.recovery.on_new_attempt(before.is_some() && was_futile);
+            it.ranks.on_new_attempt(attempt);
+            it.driver.fetching().into_iter().for_each(|fetching| fetching.restart());
+            it.checkpoints.on_new_attempt(job, it.is_inherited && before.is_none(), now);
+        }
+        if attempt != before || !job.started {
+            self.allocator.mark_dirty();
+        }
+        if attempt.is_some() {
+            it.ranks.follow_state(job, &self.registry, &self.inventory, now.ms, out);
+            it.checkpoints.count_progress(job, &it.ranks, now);
+        } else if job.outcome.is_some() {
+            it.hosting.stop(job, &mut self.registry, out);
+        }
+    }
+
+    /// Does what lies on the driver's round trip, and so waits for no timer.
+    pub(in crate::leader) fn settle_job(&mut self, state: &State, job: &Job) {
+        let (it, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
+        if it.ranks.attempt().is_some() {
+            it.checkpoints.count_progress(job, &it.ranks, now);
+            it.committer.count_logged(now, out);
+            if !it.checkpoints.should_hold(state, job, it.committer.uncommitted(job, &it.ranks)) {
+                let expects_patch = job.spec.balance && it.balancer.expects_patch();
+                it.committer.commit(
+                    job,
+                    &mut it.ranks,
+                    it.driver.awaited(),
+                    expects_patch,
+                    now,
+                    out,
+                );
+            }
+        }
+        let (has_advanced, is_held) = (it.committer.has_advanced(), it.checkpoints.is_holding());
+        it.ledger.update(job, &it.ranks, has_advanced, is_held, now, out);
+
+        let is_history_full = it.checkpoints.is_history_full(job);
+        it.driver.log_statements(job, out);
+        it.driver.throttle(job, is_history_full, now.ms, out);
+        it.record.poll(job, it.driver.conn(), &self.inventory, &self.registry, now, out);
+        let missing = it.driver.read_record(job, &self.inventory, &self.registry, now, out);
+        it.notices.set(Topic::Record, missing.or(it.record.why_late()));
+        it.driver.serve_fetch(job, &mut it.ranks, out);
+        it.checkpoints.update_notices(job, &mut it.notices);
+        it.driver.report(state, job, &mut it.notices, &self.registry, now, out);
+    }
+
+    /// Does what may wait for the next tick.
+    pub(in crate::leader) fn review_job(&mut self, state: &State, job: &Job) {
+        let (it, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
+        it.hosting.review(state, job, &it.driver, &mut self.registry, now.ms, out);
+        let can_save =
+            it.checkpoints.can_save(state, job) && !it.is_stalled() && job.waiting.is_empty();
+        it.driver.review_absence(state, job, can_save, &self.inventory, now, out);
+        it.memory_admission.review(state, job, &self.registry, now, out);
+        if it.ranks.attempt().is_some() {
+            self.review_checkpoints(state, job);
+            self.review_recovery(state, job);
+            let JobCoordinator { balancer, ranks, .. } = self.jobs.touch(job.id);
+            balance::review(balancer, job, ranks, &self.registry, now, &mut self.out);
+        }
+    }
+
+    /// Begins a checkpoint, or moves the pending one along.
+    pub(super) fn review_checkpoints(&mut self, state: &State, job: &Job) {
+        let (it, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
+        let (inventory, registry, ranks) = (&mut self.inventory, &self.registry, &mut it.ranks);
+        let (checkpoints, block_us) = (&mut it.checkpoints, it.committer.block_us());
+        checkpoints.observe_load(job, ranks, block_us, registry, &mut it.notices, now.ms);
+        if checkpoints.is_proposing(out) {
+            return;
+        }
+        let Some(pending) = &job.run.pending else {
+            let demand = Demand {
+                is_saved_lost: now.has_heard_all() && inventory.lacks_saved(&job.manifest),
+                is_suspending: it.driver.absence().wants_checkpoint(job),
+                is_exporting: job.is_export_checkpoint_due(it.driver.conn().is_some(), now.wall_ms),
+                history_bytes: job.history.bytes(),
+            };
+            if ranks.is_sound() && !checkpoints.is_leaving_cut_off(state, job) {
+                checkpoints.begin_if_due(job, ranks, demand, inventory, now, out);
+            }
+            return;
+        };
+        let may_save = checkpoints.is_reached(job, ranks, now.ms) && !it.record.is_in_doubt(job);
+        match checkpoints.poll(job, may_save, inventory, registry, now, out) {
+            Ok(None) => {}
+            Ok(Some(safety)) => {
+                let expects_patch = job.spec.balance && it.balancer.expects_patch();
+                let advance =
+                    it.committer.advance_to(job, ranks, pending.until, expects_patch, now);
+                if advance.is_some() || pending.until <= job.run.committed {
+                    checkpoints.acknowledge(job, safety, advance, now.ms, out);
+                }
+            }
+            Err(reason) => self.give_up_checkpoint(state, job, pending.id, None, reason),
+        }
+    }
+
+    /// `writer` is the machine of a worker that no store took a copy from.
+    pub(super) fn give_up_checkpoint(
+        &mut self,
+        state: &State,
+        job: &Job,
+        id: CheckpointId,
+        writer: Option<&MachineName>,
+        reason: &str,
+    ) {
+        let (checkpoints, out) = (&mut self.jobs.touch(job.id).checkpoints, &mut self.out);
+        if checkpoints.give_up(job, id, reason, self.now.ms, out)
+            && let Some(machine) = self.inventory.unreachable(&job.manifest, writer)
+            && checkpoints.blame(job, machine)
+        {
+            self.health.quarantine_unreachable(machine, state, &self.registry, self.now, out);
+        }
+    }
+
+    /// Looks for faults in a running job, and rolls it back once they have all shown themselves.
+    fn review_recovery(&mut self, state: &State, job: &Job) {
+        let (it, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
+        let JobCoordinator { recovery, ranks, notices, driver, .. } = it;
+        let (inventory, fetch) = (&self.inventory, driver.fetching().and_then(|it| it.awaited()));
+        recovery.probe_if_stalled(job, ranks, fetch, inventory, now, out);
+        recovery.review_eviction(state, job, ranks, &self.health, inventory, now);
+        // The first text stands until the job gets further, so that a driver hears it once.
+        let setbacks = job.setbacks();
+        if setbacks.is_none() || notices.get(Topic::Setbacks).is_none() {
+            notices.set(Topic::Setbacks, setbacks.as_deref());
+        }
+        match recovery.poll(job, ranks, &self.registry, now, out) {
+            Need::Time => {}
+            Need::Nothing => {
+                notices.set(Topic::Workers, None);
+                if !ranks.are_held_back() && job.waiting.is_empty() {
+                    notices.set(Topic::Machines, None);
+                } else if recovery.has_checkpoint(job, inventory, notices, now, out) {
+                    ranks.admit_held_back(job, inventory, out);
+                }
+            }
+            Need::Rollback { lost } => {
+                if recovery.has_checkpoint(job, inventory, notices, now, out) {
+                    self.roll_back(state, job, &lost);
+                }
+            }
+        }
+    }
+
+    fn roll_back(&mut self, state: &State, job: &Job, lost: &BTreeMap<RankId, String>) {
+        let JobCoordinator { recovery, ranks, notices, .. } = self.jobs.touch(job.id);
+        let (registry, now, out) = (&self.registry, self.now, &mut self.out);
+        let incident = recovery.incident(job, lost, now.ms);
+        let actions = self.health.judge(&incident, registry.quarantine_room(state), state);
+        // No machine is quarantined if the job cannot do without it.
+        let planned = [actions, MachineActions::default()].into_iter().find_map(|actions| {
+            Some((plan_rollback(state, job, ranks, registry, lost, &actions.unfit)?, actions))
+        });
+        let Some((rollback, actions)) = planned else {
+            return wait_for_workers(job, ranks, registry, notices, now, out);
+        };
+        self.health.record(incident, actions, state, now, out);
+        ranks.await_change(out.propose_for_attempt(job, AttemptOp::Rollback(rollback.into())));
+    }
+}

@@ -1,0 +1,141 @@
+//! Nodes' sessions: takes what they say, and has their stores rebuild and delete packs.
+
+use stencil_protocol::client::Outcome;
+use stencil_protocol::node::{self, FromNode, Printer, ToNode};
+use stencil_protocol::{JobId, MachineName, WorkerName};
+
+use crate::leader::Leader;
+use crate::state::{JobOp, Op};
+use crate::{ConnId, State};
+
+impl Leader {
+    pub fn on_node(&mut self, state: &State, conn: ConnId, message: FromNode) {
+        self.unsettled = true;
+        if let FromNode::Hello(hello) = message {
+            return self.greet_node(state, conn, *hello);
+        }
+        let Some(machine) = self.registry.machine_on(conn).cloned() else {
+            return self.out.close(conn);
+        };
+        let now = self.now.ms;
+        self.inventory.on_message(&machine, &message, now);
+        self.health.on_heard(&machine, None, now);
+        self.registry.on_message(&machine, &message, now);
+        let worker = |index| WorkerName { machine: machine.clone(), index };
+        match message {
+            FromNode::Workers(_) => self.drop_ended_workers(state, &machine),
+            FromNode::WorkerEnded(end) => {
+                self.drop_ended_workers(state, &machine);
+                let name = worker(end.process.index);
+                let suspect = end.suspects.first().map(|(id, _)| state.job(*id));
+                if let Some(job) = suspect.unwrap_or_else(|| state.holder(&name)) {
+                    self.jobs.touch(job.id).recovery.on_worker_ended(job, name, end, &mut self.out);
+                }
+            }
+            FromNode::NotStored(pack, why) if let Some(job) = state.job(pack.job) => {
+                let reason = format!("{machine} could not store its copy: {why}");
+                self.give_up_checkpoint(state, job, pack.checkpoint, None, &reason);
+            }
+            // A page has been stored or read, which its job acts on without waiting for a tick.
+            FromNode::StoreRequestDone(id, _) if id.folder.is_empty() => {
+                _ = self.jobs.touch(id.job)
+            }
+            FromNode::StoreRequestDone(id, outcome) => {
+                self.exports.on_done(&machine, &id, &outcome)
+            }
+            FromNode::Page(pack, page) if let Some(job) = state.job(pack.job) => {
+                self.jobs.touch(job.id).driver.on_page(job, pack, &page, &mut self.out);
+            }
+            FromNode::DriverEnded(id, end) if let Some(job) = state.job(id) => {
+                let (it, registry) = (self.jobs.touch(id), &self.registry);
+                if job.driver_host() == Some(&machine) {
+                    it.hosting.on_ended(job, end, &it.driver, registry, now, &mut self.out);
+                }
+            }
+            FromNode::Printed(by, text) => {
+                let (job, source) = match by {
+                    Printer::Driver(id) => (state.job(id), None),
+                    Printer::Worker(index) => (state.holder(&worker(index)), Some(worker(index))),
+                };
+                if let Some(job) = job {
+                    let it = self.jobs.touch(job.id);
+                    it.transcript.add(job, source, text, it.driver.conn(), self.now, &mut self.out);
+                }
+            }
+            // A job may be held back for its checkpoint, so the last answer does not wait for a tick.
+            FromNode::Present(call) => {
+                if let Some(job) = self.jobs.count_answer(call).and_then(|id| state.job(id)) {
+                    self.review_checkpoints(state, job);
+                }
+            }
+            _ => {} // The rest concern only the inventory, or a job that is forgotten.
+        }
+    }
+
+    fn greet_node(&mut self, state: &State, conn: ConnId, mut hello: node::Hello) {
+        let (machine, now) = (hello.machine.clone(), self.now.ms);
+        if self.registry.machine_on(conn).is_some() {
+            return self.hang_up(state, conn);
+        }
+        if let Some(other) = self.registry.node(&machine)
+            && let Some(earlier) = other.conn
+        {
+            // A folder is locked by its node, so a successor in the same one is no impostor.
+            let succeeds = other.incarnation == hello.incarnation
+                || (other.store.ip() == hello.store.ip() && other.data_dir == hello.data_dir);
+            if !succeeds && now - other.heard_ms < self.now.timeouts.suspicion_ms() {
+                let why = format!(
+                    "the node at {} is called `{machine}` already; give each machine its own name",
+                    other.store
+                );
+                self.out.tell_node(conn, ToNode::Rejected(why));
+                return self.out.close(conn);
+            }
+            self.hang_up(state, earlier);
+        }
+        self.out.tell_node(conn, ToNode::Welcome(self.out.term(), self.now.timeouts));
+        // Those that are stopped must not count as running, in case their jobs come back here.
+        for id in hello.drivers.extract_if(.., |&mut id| !may_host(state, id, &machine)) {
+            self.out.tell_node(conn, ToNode::StopDriver(id));
+        }
+        self.inventory.connect(&hello);
+        self.inventory.set_drained(&machine, state.is_drained(&machine));
+        self.health.on_connected(&machine, now);
+        self.registry.add_node(conn, hello, now);
+        self.drop_ended_workers(state, &machine);
+    }
+
+    /// Moves exports along, and has packs rebuilt and deleted.
+    pub(in crate::leader) fn reconcile_stores(&mut self, state: &State) {
+        // Until the nodes have found a new leader, an export would take every pack for missing.
+        if self.now.has_heard_all() {
+            let (inventory, out) = (&mut self.inventory, &mut self.out);
+            self.exports.poll(state, &self.jobs, inventory, &self.registry, self.now, out);
+        }
+        let orders = self.inventory.reconcile(self.now.ms, |id| state.owner(id));
+        self.registry.tell_nodes(&mut self.out, orders);
+        let mut repaired = self.inventory.take_repaired();
+        repaired.sort();
+        for copies in repaired.chunk_by(|a, b| a.0.job == b.0.job) {
+            self.out.propose(Op::Job(copies[0].0.job, JobOp::Repaired(copies.to_vec())));
+        }
+    }
+
+    /// Ends the sessions of ranks that their node no longer lists.
+    fn drop_ended_workers(&mut self, state: &State, machine: &MachineName) {
+        self.allocator.mark_dirty();
+        for (_, rank) in state.live.values().flat_map(|job| job.allocation.ranks_on(machine)) {
+            let conn = self.registry.session(&rank.info);
+            if let Some(conn) = conn.filter(|_| self.registry.has_ended(&rank.info)) {
+                self.hang_up(state, conn);
+            }
+        }
+    }
+}
+
+/// The driver of a job that has finished may still be writing its results.
+fn may_host(state: &State, id: JobId, machine: &MachineName) -> bool {
+    state.job(id).is_some_and(|job| {
+        matches!(job.outcome, None | Some(Outcome::Finished)) && job.driver_host() == Some(machine)
+    })
+}

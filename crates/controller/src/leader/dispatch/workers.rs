@@ -1,0 +1,132 @@
+//! Workers' sessions: greets them, and hands what they say to their job's components.
+
+use stencil_protocol::Assignment;
+use stencil_protocol::worker::{self, FromWorker, ToWorker, WorkerFault};
+
+use crate::leader::Leader;
+use crate::leader::job::balance;
+use crate::state::Job;
+use crate::{ConnId, State};
+
+/// Sizes and times from workers are cut to this, so that no sum of them overflows.
+const MEASURE_MAX: u64 = 1 << 44;
+
+impl Leader {
+    pub fn on_worker(&mut self, state: &State, conn: ConnId, mut message: FromWorker) {
+        self.unsettled = true;
+        if let FromWorker::Hello(hello) = &message {
+            return self.greet_worker(state, conn, hello);
+        }
+        let (Some(worker), now) = (self.registry.worker_on(conn), self.now.ms) else {
+            return self.out.close(conn);
+        };
+        let machine = &worker.name.machine;
+        let pause_ms = if let FromWorker::Paused { ms } = message { Some(ms) } else { None };
+        self.health.on_heard(machine, pause_ms, now);
+        let assignment = match &mut message {
+            FromWorker::Hello(_) | FromWorker::Pong | FromWorker::Paused { .. } => return,
+            FromWorker::LinkWorks { address } => {
+                let to = self.registry.all_usable().find(|worker| worker.address == *address);
+                return to
+                    .iter()
+                    .for_each(|to| self.health.on_link_works(machine, &to.name.machine, now));
+            }
+            FromWorker::Traced(number, trace) => {
+                return self.traces.on_traced(conn, *number, std::mem::take(trace), &mut self.out);
+            }
+            FromWorker::Report(report) => report.assignment,
+            FromWorker::Fetched { assignment, .. }
+            | FromWorker::Offer { assignment, .. }
+            | FromWorker::ProbeReply(assignment, _)
+            | FromWorker::WorkerFault(assignment, _)
+            | FromWorker::Loads(assignment, _)
+            | FromWorker::Waits(assignment, _) => *assignment,
+        };
+        if self.jobs.get(assignment.job).is_some_and(|it| it.ranks.is_assigned(assignment, conn))
+            && let Some(job) = state.job(assignment.job)
+        {
+            self.on_rank(state, job, assignment, message);
+        }
+    }
+
+    /// Takes a message from one of a job's present ranks.
+    fn on_rank(&mut self, state: &State, job: &Job, assignment: Assignment, message: FromWorker) {
+        let (it, rank, now, out) =
+            (self.jobs.touch(job.id), assignment.rank, self.now, &mut self.out);
+        let Some(worker) = job.allocation.get(rank).map(|rank| &rank.info) else { return };
+        it.ranks.count(&message);
+        match message {
+            FromWorker::Report(mut report) => {
+                report.state_bytes = report.state_bytes.min(MEASURE_MAX);
+                if it.ranks.on_report(job, &report) {
+                    it.ledger.on_report(&report, worker.cores);
+                    it.balancer.on_report(&report, job.run.committed);
+                    it.committer.on_values(job, report.values);
+                }
+            }
+            FromWorker::Fetched { position, pieces, is_last, .. } => {
+                it.recovery.on_fetched();
+                if let Some(fetching) = it.driver.fetching() {
+                    fetching.on_part(rank, position, pieces, is_last, out);
+                }
+            }
+            FromWorker::Offer { position, bytes, .. } => {
+                if let Some(fetching) = it.driver.fetching() {
+                    fetching.on_offer(rank, position, bytes.min(MEASURE_MAX));
+                }
+            }
+            FromWorker::ProbeReply(_, reply) => {
+                let kill = it.recovery.on_probe_reply(job, rank, *reply, &self.inventory, now);
+                self.registry.tell_nodes(out, kill);
+            }
+            FromWorker::WorkerFault(_, WorkerFault::NotSaved(id, why)) => {
+                let reason = format!("{}: {why}", worker.name);
+                self.give_up_checkpoint(state, job, id, Some(&worker.name.machine), &reason);
+            }
+            FromWorker::WorkerFault(_, fault) => {
+                it.recovery.on_fault(job, rank, fault, &mut it.ranks, out);
+            }
+            FromWorker::Loads(_, mut loads) => {
+                for load in &mut loads.partitions {
+                    load.state_bytes = load.state_bytes.min(MEASURE_MAX);
+                }
+                it.load_cache.on_loads(rank, &loads, now.ms);
+                it.balancer.on_loads(rank, &loads, &balance::situation(job, &it.ranks, now, out));
+            }
+            FromWorker::Waits(_, waits) => self.inquiries.on_waits(assignment, waits),
+            _ => {} // The others name no assignment.
+        }
+    }
+
+    fn greet_worker(&mut self, state: &State, conn: ConnId, hello: &worker::Hello) {
+        let (worker, now) = (&hello.worker, self.now.ms);
+        let machine = &worker.name.machine;
+        let abandoned =
+            self.registry.node(machine).is_some() && self.registry.is_silent(machine, now);
+        if abandoned || worker.cores == 0 || self.registry.worker_on(conn).is_some() {
+            return self.hang_up(state, conn);
+        }
+        if let Some(earlier) = self.registry.session(worker) {
+            self.hang_up(state, earlier);
+        }
+        self.registry.add_worker(conn, hello, now);
+        self.allocator.mark_dirty();
+        self.out.tell_worker(conn, ToWorker::Welcome(self.out.term()));
+
+        let holder = state.holder(&worker.name);
+        let assignment = holder.and_then(|job| Some(job.assignment(job.allocation.rank(worker)?)));
+        if let Some(job) = hello.dedicated_to {
+            self.registry.mark_used(state, worker, job, now);
+        }
+        let (kept, stale) = match hello.assigned {
+            Some((held, granted)) if Some(held) == assignment => (Some(granted), None),
+            assigned => (None, assigned),
+        };
+        stale.into_iter().for_each(|(held, _)| self.out.tell_worker(conn, ToWorker::Leave(held)));
+        if let Some((job, Assignment { rank, .. })) = holder.zip(assignment) {
+            let it = self.jobs.touch(job.id);
+            it.driver.fetching().into_iter().for_each(|fetching| fetching.on_lost(rank));
+            it.ranks.on_present(job, rank, conn, kept, &self.inventory, &mut self.out);
+        }
+    }
+}

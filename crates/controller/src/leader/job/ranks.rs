@@ -1,0 +1,313 @@
+//! The leader's sessions with a job's ranks: sends them their grants, and finds how far all have come.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stencil_checkpoint::Inventory;
+use stencil_model::PartitionId;
+use stencil_protocol::worker::{Join, Order, Report, ToWorker};
+use stencil_protocol::{Assignment, Attempt, Position, RankId, encoded_len};
+
+use crate::ConnId;
+use crate::leader::{Output, Proposal, Registry};
+use crate::state::{Batch, Job};
+
+/// What the leader knows of one rank.
+#[derive(Default)]
+struct RankView {
+    conn: Option<ConnId>,
+    /// The end of the grants that it has. `None` until it has joined, and while it is absent.
+    granted: Option<Position>,
+    /// It has finished every order before this.
+    done: Position,
+    state_bytes: u64,
+}
+
+/// Since when a rank has had no session.
+#[derive(Clone, Copy)]
+pub struct Absence {
+    pub since_ms: u64,
+    /// Whether this leader saw its session end, or has just not heard from it yet.
+    pub hung_up: bool,
+}
+
+/// The ranks of a job's present attempt. Only the last three fields outlast it.
+#[derive(Default)]
+pub struct Ranks {
+    /// `None` unless the job is running.
+    attempt: Option<Attempt>,
+    views: BTreeMap<RankId, RankView>,
+    /// Every rank below this has a view, or has left.
+    next: RankId,
+    absent: BTreeMap<RankId, Absence>,
+    /// Ranks that cannot join until a copy of their part of the checkpoint turns up.
+    held_back: BTreeSet<RankId>,
+    /// The sum over all ranks.
+    state_bytes: u64,
+    /// Every batch before this has been sent to the ranks that were present.
+    dispatched: Position,
+    /// For the end of each unfinished batch: its start, and how many ranks have yet to finish it. So
+    /// a report costs O(log batches), and finding the watermark takes no scan of the ranks.
+    owed: BTreeMap<Position, (Position, usize)>,
+    /// The first fault, other than a lost rank, that only a rollback can fix.
+    fault: Option<String>,
+    /// The latest proposal to change ranks or placement. Only one is in flight.
+    change: Proposal,
+    messages: u64,
+    bytes: u64,
+}
+
+impl Ranks {
+    pub fn on_new_attempt(&mut self, attempt: Option<Attempt>) {
+        let Self { change, messages, bytes, .. } = *self;
+        *self = Self { attempt, change, messages, bytes, ..Self::default() };
+    }
+
+    pub fn attempt(&self) -> Option<Attempt> {
+        self.attempt
+    }
+
+    /// Whether the assignment is one of this attempt's, and its worker speaks on this connection.
+    pub fn is_assigned(&self, assignment: Assignment, conn: ConnId) -> bool {
+        let view = self.views.get(&assignment.rank);
+        self.attempt == Some(assignment.attempt) && view.is_some_and(|it| it.conn == Some(conn))
+    }
+
+    pub fn absent(&self) -> &BTreeMap<RankId, Absence> {
+        &self.absent
+    }
+
+    pub fn are_held_back(&self) -> bool {
+        !self.held_back.is_empty()
+    }
+
+    pub fn state_bytes(&self) -> u64 {
+        self.state_bytes
+    }
+
+    pub fn state_bytes_of(&self, rank: RankId) -> u64 {
+        self.views.get(&rank).map_or(0, |view| view.state_bytes)
+    }
+
+    /// The start of the first batch that some rank has not finished.
+    pub fn watermark(&self) -> Option<Position> {
+        self.owed.first_key_value().map(|(_, &(from, _))| from)
+    }
+
+    /// Every rank has finished the orders before this.
+    pub fn finished(&self) -> Position {
+        self.watermark().unwrap_or(self.dispatched)
+    }
+
+    /// The ranks that have yet to finish the batch at the watermark.
+    pub fn hindmost(&self, job: &Job) -> Vec<RankId> {
+        let batch = self.watermark().and_then(|from| job.run.batches_after(from).next());
+        let owes = |id, it: &Batch| self.views.get(&id).is_some_and(|view| view.done < it.until);
+        let is_behind = |id, rank| batch.is_some_and(|it| it.concerns(id, rank) && owes(id, it));
+        job.allocation.iter().filter(|&(id, rank)| is_behind(id, rank)).map(|it| it.0).collect()
+    }
+
+    /// Calls for a rollback.
+    pub fn raise(&mut self, reason: String) {
+        self.fault.get_or_insert(reason);
+    }
+
+    pub fn fault(&self) -> Option<&str> {
+        self.fault.as_deref()
+    }
+
+    /// Whether every rank is present and has joined, and nothing calls for a rollback.
+    pub fn is_sound(&self) -> bool {
+        self.absent.is_empty() && self.held_back.is_empty() && self.fault.is_none()
+    }
+
+    /// Notes a proposal that changes the ranks or their shares.
+    pub fn await_change(&mut self, proposal: Proposal) {
+        self.change = proposal;
+    }
+
+    pub fn is_changing(&self, out: &Output) -> bool {
+        !out.is_applied(self.change)
+    }
+
+    /// Whether the job has its shares and all its ranks, and no change to them is in flight.
+    pub fn is_steady(&self, job: &Job, out: &Output) -> bool {
+        job.run.placed && self.is_sound() && !self.is_changing(out)
+    }
+
+    /// How many messages have gone to and from the ranks, and their size.
+    pub fn traffic(&self) -> (u64, u64) {
+        (self.messages, self.bytes)
+    }
+
+    pub fn count(&mut self, message: &impl serde::Serialize) {
+        self.messages += 1;
+        self.bytes += encoded_len(message) as u64;
+    }
+
+    /// Sends a message to a rank, if it is connected.
+    pub fn tell(&mut self, rank: RankId, message: ToWorker, out: &mut Output) {
+        if let Some(conn) = self.views.get(&rank).and_then(|view| view.conn) {
+            self.count(&message);
+            out.tell_worker(conn, message);
+        }
+    }
+
+    /// Takes in the job's new ranks, and sends its new batches. A batch without common orders costs
+    /// only its own ranks.
+    pub fn follow_state(
+        &mut self,
+        job: &Job,
+        registry: &Registry,
+        inventory: &Inventory,
+        now_ms: u64,
+        out: &mut Output,
+    ) {
+        let allocation = &job.allocation;
+        for (id, rank) in allocation.iter_from(std::mem::replace(&mut self.next, allocation.next)) {
+            let conn = registry.session(&rank.info);
+            self.views.insert(id, RankView { conn, ..RankView::default() });
+            if conn.is_none() {
+                self.absent.insert(id, Absence { since_ms: now_ms, hung_up: false });
+            }
+        }
+        for batch in job.run.batches_after(self.dispatched) {
+            let concerned = allocation.iter().filter(|(id, rank)| batch.concerns(*id, rank));
+            let ranks: Vec<_> = match batch.common.is_empty() {
+                true => batch.private.keys().copied().collect(),
+                false => concerned.map(|(id, _)| id).collect(),
+            };
+            self.owed.insert(batch.until, (batch.from, ranks.len()));
+            self.dispatched = batch.until;
+            for rank in ranks {
+                if batch.joining.as_ref().is_some_and(|joining| joining.ranks.contains(&rank)) {
+                    self.send_join(job, rank, batch, inventory, out);
+                }
+                self.send_grant(job, rank, batch, out);
+            }
+        }
+    }
+
+    /// Forgets a rank that a committed patch has taken out. Returns whether it was one of this attempt's.
+    pub fn remove(&mut self, Assignment { attempt, rank, .. }: Assignment) -> bool {
+        if self.attempt != Some(attempt) {
+            return false;
+        }
+        self.state_bytes = self.state_bytes.wrapping_sub(self.state_bytes_of(rank));
+        self.absent.remove(&rank);
+        self.views.remove(&rank).is_some()
+    }
+
+    /// Returns whether the report is valid.
+    pub fn on_report(&mut self, job: &Job, report: &Report) -> bool {
+        let id = report.assignment.rank;
+        let Some((rank, view)) = job.allocation.get(id).zip(self.views.get_mut(&id)) else {
+            return false;
+        };
+        if Some(report.done) > view.granted {
+            self.raise(format!("{} ran beyond its grants", rank.info.name));
+            return false;
+        }
+        let news = job.run.batches_after(view.done).take_while(|batch| batch.until <= report.done);
+        for batch in news.filter(|batch| batch.concerns(id, rank)) {
+            if let Some((_, ranks)) = self.owed.get_mut(&batch.until) {
+                *ranks -= 1;
+                if *ranks == 0 {
+                    self.owed.remove(&batch.until);
+                }
+            }
+        }
+        view.done = view.done.max(report.done);
+        let before = std::mem::replace(&mut view.state_bytes, report.state_bytes);
+        self.state_bytes = self.state_bytes.wrapping_sub(before).wrapping_add(report.state_bytes);
+        true
+    }
+
+    pub fn on_absent(&mut self, rank: RankId, now_ms: u64) {
+        if let Some(view) = self.views.get_mut(&rank) {
+            (view.conn, view.granted) = (None, None);
+            self.absent.insert(rank, Absence { since_ms: now_ms, hung_up: true });
+        }
+    }
+
+    /// A rank has a new session. If it has kept its assignment, `granted` is the end of its grants.
+    pub fn on_present(
+        &mut self,
+        job: &Job,
+        rank: RankId,
+        conn: ConnId,
+        granted: Option<Position>,
+        inventory: &Inventory,
+        out: &mut Output,
+    ) {
+        let Some(view) = self.views.get_mut(&rank) else { return };
+        (view.conn, view.granted) = (Some(conn), granted);
+        self.absent.remove(&rank);
+        self.catch_up(job, rank, inventory, out);
+    }
+
+    /// Lets the ranks join that were waiting for a copy of the checkpoint.
+    pub fn admit_held_back(&mut self, job: &Job, inventory: &Inventory, out: &mut Output) {
+        for rank in std::mem::take(&mut self.held_back) {
+            if self.views.get(&rank).is_some_and(|it| it.conn.is_some() && it.granted.is_none()) {
+                self.catch_up(job, rank, inventory, out);
+            }
+        }
+    }
+
+    /// Sends a rank all that it lacks.
+    fn catch_up(&mut self, job: &Job, id: RankId, inventory: &Inventory, out: &mut Output) {
+        let Some((rank, view)) = job.allocation.get(id).zip(self.views.get(&id)) else { return };
+        let (run, from) = (&job.run, view.granted.unwrap_or(rank.joined));
+        if from > run.next || (view.granted.is_none() && from < run.committed) {
+            return self.raise(format!("{} lost its place", rank.info.name));
+        }
+        if let Some(first) = run.batches_after(from).next().filter(|_| view.granted.is_none()) {
+            self.send_join(job, id, first, inventory, out);
+        }
+        for batch in run.batches_after(from).filter(|batch| batch.concerns(id, rank)) {
+            self.send_grant(job, id, batch, out);
+        }
+    }
+
+    fn send_grant(&mut self, job: &Job, rank: RankId, batch: &Batch, out: &mut Output) {
+        if let Some(granted) = self.views.get_mut(&rank).and_then(|view| view.granted.as_mut()) {
+            let grant = batch.grant(job.assignment(rank), std::mem::replace(granted, batch.until));
+            self.tell(rank, ToWorker::Grant(grant), out);
+        }
+    }
+
+    /// Where the packs are is read from the inventory now, since only connected nodes count.
+    fn send_join(
+        &mut self,
+        job: &Job,
+        id: RankId,
+        batch: &Batch,
+        inventory: &Inventory,
+        out: &mut Output,
+    ) {
+        let (Some(joining), Some(rank)) = (&batch.joining, job.allocation.get(id)) else { return };
+        let partitions = if joining.restores { arrivals(batch, id) } else { Vec::new() };
+        let Ok(restore) =
+            inventory.plan_restore(&job.manifest, &rank.info.name.machine, &partitions)
+        else {
+            return self.held_back.extend([id]);
+        };
+        self.held_back.remove(&id);
+        let (schema, templates) = (joining.schema.clone(), joining.templates.clone());
+        let (assignment, position) = (job.assignment(id), batch.from);
+        let join = Box::new(Join { assignment, position, schema, templates, restore });
+        self.tell(id, ToWorker::Join(join), out);
+        self.views.entry(id).and_modify(|view| view.granted = view.conn.map(|_| position));
+    }
+}
+
+fn arrivals(batch: &Batch, rank: RankId) -> Vec<PartitionId> {
+    let mut partitions = Vec::new();
+    for entry in batch.private.get(&rank).into_iter().flatten() {
+        if let Order::Patch(patch) = &entry.order {
+            partitions.extend(patch.share.arrivals.iter().map(|arrival| arrival.partition));
+        }
+    }
+    partitions.sort_unstable();
+    partitions
+}
