@@ -53,8 +53,7 @@ def write(field: Field | Use) -> Use:
 def out(field: Field) -> Use:
     """Like `write`, for a field whose old contents the kernel does not need.
 
-    The kernel finds it zero, or empty if it is a list. A checkpoint that is taken shortly before
-    such a launch leaves the field out.
+    The kernel finds it zero, or empty if it is a list.
     """
     if not isinstance(field, TiledField | LocalField):
         raise BadInput(

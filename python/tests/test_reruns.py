@@ -51,6 +51,42 @@ def test_a_field_that_was_scratch_in_the_export_must_stay_so(cluster, tmp_path):
     abandon(drive(4, True))
 
 
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
+
+
+def test_an_earlier_versions_export_that_lacks_a_dead_buffer_is_continued(cluster, tmp_path, capfd):
+    def drive(steps):
+        job = stencil.Job("lacking", cluster=cluster.folder)
+        grid = job.grid((4,), (2,))
+        a, b = grid.field("a"), grid.field("b")
+        for step in job.steps(steps, stencil.State()):
+            job.launch(add, write(a), 1)
+            if step == 3:
+                job.launch(lambda b, a: add(b, a), stencil.out(b), a)
+        job.wait()
+        return job, b
+
+    abandon(drive(3)[0])
+    folder = export(cluster, "lacking", tmp_path)
+    cluster.run("cancel", "lacking")
+    (file,) = tmp_path.glob("*/stencil.json")
+    old = json.loads(file.read_text())
+    body = json.dumps({**old["description"], "left_out": ["b"]})
+    head = f'"format": {old["format"]}, "crc32c": {crc32c(body.encode())}'
+    file.write_text(f'{{{head}, "description": {body}}}\n')
+    cluster.run("resume", folder)
+    job, b = drive(4)
+    assert b.fetch().tolist() == [4] * 4
+    abandon(job)
+    assert "the export lacks `b`" in capfd.readouterr().err
+
+
 def as_an_argument(job, u, amount):
     job.launch(add, write(u), amount)
 

@@ -109,8 +109,7 @@ impl Launch {
         self
     }
 
-    /// Like [`Launch::writes`], but tasks find `field` zero, or empty, whatever it held before. So
-    /// a checkpoint that is taken before this launch may leave the field out.
+    /// Like [`Launch::writes`], but tasks find `field` zero, or empty, whatever it held before.
     pub fn overwrites(mut self, field: FieldRef) -> Self {
         self.outputs.push(field);
         self.writes(field)

@@ -94,13 +94,16 @@ impl Import {
                     "`{name}` is now {ours}, and was exported as {theirs}; rename it to begin it afresh"
                 )));
             }
-            let was_dead =
-                (theirs.is_scratch && !theirs.is_stored) || description.left_out.contains(name);
-            if was_dead && !field.is_scratch {
+            if theirs.is_scratch && !theirs.is_stored && !field.is_scratch {
                 return Err(self.refusal(format!(
                     "it leaves out `{name}`, which the exported job did not need; declare that as \
                      scratch, or rename it to begin it afresh"
                 )));
+            }
+            if description.left_out.contains(name) {
+                let change =
+                    format!("the export lacks `{name}`, so overwrite that before reading it");
+                found.changes.push(change);
             }
             if ours.tiles != theirs.tiles && !std::mem::replace(&mut found.is_retiled, true) {
                 found
