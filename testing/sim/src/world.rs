@@ -101,6 +101,8 @@ pub struct World {
     pub(crate) fingerprint: u64,
     /// Whether messages and tasks may be held up, lost or repeated at random.
     pub(crate) is_stormy: bool,
+    /// Until then, a request to end a drain begins one instead, and all are committed at that moment.
+    pub(crate) forced_drains_at: Micros,
     /// What tasks of this iteration send is lost, in attempts before this one.
     pub(crate) sabotage: Option<(Iteration, Attempt)>,
     /// The name of the fault that lasts until everything is healed, if there is one.
@@ -139,6 +141,7 @@ impl World {
             complaints: Vec::new(),
             fingerprint: 0,
             is_stormy: false,
+            forced_drains_at: 0,
             sabotage: None,
             lasting: None,
             healings: 0,

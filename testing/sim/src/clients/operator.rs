@@ -18,6 +18,15 @@ pub(crate) struct Operator {
 }
 
 impl World {
+    /// Drains every machine at once, which the leader itself would refuse. A real cluster gets into
+    /// the same state when the machines that were to take the work are lost.
+    pub fn drain_all(&mut self) {
+        self.forced_drains_at = self.now + 2 * SECOND;
+        for machine in self.machine_hosts().into_iter().map(crate::Host::machine_name) {
+            self.request(|key| Request::Drain { key, machine, drained: false });
+        }
+    }
+
     /// Has a user make a request under a fresh key, and repeat it until a leader answers.
     pub fn request(&mut self, make: impl FnOnce(RetryKey) -> Request) {
         let (pid, key) = (self.spawn(USERS, Role::Operator), self.fresh_key());

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stencil_controller::state::{Ask, AttemptOp, Op};
 use stencil_controller::{Action, Command, ConnId, Controller, Now, Outgoing, TICK_MS};
-use stencil_protocol::client::Reply;
+use stencil_protocol::client::{Reply, Request};
 use stencil_protocol::worker::{Order, ToWorker};
 use stencil_protocol::{Term, status};
 
@@ -139,7 +139,14 @@ impl World {
     fn perform_for_controller(&mut self, pid: Pid, action: Action) {
         let id = |conn: ConnId| ConnectionId(conn.0);
         match action {
-            Action::Propose(term, command) => self.propose(pid, term, &command),
+            Action::Propose(term, mut command) => {
+                if let Op::Ask(_, ask) = &mut command.op
+                    && let Ask::Request(Request::Drain { drained, .. }) = &mut **ask
+                {
+                    *drained |= self.now < self.forced_drains_at;
+                }
+                self.propose(pid, term, &command);
+            }
             Action::Confirm(term, ticket) => self.confirm(pid, term, ticket),
             Action::Send(conn, Outgoing::Reply(reply)) => {
                 if let Reply::Opened(_) = reply {

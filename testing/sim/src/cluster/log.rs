@@ -88,7 +88,7 @@ impl World {
         if self.log.leader != Some(pid) || self.log.term != term {
             return self.count("a deposed leader proposes");
         }
-        let delay = self.quorum_delay(pid);
+        let delay = self.quorum_delay(pid).max(self.forced_drains_at.saturating_sub(self.now));
         self.log.proposed.push_back((self.now + delay, encode(command)));
         self.moments.push(Moment::Proposed(pid, kind_of(command)));
         self.after(delay, Self::commit_due);

@@ -278,7 +278,7 @@ fn a_drained_machine_that_cannot_reach_its_replacement_costs_one_rollback() {
     }
 }
 
-/// Drains that come together are each allowed, and may leave a job with nowhere to go.
+/// The job has nowhere to go, so its drained machines keep their work.
 #[test]
 fn a_broken_link_between_drained_machines_costs_one_rollback() {
     let is_reached = |seed: u64| {
@@ -287,16 +287,8 @@ fn a_broken_link_between_drained_machines_costs_one_rollback() {
         world.run_for(5 * SECOND);
         world.add_job(spec(NAME), ring(8, 400), false);
         wait_for_task(&mut world, 10);
-        let (hosts, leader) = (world.machine_hosts(), world.pids_on(leader_host(&world))[0]);
-        world.pause(leader);
-        world.after(500 * MS, move |world| world.resume(leader));
-        for host in &hosts {
-            world.request(|key| Request::Drain {
-                key,
-                machine: host.machine_name(),
-                drained: true,
-            });
-        }
+        let hosts = world.machine_hosts();
+        world.drain_all();
         world.run_calmly(25 * SECOND);
         let busy = Vec::from_iter(hosts.into_iter().filter(|&host| has_work(&mut world, host)));
         let is_reached = busy.len() > 1 && world.status().excluded.len() == 4;
@@ -355,17 +347,8 @@ fn a_network_partition_among_drained_machines_is_resolved() {
         world.run_for(5 * SECOND);
         world.add_job(spec(NAME), ring(16, 3000), false);
         wait_for_task(&mut world, 10);
-        // The paused leader takes all the requests at once, so it has nowhere to move the work.
-        let (hosts, leader) = (world.machine_hosts(), world.pids_on(leader_host(&world))[0]);
-        world.pause(leader);
-        world.after(500 * MS, move |world| world.resume(leader));
-        for host in &hosts {
-            world.request(|key| Request::Drain {
-                key,
-                machine: host.machine_name(),
-                drained: true,
-            });
-        }
+        let hosts = world.machine_hosts();
+        world.drain_all();
         world.run_calmly(25 * SECOND);
         let busy = Vec::from_iter(hosts.into_iter().filter(|&host| has_work(&mut world, host)));
         (busy.len() >= 7 && world.status().excluded.len() == 8).then(|| {
