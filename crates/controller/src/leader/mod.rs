@@ -147,6 +147,7 @@ impl Leader {
         self.allocator.poll(state, &self.registry, &mut self.jobs, now, &mut self.out);
         let dirty = self.jobs.take_dirty();
         dirty.iter().filter_map(|&id| state.job(id)).for_each(|job| self.settle_job(state, job));
+        // Settling a job touches it, which is no reason to settle it again.
         self.jobs.take_dirty();
         self.requests.feed_followers(state, &dirty, &mut self.out);
     }

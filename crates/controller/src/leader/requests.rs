@@ -1,5 +1,5 @@
-//! Tracks the requests that await an answer. A request is first confirmed with a quorum, so a deposed leader refuses it;
-//! from when it is proposed, only the log may answer it.
+//! Tracks the requests that await an answer. A request is first confirmed with a quorum, so a
+//! deposed leader refuses it. From when it is proposed, only the log may answer it.
 
 use std::collections::{BTreeMap, BTreeSet};
 

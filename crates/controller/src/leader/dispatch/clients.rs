@@ -27,16 +27,16 @@ impl Leader {
         let Some(job) = self.jobs.driven_by(conn).and_then(|id| state.job(id)) else {
             return self.hang_up(state, conn);
         };
-        let (it, out) = (self.jobs.touch(job.id), &mut self.out);
-        if !it.driver.hear(job, conn, self.now.ms, out) {
+        let (led, out) = (self.jobs.touch(job.id), &mut self.out);
+        if !led.driver.hear(job, conn, self.now.ms, out) {
             return self.hang_up(state, conn);
         }
         match message {
-            FromDriver::Page { number, bytes } => it.record.on_copy(job, number, bytes),
+            FromDriver::Page { number, bytes } => led.record.on_copy(job, number, bytes),
             FromDriver::AskTraffic => {
-                out.tell_driver(conn, ToDriver::Traffic(it.traffic(job, out)))
+                out.tell_driver(conn, ToDriver::Traffic(led.traffic(job, out)))
             }
-            message => it.driver.on_message(job, message, self.now.ms, out),
+            message => led.driver.on_message(job, message, self.now.ms, out),
         }
     }
 
@@ -91,17 +91,17 @@ impl Leader {
             Request::Status => Some(Reply::Status(Box::new(self.status(state)))),
             Request::Why(name) => {
                 let job = named(name)?;
-                let it = self.jobs.touch(job.id);
-                let reason = own_reason(job, it, out);
+                let led = self.jobs.touch(job.id);
+                let reason = own_reason(job, led, out);
                 if reason.is_none() {
-                    self.inquiries.begin(conn, job, &mut it.ranks, now.ms, out);
+                    self.inquiries.begin(conn, job, &mut led.ranks, now.ms, out);
                 }
                 reason.map(Reply::Why)
             }
             Request::StatusSnapshot(name, known) => {
                 let job = named(name)?;
-                let it = self.jobs.touch(job.id);
-                it.load_cache.refresh(job, &mut it.ranks, now.ms, out);
+                let led = self.jobs.touch(job.id);
+                led.load_cache.refresh(job, &mut led.ranks, now.ms, out);
                 self.status_snapshot(state, job, known).map(Box::new).map(Reply::StatusSnapshot)
             }
             Request::Trace { name, window, workers } => {
@@ -110,7 +110,7 @@ impl Leader {
                 None
             }
             Request::Logs(name, from) => {
-                let entries = self.jobs.get(named(name)?.id).map(|it| it.transcript.since(from));
+                let entries = self.jobs.get(named(name)?.id).map(|led| led.transcript.since(from));
                 Some(Reply::Logs(entries.unwrap_or_default()))
             }
             Request::Events { name, from, follow } => {
@@ -151,9 +151,9 @@ impl Leader {
                 Some(job) if job.is_driven_by(key) => {
                     self.requests.forget(conn);
                     self.jobs.add_driver(conn, id);
-                    let it = self.jobs.touch(id);
-                    it.notices.repeat_all();
-                    it.driver.attach(job, conn, key, &self.registry, self.now, &mut self.out);
+                    let led = self.jobs.touch(id);
+                    led.notices.repeat_all();
+                    led.driver.attach(job, conn, key, &self.registry, self.now, &mut self.out);
                     Ok(None)
                 }
                 Some(_) => Err(Refusal::Replaced(spec.name)),

@@ -30,7 +30,10 @@ impl Leader {
                     self.allocator.hurry();
                     let JobCoordinator { ranks, driver, .. } = self.jobs.touch(assignment.job);
                     if ranks.remove(assignment) {
-                        driver.fetching().into_iter().for_each(|it| it.on_lost(assignment.rank));
+                        driver
+                            .fetching()
+                            .into_iter()
+                            .for_each(|fetching| fetching.on_lost(assignment.rank));
                     }
                     self.registry.tell_worker(&mut self.out, &worker, ToWorker::Leave(assignment));
                 }
@@ -48,70 +51,71 @@ impl Leader {
 
     /// Catches up with a command, before any other event is handled.
     pub(in crate::leader) fn follow_state(&mut self, job: &Job) {
-        let (it, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
-        let (before, attempt) = (it.ranks.attempt(), job.is_running().then_some(job.attempt));
+        let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
+        let (before, attempt) = (led.ranks.attempt(), job.is_running().then_some(job.attempt));
         if attempt != before {
             if before.is_some() {
-                it.balancer.on_rollback();
+                led.balancer.on_rollback();
             }
-            let was_futile = !std::mem::take(&mut it.committer).has_advanced();
-            it.recovery.on_new_attempt(before.is_some() && was_futile);
-            it.ranks.on_new_attempt(attempt);
-            it.driver.fetching().into_iter().for_each(|fetching| fetching.restart());
-            it.checkpoints.on_new_attempt(job, it.is_inherited && before.is_none(), now);
+            let was_futile = !std::mem::take(&mut led.committer).has_advanced();
+            led.recovery.on_new_attempt(before.is_some() && was_futile);
+            led.ranks.on_new_attempt(attempt);
+            led.driver.fetching().into_iter().for_each(|fetching| fetching.restart());
+            led.checkpoints.on_new_attempt(job, led.is_inherited && before.is_none(), now);
         }
         if attempt != before || !job.started {
             self.allocator.mark_dirty();
         }
         if attempt.is_some() {
-            it.ranks.follow_state(job, &self.registry, &self.inventory, now.ms, out);
-            it.checkpoints.count_progress(job, &it.ranks, now);
+            led.ranks.follow_state(job, &self.registry, &self.inventory, now.ms, out);
+            led.checkpoints.count_progress(job, &led.ranks, now);
         } else if job.outcome.is_some() {
-            it.hosting.stop(job, &mut self.registry, out);
+            led.hosting.stop(job, &mut self.registry, out);
         }
     }
 
     /// Does what lies on the driver's round trip, and so waits for no timer.
     pub(in crate::leader) fn settle_job(&mut self, state: &State, job: &Job) {
-        let (it, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
-        if it.ranks.attempt().is_some() {
-            it.checkpoints.count_progress(job, &it.ranks, now);
-            it.committer.count_logged(now, out);
-            if !it.checkpoints.should_hold(state, job, it.committer.uncommitted(job, &it.ranks)) {
-                let expects_patch = job.spec.balance && it.balancer.expects_patch();
-                it.committer.commit(
+        let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
+        if led.ranks.attempt().is_some() {
+            led.checkpoints.count_progress(job, &led.ranks, now);
+            led.committer.count_logged(now, out);
+            if !led.checkpoints.should_hold(state, job, led.committer.uncommitted(job, &led.ranks))
+            {
+                let expects_patch = job.spec.balance && led.balancer.expects_patch();
+                led.committer.commit(
                     job,
-                    &mut it.ranks,
-                    it.driver.awaited(),
+                    &mut led.ranks,
+                    led.driver.awaited(),
                     expects_patch,
                     now,
                     out,
                 );
             }
         }
-        let (has_advanced, is_held) = (it.committer.has_advanced(), it.checkpoints.is_holding());
-        it.ledger.update(job, &it.ranks, has_advanced, is_held, now, out);
+        let (has_advanced, is_held) = (led.committer.has_advanced(), led.checkpoints.is_holding());
+        led.ledger.update(job, &led.ranks, has_advanced, is_held, now, out);
 
-        let is_history_full = it.checkpoints.is_history_full(job);
-        it.driver.log_statements(job, out);
-        it.driver.throttle(job, is_history_full, now.ms, out);
-        it.record.poll(job, it.driver.conn(), &self.inventory, &self.registry, now, out);
-        let missing = it.driver.read_record(job, &self.inventory, &self.registry, now, out);
-        it.notices.set(Topic::Record, missing.or(it.record.why_late()));
-        it.driver.serve_fetch(job, &mut it.ranks, out);
-        it.checkpoints.update_notices(job, &mut it.notices);
-        it.driver.report(state, job, &mut it.notices, &self.registry, now, out);
+        let is_history_full = led.checkpoints.is_history_full(job);
+        led.driver.log_statements(job, out);
+        led.driver.throttle(job, is_history_full, now.ms, out);
+        led.record.poll(job, led.driver.conn(), &self.inventory, &self.registry, now, out);
+        let missing = led.driver.read_record(job, &self.inventory, &self.registry, now, out);
+        led.notices.set(Topic::Record, missing.or(led.record.why_late()));
+        led.driver.serve_fetch(job, &mut led.ranks, out);
+        led.checkpoints.update_notices(job, &mut led.notices);
+        led.driver.report(state, job, &mut led.notices, &self.registry, now, out);
     }
 
     /// Does what may wait for the next tick.
     pub(in crate::leader) fn review_job(&mut self, state: &State, job: &Job) {
-        let (it, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
-        it.hosting.review(state, job, &it.driver, &mut self.registry, now.ms, out);
+        let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
+        led.hosting.review(state, job, &led.driver, &mut self.registry, now.ms, out);
         let can_save =
-            it.checkpoints.can_save(state, job) && !it.is_stalled() && job.waiting.is_empty();
-        it.driver.review_absence(state, job, can_save, &self.inventory, now, out);
-        it.memory_admission.review(state, job, &self.registry, now, out);
-        if it.ranks.attempt().is_some() {
+            led.checkpoints.can_save(state, job) && !led.is_stalled() && job.waiting.is_empty();
+        led.driver.review_absence(state, job, can_save, &self.inventory, now, out);
+        led.memory_admission.review(state, job, &self.registry, now, out);
+        if led.ranks.attempt().is_some() {
             self.review_checkpoints(state, job);
             self.review_recovery(state, job);
             let JobCoordinator { balancer, ranks, .. } = self.jobs.touch(job.id);
@@ -121,18 +125,19 @@ impl Leader {
 
     /// Begins a checkpoint, or moves the pending one along.
     pub(super) fn review_checkpoints(&mut self, state: &State, job: &Job) {
-        let (it, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
-        let (inventory, registry, ranks) = (&mut self.inventory, &self.registry, &mut it.ranks);
-        let (checkpoints, block_us) = (&mut it.checkpoints, it.committer.block_us());
-        checkpoints.observe_load(job, ranks, block_us, registry, &mut it.notices, now.ms);
+        let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
+        let (inventory, registry, ranks) = (&mut self.inventory, &self.registry, &mut led.ranks);
+        let (checkpoints, block_us) = (&mut led.checkpoints, led.committer.block_us());
+        checkpoints.observe_load(job, ranks, block_us, registry, &mut led.notices, now.ms);
         if checkpoints.is_proposing(out) {
             return;
         }
         let Some(pending) = &job.run.pending else {
             let demand = Demand {
                 is_saved_lost: now.has_heard_all() && inventory.lacks_saved(&job.manifest),
-                is_suspending: it.driver.absence().wants_checkpoint(job),
-                is_exporting: job.is_export_checkpoint_due(it.driver.conn().is_some(), now.wall_ms),
+                is_suspending: led.driver.absence().wants_checkpoint(job),
+                is_exporting: job
+                    .is_export_checkpoint_due(led.driver.conn().is_some(), now.wall_ms),
                 history_bytes: job.history.bytes(),
             };
             if ranks.is_sound() && !checkpoints.is_leaving_cut_off(state, job) {
@@ -140,13 +145,13 @@ impl Leader {
             }
             return;
         };
-        let may_save = checkpoints.is_reached(job, ranks, now.ms) && !it.record.is_in_doubt(job);
+        let may_save = checkpoints.is_reached(job, ranks, now.ms) && !led.record.is_in_doubt(job);
         match checkpoints.poll(job, may_save, inventory, registry, now, out) {
             Ok(None) => {}
             Ok(Some(safety)) => {
-                let expects_patch = job.spec.balance && it.balancer.expects_patch();
+                let expects_patch = job.spec.balance && led.balancer.expects_patch();
                 let advance =
-                    it.committer.advance_to(job, ranks, pending.until, expects_patch, now);
+                    led.committer.advance_to(job, ranks, pending.until, expects_patch, now);
                 if advance.is_some() || pending.until <= job.run.committed {
                     checkpoints.acknowledge(job, safety, advance, now.ms, out);
                 }
@@ -175,8 +180,8 @@ impl Leader {
 
     /// Looks for faults in a running job, and rolls it back once they have all shown themselves.
     fn review_recovery(&mut self, state: &State, job: &Job) {
-        let (it, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
-        let JobCoordinator { recovery, ranks, notices, driver, .. } = it;
+        let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
+        let JobCoordinator { recovery, ranks, notices, driver, .. } = led;
         let (inventory, fetch) = (&self.inventory, driver.fetching().and_then(|it| it.awaited()));
         recovery.probe_if_stalled(job, ranks, fetch, inventory, now, out);
         recovery.review_eviction(state, job, ranks, &self.health, inventory, now);

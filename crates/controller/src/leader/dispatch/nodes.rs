@@ -47,9 +47,9 @@ impl Leader {
                 self.jobs.touch(job.id).driver.on_page(job, pack, &page, &mut self.out);
             }
             FromNode::DriverEnded(id, end) if let Some(job) = state.job(id) => {
-                let (it, registry) = (self.jobs.touch(id), &self.registry);
+                let (led, registry) = (self.jobs.touch(id), &self.registry);
                 if job.driver_host() == Some(&machine) {
-                    it.hosting.on_ended(job, end, &it.driver, registry, now, &mut self.out);
+                    led.hosting.on_ended(job, end, &led.driver, registry, now, &mut self.out);
                 }
             }
             FromNode::Printed(by, text) => {
@@ -58,8 +58,15 @@ impl Leader {
                     Printer::Worker(index) => (state.holder(&worker(index)), Some(worker(index))),
                 };
                 if let Some(job) = job {
-                    let it = self.jobs.touch(job.id);
-                    it.transcript.add(job, source, text, it.driver.conn(), self.now, &mut self.out);
+                    let led = self.jobs.touch(job.id);
+                    led.transcript.add(
+                        job,
+                        source,
+                        text,
+                        led.driver.conn(),
+                        self.now,
+                        &mut self.out,
+                    );
                 }
             }
             // A job may be held back for its checkpoint, so the last answer does not wait for a tick.

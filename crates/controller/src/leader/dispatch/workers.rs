@@ -42,7 +42,7 @@ impl Leader {
             | FromWorker::Loads(assignment, _)
             | FromWorker::Waits(assignment, _) => *assignment,
         };
-        if self.jobs.get(assignment.job).is_some_and(|it| it.ranks.is_assigned(assignment, conn))
+        if self.jobs.get(assignment.job).is_some_and(|led| led.ranks.is_assigned(assignment, conn))
             && let Some(job) = state.job(assignment.job)
         {
             self.on_rank(state, job, assignment, message);
@@ -51,32 +51,32 @@ impl Leader {
 
     /// Takes a message from one of a job's present ranks.
     fn on_rank(&mut self, state: &State, job: &Job, assignment: Assignment, message: FromWorker) {
-        let (it, rank, now, out) =
+        let (led, rank, now, out) =
             (self.jobs.touch(job.id), assignment.rank, self.now, &mut self.out);
         let Some(worker) = job.allocation.get(rank).map(|rank| &rank.info) else { return };
-        it.ranks.count(&message);
+        led.ranks.count(&message);
         match message {
             FromWorker::Report(mut report) => {
                 report.state_bytes = report.state_bytes.min(MEASURE_MAX);
-                if it.ranks.on_report(job, &report) {
-                    it.ledger.on_report(&report, worker.cores);
-                    it.balancer.on_report(&report, job.run.committed);
-                    it.committer.on_values(job, report.values);
+                if led.ranks.on_report(job, &report) {
+                    led.ledger.on_report(&report, worker.cores);
+                    led.balancer.on_report(&report, job.run.committed);
+                    led.committer.on_values(job, report.values);
                 }
             }
             FromWorker::Fetched { position, pieces, is_last, .. } => {
-                it.recovery.on_fetched();
-                if let Some(fetching) = it.driver.fetching() {
+                led.recovery.on_fetched();
+                if let Some(fetching) = led.driver.fetching() {
                     fetching.on_part(rank, position, pieces, is_last, out);
                 }
             }
             FromWorker::Offer { position, bytes, .. } => {
-                if let Some(fetching) = it.driver.fetching() {
+                if let Some(fetching) = led.driver.fetching() {
                     fetching.on_offer(rank, position, bytes.min(MEASURE_MAX));
                 }
             }
             FromWorker::ProbeReply(_, reply) => {
-                let kill = it.recovery.on_probe_reply(job, rank, *reply, &self.inventory, now);
+                let kill = led.recovery.on_probe_reply(job, rank, *reply, &self.inventory, now);
                 self.registry.tell_nodes(out, kill);
             }
             FromWorker::WorkerFault(_, WorkerFault::NotSaved(id, why)) => {
@@ -84,14 +84,14 @@ impl Leader {
                 self.give_up_checkpoint(state, job, id, Some(&worker.name.machine), &reason);
             }
             FromWorker::WorkerFault(_, fault) => {
-                it.recovery.on_fault(job, rank, fault, &mut it.ranks, out);
+                led.recovery.on_fault(job, rank, fault, &mut led.ranks, out);
             }
             FromWorker::Loads(_, mut loads) => {
                 for load in &mut loads.partitions {
                     load.state_bytes = load.state_bytes.min(MEASURE_MAX);
                 }
-                it.load_cache.on_loads(rank, &loads, now.ms);
-                it.balancer.on_loads(rank, &loads, &balance::situation(job, &it.ranks, now, out));
+                led.load_cache.on_loads(rank, &loads, now.ms);
+                led.balancer.on_loads(rank, &loads, &balance::situation(job, &led.ranks, now, out));
             }
             FromWorker::Waits(_, waits) => self.inquiries.on_waits(assignment, waits),
             _ => {} // The others name no assignment.
@@ -124,9 +124,9 @@ impl Leader {
         };
         stale.into_iter().for_each(|(held, _)| self.out.tell_worker(conn, ToWorker::Leave(held)));
         if let Some((job, Assignment { rank, .. })) = holder.zip(assignment) {
-            let it = self.jobs.touch(job.id);
-            it.driver.fetching().into_iter().for_each(|fetching| fetching.on_lost(rank));
-            it.ranks.on_present(job, rank, conn, kept, &self.inventory, &mut self.out);
+            let led = self.jobs.touch(job.id);
+            led.driver.fetching().into_iter().for_each(|fetching| fetching.on_lost(rank));
+            led.ranks.on_present(job, rank, conn, kept, &self.inventory, &mut self.out);
         }
     }
 }

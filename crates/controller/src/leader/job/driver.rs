@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use stencil_checkpoint::Inventory;
-use stencil_model::{Iteration, Failure, Statement, StatementId, ValueId};
+use stencil_model::{Failure, Iteration, Statement, StatementId, ValueId};
 use stencil_protocol::client::*;
 use stencil_protocol::{PackId, encoded_len};
 
