@@ -33,6 +33,7 @@ if TYPE_CHECKING:
     from stencil.job import Job as Job
     from stencil.launches import halo as halo
     from stencil.launches import out as out
+    from stencil.launches import padded as padded
     from stencil.launches import write as write
     from stencil.library import Library as Library
     from stencil.library import build as build
@@ -60,7 +61,7 @@ else:
         "errors": ["BadInput", "Error", "JobFailed", "OutcomeUnknown", "Refused"],
         "fields": ["Field", "LocalField", "Messages", "TiledField"],
         "job": ["Job"],
-        "launches": ["halo", "out", "write"],
+        "launches": ["halo", "out", "padded", "write"],
         "library": ["Library", "build", "include_folder"],
         "output": ["Output"],
         "state": ["State"],

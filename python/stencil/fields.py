@@ -15,6 +15,7 @@ from stencil._driver import venue
 from stencil._driver.core import JobCore
 from stencil._io import input
 from stencil._io.axes import Labels
+from stencil._io.layout import Layout
 from stencil._lints import stalls
 from stencil.errors import BadInput
 from stencil.task import WHOLE_TASK, Array, List, converted, unmasked
@@ -28,12 +29,13 @@ _DTYPES = ("bool", "uint8", "int32", "uint32", "int64", "uint64", "float32", "fl
 
 
 class Use(NamedTuple):
-    """How a launch uses a field. `write`, `out` and `halo` make these."""
+    """How a launch uses a field. `write`, `out`, `halo` and `padded` make these."""
 
     field: Field
     writes: bool
     through: Topology | None
     is_output: bool = False
+    is_padded: bool = False
 
 
 @dataclass(frozen=True)
@@ -74,9 +76,9 @@ class Field:
 
     def _bind(self, launch: _native.Launch, use: Use) -> None:
         if use.is_output:
-            launch.output(self._handle)
+            launch.output(self._handle, use.is_padded)
         elif use.through is None:
-            launch.field(self._handle, use.writes, None)
+            launch.field(self._handle, use.writes, use.is_padded, None)
         else:
             launch.halos(self._handle, use.through._neighbours, self.dtype.name)
 
@@ -105,25 +107,37 @@ class TiledField(Field):
         grid: Grid,
         name: str,
         dtype: DTypeLike,
-        extra: tuple[int, ...],
+        layout: Layout,
         dims: tuple[str, ...] = (),
         scratch: bool = False,
     ) -> None:
         super().__init__(grid._job, name, dtype)
         self.grid = self._topology = grid
-        """The grid that splits its leading axes."""
-        self.shape = grid.shape + extra
+        """The grid that splits it."""
+        self.shape = layout.shape
         """Its global shape."""
-        self._dims = dims
-        named = (name, dims or (() if extra else grid._axes.dims), scratch)
-        self._handle = self._job._native.tiled(named, self.dtype.name, grid._handle, self.shape)
+        self.halo = layout.halo
+        """How many cells deep its halos are."""
+        self._layout, self._dims = layout, dims
+        axes = list(zip(layout.shape, layout.kinds, strict=True))
+        self._handle = self._job._native.tiled(
+            (name, dims or (grid._axes.dims if layout.shape == grid.shape else ()), scratch),
+            self.dtype.name,
+            grid._handle,
+            axes,
+            (layout.halo, layout.has_ghosts),
+        )
         self._sources: dict[tuple[str, str, bool], input.Source] = {}
 
     def _bind(self, launch: _native.Launch, use: Use) -> None:
         if use.through is None:
             super()._bind(launch, use)
         else:
-            launch.field(self._handle, use.writes, use.through._handle)
+            launch.field(self._handle, use.writes, True, use.through._handle)
+
+    def index(self, partition: int) -> tuple[slice, ...]:
+        """A tile's place in the global array, on each of its axes."""
+        return self._layout.index(self.grid.index(partition))
 
     def upload(self, values: ArrayLike) -> None:
         """Overwrites it with a global array, or with one number.
@@ -136,7 +150,7 @@ class TiledField(Field):
             alignment = self.grid._axes.align(labels, self._dims, f"the array for `{self.name}`")
             values, self._dims = alignment.take(np.asarray(values)), alignment.dims
         array, grid = self._converted(values, self.shape), self.grid
-        pieces = [(each, array[grid.index(each)].tobytes()) for each in grid.partitions]
+        pieces = [(each, array[self.index(each)].tobytes()) for each in grid.partitions]
         self._job._native.upload(self._handle, pieces)
 
     def fetch(self, land: float | None = None) -> Array:
@@ -147,12 +161,23 @@ class TiledField(Field):
         land = input.no_data(self.dtype) if land is None else land
         whole = np.full(self.shape, land, self.dtype)
         stalls.note(self._job._native, stalls.AS_A_FETCH)
-        for partition, data in self._job._native.fetch(self._handle, self.grid.partitions):
-            tile = whole[self.grid.index(partition)]
+        pieces = self._job._native.fetch(self._handle, self.grid.partitions)
+        for partition, data in pieces:
+            tile = whole[self.index(partition)]
             tile[...] = np.frombuffer(data, self.dtype).reshape(tile.shape)
+        if "faces" in self._layout.kinds:
+            self._check_shared_faces(whole, pieces)
         if self.grid._land is not None:
-            whole[self.grid._land] = land
+            np.putmask(whole, self._layout.land(self.grid._land), land)
         return whole
+
+    def _check_shared_faces(self, whole: Array, pieces: list[tuple[int, bytes]]) -> None:
+        for partition, data in pieces:
+            if whole[self.index(partition)].tobytes() != data:
+                raise BadInput(
+                    f"tile {partition} and the next hold different values of `{self.name}` on the "
+                    "faces between them; a kernel must compute all of its tile's faces"
+                )
 
     def read(
         self,
@@ -176,7 +201,7 @@ class TiledField(Field):
         """
         where = (venue.resolve(path), variable or self.name, align)
         if where not in self._sources:
-            target = input.Target(self.name, self.shape, self.dtype.name, self._dims)
+            target = input.Target(self.name, self._layout, self.dtype.name, self._dims)
             self._sources[where] = input.Source(
                 *where[:2], target, self.grid._axes if align else None
             )
@@ -190,7 +215,7 @@ class TiledField(Field):
             is_news = not job.is_catching_up
             total = float(job._native.read(checksum._handle)[0])
             if is_news:
-                tiles = {each: self.grid.index(each) for each in self.grid.partitions}
+                tiles = {each: self.index(each) for each in self.grid.partitions}
                 source.compare_here(at, tiles, total)
 
     def map_overlap(self, function: Callable[..., Array], *arguments: Argument) -> None:
@@ -198,9 +223,9 @@ class TiledField(Field):
 
         The result has the tile's shape, or else the padded shape, and is then trimmed.
         """
-        grid = self.grid
-        kernel, axes = Adapted(_map_overlap, function), len(grid.shape)
-        self._job.launch(kernel, grid.halo, axes, Use(self, True, grid), *arguments)
+        split = sum(1 << axis for axis in self._layout.split)
+        kernel, use = Adapted(_map_overlap, function), Use(self, True, self.grid)
+        self._job.launch(kernel, self.halo, split, use, *arguments)
 
     def sum(self) -> Value:
         """The exact sum of its items at sea, as a `Value`. A sum of floats is rounded once."""
@@ -284,9 +309,11 @@ def swap(first: Any, second: Any) -> None:
 
 
 def _map_overlap(
-    function: Callable[..., Array], width: int, axes: int, padded: Array, *arguments: Any
+    function: Callable[..., Array], width: int, split: int, padded: Array, *arguments: Any
 ) -> None:
-    interior = (slice(width, -width or None),) * axes
+    """`split` has a bit for each axis that has a margin."""
+    inner = slice(width, -width or None)
+    interior = tuple(inner if split >> axis & 1 else slice(None) for axis in range(padded.ndim))
     tile = padded[interior]
     padded.flags.writeable = False
     result = function(padded, *arguments)

@@ -19,7 +19,7 @@ from stencil._capture import log_records
 from stencil._driver import unfinished, venue
 from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
-from stencil._io.tiling import Tiling
+from stencil._io.tiling import ONE_GRID, Tiling
 from stencil._lints import stalls
 from stencil.control import Branch, Loop
 from stencil.errors import BadInput, Error
@@ -127,6 +127,7 @@ class Job(JobCore):
         corners: bool = False,
         star: bool = False,
         mask: ArrayLike | None = None,
+        ghosts: bool = False,
         dims: Sequence[str] | None = None,
         coords: Mapping[str, ArrayLike] | None = None,
         cost: ArrayLike | None = None,
@@ -138,7 +139,7 @@ class Job(JobCore):
                 its workers. It promises that kernels work on any rectangle: each cell follows from
                 its global index and the cells within `halo` of it, as they were before the launch,
                 and sums are given term by term. Kernels that are seen to break this fail the job.
-            halo: How many cells deep a tile sees into its neighbours.
+            halo: How many cells deep a tile sees into its neighbours. A field may see less far.
             periodic: Whether the axes wrap around: all of them, or each.
             corners: Whether diagonal tiles count as neighbours for messages and for halos of whole
                 arrays. The halos of the grid's own fields have their corners in any case.
@@ -147,8 +148,10 @@ class Job(JobCore):
             mask: True for sea, by cell or by tile. Tiles with no sea are left out of the job,
                 so all its grids must agree on them. All land reads as zero through `halo`, and is
                 left out of reductions, fetches and output.
-            dims: The names of the axes, by which xarray objects and files are matched to the grid.
-                By default they are those of the first such array.
+            ghosts: Whether its fields have ghost cells, unless they say otherwise. With a mask,
+                this also keeps the tiles that hold land near the coast.
+            dims: The names of the axes, by which fields order theirs, and by which xarray objects
+                and files are matched to the grid. By default they are the first such array's.
             coords: The coordinates along some of them, by name, with the same default.
             cost: The expected work, by cell or by tile, in any unit. It guides the first placement.
         """
@@ -158,6 +161,8 @@ class Job(JobCore):
                 "`shape` and `tiles` take a number for each axis, as in tiles=(4, 4); "
                 'or let Stencil choose with tiles="auto"'
             )
+        if np.ndim(halo) != 0:
+            raise BadInput(f"`halo` is one depth for all of a grid's axes; {ONE_GRID}")
         cells = tuple(map(int, shape))
         if is_auto:
             tiling = Tiling.auto(self._native, cells, halo, mask)
@@ -171,7 +176,7 @@ class Job(JobCore):
             axes = Axes.declared(tiling.shape, dims or tuple(coords or ()), coords or {})
             shared.dims = shared.dims or axes.dims
         is_first = not self.partitions
-        grid = Grid(self, tiling, halo, periodic, corners, star, mask, axes)
+        grid = Grid(self, tiling, halo, periodic, corners, star, mask, ghosts, axes)
         if cost is not None:
             grid._hint_costs(cost)
         elif grid._land is not None and is_first:

@@ -47,38 +47,54 @@ def write(field: Field | Use) -> Use:
     use = _use(field, "write")
     if use.through is not None and not isinstance(use.field, TiledField):
         raise BadInput(f"halos of `{use.field.name}` are read-only; pass it to write() by itself")
-    return Use(use.field, True, use.through, use.is_output)
+    return use._replace(writes=True)
 
 
-def out(field: Field) -> Use:
+def out(field: Field | Use) -> Use:
     """Like `write`, for a field whose old contents the kernel does not need.
 
     The kernel finds it zero, or empty if it is a list.
     """
-    if not isinstance(field, TiledField | LocalField):
+    use = _use(field, "out")
+    if use.through is not None or not isinstance(use.field, TiledField | LocalField):
         raise BadInput(
-            "out() takes an array or a list by itself; use write() with halos or messages"
+            "out() takes an array or a list by itself; use write() with halos or messages, or "
+            "out(padded(field)) for margins with no exchange"
         )
-    return Use(field, True, None, is_output=True)
+    return use._replace(writes=True, is_output=True)
+
+
+def padded(field: Field | Use) -> Use:
+    """Gives the kernel a tiled field in the same shape as `halo` does, but with no exchange.
+
+    This is for routines that declare their arrays with margins. Each task finds NaN there, or all
+    ones in integers, or zeros with `out`. With `write` or `out` it may use them as work space.
+    Only ghost cells keep what it leaves.
+    """
+    use = _use(field, "padded")
+    if not isinstance(use.field, TiledField):
+        raise BadInput(f"`{use.field.name}` is not a field of a grid, so it has no margins")
+    return use._replace(is_padded=True)
 
 
 def halo(field: Field | Use, through: Topology | None = None) -> Use:
     """Gives the kernel what its neighbours hold of `field`, as it was before the launch.
 
-    A tiled field arrives padded with them, and with zeros for land and beyond closed edges. Any
-    other arrives as a dict from neighbour to array; say `through` which grid or graph. Of
-    messages, it holds those that were sent to this partition and that it has not yet received.
+    A tiled field arrives padded with them, and with zeros for land and beyond closed edges, unless
+    those are ghost cells. Any other arrives as a dict from neighbour to array; say `through` which
+    grid or graph. Of messages, it holds those that were sent to this partition and that it has not
+    yet received.
     """
     use = _use(field, "halo")
     if use.is_output:
         raise BadInput(f"an output has no halos; use write(halo({use.field.name}))")
     if isinstance(through, Integral):
-        raise BadInput(f"the depth of halos is the grid's; declare job.grid(..., halo={through})")
+        raise BadInput(f"a halo's depth is declared: job.grid(..., halo={through}), or grid.field")
     through = through or use.field._topology
     if through is None:
         raise BadInput(f"say whose halos of `{use.field.name}` to read: halo(field, grid_or_graph)")
-    padded = Use(use.field, False, through)
-    return write(padded) if use.writes else padded
+    with_halos = Use(use.field, False, through)
+    return write(with_halos) if use.writes else with_halos
 
 
 def _use(field: Field | Use, caller: str) -> Use:

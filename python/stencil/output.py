@@ -51,6 +51,8 @@ class Output:
         grids = {getattr(field, "grid", None) for field in fields}
         if len(grids) != 1 or None in grids:
             raise BadInput("an output takes one or more fields, all tiled on the same grid")
+        if any(set(field._layout.kinds[: len(field.grid.shape)]) != {"cells"} for field in fields):
+            raise BadInput("an output takes fields of cells whose first axes are the grid's")
         if path.endswith((".nc", ".nc4")):
             raise BadInput("output is Zarr, not NetCDF; name it .zarr, and convert it with xarray")
         if any(other.path == path for other in job._outputs):
@@ -131,11 +133,11 @@ class Output:
 
     def _declare_stages(self, identity: str) -> None:
         """Their names put the store's owner and fields into the job's record."""
-        prefix, axes = f"output {len(self._job._outputs)}", len(self._grid.shape)
+        prefix = f"output {len(self._job._outputs)}"
         stamp = f"{prefix} record of {identity}"
         self._stamp = LocalField(self._job, stamp, np.float64, (records.STAMP_ITEMS,), False)
         self._staged = [
-            TiledField(self._grid, f"{prefix}: {field.name}", field.dtype, field.shape[axes:])
+            TiledField(self._grid, f"{prefix}: {field.name}", field.dtype, field._layout)
             for field in self._fields
         ]
 

@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, DTypeLike
 from stencil import _native
 from stencil._driver.core import JobCore
 from stencil._io.axes import Axes, Labels
+from stencil._io.layout import Layout, shifted
 from stencil._io.tiling import Tiling
 from stencil.errors import BadInput
 from stencil.fields import Messages, TiledField
@@ -57,6 +58,7 @@ class Grid(Topology):
         corners: bool,
         star: bool,
         mask: ArrayLike | None,
+        ghosts: bool,
         axes: Axes,
     ) -> None:
         self._job, self._tiling, self._axes = job, tiling, axes
@@ -65,20 +67,24 @@ class Grid(Topology):
         self.tiles = tiling.tiles
         """The number of tiles on each axis."""
         self.halo = halo
-        """How many cells deep halos are."""
+        """How many cells deep halos are, in fields that do not ask for less."""
         if halo < 0:
             raise BadInput(f"a halo cannot be {halo} cells deep")
         wraps = list(periodic) if isinstance(periodic, Iterable) else [periodic] * len(self.tiles)
         if corners and star:
             raise BadInput("a star stencil has no corners; give corners=True or star=True")
-        sea, self._land = self._split_mask(mask)
+        self._periodic, self._has_ghosts = tuple(wraps), ghosts
+        sea, self._land, inland = self._split_mask(mask)
+        self._lacks_coast = not ghosts and (self._land is not None or not all(sea))
         self._check_against_job(sea)
         # The corners of margins come from diagonal tiles, whether or not those are neighbours.
         self._has_spare_diagonals = not (corners or star) and halo > 0 and len(self.tiles) > 1
         diagonals = corners or self._has_spare_diagonals
-        land = None if self._land is None else (self.shape, self._land.tobytes())
+        land, inland_bytes = (None if it is None else it.tobytes() for it in (self._land, inland))
         tiles = (self.tiles, tiling.is_auto)
-        self._handle = job._native.grid(tiles, wraps, halo, diagonals, (sea, land))
+        self._handle = job._native.grid(
+            tiles, wraps, halo, diagonals, (sea, self.shape, land, inland_bytes)
+        )
         job._tiles = max(job._tiles, len(sea))
         job._grids.append(self)
 
@@ -96,7 +102,8 @@ class Grid(Topology):
                 mine, jobs = ("sea", "left out of") if is_sea else ("land", "already in")
                 raise BadInput(
                     f"tile {tile} is {mine} on this grid, but is {jobs} the job; grids share the "
-                    "job's partitions, so give them one mask, and launch `over` a subset"
+                    "job's partitions, so give them one mask and one `ghosts`, and launch `over` "
+                    "a subset"
                 )
 
     def _conflict(self, other: Grid, does_reduce: bool) -> str | None:
@@ -111,10 +118,11 @@ class Grid(Topology):
             )
         return None
 
-    def _split_mask(self, mask: ArrayLike | None) -> tuple[list[bool], Array | None]:
-        """Whether each tile has any sea, and the land cells in those that do, if there are any."""
+    def _split_mask(self, mask: ArrayLike | None) -> tuple[list[bool], Array | None, Array | None]:
+        """Whether each tile is needed; the land, if there is any; and the part of it that holds
+        no ghost cells, if the grid has those."""
         if mask is None:
-            return [True] * prod(self.tiles), None
+            return [True] * prod(self.tiles), None, None
         if (labels := Labels.of(mask)) and np.size(mask) == prod(self.shape):
             mask = self._axes.align(labels, (), "the mask").take(np.asarray(mask))
         elif labels and sorted(labels.dims) == sorted(self._axes.dims):
@@ -125,14 +133,28 @@ class Grid(Topology):
         if given.shape not in (self.shape, self.tiles):
             raise BadInput(f"the mask has shape {given.shape}, not {self.shape} or {self.tiles}")
         if given.shape != self.shape:
-            return [bool(tile) for tile in given.flat], None
+            if self._has_ghosts:
+                raise BadInput(f"with ghosts=True the mask needs an item for each of {self.shape}")
+            return [bool(tile) for tile in given.flat], None, None
         land = ~given.astype(bool)
+        if self._has_ghosts and land.any():
+            inland = self._inland(land)
+            return [not inland[self.index(t)].all() for t in range(prod(self.tiles))], land, inland
         tiles = [land[self.index(tile)] for tile in range(prod(self.tiles))]
         sea = [not tile.all() for tile in tiles]
         for tile, has_sea in zip(tiles, sea, strict=True):
             # A tile that is left out now, and that an edit adds later, is flooded.
             tile &= has_sea
-        return sea, land if land.any() else None
+        return sea, land if land.any() else None, None
+
+    def _inland(self, land: Array) -> Array:
+        """The land that is too far from the sea to hold ghost cells. Those reach one cell further
+        than halos, since a cell's last face goes with the next cell."""
+        for axis, wraps in zip(range(land.ndim), self._periodic, strict=False):
+            for _ in range(self.halo + 1):
+                before, after = (shifted(land, axis, by, wraps) for by in (-1, 1))
+                land = before & land & after
+        return land
 
     def _hint_costs(self, cost: ArrayLike) -> None:
         """Passes on the cost of each tile. Cells that are NaN, as land may be, count as nothing."""
@@ -164,29 +186,92 @@ class Grid(Topology):
         *,
         dtype: DTypeLike | None = None,
         extra: Sequence[int] = (),
+        dims: Sequence[str] = (),
+        staggered: str | int | Sequence[str | int] = (),
+        halo: int | None = None,
+        ghosts: bool | None = None,
         scratch: bool = False,
     ) -> TiledField:
         """Declares a global array, which is zero unless `initial` is given.
 
-        `extra` adds trailing axes that are not split, such as depth. It and `dtype` are taken from
-        `initial` if that is an array; the dtype is otherwise float64. An xarray object is matched
-        to the grid by its axes' names and their coordinates.
+        An xarray object is matched to the grid by its axes' names and their coordinates.
 
-        A `scratch` field is work space, which checkpoints leave out. Its contents end with each
-        iteration: the first launch to write it finds zeros, and reading it before that is refused.
+        Args:
+            dtype: The type of its items: by default that of `initial`, or float64.
+            extra: The lengths of its axes that are not split, such as depth, if `initial` does
+                not show them. They have no margins, and come last unless `dims` says otherwise.
+            dims: The names of all its axes. The grid's keep their order, and others go anywhere:
+                `("depth", "lat", "lon")` is Fortran's `t(i, j, k)`.
+            staggered: Axes of the grid, by name or number, on which it has an item for each face.
+                It has one more there than there are cells, and so has every tile. Both tiles
+                compute a face that they share, and reductions count it once.
+            halo: How many cells deep its halos are, if that is less than the grid's.
+            ghosts: Whether its margins beyond closed edges, and land near the coast, keep what
+                kernels write there. Otherwise `halo` shows zeros. The default is the grid's.
+            scratch: Whether it is work space, which checkpoints leave out. Its contents end with
+                each iteration: the first launch to write it finds zeros, and reading it before
+                that is refused.
         """
-        dims: tuple[str, ...] = ()
+        split, faces = self._positions(name, tuple(dims)), self._faces(name, staggered)
+        has_levels = initial is not None and np.ndim(initial) > len(split)
+        names = list(dims or (self._axes.dims if faces and not has_levels else ()))
+        for axis in faces if names else ():
+            names[split[axis]] += "_face"
         if labels := Labels.of(initial):
-            alignment = self._axes.align(labels, (), f"the array for `{name}`")
-            initial, dims = alignment.take(np.asarray(initial)), alignment.dims
+            alignment = self._axes.align(labels, tuple(names), f"the array for `{name}`")
+            initial, names = alignment.take(np.asarray(initial)), list(alignment.dims)
         if initial is not None and np.ndim(initial) > 0:
             initial = unmasked(initial, f"`{name}`")
             dtype = dtype or initial.dtype
-            extra = extra or initial.shape[len(self.shape) :]
-        field = TiledField(self, name, dtype or np.float64, tuple(extra), dims, scratch)
+            extra = extra or [n for axis, n in enumerate(initial.shape) if axis not in split]
+        shape, kinds = list(extra), ["whole"] * len(extra)
+        for axis, position in enumerate(split):
+            shape.insert(position, self.shape[axis] + (axis in faces))
+            kinds.insert(position, "faces" if axis in faces else "cells")
+        if dims and len(dims) != len(shape):
+            unsplit = [dim for dim in dims if dim not in self._axes.dims]
+            raise BadInput(f"`{name}` needs a length for each of {unsplit}; give them in `extra`")
+        halo = self.halo if halo is None else halo
+        if np.ndim(halo) != 0 or not 0 <= halo <= self.halo:
+            raise BadInput(
+                f"the halo of `{name}` must be one depth from 0 to its grid's {self.halo}; give "
+                "job.grid the deepest of its fields'"
+            )
+        ghosts = self._has_ghosts if ghosts is None else ghosts
+        if self._lacks_coast and (ghosts or faces):
+            raise BadInput(
+                f"`{name}` has ghost cells or faces on the coast, which may lie in tiles that the "
+                "mask has left out; declare job.grid(..., ghosts=True) to keep those"
+            )
+        layout = Layout(tuple(shape), tuple(kinds), self._periodic, halo, ghosts)
+        own_dims = tuple(names) if len(names) == len(shape) else ()
+        field = TiledField(self, name, dtype or np.float64, layout, own_dims, scratch)
+        self._axes.add_dims(own_dims)
         if initial is not None:
             field.upload(initial)
         return field
+
+    def _positions(self, name: str, dims: tuple[str, ...]) -> list[int]:
+        """Where each of its axes is, in a field with `dims`."""
+        own = self._axes.dims
+        if not dims:
+            return list(range(len(self.shape)))
+        if not own:
+            raise BadInput(f"`{name}` names its axes, so its grid must: job.grid(..., dims=...)")
+        if len(set(dims)) < len(dims) or tuple(dim for dim in dims if dim in own) != own:
+            raise BadInput(
+                f"`{name}` cannot have dims={dims}; give different names that include the grid's "
+                f"{own}, in that order. Fortran sees them reversed"
+            )
+        return [dims.index(dim) for dim in own]
+
+    def _faces(self, name: str, staggered: str | int | Sequence[str | int]) -> set[int]:
+        """The numbers of the grid's axes that `staggered` names."""
+        known = [*range(len(self.shape)), *self._axes.dims]
+        given = [staggered] if isinstance(staggered, str | int) else list(staggered)
+        if any(isinstance(axis, bool) or axis not in known for axis in given):
+            raise BadInput(f"`{name}` can be staggered on the axes {known}, not on {staggered!r}")
+        return {known.index(axis) % len(self.shape) for axis in given}
 
 
 class Graph(Topology):

@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use stencil_client::model::{Arithmetic, Layout, Reduce, Schema};
+use stencil_client::model::{Arithmetic, Layout, Reduce, Schema, Tiled};
 use stencil_client::{FieldRef, Launch};
 
 use crate::stamp::{Random, SUBSETS, keeps_messages, subset_of};
@@ -132,7 +132,7 @@ impl Planner<'_> {
             }
             for &topology in &self.world.topologies {
                 let may_see = match self.schema.field(field.id()).layout {
-                    Layout::Tiled { grid, .. } => grid == topology.id() && role < 4,
+                    Layout::Tiled(Tiled { grid, .. }) => grid == topology.id() && role < 4,
                     _ => true,
                 };
                 let is_mailbox = self.schema.field(field.id()).layout == Layout::Messages;

@@ -137,13 +137,13 @@ fn grid(tiles_max: u32, random: &mut Random) -> Grid {
     }
     let periodic = tiles.iter().map(|_| random.random()).collect();
     let width = *[0, 1, 1, 1, 2].choose(random).expect("it is not empty");
-    Grid { tiles, periodic, width, corners: random.random(), auto: false, land: None }
+    Grid { periodic, width, corners: random.random(), ..Grid::new(&tiles) }
 }
 
 /// Whether one launch may be given both fields: they are not tiled on different grids.
 pub fn can_share_launch(schema: &Schema, first: FieldRef, second: FieldRef) -> bool {
     match [first, second].map(|field| &schema.field(field.id()).layout) {
-        [Layout::Tiled { grid: a, .. }, Layout::Tiled { grid: b, .. }] => a == b,
+        [Layout::Tiled(a), Layout::Tiled(b)] => a.grid == b.grid,
         _ => true,
     }
 }
@@ -154,17 +154,17 @@ fn tiled(id: TopologyId, grid: &Grid, schema: &Schema, random: &mut Random) -> L
         |&tiles: &u32| u64::from(tiles * grid.width.max(1) + random.random_range(0..=tiles));
     let mut shape: Vec<_> = grid.tiles.iter().map(cells).collect();
     for field in &schema.fields {
-        if let Layout::Tiled { grid: other, shape: earlier, .. } = &field.layout
-            && *other == id
+        if let Layout::Tiled(earlier) = &field.layout
+            && earlier.grid == id
         {
-            shape = earlier[..shape.len()].to_vec();
+            shape = earlier.cells().collect();
         }
     }
     let dtype = if random.random() { Dtype::U64 } else { Dtype::F32 };
     if dtype == Dtype::F32 {
         shape.push(2 * random.random_range(1..3));
     }
-    Layout::Tiled { dtype, grid: id, shape }
+    Layout::Tiled(Tiled::new(dtype, (id, grid), &shape))
 }
 
 fn graphs(structure: &Structure) -> impl Iterator<Item = TopologyId> {

@@ -34,7 +34,7 @@ fn features(call: &Call) -> Vec<&'static str> {
         Statement::Change(Change::Declare(Declaration::Field(field))) => match field.layout {
             Layout::List(_) => vec!["list"],
             Layout::Array { .. } => vec!["array"],
-            Layout::Tiled { .. } => vec!["tiled"],
+            Layout::Tiled(_) => vec!["tiled"],
             Layout::Messages => vec!["messages"],
         },
         _ => Vec::new(),

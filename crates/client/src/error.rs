@@ -110,7 +110,7 @@ pub enum Misuse {
     )]
     InsideLoop(&'static str),
     #[error(
-        "`{0}` is a scratch field, whose contents end with each iteration, and this iteration is not certain to have overwritten it wherever it is read; give it to a launch as an output, out(field), first, or declare it as an ordinary field"
+        "`{0}` is a scratch field, whose contents end with each iteration, and this iteration is not certain to have overwritten it wherever it is read; give it to a launch as an output, out(field) or out(padded(field)), first, or declare it as an ordinary field"
     )]
     ScratchIsUndefined(String),
     #[error("there is no repeat loop to end; begin one first")]

@@ -49,6 +49,8 @@ pub struct Launch {
     pub outputs: Vec<FieldRef>,
     /// Fields that it reads from neighbours, and who those are.
     pub halos: Vec<(FieldRef, TopologyRef)>,
+    /// Tiled fields whose margins it uses with no exchange.
+    pub padded: Vec<FieldRef>,
     /// Scalars that every task is given.
     pub params: Vec<Param>,
     /// The ranges of `params` that are arrays.
@@ -84,6 +86,7 @@ impl Launch {
             writes: Vec::new(),
             outputs: Vec::new(),
             halos: Vec::new(),
+            padded: Vec::new(),
             params: Vec::new(),
             arrays: Vec::new(),
             reductions: Vec::new(),
@@ -119,6 +122,13 @@ impl Launch {
     /// this launch. A tiled field gets them in its margins, so it must be read or written too.
     pub fn halos(mut self, field: FieldRef, topology: TopologyRef) -> Self {
         self.halos.push((field, topology));
+        self
+    }
+
+    /// Lets tasks use the margins of a tiled `field` that they read or write, with no exchange. See
+    /// [`Launch::padded`](stencil_model::Launch::padded) for what those hold.
+    pub fn padded(mut self, field: FieldRef) -> Self {
+        self.padded.push(field);
         self
     }
 

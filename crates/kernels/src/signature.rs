@@ -11,7 +11,7 @@ use crate::view::AXES_MAX;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Argument {
-    /// A field to read. If `padded`, it is tiled and its margins are filled.
+    /// A field to read. If `padded`, it is tiled and the kernel is shown its margins.
     Read { index: usize, padded: bool },
     /// A field to change.
     Write { index: usize, padded: bool },

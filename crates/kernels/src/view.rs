@@ -1,6 +1,6 @@
 //! A stored field seen as an N-dimensional array.
 
-use stencil_model::{Buffer, Distribution, Dtype, FieldId, KernelError, Layout, Task};
+use stencil_model::{Buffer, Distribution, Dtype, FieldId, KernelError, Layout, Task, Tiled};
 
 use crate::Argument;
 
@@ -61,7 +61,9 @@ impl View {
         let (dtype, shape) = match &declared.layout {
             Layout::List(dtype) => return Ok(Self::flat(*dtype, bytes)),
             Layout::Messages => return Ok(Self::flat(Dtype::U8, bytes)),
-            Layout::Array { dtype, shape } | Layout::Tiled { dtype, shape, .. } => (*dtype, shape),
+            Layout::Array { dtype, shape } | Layout::Tiled(Tiled { dtype, shape, .. }) => {
+                (*dtype, shape)
+            }
         };
         if shape.len() > AXES_MAX {
             return Err(format!("`{}` has more than {AXES_MAX} axes", declared.name).into());
@@ -70,12 +72,13 @@ impl View {
         for (axis, &len) in shape.iter().enumerate() {
             view.shape[axis] = len as usize;
         }
-        if let Layout::Tiled { .. } = declared.layout {
+        if let Layout::Tiled(tiled) = &declared.layout {
             let off_grid = || format!("this partition is not on the grid of `{}`", declared.name);
             let tile = task.tile(field).ok_or_else(off_grid)?;
-            view.shape[..tile.axes].copy_from_slice(&tile.extent[..tile.axes]);
-            view.origin[..tile.axes].copy_from_slice(&tile.origin[..tile.axes]);
-            view.margin[..tile.axes].fill(tile.width);
+            for (axis, span) in tiled.spans(&tile).enumerate() {
+                (view.origin[axis], view.shape[axis]) = (span.start, span.len());
+            }
+            tiled.split().for_each(|axis| view.margin[axis] = tile.width);
         }
         Ok(view)
     }
@@ -118,14 +121,12 @@ impl View {
     ) -> Result<(Self, Buffer), KernelError> {
         let view =
             Self { dtype: Dtype::F64, margin: PerAxis::default(), ..Self::of(task, like, 0)? };
-        let (Layout::Tiled { shape, .. }, Some(tile)) =
-            (&task.schema.field(like).layout, task.tile(like))
-        else {
+        let (Some((tiled, _)), Some(tile)) = (task.schema.tiled(like), task.tile(like)) else {
             return Err("noise takes its shape from a tiled field".into());
         };
         let mut draws =
             Buffer::zeroed(view.shape[..view.axes].iter().product::<usize>() * size_of::<f64>());
-        task.random(index).fill_tile(distribution, &tile, shape, draws.as_mut_slice());
+        task.random(index).fill_tile(distribution, tiled, &tile, draws.as_mut_slice());
         Ok((view, draws))
     }
 

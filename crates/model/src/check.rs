@@ -95,7 +95,7 @@ impl Structure {
             let field = || schema.field(channel.field).name.clone();
             let twice = || ModelError::HaloTwice { kernel: kernel(), field: field() };
             require(!launch.halos[..index].contains(channel), twice)?;
-            if let Layout::Tiled { grid, .. } = schema.field(channel.field).layout {
+            if let Layout::Tiled(Tiled { grid, .. }) = schema.field(channel.field).layout {
                 let foreign = || ModelError::ForeignGrid { kernel: kernel(), field: field() };
                 require(grid == channel.topology, foreign)?;
                 let listed = launch.reads.iter().chain(&launch.writes).any(|&f| f == channel.field);
@@ -104,6 +104,15 @@ impl Structure {
                     field: field(),
                 })?;
             }
+        }
+        for &id in &launch.padded {
+            let is_listed = launch.reads.contains(&id) || launch.writes.contains(&id);
+            let has_halos = launch.halos.iter().any(|channel| channel.field == id);
+            require(is_listed && !has_halos && schema.tiled(id).is_some(), || {
+                ModelError::Malformed(
+                    "a padded field must be tiled, read or written, and without halos",
+                )
+            })?;
         }
         let receives = launch.receives.iter().copied().eq(schema.mailboxes(&launch.halos));
         require(receives, || ModelError::Malformed("a launch misnames what it receives"))?;
@@ -133,20 +142,18 @@ impl Structure {
         if launch.over.is_some() {
             return refuse("runs over a subset of partitions".into());
         }
-        let mut cells = None;
+        let mut first = None;
         let halos = launch.halos.iter().map(|channel| &channel.field);
         for &id in launch.reads.iter().chain(&launch.writes).chain(halos) {
-            let Field { name, layout, .. } = schema.field(id);
-            let (Layout::Tiled { shape, .. }, Some((_, grid))) = (layout, schema.auto_grid(id))
-            else {
+            let name = &schema.field(id).name;
+            let Some((tiled, _)) = schema.tiled(id) else {
                 return refuse(format!("uses `{name}`, which has a value for each partition"));
             };
-            let own = &shape[..grid.tiles.len()];
-            if *cells.get_or_insert(own) != own {
+            if !first.get_or_insert(tiled).cells().eq(tiled.cells()) {
                 return refuse(format!("uses `{name}` with a field of another grid's shape"));
             }
         }
-        if cells.is_none() { refuse("uses no field, and runs once a tile".into()) } else { Ok(()) }
+        if first.is_none() { refuse("uses no field, and runs once a tile".into()) } else { Ok(()) }
     }
 
     /// A job's topologies are all automatic grids with the same tile counts, or none of them is.
@@ -167,16 +174,12 @@ impl Structure {
     fn check_tilings(&self, launch: &Launch) -> Checked {
         let schema = self.schema();
         let tiling = |&id: &FieldId| {
-            let Field { name, layout: Layout::Tiled { grid, shape, .. }, .. } = schema.field(id)
-            else {
-                return None;
-            };
-            let Topology::Grid(grid) = schema.topology(*grid) else { return None };
-            Some((name, (&grid.tiles[..], &shape[..grid.tiles.len()])))
+            let (tiled, grid) = schema.tiled(id)?;
+            Some((&schema.field(id).name, grid.tiles.iter().copied().zip(tiled.cells())))
         };
         let mut tilings = launch.writes.iter().chain(&launch.reads).filter_map(tiling);
         let Some((first, ours)) = tilings.next() else { return Ok(()) };
-        match tilings.find(|&(_, theirs)| ours != theirs && !line_up(ours, theirs)) {
+        match tilings.find(|(_, theirs)| !line_up(ours.clone(), theirs.clone())) {
             None => Ok(()),
             Some((second, _)) => Err(ModelError::UnlikeTilings {
                 kernel: schema.kernel(launch.kernel).name.clone(),
@@ -227,22 +230,19 @@ impl Structure {
         let bad = |why| ModelError::BadShape { field: name.clone(), why };
         let (dtype, mut stored) = match layout {
             Layout::List(_) | Layout::Messages => return Ok(()),
-            Layout::Array { dtype, shape } | Layout::Tiled { dtype, shape, .. } => {
+            Layout::Array { dtype, shape } | Layout::Tiled(Tiled { dtype, shape, .. }) => {
                 (dtype, shape.clone())
             }
         };
-        if let Layout::Tiled { grid, .. } = layout {
-            declared("topology", grid.0, schema.topologies.len())?;
-            let Topology::Grid(grid) = schema.topology(*grid) else {
+        if let Layout::Tiled(tiled) = layout {
+            declared("topology", tiled.grid.0, schema.topologies.len())?;
+            let Topology::Grid(grid) = schema.topology(tiled.grid) else {
                 return Err(bad("only a grid can tile an array"));
             };
-            require(stored.len() >= grid.tiles.len(), || bad("it has fewer axes than its grid"))?;
-            let fits_mask = grid.land.as_ref().is_none_or(|land| stored.starts_with(land.shape()));
-            require(fits_mask, || bad("it differs from that of its grid's mask"))?;
-            for (cells, &tiles) in stored.iter_mut().zip(&grid.tiles) {
-                let thick = *cells / u64::from(tiles) >= grid.width.max(1).into();
-                require(thick, || bad("a tile would be thinner than its halo; use fewer tiles"))?;
-                *cells = cells.div_ceil(tiles.into()).saturating_add(2 * u64::from(grid.width));
+            check_tiled(tiled, grid).map_err(bad)?;
+            for (axis, &tiles) in tiled.split().zip(&grid.tiles) {
+                let margins = 2 * u64::from(tiled.halo);
+                stored[axis] = stored[axis].div_ceil(tiles.into()).saturating_add(margins);
             }
         }
         let bytes =
@@ -277,32 +277,59 @@ impl Structure {
 /// Whether two tilings, each given as its tiles and cells on every axis, have their edges in the
 /// same places: at the same index, as on staggered grids, or at the same fraction of the axis, as on
 /// a coarser grid. A grid may lack axes that the other does not split.
-fn line_up(ours: (&[u32], &[u64]), theirs: (&[u32], &[u64])) -> bool {
-    let split_axes = |(tiles, cells): (&[u32], &[u64])| -> Vec<(u32, u64)> {
-        tiles.iter().copied().zip(cells.iter().copied()).filter(|&(tiles, _)| tiles > 1).collect()
-    };
+fn line_up<I: Iterator<Item = (u32, u64)> + Clone>(ours: I, theirs: I) -> bool {
+    if ours.clone().eq(theirs.clone()) {
+        return true;
+    }
+    let split_axes = |axes: I| Vec::from_iter(axes.filter(|&(tiles, _)| tiles > 1));
     let axes_line_up = |(&(tiles, a), &(other_tiles, b)): (&(u32, u64), &(u32, u64))| {
         let edges = || (1..tiles).map(|nth| [a, b].map(|cells| Tile::start(cells, tiles, nth)));
         let same_fraction =
             |[x, y]: [u64; 2]| u128::from(x) * u128::from(b) == u128::from(y) * u128::from(a);
         tiles == other_tiles && (edges().all(|[x, y]| x == y) || edges().all(same_fraction))
     };
+    let [our_tiles, their_tiles] =
+        [&ours, &theirs].map(|it| Vec::from_iter(it.clone().map(|it| it.0)));
     let (our_axes, their_axes) = (split_axes(ours), split_axes(theirs));
-    (ours.0.len() != theirs.0.len() || ours.0 == theirs.0)
+    (our_tiles.len() != their_tiles.len() || our_tiles == their_tiles)
         && our_axes.len() == their_axes.len()
         && our_axes.iter().zip(&their_axes).all(axes_line_up)
 }
 
+fn check_tiled(tiled: &Tiled, grid: &Grid) -> Result<(), &'static str> {
+    if tiled.axes.len() != tiled.shape.len() || tiled.split().count() != grid.tiles.len() {
+        return Err("it must have each axis of its grid, and has fewer axes or more");
+    }
+    let is_thick =
+        |(cells, &tiles): (u64, &u32)| cells / u64::from(tiles) >= grid.width.max(1).into();
+    let needs_coast = tiled.has_ghosts || tiled.axes.contains(&Axis::Faces);
+    let rules = [
+        (
+            grid.land.as_ref().is_none_or(|land| tiled.cells().eq(land.shape().iter().copied())),
+            "it differs from that of its grid's mask",
+        ),
+        (
+            tiled.cells().zip(&grid.tiles).all(is_thick),
+            "a tile would be thinner than its halo; use fewer tiles",
+        ),
+        (tiled.halo <= grid.width, "its halo is deeper than its grid's; give the grid the deepest"),
+        (
+            !needs_coast || grid.land.is_none() || grid.inland.is_some(),
+            "ghost cells and faces on a coast need a grid that says which land is inland",
+        ),
+    ];
+    rules.into_iter().try_for_each(|(holds, why)| holds.then_some(()).ok_or(why))
+}
+
 fn check_grid(grid: &Grid) -> Checked {
-    let axes = grid.tiles.len();
+    let (axes, shape) = (grid.tiles.len(), grid.land.as_ref().map(Land::shape));
+    let fits =
+        |land: &Land| Some(land.shape()) == shape && land.shape().len() == axes && land.is_sound();
     let rules = [
         ((1..=Grid::AXES_MAX).contains(&axes), "it needs one to six axes"),
         (grid.periodic.len() == axes, "say for each axis whether it is periodic"),
         ((1..=u32::MAX.into()).contains(&grid.count()), "it needs 1 to 2^32 - 1 tiles"),
-        (
-            grid.land.as_ref().is_none_or(|land| land.shape().len() == axes && land.is_sound()),
-            "its mask does not fit it",
-        ),
+        (grid.land.iter().chain(&grid.inland).all(fits), "its mask does not fit it"),
     ];
     rules.into_iter().try_for_each(|(holds, why)| require(holds, || ModelError::BadGrid(why)))
 }

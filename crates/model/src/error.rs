@@ -35,7 +35,7 @@ pub enum ModelError {
     )]
     NeedsFixedTiles(String),
     #[error(
-        "`{kernel}` is given `{first}` and `{second}`, whose tiles cover different parts of the domain; declare both on one grid, or on grids with the same `tiles` whose edges line up"
+        "`{kernel}` is given `{first}` and `{second}`, whose tiles cover different parts of the domain; declare both on one grid, as staggered if one has an extra row or column, or on grids with the same `tiles` whose edges line up"
     )]
     UnlikeTilings { kernel: String, first: String, second: String },
     #[error(

@@ -17,7 +17,7 @@ pub struct Grid {
     pub tiles: Vec<u32>,
     /// Whether each axis wraps around.
     pub periodic: Vec<bool>,
-    /// How many cells deep a tiled field's halo is.
+    /// How many cells deep the halos of its fields are, at most.
     pub width: u32,
     /// Whether diagonal neighbours count. If not, kernels must not read the corners of a tiled
     /// field's margins, which have every bit set: in floats that is a NaN, so a mistake shows.
@@ -28,6 +28,10 @@ pub struct Grid {
     pub auto: bool,
     /// The cells that are land, if there is a mask by cell.
     pub land: Option<Land>,
+    /// The part of that land which is too far from the sea to hold
+    /// [ghost cells](crate::Tiled::has_ghosts). If this is given, only tiles that are all inland may
+    /// be left out of the job. Ghost cells and staggered fields on a grid with land need it.
+    pub inland: Option<Land>,
 }
 
 impl Grid {
@@ -37,7 +41,8 @@ impl Grid {
     /// A grid with closed edges, halos one cell deep and no corners.
     pub fn new(tiles: &[u32]) -> Self {
         let periodic = vec![false; tiles.len()];
-        Self { tiles: tiles.to_vec(), periodic, width: 1, corners: false, auto: false, land: None }
+        let (tiles, land, inland) = (tiles.to_vec(), None, None);
+        Self { tiles, periodic, width: 1, corners: false, auto: false, land, inland }
     }
 
     /// The number of tiles, land included.

@@ -6,8 +6,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use crate::{
-    Accumulator, Buffer, Coast, Failure, FieldId, Halo, Iteration, KernelSource, KernelSpec,
-    Launch, Layout, Link, PartitionId, Place, RandomStream, Rectangle, Scalar, Schema, Tile, land,
+    Accumulator, Buffer, Failure, FieldId, Halo, Iteration, KernelSource, KernelSpec, Launch,
+    Layout, Link, PartitionId, Place, RandomStream, Rectangle, Scalar, Schema, Tile,
 };
 
 /// The name of the built-in kernel that hashes a field before it leaves the job, so that a replay
@@ -101,13 +101,13 @@ impl Task<'_> {
     pub fn tile(&self, field: FieldId) -> Option<Tile> {
         match self.part {
             None => self.schema.tile(field, self.partition),
-            Some(cells) => Some(self.schema.tile(field, PartitionId(0))?.narrowed(cells)),
+            Some(cells) => self.schema.part(field, cells),
         }
     }
 
     /// Where the task's cells and their margins lie, among the `len` stored bytes of `field`.
     pub fn window(&self, field: FieldId, len: usize) -> Range<usize> {
-        self.band(field).map_or(0..len, |(tile, band)| tile.band_bytes(band, tile.width))
+        self.band(field).map_or(0..len, |(tile, band)| tile.band_bytes(band))
     }
 
     /// The whole tile of `field` and the task's band of it, if the task runs in place on one.
@@ -153,40 +153,17 @@ impl Task<'_> {
     /// What counts of `field`, given as this task stores it: no margins, and zeros for land.
     pub fn contents(&self, field: FieldId, stored: &[u8]) -> Buffer {
         let Some(tile) = self.tile(field) else { return stored.into() };
-        let mut interior = Buffer::default();
-        tile.read_interior(&stored[self.window(field, stored.len())], &mut interior);
-        land::set_zero(&mut interior, &self.schema.land(field, &tile, 0), tile.cell_bytes);
-        interior
-    }
-
-    /// The land in the tile of the task's first field that has any, written fields first.
-    pub fn coast(&self) -> Option<Coast> {
-        let fields = || self.launch.writes.iter().chain(&self.launch.reads);
-        let land_of = |&field: &FieldId| {
-            let tile = self.schema.masked_grid(field).and_then(|_| self.tile(field))?;
-            let cells = self.schema.land(field, &tile, 0);
-            (!cells.is_empty()).then_some((tile, cells))
-        };
-        let (tile, land) = fields().find_map(land_of)?;
-        let buffers = self.writes.iter().chain(self.reads.iter().map(|read| &**read));
-        let shows_land = |(&field, stored): (&FieldId, &Buffer)| {
-            let own = self.tile(field).filter(|t| t.extent == tile.extent);
-            own.is_some_and(|own| {
-                let stored_runs: Vec<_> = land.iter().map(|run| own.with_margins(run)).collect();
-                land::is_zero(stored, &stored_runs, own.cell_bytes)
-            })
-        };
-        let is_visible = fields().zip(buffers).any(shows_land);
-        Some(Coast { extent: tile.extent[..tile.axes].to_vec(), land, is_visible })
+        self.schema.interior(field, &tile, &stored[self.window(field, stored.len())])
     }
 
     fn clear_outputs(&mut self) {
-        let Launch { writes, outputs, .. } = self.launch;
+        let Launch { writes, outputs, padded, .. } = self.launch;
         for (index, &field) in
             writes.iter().enumerate().filter(|(_, field)| outputs.contains(field))
         {
             let stored = self.band(field).map(|(whole, _)| whole).or_else(|| self.tile(field));
-            let band = stored.zip(self.part).map(|(tile, part)| tile.band_bytes(part, 0));
+            let part = self.part.filter(|_| !padded.contains(&field));
+            let band = stored.zip(part).map(|(tile, part)| tile.own_band_bytes(part));
             let buffer = &mut self.writes[index];
             match (&self.schema.field(field).layout, band) {
                 (Layout::List(_) | Layout::Messages, _) => buffer.clear(),

@@ -9,7 +9,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FieldId, Grid, PartitionId, Schema, Tile};
+use crate::tile::PerAxis;
+use crate::{FieldId, Grid, PartitionId, Schema, Tile, Tiled};
+
+/// Row-major indices into a box, in ascending order and without overlap. None spans two rows.
+pub(crate) type Runs = Vec<Range<usize>>;
 
 /// The land cells of a grid. Its size is in proportion to the length of the coast.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,38 +48,48 @@ impl Land {
         cells.is_some_and(|cells| cells < 1 << 62 && bounds.chain([cells]).is_sorted())
     }
 
-    /// The land in `tile` and within `reach` cells of it, as row-major indices into that box.
-    pub(crate) fn around(&self, grid: &Grid, tile: &Tile, reach: usize) -> Vec<Range<usize>> {
+    /// The land in `tile` and within `reach` cells of it, as indices into that box. A face is land
+    /// only if the cells on both sides are.
+    pub(crate) fn around(&self, grid: &Grid, tile: &Tile, reach: usize) -> Runs {
+        let mut shifts = vec![PerAxis::default()];
+        for axis in (0..tile.axes).filter(|&axis| tile.is_staggered[axis]) {
+            let earlier = shifts.len();
+            shifts.extend_from_within(..);
+            shifts[earlier..].iter_mut().for_each(|shift| shift[axis] = 1);
+        }
+        let each = shifts.into_iter().map(|shift| self.shifted(grid, tile, reach, shift));
+        each.reduce(|a, b| intersection(&a, &b)).unwrap_or_default()
+    }
+
+    /// The land cells in the same box, after it has been moved back by `shift`. Beyond a closed
+    /// edge there is land wherever the nearest cell is land.
+    fn shifted(&self, grid: &Grid, tile: &Tile, reach: usize, shift: PerAxis<usize>) -> Runs {
         let last = tile.axes - 1;
         let len = |axis: usize| tile.extent[axis] + 2 * reach;
         let global = |axis: usize, local: usize| {
-            let at = (tile.origin[axis] + local) as i64 - reach as i64;
-            let wrapped = at.rem_euclid(self.shape[axis] as i64);
-            (wrapped == at || grid.periodic[axis]).then_some(wrapped as u64)
+            let at = (tile.origin[axis] + local) as i64 - (reach + shift[axis]) as i64;
+            let cells = self.shape[axis] as i64;
+            (if grid.periodic[axis] { at.rem_euclid(cells) } else { at.clamp(0, cells - 1) }) as u64
         };
         let row_start = |mut row: usize| {
             let (mut start, mut stride) = (0, self.shape[last]);
             for axis in (0..last).rev() {
-                start += global(axis, row % len(axis))? * stride;
+                start += global(axis, row % len(axis)) * stride;
                 (row, stride) = (row / len(axis), stride * self.shape[axis]);
             }
-            Some(start)
+            start
         };
+        // The columns are looked up in spans that neither wrap around nor repeat.
+        let columns: Vec<_> = (0..len(last)).map(|local| (local, global(last, local))).collect();
+        let spans: Vec<_> = columns.chunk_by(|a, b| a.1 + 1 == b.1).collect();
         let mut found = Vec::new();
         for row in 0..(0..last).map(len).product() {
-            let Some(start) = row_start(row) else { continue };
-            // Each margin may wrap around, so it is looked up apart from the interior.
-            for part in [0..reach, reach..len(last) - reach, len(last) - reach..len(last)] {
-                let Some(first) = global(last, part.start).filter(|_| !part.is_empty()) else {
-                    continue;
-                };
-                let cells = start + first..start + first + part.len() as u64;
-                let local = |cell: u64| {
-                    let offset = cell.clamp(cells.start, cells.end) - cells.start;
-                    row * len(last) + part.start + offset as usize
-                };
-                let runs = &self.runs[self.runs.partition_point(|run| run.end <= cells.start)..];
-                let runs = runs.iter().take_while(|run| run.start < cells.end);
+            for span in &spans {
+                let (first, start) = (row * len(last) + span[0].0, row_start(row) + span[0].1);
+                let end = start + span.len() as u64;
+                let local = |cell: u64| first + (cell.clamp(start, end) - start) as usize;
+                let runs = &self.runs[self.runs.partition_point(|run| run.end <= start)..];
+                let runs = runs.iter().take_while(|run| run.start < end);
                 found.extend(runs.map(|run| local(run.start)..local(run.end)));
             }
         }
@@ -83,40 +97,69 @@ impl Land {
     }
 }
 
-/// The land in one task's tile, which its reductions must leave out.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Coast {
-    /// The number of cells on each axis of the tile.
-    pub extent: Vec<usize>,
-    /// Row-major indices of the tile's cells, in ascending order.
-    pub land: Vec<Range<usize>>,
-    /// Whether one of the task's fields is zero on all of that land. If none is, the kernel cannot
-    /// have left land out of a subtotal.
-    pub is_visible: bool,
+/// The indices that are in both lists.
+pub(crate) fn intersection(first: &[Range<usize>], second: &[Range<usize>]) -> Runs {
+    let within = |run: &Range<usize>| {
+        let Range { start, end } = *run;
+        let others = &second[second.partition_point(|other| other.end <= start)..];
+        let others = others.iter().take_while(move |other| other.start < end);
+        others.map(move |other| other.start.max(start)..other.end.min(end))
+    };
+    first.iter().flat_map(within).filter(|run| !run.is_empty()).collect()
 }
 
-impl Coast {
-    /// What is wrong with a subtotal unless the land [is visible](Self::is_visible).
-    pub const SUBTOTAL_ADVICE: &str = "it reduced its tile to a subtotal that includes land, so \
-        the answer would depend on the tiling; contribute an array with one term for each cell, \
-        from which Stencil leaves land out, or pass the mask as a field and apply it";
+/// The items that belong to `cells`, in a row-major array of `shape`. The cells are indices into the
+/// box that its `split` axes make.
+pub(crate) fn items_of<'a>(
+    cells: &'a [Range<usize>],
+    shape: &'a [usize],
+    split: &'a [usize],
+) -> impl Iterator<Item = Range<usize>> {
+    let last = split[split.len() - 1];
+    let (len, per_cell) = (shape[last], shape[last + 1..].iter().product::<usize>());
+    let rows = if cells.is_empty() { 0 } else { shape[..last].iter().product() };
+    (0..rows).flat_map(move |row| {
+        let (mut rest, mut first, mut stride) = (row, 0, len);
+        for axis in (0..last).rev() {
+            if split.contains(&axis) {
+                (first, stride) = (first + rest % shape[axis] * stride, stride * shape[axis]);
+            }
+            rest /= shape[axis];
+        }
+        let item = move |cell: usize| (row * len + cell - first) * per_cell;
+        let runs = &cells[cells.partition_point(|run| run.start < first)..];
+        let runs = runs.iter().take_while(move |run| run.start < first + len);
+        runs.map(move |run| item(run.start)..item(run.end))
+    })
+}
 
-    /// The number of cells in the tile.
-    pub fn cells(&self) -> usize {
-        self.extent.iter().product()
+impl Tiled {
+    /// The land in the interior of `tile`, as bytes of its piece.
+    pub fn land_bytes(&self, grid: &Grid, tile: &Tile) -> Vec<Range<usize>> {
+        let cells = grid.land.as_ref().map(|land| land.around(grid, tile, 0));
+        self.bytes_of(&cells.unwrap_or_default(), tile, 0)
     }
 
-    /// Which of so many `terms` belong to sea cells. There must be equally many for each cell.
-    pub fn at_sea(&self, terms: usize) -> impl Iterator<Item = Range<usize>> {
-        let per_cell = terms / self.cells();
-        let starts = [0].into_iter().chain(self.land.iter().map(|run| run.end));
-        let ends = self.land.iter().map(|run| run.start).chain([self.cells()]);
-        starts.zip(ends).map(move |(start, end)| start * per_cell..end * per_cell)
+    /// The bytes of `cells`, in an array that holds `tile` with a margin of `reach` cells.
+    pub(crate) fn bytes_of(&self, cells: &[Range<usize>], tile: &Tile, reach: usize) -> Runs {
+        let split: Vec<_> = self.split().collect();
+        let lengths = self.spans(tile).map(|span| span.len());
+        let mut shape: Vec<_> = lengths.chain([self.dtype.bytes()]).collect();
+        split.iter().for_each(|&axis| shape[axis] += 2 * reach);
+        items_of(cells, &shape, &split).collect()
     }
+}
+
+/// Whether every cell of `tile` is land that a job may leave out.
+pub(crate) fn may_be_left_out(grid: &Grid, tile: &Tile) -> bool {
+    grid.inland.as_ref().or(grid.land.as_ref()).is_some_and(|land| {
+        let cells: usize = land.around(grid, tile, 0).iter().map(|run| run.len()).sum();
+        cells == tile.extent[..tile.axes].iter().product()
+    })
 }
 
 /// The land cells in one partition's piece of a field, margins included. A task that reads the
-/// field's halos must find them zero.
+/// field's halos must find them zero. Ghost cells are not among them.
 pub struct StoredLand {
     /// Byte offsets into the stored piece.
     runs: Vec<Range<usize>>,
@@ -125,9 +168,14 @@ pub struct StoredLand {
 impl StoredLand {
     /// Finds them, at the cost of a few searches of the mask for each row.
     pub fn new(schema: &Schema, field: FieldId, partition: PartitionId) -> Self {
-        let runs = schema.tile(field, partition).map(|tile| {
-            let cells = schema.land(field, &tile, tile.width).into_iter();
-            cells.map(|run| run.start * tile.cell_bytes..run.end * tile.cell_bytes).collect()
+        let runs = schema.tiled(field).and_then(|(tiled, grid)| {
+            let tile = schema.tile(field, partition)?;
+            let cells = match tiled.has_ghosts {
+                // A face is hidden with the cell after it, since that cell's tile supplies it.
+                true => grid.inland.as_ref()?.shifted(grid, &tile, tile.width, PerAxis::default()),
+                false => grid.land.as_ref()?.around(grid, &tile, tile.width),
+            };
+            Some(tiled.bytes_of(&cells, &tile, tile.width))
         });
         Self { runs: runs.unwrap_or_default() }
     }
@@ -155,18 +203,8 @@ impl StoredLand {
     }
 }
 
-/// Whether `cells` of `bytes` are all zero.
-pub(crate) fn is_zero(bytes: &[u8], cells: &[Range<usize>], cell_bytes: usize) -> bool {
-    cells.iter().all(|run| all_zero(&bytes[run.start * cell_bytes..run.end * cell_bytes]))
-}
-
 /// A comparison of slices uses the processor's widest instructions, and stops at a difference.
-fn all_zero(bytes: &[u8]) -> bool {
+pub(crate) fn all_zero(bytes: &[u8]) -> bool {
     static ZEROS: [u8; 4096] = [0; _];
     bytes.chunks(ZEROS.len()).all(|chunk| *chunk == ZEROS[..chunk.len()])
-}
-
-/// Sets `cells` of `bytes` to zero.
-pub(crate) fn set_zero(bytes: &mut [u8], cells: &[Range<usize>], cell_bytes: usize) {
-    cells.iter().for_each(|run| bytes[run.start * cell_bytes..run.end * cell_bytes].fill(0));
 }

@@ -7,6 +7,7 @@
 
 mod buffer;
 mod check;
+mod coast;
 mod error;
 mod exact_sum;
 mod grid;
@@ -23,15 +24,17 @@ mod schema;
 mod statement;
 mod structure;
 mod tile;
+mod tiled;
 
 pub use buffer::{Buffer, SharedMemory};
+pub use coast::Coast;
 pub use error::{Failure, ModelError, Place};
 pub use exact_sum::ExactSum;
 pub use grid::{Grid, Side};
 pub use halo::{Halo, Link};
 pub use ids::*;
 pub use kernel::{CHECKSUM_KERNEL, Kernel, KernelError, KernelLoader, Registry, Task};
-pub use land::{Coast, Land, StoredLand};
+pub use land::{Land, StoredLand};
 pub use part::{Part, RectangleChecks, depends_on_tiles};
 pub use random::{Distribution, RandomStream};
 pub use reduction::{Accumulator, Reduce};
@@ -40,3 +43,4 @@ pub use schema::*;
 pub use statement::*;
 pub use structure::{Change, CostHint, Edge, Edit, Structure};
 pub use tile::{Rectangle, Tile};
+pub use tiled::{Axis, Tiled};

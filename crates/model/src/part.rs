@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::{
     Accumulator, Buffer, FieldId, Kernel, KernelError, KernelId, Launch, PartitionId, Rectangle,
-    Scalar, Schema, Task,
+    Scalar, Schema, Task, Tile, land,
 };
 
 /// Fills the rows that a kernel must not use. In every type it is a finite number other than zero,
@@ -39,12 +39,16 @@ impl Part {
             self.reads[..reads.len()].iter_mut().map(Arc::make_mut).chain(&mut self.writes);
         for ((&field, stored), copy) in reads.iter().chain(writes).zip(whole.stored()).zip(copies) {
             let tile = whole.tile(field).expect("only launches on tiled fields have parts");
-            let bytes = tile.narrowed(&cells).stored_bytes();
+            let part = part_of(whole, field, &cells);
+            let bytes = part.stored_bytes();
             if copy.capacity() < bytes && !copy.is_shared() {
                 *copy = Buffer::reserved(bytes);
             }
             copy.clear();
-            tile.visit_rows(&cells, tile.width, |row| copy.append(&stored[row]));
+            tile.read(&tile.around(&cells, tile.width), stored, copy);
+            if whole.launch.padded.contains(&field) {
+                part.blank_margins(copy);
+            }
             unfilled_rows(whole, field, &cells).for_each(|rows| copy[rows].fill(FILLER));
         }
         self.cells = cells;
@@ -79,17 +83,21 @@ impl Part {
     }
 }
 
-/// The margin rows before and after a copy of `cells`, if the task reads no halos of `field`. In a
-/// band that runs in place they are other bands' cells, so a kernel must neither read nor write them.
+/// The margin rows before and after a copy of `cells`, if the task is not shown those of `field`. In
+/// a band that runs in place they are other bands' cells, so a kernel must neither read nor write them.
 fn unfilled_rows(
     whole: &Task<'_>,
     field: FieldId,
     cells: &Rectangle,
 ) -> impl Iterator<Item = Range<usize>> {
-    let tile = whole.tile(field).expect("it is tiled").narrowed(cells);
-    let has_halos = whole.launch.halos.iter().any(|channel| channel.field == field);
-    let own = tile.band_bytes(cells, 0);
-    [0..own.start, own.end..tile.stored_bytes()].into_iter().filter(move |_| !has_halos)
+    let (tile, Launch { halos, padded, .. }) = (part_of(whole, field, cells), whole.launch);
+    let is_shown = padded.contains(&field) || halos.iter().any(|channel| channel.field == field);
+    let own = tile.own_band_bytes(cells);
+    [0..own.start, own.end..tile.stored_bytes()].into_iter().filter(move |_| !is_shown)
+}
+
+fn part_of(whole: &Task<'_>, field: FieldId, cells: &Rectangle) -> Tile {
+    whole.schema.part(field, cells).expect("only launches on tiled fields have parts")
 }
 
 /// The error of a kernel that does not work on any rectangle, as `evidence` shows.
@@ -196,13 +204,14 @@ impl Results {
             })?;
             if part.has_written_filler(whole) {
                 return Err(depends_on_tiles(
-                    "it wrote outside its cells, in a field without halos",
+                    "it wrote outside its cells, in a field without halos; to use margins as work \
+                     space, launch it with padded(field)",
                 ));
             }
             for (index, &field) in whole.launch.writes.iter().enumerate() {
-                let tile = whole.tile(field).expect("it is tiled").narrowed(cells);
+                let tile = part_of(whole, field, cells);
                 let (hash, stored) = (&mut results.hashes[index], part.written(index));
-                tile.visit_rows(cells, 0, |row| hash.update(&stored[row]));
+                tile.visit(&tile.state(cells), |row| hash.update(&stored[row]));
             }
             merge(&mut results.reductions, &part.reductions);
             if !is_all_land(whole, cells) {
@@ -218,7 +227,7 @@ impl Results {
         for (index, &field) in task.launch.writes.iter().enumerate() {
             let (tile, hash) = (task.tile(field).expect("it is tiled"), &mut results.hashes[index]);
             for cells in parts {
-                tile.visit_rows(cells, 0, |row| hash.update(&task.writes[index][row]));
+                tile.visit(&tile.state(cells), |row| hash.update(&task.writes[index][row]));
             }
         }
         results
@@ -231,9 +240,8 @@ fn merge(totals: &mut [Accumulator], terms: &[Accumulator]) {
 
 fn is_all_land(whole: &Task<'_>, cells: &Rectangle) -> bool {
     whole.launch.writes.iter().chain(&whole.launch.reads).any(|&field| {
-        let tile = whole.tile(field).expect("it is tiled").narrowed(cells);
-        let land: usize = whole.schema.land(field, &tile, 0).iter().map(|run| run.len()).sum();
-        land == tile.extent[..tile.axes].iter().product()
+        let (tiled, grid) = whole.schema.tiled(field).expect("it is tiled");
+        land::may_be_left_out(grid, &tiled.tile(grid, cells))
     })
 }
 

@@ -8,7 +8,7 @@ use std::f64::consts::TAU;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Iteration, PartitionId, Tile};
+use crate::{Iteration, PartitionId, Tile, Tiled};
 
 /// How many words one value of the counter gives.
 const BLOCK_WORDS: u64 = 4;
@@ -75,24 +75,25 @@ impl RandomStream {
         });
     }
 
-    /// Overwrites `draws` with one tile's part of a global array of `shape` that is filled from the
+    /// Overwrites `draws` with one tile's part of a global array like `tiled` that is filled from the
     /// start of this stream in row-major order. So they do not depend on the tiling.
     pub fn fill_tile(
         mut self,
         distribution: Distribution,
+        tiled: &Tiled,
         tile: &Tile,
-        shape: &[u64],
         draws: &mut [f64],
     ) {
-        let last = tile.axes - 1;
-        let cell_items = shape[tile.axes..].iter().product::<u64>();
+        let (shape, spans) = (&tiled.shape, Vec::from_iter(tiled.spans(tile)));
+        let last = tiled.split().last().unwrap_or(0);
+        let cell_items = shape[last + 1..].iter().product::<u64>();
         let words_per_draw = if distribution == Distribution::Normal { 2 } else { 1 };
-        let row_items = tile.extent[last] * cell_items as usize;
+        let row_items = spans[last].len() * cell_items as usize;
         for (mut row, draws) in draws.chunks_mut(row_items.max(1)).enumerate() {
-            let (mut first_cell, mut stride) = (tile.origin[last] as u64, shape[last]);
-            for axis in (0..last).rev() {
-                first_cell += (tile.origin[axis] + row % tile.extent[axis]) as u64 * stride;
-                (row, stride) = (row / tile.extent[axis], stride * shape[axis]);
+            let (mut first_cell, mut stride) = (spans[last].start as u64, shape[last]);
+            for (span, len) in spans[..last].iter().zip(shape).rev() {
+                first_cell += (span.start + row % span.len()) as u64 * stride;
+                (row, stride) = (row / span.len(), stride * len);
             }
             self.position = first_cell * cell_items * words_per_draw;
             self.fill(distribution, draws);

@@ -1,13 +1,12 @@
 //! What a job has declared. None of it grows with the number of partitions.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Buffer, Channel, FieldId, Grid, KernelId, Land, PartitionId, Side, Tile, TopologyId, land,
+    Buffer, Channel, FieldId, Grid, KernelId, PartitionId, Rectangle, Side, Tile, Tiled, TopologyId,
 };
 
 /// The type of an array's items, all little-endian.
@@ -49,14 +48,7 @@ pub enum Layout {
         shape: Vec<u64>,
     },
     /// A [`Tile`] of one global array, zero at first. A halo is a strip along an edge.
-    Tiled {
-        /// The type of its items.
-        dtype: Dtype,
-        /// The grid that splits its leading axes.
-        grid: TopologyId,
-        /// The global length on each axis.
-        shape: Vec<u64>,
-    },
+    Tiled(Tiled),
     /// A mailbox (see [`crate::messages`]), empty at first. A halo is what is addressed to the reader.
     Messages,
 }
@@ -214,36 +206,28 @@ impl Schema {
         channels.iter().map(|channel| channel.field).filter(holds_messages)
     }
 
-    /// The geometry of `field` in `partition`, if the field is tiled and the partition on its grid.
-    pub fn tile(&self, field: FieldId, partition: PartitionId) -> Option<Tile> {
-        let Layout::Tiled { dtype, grid, shape } = &self.field(field).layout else { return None };
-        let Topology::Grid(grid) = self.topology(*grid) else { return None };
-        grid.contains(partition).then(|| Tile::new(grid, shape, dtype.bytes(), partition))
+    /// The layout of `field` and its grid, if the field is tiled.
+    pub fn tiled(&self, field: FieldId) -> Option<(&Tiled, &Grid)> {
+        let Layout::Tiled(tiled) = &self.field(field).layout else { return None };
+        let Topology::Grid(grid) = self.topology(tiled.grid) else { return None };
+        Some((tiled, grid))
     }
 
-    /// The grid of `field`, if the field is tiled and the grid's tiles are automatic.
-    pub fn auto_grid(&self, field: FieldId) -> Option<(TopologyId, &Grid)> {
-        let Layout::Tiled { grid: id, .. } = self.field(field).layout else { return None };
-        let Topology::Grid(grid) = self.topology(id) else { return None };
-        grid.auto.then_some((id, grid))
+    /// The geometry of `field` in `partition`, if the field is tiled and the partition on its grid.
+    pub fn tile(&self, field: FieldId, partition: PartitionId) -> Option<Tile> {
+        let (tiled, grid) = self.tiled(field).filter(|(_, grid)| grid.contains(partition))?;
+        Some(tiled.tile(grid, &tiled.cells_of(grid, partition)))
+    }
+
+    /// The geometry of a copy of some `cells` of `field`, if the field is tiled.
+    pub fn part(&self, field: FieldId, cells: &Rectangle) -> Option<Tile> {
+        self.tiled(field).map(|(tiled, grid)| tiled.tile(grid, cells))
     }
 
     /// The tile counts of all the job's grids, if they are automatic.
     pub fn auto_tiles(&self) -> Option<&[u32]> {
         let Topology::Grid(grid) = self.topologies.first()? else { return None };
         grid.auto.then_some(&grid.tiles)
-    }
-
-    /// The land cells in `tile` of `field` and within `reach` of it, as indices into that box.
-    pub(crate) fn land(&self, field: FieldId, tile: &Tile, reach: usize) -> Vec<Range<usize>> {
-        self.masked_grid(field).map_or_else(Vec::new, |(grid, land)| land.around(grid, tile, reach))
-    }
-
-    /// The grid of `field` and its land, if the field is tiled and the grid has a mask by cell.
-    pub(crate) fn masked_grid(&self, field: FieldId) -> Option<(&Grid, &Land)> {
-        let Layout::Tiled { grid, .. } = self.field(field).layout else { return None };
-        let Topology::Grid(grid) = self.topology(grid) else { return None };
-        Some((grid, grid.land.as_ref()?))
     }
 
     /// The size of `field` as stored in `partition`, unless kernels may change it.
@@ -253,9 +237,7 @@ impl Schema {
             Layout::Array { dtype, shape } => {
                 Some(shape.iter().product::<u64>() as usize * dtype.bytes())
             }
-            Layout::Tiled { .. } => {
-                Some(self.tile(field, partition).map_or(0, |t| t.stored_bytes()))
-            }
+            Layout::Tiled(_) => Some(self.tile(field, partition).map_or(0, |t| t.stored_bytes())),
         }
     }
 
@@ -281,9 +263,15 @@ impl Schema {
     /// A stored field as the driver fetches it: without margins, and with zeros for land.
     pub fn piece(&self, field: FieldId, partition: PartitionId, stored: &[u8]) -> Bytes {
         let Some(tile) = self.tile(field, partition) else { return Bytes::copy_from_slice(stored) };
+        Bytes::copy_from_slice(&self.interior(field, &tile, stored))
+    }
+
+    /// The interior of a `tile` of `field`, with zeros for land.
+    pub(crate) fn interior(&self, field: FieldId, tile: &Tile, stored: &[u8]) -> Buffer {
         let mut interior = Buffer::default();
         tile.read_interior(stored, &mut interior);
-        land::set_zero(&mut interior, &self.land(field, &tile, 0), tile.cell_bytes);
-        Bytes::copy_from_slice(&interior)
+        let land = self.tiled(field).into_iter().flat_map(|(it, grid)| it.land_bytes(grid, tile));
+        land.for_each(|run| interior[run].fill(0));
+        interior
     }
 }

@@ -154,8 +154,12 @@ pub struct Launch {
     /// Fields that it reads and changes in place.
     pub writes: Vec<FieldId>,
     /// Fields that it reads from neighbours. A tiled one must also be in `reads` or `writes`,
-    /// and has its margins filled. Otherwise margins hold nothing that can be relied on.
+    /// and has its margins filled.
     pub halos: Vec<Channel>,
+    /// Tiled fields whose margins it may use with no exchange, as work space if it writes the field.
+    /// Each task finds them [blank](crate::Tile::blank_margins), or zero in an output. The margins
+    /// of a field that is neither here nor in `halos` hold nothing that can be relied on.
+    pub padded: Vec<FieldId>,
     /// Those of `writes` whose old contents are not needed. Each task finds them as declared: zero
     /// or empty.
     pub outputs: Vec<FieldId>,
@@ -176,6 +180,11 @@ impl Launch {
         let updated = self.writes.iter().filter(|field| !self.outputs.contains(field));
         let seen = self.halos.iter().map(|channel| &channel.field);
         self.reads.iter().chain(updated).chain(seen).copied()
+    }
+
+    /// The fields whose margins must be made blank before each task.
+    pub fn blanked(&self) -> impl Iterator<Item = FieldId> {
+        self.padded.iter().filter(|field| !self.outputs.contains(field)).copied()
     }
 
     /// The fields that may be different after it, even in partitions where it does not run.

@@ -2,54 +2,72 @@
 
 use std::ops::Range;
 
-use crate::{Buffer, Grid, PartitionId, Side};
+use crate::{Buffer, Grid, Side};
 
-type PerAxis<T> = [T; Grid::AXES_MAX];
+pub(crate) type PerAxis<T> = [T; Grid::AXES_MAX];
+
+/// A box in a tile, as a range on each of the grid's axes. Indices count from the start of the margin.
+pub(crate) type Region = PerAxis<Range<usize>>;
+
+/// Fills margins that hold no data. In floats it makes NaN, so that a kernel which reads them shows it.
+const BLANK: u8 = u8::MAX;
 
 /// Some cells of a grid, by their global indices.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Rectangle {
     /// The index of the first cell.
     pub origin: PerAxis<usize>,
-    /// The number of cells.
+    /// The number of cells. It is zero past the grid's last axis.
     pub extent: PerAxis<usize>,
 }
 
-/// The geometry of one partition's piece of a tiled field.
+impl Rectangle {
+    /// The cells that the neighbour on `side` reads, in a field with the grid's deepest halos.
+    pub fn strip(mut self, grid: &Grid, side: Side) -> Self {
+        for (axis, offset) in grid.offsets(side).into_iter().enumerate().filter(|it| it.1 != 0) {
+            let cells = std::mem::replace(&mut self.extent[axis], grid.width as usize);
+            self.origin[axis] += if offset > 0 { cells - self.extent[axis] } else { 0 };
+        }
+        self
+    }
+}
+
+/// The geometry of one partition's piece of a [`Tiled`](crate::Tiled) field.
 ///
-/// The piece is stored row-major with a margin of `width` cells around each of the grid's axes, so
-/// that a kernel sees its halos in place. The array's further axes are not split, and form a cell.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// The piece is one contiguous row-major array. It has a margin of `width` cells around each of the
+/// grid's axes, so that a kernel sees its halos in place. On a grid of two axes its stored shape is
+/// `[repeats[0], padded(0), repeats[1], padded(1), cell_bytes]`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tile {
-    /// How many axes are split.
+    /// How many axes the grid has. The arrays below have an entry for each.
     pub axes: usize,
     /// The global index of the first interior cell.
     pub origin: PerAxis<usize>,
-    /// The number of interior cells.
+    /// The number of interior cells, or of faces on a staggered axis.
     pub extent: PerAxis<usize>,
     /// The depth of the margin.
     pub width: usize,
-    /// The size of one cell.
+    /// The product of the lengths of the unsplit axes that come just before each axis.
+    pub repeats: PerAxis<usize>,
+    /// The size of one item, times the lengths of the unsplit axes that come last.
     pub cell_bytes: usize,
+    /// Whether the axis counts [faces](crate::Axis::Faces).
+    pub is_staggered: PerAxis<bool>,
+    /// Whether the margins before and after the interior hold ghost cells. Those belong to this
+    /// tile, as its interior does, and together they are its *state*.
+    pub has_ghosts: PerAxis<[bool; 2]>,
 }
 
 impl Tile {
-    /// The piece of an array of `shape` that `partition` holds. Axes are split as evenly as can be.
-    pub fn new(grid: &Grid, shape: &[u64], item_bytes: usize, partition: PartitionId) -> Self {
-        let (axes, coordinates) = (grid.tiles.len(), grid.coordinates(partition));
-        let (mut origin, mut extent) = (PerAxis::default(), PerAxis::default());
-        for axis in 0..axes {
-            let start = |tile| Self::start(shape[axis], grid.tiles[axis], tile) as usize;
-            origin[axis] = start(coordinates[axis]);
-            extent[axis] = start(coordinates[axis] + 1) - origin[axis];
-        }
-        let cell_bytes = shape[axes..].iter().product::<u64>() as usize * item_bytes;
-        Self { axes, origin, extent, width: grid.width as usize, cell_bytes }
+    /// The first cell of the nth of `tiles` along an axis of `cells`.
+    pub fn start(cells: u64, tiles: u32, nth: u32) -> u64 {
+        (u128::from(cells) * u128::from(nth) / u128::from(tiles)) as u64
     }
 
-    /// The first cell of the nth of `tiles` along an axis of `cells`.
-    pub(crate) fn start(cells: u64, tiles: u32, nth: u32) -> u64 {
-        (u128::from(cells) * u128::from(nth) / u128::from(tiles)) as u64
+    /// The grid's cells that it covers.
+    pub fn cells(&self) -> Rectangle {
+        let extent = std::array::from_fn(|axis| self.extent[axis] - self.shared_faces(axis));
+        Rectangle { origin: self.origin, extent }
     }
 
     /// The number of cells stored along `axis`, margins included.
@@ -59,73 +77,85 @@ impl Tile {
 
     /// The size as stored.
     pub fn stored_bytes(&self) -> usize {
-        self.padded(0) * self.row_bytes()
-    }
-
-    /// The stored size of one index of the first axis.
-    pub fn row_bytes(&self) -> usize {
-        (1..self.axes).map(|axis| self.padded(axis)).product::<usize>() * self.cell_bytes
-    }
-
-    /// The stored bytes that hold the rows of `band`, and `margin` more rows on each side.
-    pub fn band_bytes(&self, band: &Rectangle, margin: usize) -> Range<usize> {
-        let first = band.origin[0] - self.origin[0] + self.width;
-        (first - margin) * self.row_bytes()..(first + band.extent[0] + margin) * self.row_bytes()
+        self.repeats[0] * self.padded(0) * self.row_bytes()
     }
 
     /// The size without margins, as uploaded and fetched.
     pub fn interior_bytes(&self) -> usize {
-        self.extent[..self.axes].iter().product::<usize>() * self.cell_bytes
+        let items = (0..self.axes).map(|axis| self.repeats[axis] * self.extent[axis]);
+        items.product::<usize>() * self.cell_bytes
+    }
+
+    /// The stored size of one index of the grid's first axis.
+    pub fn row_bytes(&self) -> usize {
+        let items = (1..self.axes).map(|axis| self.repeats[axis] * self.padded(axis));
+        items.product::<usize>() * self.cell_bytes
+    }
+
+    /// The stored bytes that hold the rows of `band` and the margins around them, in an array whose
+    /// first axis is the grid's.
+    pub fn band_bytes(&self, band: &Rectangle) -> Range<usize> {
+        self.bytes_of_rows(&self.around(band, self.width))
+    }
+
+    /// The stored bytes that hold the state in the rows of `band`. If an unsplit axis comes first,
+    /// rows are not contiguous, and this is all the bytes.
+    pub(crate) fn own_band_bytes(&self, band: &Rectangle) -> Range<usize> {
+        match self.repeats[0] == 1 {
+            true => self.bytes_of_rows(&self.state(band)),
+            false => 0..self.stored_bytes(),
+        }
     }
 
     /// Appends the interior of `stored` to `out`.
     pub fn read_interior(&self, stored: &[u8], out: &mut Buffer) {
-        self.rows(&self.inside(PerAxis::default()), &mut |row| out.append(&stored[row]));
+        self.read(&self.around(&self.cells(), 0), stored, out);
     }
 
     /// Overwrites the interior of `stored`.
     pub fn write_interior(&self, stored: &mut [u8], interior: &[u8]) {
-        self.write(&self.inside(PerAxis::default()), stored, interior);
+        self.write(&self.around(&self.cells(), 0), stored, interior);
     }
 
-    /// Appends to `out` the strip of interior that the neighbour on `side` reads.
+    /// Appends to `out` the strip of state that the neighbour on `side` reads. It has its own copy
+    /// of a face that the two share.
     pub fn read_strip(&self, grid: &Grid, side: Side, stored: &[u8], out: &mut Buffer) {
-        self.rows(&self.inside(grid.offsets(side)), &mut |row| out.append(&stored[row]));
+        let strip = self.towards(grid, side, |axis| {
+            let shared = self.shared_faces(axis);
+            [self.width + shared, self.extent[axis] - shared]
+        });
+        self.read(&strip, stored, out);
     }
 
     /// Overwrites the margin on `side` with a neighbour's strip, or with zeros if there is none.
+    /// Ghost cells are left alone.
     pub fn write_margin(&self, grid: &Grid, side: Side, stored: &mut [u8], strip: Option<&[u8]>) {
-        let offsets = grid.offsets(side);
-        let margin = self.outside(offsets);
-        let is_unused = !grid.corners && offsets.iter().filter(|&&offset| offset != 0).count() > 1;
+        let moves = || grid.offsets(side).into_iter().enumerate().filter(|it| it.1 != 0);
+        let margin = self.towards(grid, side, |axis| [0, self.width + self.extent[axis]]);
+        let filler = if !grid.corners && moves().count() > 1 { BLANK } else { 0 };
         match strip {
             Some(strip) => self.write(&margin, stored, strip),
-            None if is_unused => self.rows(&margin, &mut |row| stored[row].fill(u8::MAX)),
-            None => self.rows(&margin, &mut |row| stored[row].fill(0)),
+            None if moves().any(|(axis, to)| self.has_ghosts[axis][usize::from(to > 0)]) => {}
+            None => self.visit(&margin, |run| stored[run].fill(filler)),
         }
     }
 
-    /// The cells that the neighbour on `side` reads.
-    pub fn strip(&self, grid: &Grid, side: Side) -> Rectangle {
-        let stored = self.inside(grid.offsets(side));
-        Rectangle {
-            origin: std::array::from_fn(|axis| self.origin[axis] + stored[axis].start - self.width),
-            extent: std::array::from_fn(|axis| stored[axis].len()),
-        }
-    }
-
-    /// The geometry of a copy of `cells`, stored with the same margins.
-    pub fn narrowed(&self, cells: &Rectangle) -> Self {
-        Self { origin: cells.origin, extent: cells.extent, ..*self }
+    /// Sets every bit that is not state, for a task that is shown margins without an exchange.
+    pub fn blank_margins(&self, stored: &mut [u8]) {
+        let mut done = 0;
+        self.visit(&self.state(&self.cells()), |run| {
+            stored[std::mem::replace(&mut done, run.end)..run.start].fill(BLANK);
+        });
+        stored[done..].fill(BLANK);
     }
 
     /// Cuts the interior into up to four spans on each axis: the strips at both ends, and two
     /// between them that meet at an odd index, so that a kernel that counts cells from its tile's
     /// corner gives other results in parts.
     pub(crate) fn parts(&self) -> Vec<Rectangle> {
-        let mut parts = vec![Rectangle { origin: self.origin, extent: self.extent }];
+        let mut parts = vec![self.cells()];
         for axis in 0..self.axes {
-            let (cells, depth) = (self.extent[axis], self.width.max(1));
+            let (cells, depth) = (parts[0].extent[axis], self.width.max(1));
             let mut cuts = vec![0, depth, (cells / 3) | 1, cells - depth, cells];
             cuts.sort_unstable();
             cuts.dedup();
@@ -140,18 +170,27 @@ impl Tile {
         parts
     }
 
-    /// Visits the runs of stored bytes that hold `cells` and `margin` more cells on every side.
-    pub(crate) fn visit_rows(
-        &self,
-        cells: &Rectangle,
-        margin: usize,
-        mut visit: impl FnMut(Range<usize>),
-    ) {
-        let region = std::array::from_fn(|axis| {
+    /// The region that holds `cells`, with their faces, and `margin` more cells on every side.
+    pub(crate) fn around(&self, cells: &Rectangle, margin: usize) -> Region {
+        std::array::from_fn(|axis| {
             let start = cells.origin[axis] - self.origin[axis] + self.width;
-            start - margin..start + cells.extent[axis] + margin
-        });
-        self.rows(&region, &mut visit);
+            start - margin..start + cells.extent[axis] + self.shared_faces(axis) + margin
+        })
+    }
+
+    /// The region that holds `cells`, with their faces and the ghost cells that adjoin them.
+    pub(crate) fn state(&self, cells: &Rectangle) -> Region {
+        let mut region = self.around(cells, 0);
+        for (axis, span) in region.iter_mut().enumerate() {
+            let [before, after] = self.has_ghosts[axis];
+            if before && span.start == self.width {
+                span.start = 0;
+            }
+            if after && span.end == self.width + self.extent[axis] {
+                span.end += self.width;
+            }
+        }
+        region
     }
 
     /// Where a run of interior cells, which lies within one row, is among the stored cells.
@@ -164,79 +203,101 @@ impl Tile {
         start..start + cells.len()
     }
 
-    fn inside(&self, offsets: PerAxis<i8>) -> PerAxis<Range<usize>> {
-        std::array::from_fn(|axis| match (offsets[axis], self.width, self.extent[axis]) {
-            (-1, width, _) => width..2 * width,
-            (1, width, extent) => extent..extent + width,
-            (_, width, extent) => width..width + extent,
-        })
+    /// Appends `region` of `stored` to `out`, in row-major order and with all of each unsplit axis.
+    pub(crate) fn read(&self, region: &Region, stored: &[u8], out: &mut Buffer) {
+        self.visit(region, |run| out.append(&stored[run]));
     }
 
-    fn outside(&self, offsets: PerAxis<i8>) -> PerAxis<Range<usize>> {
-        std::array::from_fn(|axis| match (offsets[axis], self.width, self.extent[axis]) {
-            (-1, width, _) => 0..width,
-            (1, width, extent) => width + extent..2 * width + extent,
-            (_, width, extent) => width..width + extent,
-        })
-    }
-
-    fn write(&self, region: &PerAxis<Range<usize>>, stored: &mut [u8], mut source: &[u8]) {
-        self.rows(region, &mut |row| {
-            let (head, tail) = source.split_at(row.len());
-            stored[row].copy_from_slice(head);
+    /// Overwrites `region` of `stored` with what [`Self::read`] gave for one of the same size.
+    pub(crate) fn write(&self, region: &Region, stored: &mut [u8], mut source: &[u8]) {
+        self.visit(region, |run| {
+            let (head, tail) = source.split_at(run.len());
+            stored[run].copy_from_slice(head);
             source = tail;
         });
     }
 
     /// Visits the contiguous runs of bytes that make up `region`, in order.
-    fn rows(&self, region: &PerAxis<Range<usize>>, visit: &mut impl FnMut(Range<usize>)) {
-        self.rows_from(0, 0, region, visit);
+    pub(crate) fn visit(&self, region: &Region, mut visit: impl FnMut(Range<usize>)) {
+        self.visit_from(0, 0, region, &mut visit);
     }
 
-    fn rows_from(
+    /// `outer` is the row-major index over the stored axes before `axis` and its repeats.
+    fn visit_from(
         &self,
         axis: usize,
         outer: usize,
-        region: &PerAxis<Range<usize>>,
+        region: &Region,
         visit: &mut impl FnMut(Range<usize>),
     ) {
-        let (base, Range { start, end }) = (outer * self.padded(axis), region[axis].clone());
-        if axis + 1 == self.axes {
-            return visit((base + start) * self.cell_bytes..(base + end) * self.cell_bytes);
+        let Range { start, end } = region[axis];
+        for repeat in outer * self.repeats[axis]..(outer + 1) * self.repeats[axis] {
+            let base = repeat * self.padded(axis);
+            if axis + 1 == self.axes {
+                visit((base + start) * self.cell_bytes..(base + end) * self.cell_bytes);
+            } else {
+                (start..end).for_each(|at| self.visit_from(axis + 1, base + at, region, visit));
+            }
         }
-        for cell in start..end {
-            self.rows_from(axis + 1, base + cell, region, visit);
+    }
+
+    /// The state, except on the axes along which `side` lies. There it is `width` cells from one
+    /// of the two `starts`: the first for a neighbour before the tile, and the second for one after.
+    fn towards(&self, grid: &Grid, side: Side, starts: impl Fn(usize) -> [usize; 2]) -> Region {
+        let mut region = self.state(&self.cells());
+        for (axis, offset) in grid.offsets(side).into_iter().enumerate().filter(|it| it.1 != 0) {
+            let start = starts(axis)[usize::from(offset > 0)];
+            region[axis] = start..start + self.width;
         }
+        region
+    }
+
+    fn bytes_of_rows(&self, region: &Region) -> Range<usize> {
+        region[0].start * self.row_bytes()..region[0].end * self.row_bytes()
+    }
+
+    fn shared_faces(&self, axis: usize) -> usize {
+        self.is_staggered[axis].into()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Axis::{Cells, Faces, Whole};
+    use crate::{Dtype, PartitionId, Tiled, TopologyId};
 
     #[test]
     fn parts_cover_a_tile_once_and_can_be_copied_out() {
-        for (shape, width) in [(&[23][..], 3), (&[2, 9], 1), (&[9, 10, 11], 2), (&[5, 4], 0)] {
-            let grid = Grid { width, ..Grid::new(&vec![2; shape.len()]) };
-            let tile = Tile::new(&grid, shape, 2, PartitionId(grid.count() as u32 - 1));
+        for (shape, axes, width) in [
+            (&[23][..], &[Cells][..], 3),
+            (&[2, 9], &[Cells; 2], 1),
+            (&[9, 10, 11], &[Cells; 3], 2),
+            (&[5, 4], &[Cells; 2], 0),
+            (&[3, 9, 2, 10, 2], &[Whole, Cells, Whole, Cells, Whole], 2),
+            (&[2, 10, 12], &[Whole, Faces, Cells], 2),
+        ] {
+            let split = axes.iter().filter(|&&axis| axis != Whole).count();
+            let grid = Grid { width, ..Grid::new(&vec![2; split]) };
+            let plain = Tiled::new(Dtype::U32, (TopologyId(0), &grid), shape);
+            let tiled = Tiled { axes: axes.to_vec(), has_ghosts: true, ..plain };
+            let last = PartitionId(grid.count() as u32 - 1);
+            let tile = tiled.tile(&grid, &tiled.cells_of(&grid, last));
             let stored: Vec<u8> = (0..tile.stored_bytes()).map(|at| (at % 251 + 1) as u8).collect();
-            let (mut rebuilt, mut bytes) = (vec![0; stored.len()], 0);
+            let (mut rebuilt, mut cell_count) = (vec![BLANK; stored.len()], 0);
+            let count = |cells: &Rectangle| cells.extent[..split].iter().product::<usize>();
             for cells in tile.parts() {
-                let mut copy = Buffer::default();
-                tile.visit_rows(&cells, tile.width, |row| copy.append(&stored[row]));
-                assert_eq!(copy.len(), tile.narrowed(&cells).stored_bytes());
-                let mut rows = Vec::new();
-                tile.narrowed(&cells).visit_rows(&cells, 0, |row| rows.push(&copy[row]));
-                let mut rows = rows.into_iter();
-                tile.visit_rows(&cells, 0, |row| {
-                    rebuilt[row].copy_from_slice(rows.next().unwrap())
-                });
-                bytes += tile.narrowed(&cells).interior_bytes();
+                let (part, mut copy, mut state) =
+                    (tiled.tile(&grid, &cells), Buffer::default(), Buffer::default());
+                tile.read(&tile.around(&cells, tile.width), &stored, &mut copy);
+                assert_eq!(copy.len(), part.stored_bytes());
+                part.read(&part.state(&cells), &copy, &mut state);
+                tile.write(&tile.state(&cells), &mut rebuilt, &state);
+                cell_count += count(&cells);
             }
-            let [mut original, mut copied] = [Buffer::default(), Buffer::default()];
-            tile.read_interior(&stored, &mut original);
-            tile.read_interior(&rebuilt, &mut copied);
-            assert_eq!((copied, bytes), (original, tile.interior_bytes()), "{shape:?}");
+            let mut original = stored;
+            tile.blank_margins(&mut original);
+            assert_eq!((rebuilt, cell_count), (original, count(&tile.cells())), "{shape:?}");
         }
     }
 }

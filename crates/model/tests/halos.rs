@@ -117,10 +117,10 @@ fn worlds() -> impl Strategy<Value = World> {
                 .iter()
                 .map(|&(tiles, _, extra)| (tiles * width.max(1) + extra).into())
                 .collect();
-            let (tiles, periodic) =
+            let (tiles, periodic): (Vec<_>, _) =
                 axes.iter().map(|&(tiles, periodic, _)| (tiles, periodic)).unzip();
             World {
-                grid: Grid { tiles, periodic, width, corners, auto: false, land: None },
+                grid: Grid { periodic, width, corners, ..Grid::new(&tiles) },
                 cells,
                 depth,
                 sea,
@@ -132,8 +132,8 @@ fn worlds() -> impl Strategy<Value = World> {
 proptest! {
     #[test]
     fn margins_show_the_global_array(world in worlds()) {
-        let shape = world.cells.iter().map(|&cells| cells as u64).chain([world.depth.into()]).collect();
-        let layout = Layout::Tiled { dtype: Dtype::U32, grid: CHANNEL.topology, shape };
+        let shape: Vec<_> = world.cells.iter().map(|&cells| cells as u64).chain([world.depth.into()]).collect();
+        let layout = Layout::Tiled(Tiled::new(Dtype::U32, (CHANNEL.topology, &world.grid), &shape));
         let edit = Edit { add: world.partitions(), ..Edit::default() };
         let structure = structure(Topology::Grid(world.grid.clone()), layout, edit);
         let schema = structure.schema();

@@ -13,7 +13,7 @@ fn field(name: &str, layout: Layout) -> Change {
 }
 
 fn tiled(grid: TopologyId, shape: &[u64]) -> Layout {
-    Layout::Tiled { dtype: Dtype::F64, grid, shape: shape.to_vec() }
+    Layout::Tiled(Tiled::new(Dtype::F64, (grid, &Grid::new(&[1, 1])), shape))
 }
 
 fn grid(grid: Grid) -> Change {

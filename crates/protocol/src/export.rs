@@ -10,8 +10,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Dtype, Edge, Edit, Field, KernelSource, KernelSpec, Layout, PartitionId, Schema, Structure,
-    Topology, TopologyId,
+    Axis, Dtype, Edge, Edit, Field, Grid, KernelSource, KernelSpec, Layout, PartitionId, Schema,
+    Structure, Tile, Tiled, Topology, TopologyId,
 };
 
 /// The built-in kernel that fills the fields that it writes from the export whose folder is its
@@ -75,19 +75,58 @@ pub struct FieldDescription {
     pub layout: LayoutDescription,
     /// The type of its items, as Zarr names it.
     pub dtype: String,
-    /// The global shape if it is tiled, and the shape in each partition if it is an array.
+    /// The global shape with any ghost cells if it is tiled, and the shape in each partition if it is
+    /// an array.
     pub shape: Vec<u64>,
     /// The names of those axes, or none if the job did not name them.
     pub dims: Vec<String>,
     /// If it is tiled, the number of tiles along each axis of its grid.
     pub tiles: Vec<u32>,
-    /// If it is tiled, the depth of its grid's halos.
+    /// If it is tiled, the depth of its halos.
     pub halo: u32,
+    /// Use [`Self::split_axes`], since exports from before named axes have none.
+    #[serde(default)]
+    pub axes: Vec<AxisDescription>,
     /// Whether the export has its data. A field that was never written has none.
     pub is_stored: bool,
     /// Whether it is scratch, and so has data only inside an iteration.
     #[serde(default)]
     pub is_scratch: bool,
+}
+
+/// How one axis of an exported field was split.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AxisDescription {
+    /// The number of tiles, or zero if it is not one of the grid's axes.
+    pub tiles: u32,
+    /// Whether it has an item for each face, and so one more than there are cells.
+    pub is_staggered: bool,
+    /// How many ghost cells it has at each end.
+    pub ghosts: u32,
+}
+
+impl AxisDescription {
+    fn of(tiled: &Tiled, grid: &Grid) -> Vec<Self> {
+        let mut axes = Vec::new();
+        for ((axis, &tiles), &is_periodic) in tiled.split().zip(&grid.tiles).zip(&grid.periodic) {
+            let ghosts = if tiled.has_ghosts && !is_periodic { tiled.halo } else { 0 };
+            axes.resize(axis, Self::default());
+            axes.push(Self { tiles, is_staggered: tiled.axes[axis] == Axis::Faces, ghosts });
+        }
+        axes
+    }
+
+    /// The number of the grid's cells, if the exported axis has `len` items.
+    pub fn cells(&self, len: u64) -> u64 {
+        len.saturating_sub(2 * u64::from(self.ghosts) + u64::from(self.is_staggered))
+    }
+
+    /// The interior of the nth tile, among those items. It includes a face that the next tile shares.
+    pub fn interior(&self, len: u64, nth: u32) -> Range<u64> {
+        let start =
+            |nth| Tile::start(self.cells(len), self.tiles.max(1), nth) + u64::from(self.ghosts);
+        start(nth)..start(nth + 1) + u64::from(self.is_staggered)
+    }
 }
 
 /// The kinds of [`Layout`].
@@ -179,20 +218,19 @@ impl GraphDescription {
 impl FieldDescription {
     /// Describes a field of `schema`.
     pub fn of(field: &Field, schema: &Schema, is_stored: bool) -> Self {
-        let (layout, dtype, shape, grid) = match &field.layout {
-            Layout::Tiled { dtype, grid, shape } => {
-                (LayoutDescription::Tiled, *dtype, shape.clone(), Some(schema.topology(*grid)))
-            }
-            Layout::Array { dtype, shape } => {
-                (LayoutDescription::Array, *dtype, shape.clone(), None)
-            }
-            Layout::List(dtype) => (LayoutDescription::List, *dtype, Vec::new(), None),
-            Layout::Messages => (LayoutDescription::Messages, Dtype::U8, Vec::new(), None),
+        let (layout, dtype, mut shape) = match &field.layout {
+            Layout::Tiled(it) => (LayoutDescription::Tiled, it.dtype, it.shape.clone()),
+            Layout::Array { dtype, shape } => (LayoutDescription::Array, *dtype, shape.clone()),
+            Layout::List(dtype) => (LayoutDescription::List, *dtype, Vec::new()),
+            Layout::Messages => (LayoutDescription::Messages, Dtype::U8, Vec::new()),
         };
-        let (tiles, halo) = match grid {
-            Some(Topology::Grid(grid)) => (grid.tiles.clone(), grid.width),
-            _ => (Vec::new(), 0),
+        let (tiles, halo, axes) = match &field.layout {
+            Layout::Tiled(tiled) if let Topology::Grid(grid) = schema.topology(tiled.grid) => {
+                (grid.tiles.clone(), tiled.halo, AxisDescription::of(tiled, grid))
+            }
+            _ => Default::default(),
         };
+        shape.iter_mut().zip(&axes).for_each(|(len, axis)| *len += 2 * u64::from(axis.ghosts));
         let dtype = match dtype {
             Dtype::Bool => "bool",
             Dtype::U8 => "uint8",
@@ -211,9 +249,17 @@ impl FieldDescription {
             dims: field.dims.clone(),
             tiles,
             halo,
+            axes,
             is_stored,
             is_scratch: field.is_scratch,
         }
+    }
+
+    /// If it is tiled, its axes up to the grid's last. Any further ones are not split.
+    pub fn split_axes(&self) -> Vec<AxisDescription> {
+        let leading =
+            self.tiles.iter().map(|&tiles| AxisDescription { tiles, ..Default::default() });
+        if self.axes.is_empty() { leading.collect() } else { self.axes.clone() }
     }
 
     /// The size of one item.

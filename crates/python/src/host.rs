@@ -114,9 +114,14 @@ impl Host {
         self.mailbox.post(&Reply::Done(reductions, outputs.collect())).map_err(broken)
     }
 
-    /// Whether each cell of the task's tile is sea, or `None` if it has no land.
+    /// Whether each cell of the task's tile is sea, or `None` if all its terms count.
     fn sea<'py>(&self, py: Python<'py>) -> PyResult<Option<Object<'py>>> {
-        self.coast.as_ref().map(|coast| self.views.sea(py, coast)).transpose()
+        self.coast.as_ref().map_or(Ok(None), |it| self.views.counted(py, it, it.extent()))
+    }
+
+    /// Whether each of the task's terms counts, if they have `shape`; or `None` for a subtotal.
+    fn counted<'py>(&self, py: Python<'py>, shape: Vec<usize>) -> PyResult<Option<Object<'py>>> {
+        self.coast.as_ref().map_or(Ok(None), |coast| self.views.counted(py, coast, &shape))
     }
 
     /// What each of the current task's reductions is: `sum`, `min` or `max`. Each bin is one.
@@ -168,7 +173,8 @@ impl Views {
                 Ok(by_neighbour.into_any())
             }
             Given::Task(spans) => {
-                let sea = task.coast.as_ref().map(|coast| self.sea(py, coast)).transpose()?;
+                let sea =
+                    task.coast.as_ref().map_or(Ok(None), |it| self.counted(py, it, it.extent()))?;
                 let place = (task.partition.0, task.iteration.0, spans, sea);
                 classes.call_method1(intern!(py, "Task"), place)
             }
@@ -178,11 +184,18 @@ impl Views {
         }
     }
 
-    /// An array of whether each cell is sea.
-    fn sea<'py>(&self, py: Python<'py>, coast: &Coast) -> PyResult<Object<'py>> {
-        let mut sea = vec![1_u8; coast.cells()];
-        coast.land.iter().for_each(|run| sea[run.clone()].fill(0));
-        self.ndarray.bind(py).call1((&coast.extent, "?", PyBytes::new(py, &sea)))
+    /// [`Coast::counted`], as an array of booleans.
+    fn counted<'py>(
+        &self,
+        py: Python<'py>,
+        coast: &Coast,
+        shape: &[usize],
+    ) -> PyResult<Option<Object<'py>>> {
+        let runs = coast.counted(shape).map_err(|why| BadInput::new_err(why.message))?;
+        let Some(runs) = runs else { return Ok(None) };
+        let mut counts = vec![0_u8; shape.iter().product()];
+        runs.into_iter().for_each(|run| counts[run].fill(1));
+        self.ndarray.bind(py).call1((shape, "?", PyBytes::new(py, &counts))).map(Some)
     }
 
     fn array<'py>(&self, py: Python<'py>, array: &Array) -> PyResult<Object<'py>> {

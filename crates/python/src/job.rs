@@ -10,8 +10,8 @@ use pyo3::types::PyBytes;
 use stencil_client::{self as client, KernelRef, Monitor, bar};
 use stencil_kernels::Loader;
 use stencil_model::{
-    CHECKSUM_KERNEL, CodeHash, Edit, Grid, Iteration, KernelSource, KernelSpec, Land, Layout,
-    PartitionId, Reduce, Registry,
+    Axis, CHECKSUM_KERNEL, CodeHash, Edit, Grid, Iteration, KernelSource, KernelSpec, Land, Layout,
+    PartitionId, Reduce, Registry, Tiled,
 };
 
 use crate::convert::*;
@@ -19,8 +19,8 @@ use crate::launch::{Launch, Preamble};
 
 type Object<'py> = Bound<'py, PyAny>;
 type Edges = Vec<(Topology, u32, u32)>;
-/// Whether each tile has sea; and the shape of a mask by cell, with whether each is land.
-type Mask<'py> = (Vec<bool>, Option<(Vec<u64>, Bound<'py, PyBytes>)>);
+/// Whether each tile has sea; the grid's shape; and whether each cell is land, and is inland.
+type Mask<'py> = (Vec<bool>, Vec<u64>, Option<Bound<'py, PyBytes>>, Option<Bound<'py, PyBytes>>);
 /// A field's name, the names of its axes, and whether it is scratch.
 type Named = (String, Vec<String>, bool);
 type Pieces<'py> = Vec<(u32, Bound<'py, PyBytes>)>;
@@ -137,11 +137,11 @@ impl Job {
         mask: Mask<'_>,
     ) -> PyResult<Topology> {
         let (tiles, auto) = tiling;
-        let land = |(shape, cells): (Vec<u64>, Bound<'_, PyBytes>)| {
-            Land::new(&shape, cells.as_bytes().iter().map(|&is_land| is_land != 0))
-        };
-        let (sea, grid) =
-            (mask.0, Grid { tiles, periodic, width, corners, auto, land: mask.1.map(land) });
+        let (sea, shape, land, inland) = mask;
+        let [land, inland] = [land, inland].map(|cells| {
+            cells.map(|cells| Land::new(&shape, cells.as_bytes().iter().map(|&it| it != 0)))
+        });
+        let grid = Grid { tiles, periodic, width, corners, auto, land, inland };
         self.call(py, |job| job.masked_grid(grid, &sea)).map(Topology)
     }
 
@@ -150,7 +150,7 @@ impl Job {
         let declare = |job: &mut client::Job| {
             let mut topology = job.structure().schema().topology(grid.0.id()).clone();
             if let stencil_model::Topology::Grid(grid) = &mut topology {
-                (grid.corners, grid.land) = (false, None);
+                (grid.corners, grid.land, grid.inland) = (false, None, None);
             }
             job.topology(topology)
         };
@@ -192,9 +192,17 @@ impl Job {
         named: Named,
         items: &str,
         grid: Topology,
-        shape: Vec<u64>,
+        axes: Vec<(u64, String)>,
+        margin: (u32, bool),
     ) -> PyResult<Field> {
-        self.field(py, named, Layout::Tiled { dtype: dtype(items)?, grid: grid.0.id(), shape })
+        let axis = |(len, kind): (u64, String)| match &*kind {
+            "cells" => (len, Axis::Cells),
+            "faces" => (len, Axis::Faces),
+            _ => (len, Axis::Whole),
+        };
+        let ((shape, axes), (halo, has_ghosts)) = (axes.into_iter().map(axis).unzip(), margin);
+        let (dtype, grid) = (dtype(items)?, grid.0.id());
+        self.field(py, named, Layout::Tiled(Tiled { dtype, grid, shape, axes, halo, has_ghosts }))
     }
 
     fn local(

@@ -23,6 +23,7 @@ pub struct Launch {
     reads: Vec<FieldRef>,
     writes: Vec<FieldRef>,
     outputs: Vec<FieldRef>,
+    padded: Vec<FieldRef>,
     /// The fields that give noise its shape. Their tiles must line up with the others.
     shapes: Vec<FieldRef>,
     halos: Vec<(FieldRef, TopologyRef)>,
@@ -51,8 +52,13 @@ impl Launch {
         self.over = Some(subset.0);
     }
 
-    fn field(&mut self, field: Field, writes: bool, padded_through: Option<Topology>) {
-        let padded = padded_through.map(|grid| place(&mut self.halos, (field.0, grid.0))).is_some();
+    /// If `padded`, the kernel is shown the margins, which hold halos if they come `through` a grid.
+    fn field(&mut self, field: Field, writes: bool, padded: bool, through: Option<Topology>) {
+        match through {
+            Some(grid) => _ = place(&mut self.halos, (field.0, grid.0)),
+            None if padded => _ = place(&mut self.padded, field.0),
+            None => {}
+        }
         self.signature.arguments.push(if writes {
             self.writes.push(field.0);
             Argument::Write { index: self.writes.len() - 1, padded }
@@ -61,9 +67,9 @@ impl Launch {
         });
     }
 
-    fn output(&mut self, field: Field) {
+    fn output(&mut self, field: Field, padded: bool) {
         self.outputs.push(field.0);
-        self.field(field, true, None);
+        self.field(field, true, padded, None);
     }
 
     /// Takes two parameters: a seed and a stream's number.
@@ -135,6 +141,8 @@ impl Launch {
         for &field in self.shapes.iter().filter(|field| !self.writes.contains(field)) {
             place(&mut reads, field);
         }
+        let mut padded = self.padded.clone();
+        padded.retain(|field| self.halos.iter().all(|(exchanged, _)| exchanged != field));
         Ok(client::Launch {
             whole_tiles: self.whole_tiles,
             captured: self.captured,
@@ -144,6 +152,7 @@ impl Launch {
             outputs: self.outputs.clone(),
             writes: self.writes.clone(),
             halos: self.halos.clone(),
+            padded,
             params: params.collect::<PyResult<_>>()?,
             arrays: self.arrays.clone(),
             reductions: self.reductions.clone(),

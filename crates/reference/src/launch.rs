@@ -109,6 +109,10 @@ fn run_task(
             messages::deliver(stored, channel.topology, halos);
         }
     }
+    for field in launch.blanked() {
+        let stored: &mut Buffer = Arc::make_mut(&mut fields[field.index()]);
+        schema.tile(field, partition).inspect(|tile| tile.blank_margins(stored));
+    }
     let take = |field: &FieldId| Arc::unwrap_or_clone(std::mem::take(&mut fields[field.index()]));
     let mut writes: Vec<Buffer> = launch.writes.iter().map(take).collect();
     let mut reads: Vec<_> =

@@ -130,9 +130,10 @@ class Recorder:
             return []
         whole, serial = np.zeros(field.shape, field.dtype), self._tiles[field.grid.shape]
         for partition, data in pieces:
-            tile = whole[field.grid._tiling.index(partition)]
+            tile = whole[field.index(partition)]
             tile[...] = np.frombuffer(data, field.dtype).reshape(tile.shape)
-        return [(at, whole[serial.index(at)].tobytes()) for at in range(np.prod(serial.tiles))]
+        tiles = (field._layout.index(serial.index(at)) for at in range(np.prod(serial.tiles)))
+        return [(at, whole[index].tobytes()) for at, index in enumerate(tiles)]
 
 
 class _InDriver(NativeKernel):

@@ -96,7 +96,7 @@ def terms(
     sea = host.sea()
 
     def counted(each: Any) -> Any:
-        each = each if sea is None else at_sea(each, arguments, sea)
+        each = each if sea is None else at_sea(each, arguments, sea, host.counted(np.shape(each)))
         return each if isinstance(each, float) else flat(each)
 
     return [

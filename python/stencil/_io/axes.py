@@ -97,12 +97,16 @@ class Axes:
         order = self._order(dims, labels, what)
         pairs = [(dim, labels.dims[axis]) for dim, axis in zip(dims, order, strict=True)]
         picks = tuple(self._pick(ours, theirs, labels, what) for ours, theirs in pairs)
-        self.dims = dims[: self.count]
-        self.extra_dims += [dim for dim in dims[self.count :] if dim not in self.extra_dims]
+        self.dims = self.dims or dims[: self.count]
+        self.add_dims(dims)
         for ours, theirs in pairs:
             if ours == theirs and ours in labels.coords:
                 self.coords.setdefault(ours, labels.coords[ours])
         return Alignment(dims, order, picks)
+
+    def add_dims(self, dims: Sequence[str]) -> None:
+        """Notes the names of a field's axes."""
+        self.extra_dims += [dim for dim in dims if dim not in (*self.dims, *self.extra_dims)]
 
     def record_axis(self, labels: Labels) -> int:
         """Of an array with one axis more than a field, the first that the grid does not know."""
@@ -164,7 +168,10 @@ class Axes:
             if found[at] is None and len(alike) == 1 and alike[0] not in found:
                 found[at] = alike[0]
         spare = [axis for axis in range(len(dims)) if axis not in found]
-        if None in found[: self.count] and any(labels.dims[at] in self.extra_dims for at in spare):
+        is_lacking = any(
+            at is None and dim in self.dims for at, dim in zip(found, dims, strict=True)
+        )
+        if is_lacking and any(labels.dims[at] in self.extra_dims for at in spare):
             raise BadInput(
                 f"{what} has the axes {labels.dims}, but the grid's are {self.dims}; rename "
                 "them, or name the grid's with job.grid(..., dims=...)"

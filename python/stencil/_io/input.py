@@ -13,6 +13,7 @@ import numpy as np
 
 from stencil import _native
 from stencil._io.axes import Alignment, Axes, Labels
+from stencil._io.layout import Layout
 from stencil.errors import BadInput
 from stencil.task import Array, Task
 
@@ -51,7 +52,7 @@ class Target(NamedTuple):
     """The field that a file is read into."""
 
     name: str
-    shape: tuple[int, ...]
+    layout: Layout
     dtype: str
     dims: tuple[str, ...]
 
@@ -80,7 +81,7 @@ class Source:
         self.__name__ = f"read {target.name}"
         self._path, self._variable, self._axes, self._layout = path, variable, axes, layout
         self._target = target
-        self._field, self._shape, self._dtype, _ = target
+        self._field, self._shape, self._dtype = target.name, target.layout.shape, target.dtype
         self._found: tuple[tuple[int, ...], np.dtype[Any], dict[str, Any]] | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -129,7 +130,7 @@ class Source:
         with self._open() as (array, attributes, labels):
             layout = self._layout or self._lay_out(len(array.shape), labels, deepcopy(self._axes))
             self._check(array.shape, array.dtype, attributes, layout, at)
-            stored = layout.take(array, task.index, at)
+            stored = layout.take(array, self._target.layout.index(task.index), at)
         tile[...] = meant = stored.astype(_meant(stored.dtype, attributes), copy=False)
         if tile.dtype.kind == "f":
             _unpack(tile, stored, attributes)

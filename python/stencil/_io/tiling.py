@@ -12,6 +12,11 @@ from numpy.typing import ArrayLike
 from stencil import _native
 from stencil.errors import BadInput
 
+ONE_GRID = (
+    'declare one grid of only the axes to split, as in job.grid((ny, nx), dims=("y", "x"), ...), '
+    'and give its fields the others, as in grid.field("t", dims=("z", "y", "x"), extra=(nz,))'
+)
+
 
 @dataclass(frozen=True)
 class Tiling:
@@ -30,7 +35,12 @@ class Tiling:
         if mask is not None and np.size(mask) != prod(shape):
             raise BadInput(f'with tiles="auto" the mask needs an item for each of {shape} cells')
         sea_share = 1 if mask is None else np.count_nonzero(np.asarray(mask)) / prod(shape)
-        return Tiling(shape, tuple(job.auto_tiles(shape, max(halo, 0), sea_share)), is_auto=True)
+        tiles = tuple(job.auto_tiles(shape, max(halo, 0), sea_share))
+        if len(tiles) != len(shape):
+            raise BadInput(
+                f'all grids with tiles="auto" have the {len(tiles)} axes of the first; {ONE_GRID}'
+            )
+        return Tiling(shape, tiles, is_auto=True)
 
     def __post_init__(self) -> None:
         if len(self.shape) != len(self.tiles):

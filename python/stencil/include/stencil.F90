@@ -10,6 +10,8 @@
 !
 ! Arguments, reductions and neighbours are counted from 1. Axes are NumPy's, reversed: u[j, i] is
 ! u(i, j). A tile is u(1:nx, 1:ny), and with halos of width 1 it is u(0:nx+1, 0:ny+1).
+! With halo() or padded() an array is contiguous. Axes that are not split have no margin: a field
+! with dims=("depth", "lat", "lon") is t(0:nx+1, 0:ny+1, 1:nz). A staggered axis is 0:nx+2.
 ! A call that does not match the launch fails the job with a message, and does not return.
 ! Each core has its own copy of the library. So module variables and saved ones may hold scratch data
 ! and constants, but nothing that one task leaves for another. To set constants, define
@@ -33,7 +35,7 @@ module stencil
   type, bind(C) :: calls
     type(c_funptr) :: array, real, integer, contribute, resize
     type(c_funptr) :: neighbours, halo, reader, send, fail, contribute_integers, random
-    type(c_funptr) :: contribute_binned
+    type(c_funptr) :: contribute_binned, shape_terms
   end type
 
   !> One launch in one partition.
@@ -50,7 +52,7 @@ module stencil
   end type
 
   !> Points `a` at a field that the kernel does not change, at a NumPy array or a vector of values
-  !> that was given to the launch, or at a stencil.noise(). `a` has 1 to 4 axes.
+  !> that was given to the launch, or at a stencil.noise(). `a` has 1 to 5 axes.
   interface stencil_read
     module procedure read_f64, read_f32, read_i64, read_i32, read_u8
   end interface
@@ -72,9 +74,10 @@ module stencil
   end interface
 
   !> Adds a term, or an array of them, to one of the launch's reductions. A sum of them is exact,
-  !> and is an integer if they all are. On a grid with a mask by cell, give an array with the tile's
-  !> shape, and land is left out. For a reduction with stencil.Bins, also give `bin`, counted from 1:
-  !> one for all the terms, or an array with one for each.
+  !> and is an integer if they all are. On a grid with a mask by cell, give an array with the shape of
+  !> the tile's cells or of a field's interior, and land is left out. So are faces that another
+  !> tile counts. For a reduction with stencil.Bins, also give `bin`, counted from 1: one for all the
+  !> terms, or an array with one for each.
   interface stencil_contribute
     module procedure contribute, contribute_i64, contribute_binned, contribute_binned_i64
   end interface
@@ -115,6 +118,12 @@ module stencil
       integer(c_int), value :: reduction, are_integers
       type(c_ptr), value :: terms, bins
       integer(c_int64_t), value :: count, bin_count
+    end subroutine
+    subroutine shape_terms_call(task, lengths, axes) bind(C)
+      import
+      type(stencil_task) :: task
+      integer(c_int64_t), intent(in) :: lengths(*)
+      integer(c_int), value :: axes
     end subroutine
     subroutine random_call(task, arg, is_normal, draws, count) bind(C)
       import
@@ -196,6 +205,7 @@ contains
     real(c_double), intent(in), contiguous, target :: terms(..)
     procedure(contribute_call), pointer :: f
     task%first = 1
+    call shape_terms(task, shape(terms, kind=c_int64_t))
     call c_f_procpointer(task%calls%contribute, f)
     call f(task, reduction, c_loc(terms), size(terms, kind=c_int64_t))
   end subroutine
@@ -206,6 +216,7 @@ contains
     integer(c_int64_t), intent(in), contiguous, target :: terms(..)
     procedure(contribute_integers_call), pointer :: f
     task%first = 1
+    call shape_terms(task, shape(terms, kind=c_int64_t))
     call c_f_procpointer(task%calls%contribute_integers, f)
     call f(task, reduction, c_loc(terms), size(terms, kind=c_int64_t), 0)
   end subroutine
@@ -217,6 +228,7 @@ contains
     integer(c_int), intent(in), contiguous, target :: bin(..)
     procedure(binned_call), pointer :: f
     task%first = 1
+    call shape_terms(task, shape(terms, kind=c_int64_t))
     call c_f_procpointer(task%calls%contribute_binned, f)
     call f(task, reduction, 0, c_loc(terms), size(terms, kind=c_int64_t), &
            c_loc(bin), size(bin, kind=c_int64_t))
@@ -229,9 +241,20 @@ contains
     integer(c_int), intent(in), contiguous, target :: bin(..)
     procedure(binned_call), pointer :: f
     task%first = 1
+    call shape_terms(task, shape(terms, kind=c_int64_t))
     call c_f_procpointer(task%calls%contribute_binned, f)
     call f(task, reduction, 1, c_loc(terms), size(terms, kind=c_int64_t), &
            c_loc(bin), size(bin, kind=c_int64_t))
+  end subroutine
+
+  subroutine shape_terms(task, lengths)
+    type(stencil_task) :: task
+    integer(c_int64_t), intent(in) :: lengths(:)
+    integer(c_int64_t) :: row_major(15)
+    procedure(shape_terms_call), pointer :: f
+    row_major(:size(lengths)) = lengths(size(lengths):1:-1)
+    call c_f_procpointer(task%calls%shape_terms, f)
+    call f(task, row_major, size(lengths))
   end subroutine
 
   !> Fills a number or an array with the next draws of a stencil.random(), uniform in [0, 1).

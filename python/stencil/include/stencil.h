@@ -42,7 +42,8 @@ typedef enum {
   STENCIL_F64
 } stencil_dtype;
 
-/* A row-major array, valid until the kernel returns. Everything is counted in items. */
+/* A row-major array, valid until the kernel returns. Everything is counted in items. With its
+ * margins it is contiguous from `stored`. Axes that are not split have none. */
 typedef struct {
   void *data;                       /* The first item that is not in a margin. */
   void *stored;                     /* The first item of all. */
@@ -50,7 +51,7 @@ typedef struct {
   int64_t stride[STENCIL_AXES_MAX]; /* 1 on the last axis. */
   int64_t origin[STENCIL_AXES_MAX]; /* The index of `data` in the global array. */
   int64_t margin[STENCIL_AXES_MAX]; /* How many items are stored before and after the shape. */
-  int64_t has_halos;                /* Whether margins are filled: index -1 is a neighbour's. */
+  int64_t has_halos;                /* Whether margins may be used: with halo() or padded(). */
   int64_t neighbour;                /* For a halo: the partition that it is from. */
   int64_t side;                     /* For a halo on a grid: offsets + 1, as digits in base 3. */
 } stencil_array;
@@ -59,6 +60,8 @@ typedef struct {
 #define STENCIL_AT2(type, a, i, j) (((type *)(a).data)[(i) * (a).stride[0] + (j)])
 #define STENCIL_AT3(type, a, i, j, k) \
   (((type *)(a).data)[(i) * (a).stride[0] + (j) * (a).stride[1] + (k)])
+#define STENCIL_AT4(type, a, i, j, k, l) \
+  (((type *)(a).data)[(i) * (a).stride[0] + (j) * (a).stride[1] + (k) * (a).stride[2] + (l)])
 
 typedef struct stencil_task stencil_task;
 
@@ -77,6 +80,7 @@ struct stencil_calls {
   void (*contribute_integers)(stencil_task *, int, const void *, int64_t, int);
   void (*random)(stencil_task *, int, int, double *, int64_t);
   void (*contribute_binned)(stencil_task *, int, int, const void *, int64_t, const int *, int64_t);
+  void (*shape_terms)(stencil_task *, const int64_t *, int);
 };
 
 /* One launch in one partition. */
@@ -112,6 +116,12 @@ static inline int64_t stencil_integer(stencil_task *t, int arg) {
 static inline void stencil_contribute_all(stencil_task *t, int reduction, const double *terms,
                                           int64_t count) {
   t->calls.contribute(t, reduction, terms, count);
+}
+
+/* Gives the shape of the next terms that are contributed, such as a field's `shape`. Call it if their
+ * count alone would not tell which of the launch's fields they are laid out like. */
+static inline void stencil_shape_terms(stencil_task *t, const int64_t *shape, int axes) {
+  t->calls.shape_terms(t, shape, axes);
 }
 
 static inline void stencil_contribute(stencil_task *t, int reduction, double term) {

@@ -40,7 +40,7 @@
   subroutine POINT(a, d)
     ITEM, pointer, intent(inout) :: a(..)
     type(array), intent(in) :: d
-    ITEM, pointer :: all1(:), all2(:, :), all3(:, :, :), all4(:, :, :, :)
+    ITEM, pointer :: all1(:), all2(:, :), all3(:, :, :), all4(:, :, :, :), all5(:, :, :, :, :)
     ! On each axis: the stored length, the part of it to show, and that part's lower bound.
     integer(c_int64_t), dimension(rank(a)) :: stored, from, to, low
     stored = d%shape(rank(a):1:-1) + 2 * d%margin(rank(a):1:-1)
@@ -61,8 +61,12 @@
       call c_f_pointer(d%stored, all4, stored)
       a(low(1):, low(2):, low(3):, low(4):) => &
         all4(from(1):to(1), from(2):to(2), from(3):to(3), from(4):to(4))
+    rank (5)
+      call c_f_pointer(d%stored, all5, stored)
+      a(low(1):, low(2):, low(3):, low(4):, low(5):) => &
+        all5(from(1):to(1), from(2):to(2), from(3):to(3), from(4):to(4), from(5):to(5))
     rank default
-      error stop "stencil: a pointer to a field needs 1 to 4 axes"
+      error stop "stencil: a pointer to a field needs 1 to 5 axes"
     end select
   end subroutine
 

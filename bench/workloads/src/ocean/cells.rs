@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stencil_client::model::{Dtype, Grid, PartitionId, Registry, Task, Tile};
+use stencil_client::model::{Dtype, Grid, PartitionId, Registry, Task, Tile, Tiled, TopologyId};
 use stencil_client::{Job, Launch, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -50,7 +50,7 @@ impl World {
         };
         let grid = Grid { periodic: vec![false, true], ..grid };
         let has_sea = |id| {
-            let tile = Tile::new(&grid, &[rows, columns], 1, PartitionId(id as u32));
+            let tile = nth_tile(&grid, &[rows, columns], id);
             self.sea_in(&tile).next().is_some()
         };
         let sea: Vec<bool> = (0..grid.count()).map(has_sea).collect();
@@ -202,6 +202,11 @@ fn summarise(world: &World, task: &mut Task<'_>) {
     });
 }
 
+fn nth_tile(grid: &Grid, shape: &[u64], nth: u64) -> Tile {
+    let tiled = Tiled::new(Dtype::U8, (TopologyId(0), grid), shape);
+    tiled.tile(grid, &tiled.cells_of(grid, PartitionId(nth as u32)))
+}
+
 /// The geometry of the task's field at `index`, counting its writes and then its reads.
 fn tile(task: &Task<'_>, index: usize) -> Tile {
     let field = task.launch.writes.iter().chain(&task.launch.reads).nth(index);
@@ -244,8 +249,7 @@ mod tests {
         let world = World { pace: Pace::default(), seed: 3, hot, size, sea };
         for grid in [[1, 1], [6, 9], [7, 4], [50, 61]].map(|tiles| Grid::new(&tiles)) {
             let shape = [6 * COLUMNS as u64, 9 * COLUMNS as u64];
-            let tiles =
-                (0..grid.count()).map(|id| Tile::new(&grid, &shape, 1, PartitionId(id as u32)));
+            let tiles = (0..grid.count()).map(|id| nth_tile(&grid, &shape, id));
             let declared: f64 = tiles.map(|tile| world.cost(&tile, weather)).sum();
             assert!((declared - fixed_tasks).abs() < 1e-6, "{declared} on {:?}", grid.tiles);
         }

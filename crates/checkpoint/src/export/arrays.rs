@@ -10,9 +10,9 @@
 use std::path::{Path, PathBuf};
 
 use stencil_model::PartitionId;
-use stencil_protocol::export::{Description, FieldDescription, LayoutDescription};
+use stencil_protocol::export::{AxisDescription, Description, FieldDescription, LayoutDescription};
 
-use super::blocks::{Blocks, Region, cells, copy, index_in, intersection, padded, points};
+use super::blocks::{Blocks, Region, cells, copy, index_in, intersection, points};
 use super::files::{check_length, data_length, read_checked, sync_folder, write_checked};
 use super::{Result, damaged, metadata, unusable};
 
@@ -54,10 +54,12 @@ impl<'a> Array<'a> {
     /// Whether a job could have declared this field.
     pub fn is_sound(field: &FieldDescription) -> bool {
         let product = |lengths: &mut dyn Iterator<Item = u64>| lengths.fold(1, u64::saturating_mul);
-        let splits = |(&tiles, &cells): (&u32, &u64)| (1..=cells).contains(&tiles.into());
+        let splits = |(axis, &len): (&AxisDescription, &u64)| axis.cells(len) >= axis.tiles.into();
+        let axes = field.split_axes();
         (field.layout == LayoutDescription::Tiled) != field.tiles.is_empty()
-            && field.tiles.len() <= field.shape.len()
-            && field.tiles.iter().zip(&field.shape).all(splits)
+            && axes.len() <= field.shape.len()
+            && axes.iter().zip(&field.shape).all(splits)
+            && axes.iter().map(|axis| axis.tiles).filter(|&tiles| tiles > 0).eq(field.tiles.clone())
             && product(&mut field.tiles.iter().map(|&tiles| tiles.into())) <= PIECES_MAX
             && product(&mut field.shape.iter().map(|&len| len.max(1))) <= ITEMS_MAX
     }
@@ -68,9 +70,11 @@ impl<'a> Array<'a> {
 
     /// Whether its pieces must be staged, and then assembled into chunks.
     pub fn needs_assembly(field: &FieldDescription) -> bool {
-        let is_uneven = |(&tiles, &cells): (&u32, &u64)| cells % u64::from(tiles) != 0;
-        field.is_stored
-            && (Self::is_list(field) || field.tiles.iter().zip(&field.shape).any(is_uneven))
+        let is_uneven = |(axis, &len): (&AxisDescription, &u64)| {
+            axis.cells(len) != len || len % u64::from(axis.tiles.max(1)) != 0
+        };
+        let axes = field.split_axes();
+        field.is_stored && (Self::is_list(field) || axes.iter().zip(&field.shape).any(is_uneven))
     }
 
     pub fn staging_folder(&self) -> PathBuf {
@@ -103,15 +107,19 @@ impl<'a> Array<'a> {
 
     /// `counts` matters only for lists.
     pub fn geometry_with(&self, counts: &[u64]) -> Geometry {
-        let FieldDescription { layout, shape, tiles, .. } = self.field;
+        let FieldDescription { layout, shape, .. } = self.field;
         let (pieces, shape, split): (Vec<Vec<u64>>, _, Vec<u64>) = match layout {
             LayoutDescription::Tiled => {
-                let axes = || tiles.iter().map(|&tiles| u64::from(tiles)).zip(shape);
-                let bounds = |(tiles, &cells): (u64, &u64)| {
-                    let start = |tile| u128::from(cells) * u128::from(tile) / u128::from(tiles);
-                    (0..=tiles).map(|tile| start(tile) as u64).collect()
+                let axes = || self.field.split_axes().into_iter().zip(shape);
+                // A shared face goes with the later tile, and ghost cells with the first and last.
+                let bounds = |(axis, &len): (AxisDescription, &u64)| {
+                    let inner = (1..axis.tiles).map(|nth| axis.interior(len, nth).start);
+                    [0].into_iter().chain(inner).chain([len]).collect()
                 };
-                let split = axes().map(|(tiles, cells)| cells.div_ceil(tiles)).collect();
+                let chunk = |(axis, len): (AxisDescription, &u64)| {
+                    len.div_ceil(axis.tiles.max(1).into()).max(1)
+                };
+                let split = axes().map(chunk).collect();
                 (axes().map(bounds).collect(), shape.clone(), split)
             }
             LayoutDescription::Array => {
@@ -155,7 +163,14 @@ impl<'a> Array<'a> {
             return write_checked(&path, stored);
         }
         let region = geometry.pieces.region(&piece);
-        let with_margins = padded(&region, self.field.halo.into());
+        let stored_span = |((axis, &len), &nth): ((&AxisDescription, &u64), &i64)| {
+            let margin = if axis.tiles > 0 { self.field.halo.into() } else { 0 };
+            let interior = axis.interior(len, nth as u32);
+            interior.start as i64 - margin..interior.end as i64 + margin
+        };
+        let axes = self.field.split_axes();
+        let with_margins =
+            axes.iter().zip(&self.field.shape).zip(&piece).map(stored_span).collect();
         if stored.len() != cells(&with_margins) * geometry.cell_bytes {
             return Err(unusable(&path, "the checkpoint has a tile of another size"));
         }

@@ -1,6 +1,6 @@
 //! Rectangular parts of an array, and copying between them.
 //!
-//! Only an array's leading axes are ever split. The further axes form a *cell*, which is contiguous.
+//! The axes after an array's last split one form a *cell*, which is contiguous.
 
 use std::ops::Range;
 
@@ -13,11 +13,6 @@ pub(super) fn cells(region: &Region) -> usize {
 
 pub(super) fn intersection(a: &Region, b: &Region) -> Region {
     a.iter().zip(b).map(|(a, b)| a.start.max(b.start)..a.end.min(b.end)).collect()
-}
-
-/// `region` with a margin around it.
-pub(super) fn padded(region: &Region, margin: i64) -> Region {
-    region.iter().map(|range| range.start - margin..range.end + margin).collect()
 }
 
 /// Every point of `region`, in row-major order.

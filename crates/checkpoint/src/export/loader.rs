@@ -8,7 +8,7 @@ use stencil_model::{Buffer, Kernel, KernelError, Registry, Task};
 use stencil_protocol::export::{Description, LOAD_KERNEL};
 
 use super::arrays::{Array, Geometry};
-use super::blocks::{Region, padded};
+use super::blocks::Region;
 use super::files::{DESCRIPTION, read_description};
 use super::{Result, damaged};
 
@@ -57,11 +57,20 @@ impl Loader {
                 Some(geometry) => geometry,
                 None => array.geometry().map(|found| geometries[index].get_or_init(|| found))?,
             };
-            if let Some(tile) = task.schema.tile(field, task.partition) {
-                let range =
-                    |axis| tile.origin[axis] as i64..(tile.origin[axis] + tile.extent[axis]) as i64;
-                let region: Region = (0..tile.axes).map(range).collect();
-                array.read(geometry, &region, (buffer, &padded(&region, tile.width as i64)))?;
+            if let Some((tiled, _)) = task.schema.tiled(field)
+                && let Some(tile) = task.schema.tile(field, task.partition)
+            {
+                let axes = array.field.split_axes().into_iter().zip(&tiled.shape);
+                let spans = axes.zip(tiled.spans(&tile)).map(|((axis, &len), span)| {
+                    let margin = if axis.tiles > 0 { tile.width as i64 } else { 0 };
+                    let ghosts = i64::from(axis.ghosts);
+                    let [start, end] = [span.start, span.end].map(|at| at as i64 + ghosts);
+                    let [before, after] =
+                        [span.start == 0, span.end == len as usize].map(i64::from);
+                    (start - before * ghosts..end + after * ghosts, start - margin..end + margin)
+                });
+                let (state, stored): (Region, Region) = spans.unzip();
+                array.read(geometry, &state, (buffer, &stored))?;
             } else if array.field.tiles.is_empty()
                 && let Some((region, bytes)) = array.region_of(geometry, task.partition)
             {

@@ -63,7 +63,12 @@ impl Dimensions<'_> {
 
     fn of(&mut self, field: &FieldDescription, array: &str, shape: &[u64]) -> Vec<String> {
         let mut wanted: Vec<String> = match field.layout {
-            LayoutDescription::Tiled if field.dims.len() == shape.len() => field.dims.clone(),
+            LayoutDescription::Tiled if field.dims.len() == shape.len() => {
+                let mut names = field.dims.clone();
+                let padded = names.iter_mut().zip(&field.axes).filter(|(_, axis)| axis.ghosts > 0);
+                padded.for_each(|(name, _)| name.push_str("_padded"));
+                names
+            }
             LayoutDescription::Tiled => {
                 let names = ["u", "v", "w", "z", "y", "x"];
                 let names = &names[names.len().saturating_sub(field.tiles.len())..];

@@ -22,6 +22,7 @@ const PAGE: &[u8] = b"a page";
 /// A list in each partition, and a record of two pages and a half.
 fn contents(world: &World, name: &str) -> Contents {
     let list = FieldDescription {
+        axes: Vec::new(),
         name: "list".into(),
         layout: LayoutDescription::List,
         dtype: "uint8".into(),

@@ -23,6 +23,7 @@ impl Job {
             writes: fields(&launch.writes)?,
             outputs: fields(&launch.outputs)?,
             halos: launch.halos.iter().map(channel).collect::<Result<_, Misuse>>()?,
+            padded: fields(&launch.padded)?,
             whole_tiles: launch.whole_tiles,
             ..Default::default()
         };

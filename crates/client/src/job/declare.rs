@@ -88,7 +88,8 @@ impl Job {
         Ok(FieldRef(self.owner, id))
     }
 
-    /// Declares one global array of `shape`, split over `grid`. It starts as zeros.
+    /// Declares one global array of `shape`, whose leading axes `grid` splits. It starts as zeros.
+    /// For other axes, halos or ghost cells, give [`Job::field`] a [`Tiled`].
     pub fn tiled(
         &mut self,
         name: &str,
@@ -96,8 +97,12 @@ impl Job {
         grid: TopologyRef,
         shape: &[u64],
     ) -> Result<FieldRef> {
-        let grid = grid.id_in(self.owner)?;
-        self.field(name, Layout::Tiled { dtype, grid, shape: shape.to_vec() })
+        let id = grid.id_in(self.owner)?;
+        let Topology::Grid(grid) = self.structure.schema().topology(id) else {
+            let why = "only a grid can tile an array";
+            return Err(ModelError::BadShape { field: name.into(), why }.into());
+        };
+        self.field(name, Layout::Tiled(Tiled::new(dtype, (id, grid), shape)))
     }
 
     /// Declares an array of `shape` in each partition. It starts as zeros.

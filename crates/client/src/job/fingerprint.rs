@@ -52,7 +52,16 @@ impl Fingerprinter {
                     kernel.code.hash(&mut code);
                     let Launch { reads, writes, halos, outputs, params, reductions, .. } = launch;
                     let subset = launch.over.map(|id| self.subsets[&id]);
-                    (kernel.data, subset, reads, writes, halos, outputs, reductions)
+                    (
+                        kernel.data,
+                        subset,
+                        reads,
+                        writes,
+                        halos,
+                        &launch.padded,
+                        outputs,
+                        reductions,
+                    )
                         .hash(&mut data);
                     &params[..params.len().saturating_sub(kernel.params)]
                 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use stencil_model::*;
 use stencil_protocol::client::Origin;
-use stencil_protocol::export::{FieldDescription, LOAD_KERNEL, code_hash};
+use stencil_protocol::export::{AxisDescription, FieldDescription, LOAD_KERNEL, code_hash};
 use stencil_protocol::record::decode_scalars;
 
 use crate::{DriverState, Job, Misuse, Param, Result};
@@ -84,12 +84,8 @@ impl Import {
                     .push(format!("the field `{name}` is new, and stays as it was set up"));
                 continue;
             };
-            if (ours.layout, &ours.dtype, &ours.shape, ours.tiles.len())
-                != (theirs.layout, &theirs.dtype, &theirs.shape, theirs.tiles.len())
-            {
-                let [ours, theirs] = [&ours, theirs].map(|it| {
-                    format!("{:?} {} {:?}", it.layout, it.dtype, it.shape).to_lowercase()
-                });
+            if kind_of(&ours) != kind_of(theirs) {
+                let [ours, theirs] = [&ours, theirs].map(kind_of);
                 return Err(self.refusal(format!(
                     "`{name}` is now {ours}, and was exported as {theirs}; rename it to begin it afresh"
                 )));
@@ -129,6 +125,20 @@ impl Import {
             _ => Ok(found),
         }
     }
+}
+
+/// All that must be the same in a field and in the exported one that it is loaded from.
+fn kind_of(field: &FieldDescription) -> String {
+    let axis = |axis: &AxisDescription| match (axis.tiles, axis.is_staggered, axis.ghosts) {
+        (0, ..) => "whole",
+        (_, false, 0) => "cells",
+        (_, true, 0) => "faces",
+        (_, false, _) => "cells and ghosts",
+        (_, true, _) => "faces and ghosts",
+    };
+    let axes = field.split_axes().iter().map(axis).collect::<Vec<_>>().join(", ");
+    let axes = if axes.is_empty() { axes } else { format!(" ({axes})") };
+    format!("{:?} {} {:?}{axes}", field.layout, field.dtype, field.shape).to_lowercase()
 }
 
 #[derive(Default)]

@@ -1,7 +1,7 @@
 //! How much memory a job's declared fields take, and whether some workers can hold them.
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{FieldId, Layout, PartitionId, Structure, Topology};
+use stencil_model::{FieldId, PartitionId, Structure};
 
 use super::Job;
 
@@ -20,9 +20,7 @@ impl Footprint {
         let (schema, partitions) = (structure.schema(), structure.partitions().len() as u64);
         let bytes_of = |id: FieldId| {
             let bytes_in = |partition| schema.stored_bytes(id, partition).unwrap_or(0) as u64;
-            if let Layout::Tiled { grid, .. } = schema.field(id).layout
-                && let Topology::Grid(grid) = schema.topology(grid)
-            {
+            if let Some((_, grid)) = schema.tiled(id) {
                 let last = PartitionId(grid.count().saturating_sub(1) as u32);
                 let smallest = bytes_in(PartitionId(0)).min(bytes_in(last));
                 return smallest.saturating_mul(partitions.min(grid.count()));

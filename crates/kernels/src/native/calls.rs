@@ -10,8 +10,8 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use stencil_model::{
-    Accumulator, Buffer, Coast, Distribution, Dtype, KernelError, Layout, Link, PartitionId,
-    RandomStream, Task, TopologyId, messages,
+    Accumulator, Buffer, Coast, Distribution, Dtype, KernelError, Layout, Link, RandomStream, Task,
+    TopologyId, messages,
 };
 
 use super::stops;
@@ -41,8 +41,10 @@ pub struct Call<'a, 'b> {
     generators: BTreeMap<c_int, RandomStream>,
     /// The noise and the arrays of parameters that it has been shown, by argument.
     made: BTreeMap<c_int, (View, Buffer)>,
-    /// The land in its tile, if it has any and the launch reduces.
+    /// What its reductions leave out, if anything.
     coast: Option<Coast>,
+    /// The shape of the terms that it is about to contribute, if it has said.
+    shape_of_terms: Vec<usize>,
 }
 
 /// `stencil_array`.
@@ -76,6 +78,7 @@ struct Table {
     random: unsafe extern "C-unwind" fn(&mut Call, c_int, c_int, *mut f64, i64),
     contribute_binned:
         unsafe extern "C-unwind" fn(&mut Call, c_int, c_int, *const u64, i64, *const c_int, i64),
+    shape_terms: unsafe extern "C-unwind" fn(&mut Call, *const i64, c_int),
 }
 
 const TABLE: Table = Table {
@@ -92,12 +95,13 @@ const TABLE: Table = Table {
     contribute_integers,
     random,
     contribute_binned,
+    shape_terms,
 };
 
 /// Runs one task.
 pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<(), KernelError> {
     let (partition, iteration) = (task.partition.0.into(), task.iteration.0 as i64);
-    let coast = if task.reductions.is_empty() { None } else { task.coast() };
+    let coast = if task.reductions.is_empty() { None } else { Coast::of(task) };
     let (generators, made) = Default::default();
     let mut call = Call {
         partition,
@@ -109,6 +113,7 @@ pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<
         generators,
         made,
         coast,
+        shape_of_terms: Vec::new(),
     };
     // SAFETY: the library was built for this version of the interface. The rest is up to its author.
     // On Linux, `catch_unwind` keeps no state that a jump over it would lose.
@@ -195,7 +200,7 @@ impl Call<'_, '_> {
             }
             _ => {}
         }
-        let Task { launch, schema, .. } = *self.task;
+        let shape = std::mem::take(&mut self.shape_of_terms);
         let start: usize = counts[..index].iter().map(|count| count.unwrap_or(1)).sum();
         let totals = &mut self.task.reductions[start..][..counts[index].unwrap_or(1)];
         let mut add_to = |bin: i64, terms: &[T]| {
@@ -211,19 +216,12 @@ impl Call<'_, '_> {
         let Some(coast) = self.coast.as_ref().filter(|_| !terms.is_empty()) else {
             return add_all(0..terms.len());
         };
-        let has_as_many = |&field| {
-            let Layout::Tiled { dtype, .. } = schema.field(field).layout else { return false };
-            let tile = schema.tile(field, PartitionId(0));
-            tile.is_some_and(|tile| tile.cell_bytes / dtype.bytes() * coast.cells() == terms.len())
-        };
-        let mut fields = launch.writes.iter().chain(&launch.reads);
-        if terms.len() == coast.cells() || (terms.len() > coast.cells() && fields.any(has_as_many))
-        {
-            coast.at_sea(terms.len()).for_each(add_all);
-        } else if coast.is_visible {
-            add_all(0..terms.len());
-        } else {
-            abandon(Coast::SUBTOTAL_ADVICE);
+        let counted = |shape: &[usize]| coast.counted(shape).unwrap_or_else(|why| abandon(why));
+        let is_shaped = shape.iter().product::<usize>() == terms.len();
+        match is_shaped.then(|| counted(&shape)).flatten().or_else(|| counted(&[terms.len()])) {
+            Some(runs) => runs.into_iter().for_each(add_all),
+            None if coast.is_visible => add_all(0..terms.len()),
+            None => abandon(Coast::SUBTOTAL_ADVICE),
         }
     }
 
@@ -327,6 +325,13 @@ unsafe extern "C-unwind" fn contribute_binned(
         0 => total.add(f64::from_bits(bits)),
         _ => total.add_integer(bits as i64),
     });
+}
+
+unsafe extern "C-unwind" fn shape_terms(call: &mut Call, shape: *const i64, axes: c_int) {
+    // SAFETY: the kernel says that there is a length for each axis.
+    let shape = unsafe { items(shape, axes.into()) }.iter().map(|&len| len as usize);
+    // Only a coast needs it, and other tasks should not allocate.
+    call.shape_of_terms = shape.filter(|_| call.coast.is_some()).collect();
 }
 
 /// The `n` items at `first`, which may be null if there are none.

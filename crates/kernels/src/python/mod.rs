@@ -13,7 +13,7 @@ mod wire;
 
 use std::sync::Arc;
 
-use stencil_model::{CodeHash, Kernel, KernelError, KernelSpec, Task, messages};
+use stencil_model::{Coast, CodeHash, Kernel, KernelError, KernelSpec, Task, messages};
 
 pub(crate) use host::Hosts;
 pub use host::{Serve, interpreter};
@@ -85,7 +85,7 @@ impl Kernel for PythonKernel {
             partition: task.partition,
             iteration: task.iteration,
             arguments: request::arguments(&self.signature, task, &mut made)?,
-            coast: wants_coast.then(|| task.coast()).flatten(),
+            coast: wants_coast.then(|| Coast::of(task)).flatten(),
             reductions: task.launch.reductions.iter().map(|&(reduce, _)| reduce).collect(),
             bins: self.signature.bins.clone(),
         };

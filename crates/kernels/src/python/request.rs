@@ -1,7 +1,7 @@
 //! Describes a task's arguments by their places in the arena.
 
 use stencil_model::{
-    Buffer, FieldId, KernelError, Layout, PartitionId, Side, Task, Topology, TopologyId,
+    Buffer, FieldId, KernelError, Layout, PartitionId, Rectangle, Side, Task, Topology, TopologyId,
 };
 
 use super::{Array, Given, Neighbour, arena};
@@ -64,8 +64,8 @@ fn given(
             let mut fields = launch.writes.iter().chain(&launch.reads);
             let tile = fields.find_map(|&field| task.tile(field));
             let spans = tile.iter().flat_map(|tile| {
-                (0..tile.axes)
-                    .map(|axis| (tile.origin[axis], tile.origin[axis] + tile.extent[axis]))
+                let Rectangle { origin, extent } = tile.cells();
+                (0..tile.axes).map(move |axis| (origin[axis], origin[axis] + extent[axis]))
             });
             Given::Task(spans.collect())
         }

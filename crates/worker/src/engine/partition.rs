@@ -29,6 +29,8 @@ pub struct Partition {
     pub fields: Vec<Option<Arc<Buffer>>>,
     /// By [`FieldId`], the buffer that was last lent to a checkpoint or a fetch.
     lent: Vec<Option<Arc<Buffer>>>,
+    /// The fields whose margins are still blank from an earlier task.
+    blank: Vec<FieldId>,
     pub carried_state: CarriedState,
     pub early_edges: EarlyEdges,
     /// The core that ran its last kernel, and may still have its fields in cache.
@@ -148,7 +150,24 @@ impl Partition {
         *self.field_mut(field, schema) = stored;
     }
 
+    /// Readies a tiled field for a task that is shown its margins with no exchange.
+    pub fn blank_margins(&mut self, field: FieldId, schema: &Schema) {
+        if !self.blank.contains(&field)
+            && let Some(tile) = schema.tile(field, self.id)
+        {
+            self.forget_margins(field);
+            tile.blank_margins(self.field_mut(field, schema));
+            self.blank.push(field);
+        }
+    }
+
+    /// Notes that the margins of `fields` are about to be overwritten.
+    pub fn forget_blank_margins(&mut self, fields: &[FieldId]) {
+        self.blank.retain(|field| !fields.contains(field));
+    }
+
     fn forget_margins(&mut self, field: FieldId) {
+        self.forget_blank_margins(&[field]);
         let of_field =
             self.carried_state.held.iter_mut().filter(|held| held.channel.field == field);
         of_field.for_each(|held| held.preparation = Preparation::None);

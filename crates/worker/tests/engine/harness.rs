@@ -45,7 +45,7 @@ impl Harness {
     pub fn new(workers: u32, topology: Topology, edit: Edit) -> Self {
         let layout = match &topology {
             Topology::Grid(grid) if grid.auto => {
-                Layout::Tiled { dtype: Dtype::U64, grid: TopologyId(0), shape: vec![16, 16] }
+                Layout::Tiled(Tiled::new(Dtype::U64, (TopologyId(0), grid), &[16, 16]))
             }
             _ => Layout::Array { dtype: Dtype::U64, shape: vec![1] },
         };

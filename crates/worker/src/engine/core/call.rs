@@ -141,7 +141,7 @@ impl KernelCall {
             let index = partition.current_halos(channel, attempt)?;
             let tile = schema.tile(field, partition.id);
             if let Some(tile) = &tile {
-                let band = band.map(|band| tile.band_bytes(band, tile.width));
+                let band = band.map(|band| tile.band_bytes(band));
                 // Land stays zero in a field that the task changes.
                 let is_restored = !launch.writes.contains(&field);
                 partition.prepare_halos(index, band, schema, |offset, bytes| {
@@ -156,6 +156,12 @@ impl KernelCall {
             self.held.push(index);
             self.halos.push(halos);
         }
+        // The margins of a band are other bands' cells. Its kernel has promised not to use them.
+        launch
+            .blanked()
+            .filter(|_| band.is_none())
+            .for_each(|f| partition.blank_margins(f, schema));
+        partition.forget_blank_margins(&launch.writes);
         self.reads.extend(launch.reads.iter().map(|&field| partition.field(field, schema).clone()));
         // A field that a checkpoint still shares is copied here, which is all that a checkpoint
         // costs the partition.

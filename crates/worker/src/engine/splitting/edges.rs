@@ -38,9 +38,9 @@ pub fn can_supply(schema: &Schema, launch: &Launch, exchange: Exchange) -> bool 
     !new_links_only
         && readers.is_none()
         && launch.writes.contains(&channel.field)
-        && schema
-            .auto_grid(launch.writes[0])
-            .is_some_and(|(id, grid)| id == channel.topology && grid.width > 0)
+        && schema.tiled(launch.writes[0]).is_some_and(|(tiled, grid)| {
+            grid.auto && tiled.grid == channel.topology && grid.width > 0
+        })
 }
 
 /// Runs the kernel on the strips that face the `links` for which `is_remote` holds, and cuts their
@@ -69,7 +69,7 @@ pub fn compute(
         holders.min_by_key(|(offsets, _)| offsets.iter().filter(|&&o| o != 0).count()).map(|h| h.1)
     };
     for (_, &Link { side, .. }) in remote().filter(|(_, l)| source(l.side) == Some(l.side)) {
-        let cells = tile.strip(grid, side);
+        let cells = tile.cells().strip(grid, side);
         part.copy_from(task, cells.clone());
         part.run(task, kernel)?;
         for (index, link) in remote().filter(|(_, link)| source(link.side) == Some(side)) {
@@ -79,7 +79,7 @@ pub fn compute(
                 let stored = part.written(written.expect("edges supply only written fields"));
                 (halo.side, halo.from) = (grid.opposite(link.side), task.partition);
                 halo.data.clear();
-                let strip = task.tile(field).expect("it is tiled").narrowed(&cells);
+                let strip = task.schema.part(field, &cells).expect("it is tiled");
                 strip.read_strip(grid, link.side, stored, &mut halo.data);
             }
         }
