@@ -138,6 +138,7 @@ impl Driver<'_> {
 
     fn launch(&mut self, mut launch: Launch, sources: &[Source]) -> Result<()> {
         self.world.choose_outputs(self.job.structure().schema(), &mut launch);
+        self.world.choose_padded(self.job.structure().schema(), &mut launch);
         let version = self.next_version()?;
         launch.params.push(version);
         let seen = launch.halos.iter().map(|(field, _)| field);

@@ -112,6 +112,13 @@ impl Inputs<'_> {
             return self.take(field, versions, partition, stored);
         };
         self.take(field, versions, partition, &schema.piece(field, partition, stored))?;
+        if launch.padded.contains(&field) {
+            let mut wanted =
+                vec![if launch.outputs.contains(&field) { 0 } else { u8::MAX }; stored.len()];
+            tile.write_interior(&mut wanted, &schema.piece(field, partition, stored));
+            self.checked += 1;
+            return (wanted == stored).then_some(()).ok_or("a padded view is not blank".into());
+        }
         let Some(channel) = launch.halos.iter().find(|halo| halo.field == field) else {
             return Ok(());
         };
@@ -155,7 +162,7 @@ fn margin(tile: &Tile, offsets: [i8; Grid::AXES_MAX], stored: &[u8]) -> Vec<u8> 
     let is_in_margin = |mut cell: usize| {
         (0..tile.axes).rev().all(|axis| {
             let at = cell % tile.padded(axis);
-            cell /= tile.padded(axis);
+            cell /= tile.padded(axis) * tile.repeats[axis];
             i8::from(at >= tile.width + tile.extent[axis]) - i8::from(at < tile.width)
                 == offsets[axis]
         })
@@ -170,7 +177,13 @@ fn write_outputs(task: &mut Task<'_>, inputs: u64) {
         let stamp = Stamp::new(field, task.partition, task.params[0]);
         let value = stamp.value(task.schema, (field, task.partition), task.links, &mut random);
         match task.schema.tile(field, task.partition) {
-            Some(tile) => tile.write_interior(stored, &value),
+            Some(tile) => {
+                if task.launch.padded.contains(&field) {
+                    // No later task may find this in the margins.
+                    stored.fill(0x5A);
+                }
+                tile.write_interior(stored, &value);
+            }
             None => stored.assign(&value),
         }
     }

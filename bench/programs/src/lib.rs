@@ -52,6 +52,9 @@ pub struct Program {
     pub has_dead_fields: bool,
     /// Whether the workers also take branches, break from loops and record histories.
     pub has_branches: bool,
+    /// Whether tiled fields have unsplit axes anywhere and halos of their own depth, and launches
+    /// take padded views of them.
+    pub has_layouts: bool,
 }
 
 /// One thing that a program's driver was told.
@@ -73,6 +76,7 @@ impl Program {
             sleep_us_max: 0,
             has_dead_fields: false,
             has_branches: false,
+            has_layouts: false,
         }
     }
 

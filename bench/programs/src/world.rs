@@ -20,14 +20,17 @@ pub struct World {
     ids: u32,
     /// The program's seed, if it has dead fields.
     dead_seed: Option<u64>,
+    has_layouts: bool,
 }
 
 impl World {
     pub fn declare(program: &Program, job: &mut Job, random: &mut Random) -> Result<Self> {
         let kernel = job.builtin_with(kernel::NAME, kernel::config(program))?;
         let dead_seed = program.has_dead_fields.then_some(program.seed);
+        let ((topologies, fields, subsets), has_layouts) =
+            (Default::default(), program.has_layouts);
         let mut world =
-            Self { kernel, topologies: vec![], fields: vec![], subsets: vec![], ids: 0, dead_seed };
+            Self { kernel, topologies, fields, subsets, ids: 0, dead_seed, has_layouts };
         let first = grid(program.partitions_max, random);
         world.ids = first.count() as u32 + IDS_SPARE;
         let topologies = match random.random_range(0..6) {
@@ -57,13 +60,18 @@ impl World {
 
     pub fn add_field(&mut self, job: &mut Job, random: &mut Random) -> Result<FieldRef> {
         let topology = self.topologies.choose(random).expect("there is one").id();
-        let layout = match (random.random_range(0..6), job.structure().schema().topology(topology))
-        {
-            (0..3, Topology::Grid(grid)) => tiled(topology, grid, job.structure().schema(), random),
-            (0 | 3, _) => Layout::Messages,
-            (1 | 4, _) => Layout::List(if random.random() { Dtype::U8 } else { Dtype::F64 }),
-            _ => Layout::Array { dtype: Dtype::I32, shape: vec![random.random_range(0..9), 3] },
-        };
+        let mut layout =
+            match (random.random_range(0..6), job.structure().schema().topology(topology)) {
+                (0..3, Topology::Grid(grid)) => {
+                    tiled(topology, grid, job.structure().schema(), random)
+                }
+                (0 | 3, _) => Layout::Messages,
+                (1 | 4, _) => Layout::List(if random.random() { Dtype::U8 } else { Dtype::F64 }),
+                _ => Layout::Array { dtype: Dtype::I32, shape: vec![random.random_range(0..9), 3] },
+            };
+        if let (Layout::Tiled(tiled), true) = (&mut layout, self.has_layouts) {
+            vary(tiled, random);
+        }
         let number = self.fields.len() as u64;
         let is_scratch = layout != Layout::Messages && self.has_luck(&[number], 4);
         let field = job
@@ -80,6 +88,19 @@ impl World {
             let words = [field.id().0.into(), launch.reads.len() as u64];
             if is_eligible && !launch.outputs.contains(&field) && self.has_luck(&words, 2) {
                 launch.outputs.push(field);
+            }
+        }
+    }
+
+    /// Pads some tiled fields of `launch` that have no halos, the same ones whenever it is repeated.
+    pub fn choose_padded(&self, schema: &Schema, launch: &mut Launch) {
+        for &field in launch.reads.iter().chain(&launch.writes).filter(|_| self.has_layouts) {
+            let is_eligible = schema.tiled(field.id()).is_some()
+                && launch.halos.iter().all(|&(other, _)| other != field);
+            if is_eligible
+                && !hash(&[field.id().0.into(), launch.halos.len() as u64]).is_multiple_of(3)
+            {
+                launch.padded.push(field);
             }
         }
     }
@@ -165,6 +186,16 @@ fn tiled(id: TopologyId, grid: &Grid, schema: &Schema, random: &mut Random) -> L
         shape.push(2 * random.random_range(1..3));
     }
     Layout::Tiled(Tiled::new(dtype, (id, grid), &shape))
+}
+
+/// Adds unsplit axes before or between the grid's, and may make the halos shallower.
+fn vary(tiled: &mut Tiled, random: &mut Random) {
+    for _ in 0..random.random_range(0..3) {
+        let at = random.random_range(0..=tiled.split().last().expect("a grid has an axis"));
+        tiled.axes.insert(at, Axis::Whole);
+        tiled.shape.insert(at, random.random_range(1..4));
+    }
+    tiled.halo = tiled.halo.min(random.random_range(0..6));
 }
 
 fn graphs(structure: &Structure) -> impl Iterator<Item = TopologyId> {

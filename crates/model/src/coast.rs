@@ -109,7 +109,7 @@ impl Terms {
     fn new(tiled: &Tiled, grid: &Grid, tile: &Tile) -> Self {
         // A shared face counts in the later tile. The last face of all has only one tile.
         let own = tiled.cells().zip(tile.cells().extent).zip(tile.origin).zip(tile.extent);
-        let mut rows = vec![0..1];
+        let mut rows = Vec::from_iter(Some(0..1));
         for (((total, cells), origin), len) in own {
             let count = if (origin + cells) as u64 == total { len } else { cells };
             rows =

@@ -19,6 +19,7 @@ mod plate;
 mod ring;
 mod run;
 mod setup;
+mod staggered;
 mod sweep;
 mod world;
 
@@ -31,7 +32,9 @@ pub use plate::{flawed_plate, layered_plate, plate};
 pub use ring::{fickle_ring, ring, ring_of_several_kernels};
 pub use run::{run, run_program};
 pub use setup::{
-    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, Setup,
+    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LAYOUT_SEEDS,
+    LONE_LOSS_SEEDS, Setup,
 };
+pub use staggered::staggered_plate;
 pub use sweep::{Sweep, sweep};
 pub use world::{Host, MS, Micros, Pid, Role, SECOND, World};

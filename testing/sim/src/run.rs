@@ -7,8 +7,8 @@ use stencil_protocol::client::{JobSpec, Request};
 
 use crate::faults::Storm;
 use crate::{
-    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, MS, Report,
-    SECOND, Setup, World,
+    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LAYOUT_SEEDS,
+    LONE_LOSS_SEEDS, MS, Report, SECOND, Setup, World,
 };
 
 /// One seed in this many has no faults, and only operators who shuffle the placement.
@@ -97,6 +97,7 @@ impl World {
             partitions_max: dice.scale(4..=24) as u32,
             has_dead_fields: self.setup.seed % LONE_LOSS_SEEDS >= DEAD_FIELD_SEEDS,
             has_branches: self.setup.seed % LONE_LOSS_SEEDS >= BRANCH_SEEDS,
+            has_layouts: self.setup.seed % LONE_LOSS_SEEDS >= LAYOUT_SEEDS,
             ..Program::new(dice.any())
         };
         let all: u64 = self.machines.values().map(|machine| u64::from(machine.workers)).sum();

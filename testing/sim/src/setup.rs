@@ -15,6 +15,9 @@ pub const DEAD_FIELD_SEEDS: u64 = 900_000;
 /// From this offset on, their workers also take branches, break from loops and record histories.
 pub const BRANCH_SEEDS: u64 = 980_000;
 
+/// From this offset on, their tiled fields also have unsplit axes anywhere, and padded views.
+pub const LAYOUT_SEEDS: u64 = 990_000;
+
 /// In each stretch of 100,000 seeds, half of the jobs from this offset on have the default checkpoint
 /// policy: no cap on lost work, and an interval that Stencil chooses.
 pub const DEFAULT_POLICY_SEEDS: u64 = 10_000;

@@ -55,6 +55,9 @@ pub struct Load {
     /// Give the random programs branches, breaks and histories
     #[arg(long)]
     pub branches: bool,
+    /// Give the random programs' fields unsplit axes anywhere, their own halos and padded views
+    #[arg(long)]
+    pub layouts: bool,
     /// Move the partitions of ocean jobs and of those large Python jobs too
     #[arg(long)]
     pub move_large: bool,

@@ -38,6 +38,7 @@ pub(super) fn long(load: &Load, workers: u32) -> Plan {
         sleep_us_max: 1000,
         has_dead_fields: load.dead_fields,
         has_branches: load.branches,
+        has_layouts: load.layouts,
         ..Program::new(seed)
     };
     let program = (load.seed * SEEDS..).map(program).find(is_busy).expect("seeds never run out");
@@ -53,6 +54,7 @@ pub(super) fn short(load: &Load, workers: u32, number: u64) -> Plan {
         sleep_us_max: 500,
         has_dead_fields,
         has_branches,
+        has_layouts: load.layouts,
         ..Program::new(seed)
     };
     let spec = spec(load, name("short", &program), workers);

@@ -26,6 +26,16 @@ pub fn workers_that_branch_are_killed() {
     assert!(audit.conclude().counts["first tasks after a rollback"] > 0);
 }
 
+/// A replay must find padded views as blank as the first run did, whatever its checkpoint held there.
+pub fn workers_with_every_layout_are_killed() {
+    let audit = Audit::saved(Shape::new(5, 2), "--layouts --dead-fields");
+    audit.lose_rank(0);
+    audit.await_checkpoint();
+    audit.lose_every_worker();
+    audit.await_checkpoint();
+    assert!(audit.conclude().counts["first tasks after a rollback"] > 0);
+}
+
 pub fn nodes_and_machines_are_killed() {
     let audit = Audit::usual();
     let machine = audit.rank(0).machine.0;

@@ -56,6 +56,7 @@ const OTHERS: &[Scenario] = scenarios![
     stragglers::a_stuttering_machine_is_evicted_and_returns,
     machines::workers_are_killed,
     machines::workers_that_branch_are_killed,
+    machines::workers_with_every_layout_are_killed,
     machines::nodes_and_machines_are_killed,
     machines::paused_processes_wake_after_recovery,
     machines::everything_is_killed_at_once,

@@ -2,7 +2,9 @@
 
 use stencil_protocol::client::Outcome;
 use stencil_protocol::status::JobState;
-use stencil_sim::{LONE_LOSS_SEEDS, flawed_plate, layered_plate, plate, run_program};
+use stencil_sim::{
+    LONE_LOSS_SEEDS, flawed_plate, layered_plate, plate, run_program, staggered_plate,
+};
 
 use crate::*;
 
@@ -65,4 +67,19 @@ fn fused_launches_keep_every_promise_in_storms() {
     }
     println!("{counts:?}");
     assert!(counts[0].1 > 10_000 && counts.iter().all(|&(_, count)| count > 0), "{counts:?}");
+}
+
+#[test]
+fn faces_ghost_cells_and_levels_keep_every_promise_in_storms() {
+    let paths =
+        [EDGES, "a task runs fused launches", "a partition moves", "a rollback to a checkpoint"];
+    let mut counts = paths.map(|path| (path, 0));
+    for seed in (2..22).chain(LONE_LOSS_SEEDS + 2..LONE_LOSS_SEEDS + 42) {
+        let tiles = [1 + seed as u32 % 4, 2 + seed as u32 % 3];
+        let report = run_program(Setup::new(seed), &staggered_plate(tiles));
+        assert!(report.problems.is_empty(), "seed {seed}: {:#?}", report.problems);
+        counts.iter_mut().for_each(|(path, count)| *count += report.counts.get(path).unwrap_or(&0));
+    }
+    println!("{counts:?}");
+    assert!(counts.iter().all(|&(_, count)| count > 0), "{counts:?}");
 }

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use stencil_sim::{
-    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LONE_LOSS_SEEDS, Setup, run,
-    sweep,
+    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LAYOUT_SEEDS,
+    LONE_LOSS_SEEDS, Setup, run, sweep,
 };
 
 /// Rare paths, and how often the seeds must reach each: about a third of what they do.
@@ -121,6 +121,12 @@ fn branches_breaks_and_histories_keep_every_promise() {
         ("a driver is run again, and catches up", 50),
     ];
     check_seeds(BRANCH_SEEDS..BRANCH_SEEDS + 400, &paths);
+}
+
+#[test]
+fn programs_with_every_order_of_axes_and_padded_views_keep_every_promise() {
+    let paths = [("a partition moves", 200), ("a rollback to a checkpoint", 40)];
+    check_seeds(LAYOUT_SEEDS..LAYOUT_SEEDS + 200, &paths);
 }
 
 #[test]
