@@ -166,7 +166,10 @@ class Whole:
         accelerate(arrays["u"], self.interior("v"), self.with_halos("t"), self.with_halos("h"))
         transport(arrays["flux"], self.with_halos("u"), self.with_halos("v"))
         surface(self.interior("h"), arrays["flux"], self.interior("u"), self.interior("v"))
-        return [math.fsum(self.at_sea(name, 0.0).flat) for name in ("h", "flux", "u", "v")]
+        # On a periodic axis the last face is the first.
+        columns = slice(COLUMNS if self.wraps else None)
+        terms = (self.at_sea(name, 0.0)[..., columns] for name in ("h", "flux", "u", "v"))
+        return [math.fsum(each.flat) for each in terms]
 
     def fetch(self):
         return {name: self.at_sea(name) for name in STATE}

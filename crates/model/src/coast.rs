@@ -107,11 +107,12 @@ impl Coast {
 
 impl Terms {
     fn new(tiled: &Tiled, grid: &Grid, tile: &Tile) -> Self {
-        // A shared face counts in the later tile. The last face of all has only one tile.
-        let own = tiled.cells().zip(tile.cells().extent).zip(tile.origin).zip(tile.extent);
         let mut rows = Vec::from_iter(Some(0..1));
-        for (((total, cells), origin), len) in own {
-            let count = if (origin + cells) as u64 == total { len } else { cells };
+        for (axis, total) in tiled.cells().enumerate() {
+            // A shared face counts in the later tile. Only one on a wall has none.
+            let (len, cells) = (tile.extent[axis], tile.cells().extent[axis]);
+            let is_at_wall = (tile.origin[axis] + cells) as u64 == total && !grid.periodic[axis];
+            let count = if is_at_wall { len } else { cells };
             rows =
                 rows.into_iter().flatten().map(|outer| outer * len..outer * len + count).collect();
         }

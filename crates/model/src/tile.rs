@@ -82,8 +82,7 @@ impl Tile {
 
     /// The size without margins, as uploaded and fetched.
     pub fn interior_bytes(&self) -> usize {
-        let items = (0..self.axes).map(|axis| self.repeats[axis] * self.extent[axis]);
-        items.product::<usize>() * self.cell_bytes
+        self.bytes_in(&self.around(&self.cells(), 0))
     }
 
     /// The stored size of one index of the grid's first axis.
@@ -205,40 +204,48 @@ impl Tile {
 
     /// Appends `region` of `stored` to `out`, in row-major order and with all of each unsplit axis.
     pub(crate) fn read(&self, region: &Region, stored: &[u8], out: &mut Buffer) {
-        self.visit(region, |run| out.append(&stored[run]));
+        let start = out.len();
+        out.resize(start + self.bytes_in(region));
+        let mut rest = &mut out[start..];
+        self.visit(region, |run| {
+            copy(rest.split_off_mut(..run.len()).expect("it has room"), &stored[run]);
+        });
     }
 
     /// Overwrites `region` of `stored` with what [`Self::read`] gave for one of the same size.
     pub(crate) fn write(&self, region: &Region, stored: &mut [u8], mut source: &[u8]) {
         self.visit(region, |run| {
-            let (head, tail) = source.split_at(run.len());
-            stored[run].copy_from_slice(head);
-            source = tail;
+            let bytes = source.split_off(..run.len()).expect("it has the region's size");
+            copy(&mut stored[run], bytes);
         });
     }
 
     /// Visits the contiguous runs of bytes that make up `region`, in order.
     pub(crate) fn visit(&self, region: &Region, mut visit: impl FnMut(Range<usize>)) {
-        self.visit_from(0, 0, region, &mut visit);
+        self.visit_from(0, 0..1, region, &mut visit);
     }
 
-    /// `outer` is the row-major index over the stored axes before `axis` and its repeats.
+    /// `outer` holds row-major indices over the stored axes before `axis` and its repeats.
     fn visit_from(
         &self,
         axis: usize,
-        outer: usize,
+        outer: Range<usize>,
         region: &Region,
         visit: &mut impl FnMut(Range<usize>),
     ) {
-        let Range { start, end } = region[axis];
-        for repeat in outer * self.repeats[axis]..(outer + 1) * self.repeats[axis] {
-            let base = repeat * self.padded(axis);
-            if axis + 1 == self.axes {
-                visit((base + start) * self.cell_bytes..(base + end) * self.cell_bytes);
-            } else {
-                (start..end).for_each(|at| self.visit_from(axis + 1, base + at, region, visit));
-            }
+        let (Range { start, end }, len, bytes) =
+            (region[axis].clone(), self.padded(axis), self.cell_bytes);
+        let lines = outer.start * self.repeats[axis]..outer.end * self.repeats[axis];
+        let spans = lines.map(|line| line * len + start..line * len + end);
+        match axis + 1 == self.axes {
+            true => spans.for_each(|span| visit(span.start * bytes..span.end * bytes)),
+            false => spans.for_each(|span| self.visit_from(axis + 1, span, region, visit)),
         }
+    }
+
+    fn bytes_in(&self, region: &Region) -> usize {
+        let items = (0..self.axes).map(|axis| self.repeats[axis] * region[axis].len());
+        items.product::<usize>() * self.cell_bytes
     }
 
     /// The state, except on the axes along which `side` lies. There it is `width` cells from one
@@ -258,6 +265,20 @@ impl Tile {
 
     fn shared_faces(&self, axis: usize) -> usize {
         self.is_staggered[axis].into()
+    }
+}
+
+/// Copies a run of bytes. If levels come first, a strip along the last axis is thousands of runs of
+/// an item or two, for which calling `memcpy` takes several times as long as this.
+#[inline]
+fn copy(to: &mut [u8], from: &[u8]) {
+    match from.len() {
+        8 => to[..8].copy_from_slice(&from[..8]),
+        len @ 16..=32 => {
+            to[..16].copy_from_slice(&from[..16]);
+            to[len - 16..len].copy_from_slice(&from[len - 16..]);
+        }
+        _ => to.copy_from_slice(from),
     }
 }
 
