@@ -3,7 +3,6 @@
 use std::fmt::Display;
 use std::io::ErrorKind;
 use std::net::{TcpListener, ToSocketAddrs};
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use crate::{Error, Result};
@@ -58,29 +57,8 @@ pub(crate) fn cpus() -> Vec<usize> {
 pub(crate) fn state_bytes_each(workers: u32) -> u64 {
     let system = rustix::system::sysinfo();
     let installed = system.totalram * u64::from(system.mem_unit);
-    let memory = control_group_memory().map_or(installed, |limit| limit.min(installed));
+    let memory = stencil_forensics::cgroup::memory_limit().map_or(installed, |limit| limit.min(installed));
     memory / 100 * STATE_PERCENT / u64::from(workers.max(1))
-}
-
-fn control_group_memory() -> Option<u64> {
-    let groups = std::fs::read_to_string("/proc/self/cgroup").ok()?;
-    memory_limit(&groups, Path::new("/sys/fs/cgroup"))
-}
-
-/// The tightest limit on these control groups or their ancestors, in either version of the interface.
-fn memory_limit(groups: &str, mount: &Path) -> Option<u64> {
-    let limits = groups.lines().filter_map(|line| {
-        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
-        let (root, files): (_, &[&str]) = match controllers {
-            "" => (mount.to_owned(), &["memory.max", "memory.high"]),
-            "memory" => (mount.join("memory"), &["memory.limit_in_bytes"]),
-            _ => return None,
-        };
-        let folders = Path::new(group).ancestors().map(|group| root.join(group));
-        let paths = folders.flat_map(|folder| files.iter().map(move |file| folder.join(file)));
-        paths.filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok()).min()
-    });
-    limits.min()
 }
 
 /// Raises the limit on open files, and checks that it allows `needed`.
@@ -95,38 +73,13 @@ pub(crate) fn require_files(needed: u64) -> Result<()> {
 
 /// Parses a size such as `512M` or `1.5GiB`. Every unit is a power of 1024.
 pub(crate) fn parse_bytes(text: &str) -> std::result::Result<u64, &'static str> {
-    let lower = text.to_ascii_lowercase();
-    let (number, unit) = lower.split_at(lower.find(char::is_alphabetic).unwrap_or(lower.len()));
-    let unit = unit.strip_suffix("ib").or(unit.strip_suffix('b')).unwrap_or(unit);
-    let power = ["", "k", "m", "g", "t"].iter().position(|known| *known == unit);
-    match (number.trim().parse::<f64>(), power) {
-        (Ok(number), Some(power)) if number > 0.0 => {
-            Ok((number * 1024_f64.powi(power as i32)) as u64)
-        }
-        _ => Err("give a size such as 512M or 16G"),
-    }
+    let bytes = parse_size::Config::new().with_binary().parse_size(text).ok();
+    bytes.filter(|&bytes| bytes > 0).ok_or("give a size such as 512M or 16G")
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn the_tightest_control_group_limit_counts_in_either_version() {
-        let mount = tempfile::TempDir::new().unwrap();
-        for (file, limit) in [
-            ("job/memory.max", "800\n"),
-            ("job/step/memory.max", "max\n"),
-            ("memory/slurm/memory.limit_in_bytes", "500\n"),
-        ] {
-            let path = mount.path().join(file);
-            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
-            std::fs::write(path, limit).unwrap();
-        }
-        assert_eq!(memory_limit("0::/job/step\n", mount.path()), Some(800));
-        assert_eq!(memory_limit("5:cpu:/job\n4:memory:/slurm/7\n", mount.path()), Some(500));
-        assert_eq!(memory_limit("0::/\n", mount.path()), None);
-    }
 
     #[test]
     fn sizes_take_the_usual_spellings() {

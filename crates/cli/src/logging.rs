@@ -3,8 +3,8 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
 
+use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder};
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::{EnvFilter, fmt};
 
@@ -25,9 +25,9 @@ pub(crate) fn to_folder(data: &Path, name: &str, echo: bool) -> Result<()> {
     let path = folder::create(&data.join("logs"))?.join(format!("{name}.log"));
     let file = Rotating::open(path).map_err(|error| folder::unwritable(data, &error))?;
     let json = fmt::layer().json().flatten_event(true).with_span_list(false);
-    let text = echo.then(|| fmt::layer().with_ansi(false).with_writer(Queue::to(io::stderr())));
+    let text = echo.then(|| fmt::layer().with_ansi(false).with_writer(in_background(io::stderr())));
     let log = tracing_subscriber::registry().with(filter("info,openraft=off"));
-    let _ = log.with(json.with_writer(Queue::to(file))).with(text).try_init();
+    let _ = log.with(json.with_writer(in_background(file))).with(text).try_init();
     Ok(())
 }
 
@@ -35,29 +35,16 @@ fn filter(default: &str) -> EnvFilter {
     EnvFilter::try_from_env("STENCIL_LOG").unwrap_or_else(|_| EnvFilter::new(default))
 }
 
-/// Hands lines to a thread of their own. A stuck disk drops lines, and never delays a heartbeat.
-struct Queue(mpsc::SyncSender<Vec<u8>>);
-
-impl Queue {
-    fn to(mut sink: impl Write + Send + 'static) -> Arc<Self> {
-        let (queue, lines) = mpsc::sync_channel::<Vec<u8>>(QUEUED_LINES_MAX);
-        let write = move || lines.iter().for_each(|line| drop(sink.write_all(&line)));
-        let _ = std::thread::Builder::new().name("log".into()).spawn(write);
-        Arc::new(Self(queue))
-    }
+/// Hands lines to a thread of their own. If the disk is stuck, lines are dropped, so that logging
+/// never delays a heartbeat.
+fn in_background(sink: impl Write + Send + 'static) -> NonBlocking {
+    let (writer, guard) = NonBlockingBuilder::default().buffered_lines_limit(QUEUED_LINES_MAX).finish(sink);
+    // The thread lasts as long as the process.
+    std::mem::forget(guard);
+    writer
 }
 
-impl Write for &Queue {
-    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        let _ = self.0.try_send(line.to_vec());
-        Ok(line.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
+/// A log file that is replaced when it grows too long.
 struct Rotating {
     path: PathBuf,
     file: File,

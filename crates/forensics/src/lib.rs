@@ -4,6 +4,7 @@
 //! not to blame.
 
 pub mod backtrace;
+pub mod cgroup;
 pub mod family;
 pub mod faults;
 pub mod oom;

@@ -39,8 +39,12 @@ pub(crate) fn drain(Args { target, no_wait }: Args, context: &Context) -> Result
     target.key.send(context, &accepted, |key| cluster.drain(machine.clone(), true, key))?;
     if !no_wait {
         let state = wait_for_drain(&cluster, &machine, context)?;
-        let result = json!({ "machine": machine, "safe_to_remove": state == DrainState::Safe });
+        let is_safe = state == DrainState::Safe;
+        let result = json!({ "machine": machine, "safe_to_remove": is_safe });
         context.emit(&result, || format!("{machine} is {state}."));
+        if !is_safe {
+            return Err(Error::failed(format!("{machine} is not safe to remove yet")));
+        }
     }
     Ok(())
 }

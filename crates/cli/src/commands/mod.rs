@@ -64,7 +64,7 @@ pub(crate) enum Command {
     Events(events::Args),
     /// Say what a slow or stalled job waits for, with its time by kernel and memory by worker
     Why(JobArg),
-    /// Show what a job printed, or the logs of the cluster's processes
+    /// Show what a job's kernels and submitted driver have printed lately
     Logs(logs::Args),
     /// Serve a read-only web page, and Prometheus metrics, for a cluster
     Dashboard(dashboard::Args),

@@ -9,6 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use procfs::process::Stat;
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
 use stencil_protocol::MachineName;
 use stencil_protocol::status::{Process, Role};
@@ -20,50 +21,28 @@ const DEATH_TIMEOUT: Duration = Duration::from_secs(60);
 /// The wait for dead processes to leave the process table, which in some containers they never do.
 const REAPING_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A row of the system's process table.
-struct Entry {
-    pid: u32,
-    parent: u32,
-    /// With the id, it names a process for ever.
-    start_time: u64,
-    is_dead: bool,
-    is_stopped: bool,
+/// The same process as it is now, unless it is gone. An id and a start time name a process for ever.
+fn again(row: &Stat) -> Option<Stat> {
+    procfs::process::Process::new(row.pid).ok()?.stat().ok().filter(|now| now.starttime == row.starttime)
 }
 
-impl Entry {
-    fn read(pid: u32) -> Option<Self> {
-        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
-        let (state, threads) = (*fields.first()?, *fields.get(17)?);
-        Some(Self {
-            pid,
-            parent: fields.get(1)?.parse().ok()?,
-            start_time: fields.get(19)?.parse().ok()?,
-            is_dead: state == "Z" && threads == "1",
-            is_stopped: state == "T",
-        })
-    }
+fn is_alive(row: &Stat) -> bool {
+    row.state != 'Z' || row.num_threads > 1
+}
 
-    /// The same process as it is now, unless it is gone.
-    fn again(&self) -> Option<Self> {
-        Self::read(self.pid).filter(|now| now.start_time == self.start_time)
-    }
+fn words(row: &Stat) -> Vec<String> {
+    procfs::process::Process::new(row.pid).and_then(|it| it.cmdline()).unwrap_or_default()
+}
 
-    fn words(&self) -> Vec<String> {
-        let line = fs::read(format!("/proc/{}/cmdline", self.pid)).unwrap_or_default();
-        String::from_utf8_lossy(&line).split_terminator('\0').map(String::from).collect()
-    }
-
-    fn kill(&self) {
-        let Some(pid) = Pid::from_raw(self.pid as i32) else { return };
-        // Opened before the check, so that the id cannot pass to a stranger in between.
-        let handle = pidfd_open(pid, PidfdFlags::empty());
-        if self.again().is_some() {
-            let _ = match handle {
-                Ok(handle) => pidfd_send_signal(handle, Signal::KILL),
-                Err(_) => kill_process(pid, Signal::KILL),
-            };
-        }
+fn kill(row: &Stat) {
+    let Some(pid) = Pid::from_raw(row.pid) else { return };
+    // Opened before the check, so that the id cannot pass to a stranger in between.
+    let handle = pidfd_open(pid, PidfdFlags::empty());
+    if again(row).is_some() {
+        let _ = match handle {
+            Ok(handle) => pidfd_send_signal(handle, Signal::KILL),
+            Err(_) => kill_process(pid, Signal::KILL),
+        };
     }
 }
 
@@ -73,7 +52,7 @@ pub(crate) struct Census {
     /// Its controllers, nodes and workers.
     pub processes: Vec<Process>,
     /// Those, and everything that they started.
-    family: Vec<Entry>,
+    family: Vec<Stat>,
 }
 
 impl Census {
@@ -81,14 +60,13 @@ impl Census {
         let cluster = cluster.canonicalize().or_else(|_| std::path::absolute(cluster));
         let mut census =
             Self { cluster: cluster.unwrap_or_default(), processes: vec![], family: vec![] };
-        let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
-        let pids = pids.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-        let mut table: Vec<_> = pids.filter_map(Entry::read).filter(|row| !row.is_dead).collect();
+        let all = procfs::process::all_processes().into_iter().flatten();
+        let mut table: Vec<_> = all.flat_map(|process| process?.stat()).filter(is_alive).collect();
         // Parents first.
-        table.sort_by_key(|row| (row.start_time, row.pid));
+        table.sort_by_key(|row| (row.starttime, row.pid));
         let mut pids = BTreeSet::new();
         for row in table {
-            let is_descendant = pids.contains(&row.parent);
+            let is_descendant = pids.contains(&row.ppid);
             let process = if is_descendant { census.worker(&row) } else { census.server(&row) };
             if is_descendant || process.is_some() {
                 pids.insert(row.pid);
@@ -120,7 +98,7 @@ impl Census {
     }
 
     pub fn is_stopped(&self, pid: u32) -> bool {
-        self.family.iter().any(|row| row.pid == pid && row.is_stopped)
+        self.family.iter().any(|row| row.pid as u32 == pid && row.state == 'T')
     }
 
     /// Kills them all and waits until they are gone. They need no warning, since whatever they have
@@ -128,11 +106,9 @@ impl Census {
     pub fn end(mut self) -> Result<()> {
         // A node can start a child between the count and its own death, and that child follows it.
         while !self.family.is_empty() {
-            self.family.iter().for_each(Entry::kill);
-            self.outwait(DEATH_TIMEOUT, |row| !row.is_dead);
-            if let Some(row) = self.family.iter().filter_map(Entry::again).find(|row| !row.is_dead)
-            {
-                let pid = row.pid;
+            self.family.iter().for_each(kill);
+            self.outwait(DEATH_TIMEOUT, is_alive);
+            if let Some(Stat { pid, .. }) = self.family.iter().filter_map(again).find(is_alive) {
                 return Err(Error::failed(format!(
                     "process {pid} will not end; it may be another user's, or stuck on a disk"
                 )));
@@ -143,17 +119,17 @@ impl Census {
         Ok(())
     }
 
-    fn outwait(&self, timeout: Duration, lingers: impl Fn(&Entry) -> bool) {
+    fn outwait(&self, timeout: Duration, lingers: impl Fn(&Stat) -> bool) {
         let start = Instant::now();
         for row in &self.family {
-            while row.again().is_some_and(|row| lingers(&row)) && start.elapsed() < timeout {
+            while again(row).is_some_and(|row| lingers(&row)) && start.elapsed() < timeout {
                 std::thread::sleep(Duration::from_millis(2));
             }
         }
     }
 
-    fn server(&self, row: &Entry) -> Option<Process> {
-        let words = row.words();
+    fn server(&self, row: &Stat) -> Option<Process> {
+        let words = words(row);
         let (role, name) = words.windows(4).find_map(|words| {
             let role = match words[0].as_str() {
                 "controller" => Role::Controller,
@@ -166,7 +142,7 @@ impl Census {
         self.sees_same_folder(row.pid).then(|| Process {
             role,
             machine: MachineName(name.to_owned()),
-            pid: row.pid,
+            pid: row.pid as u32,
             data_dir: self.cluster.join(name).display().to_string(),
             leader: false,
             address: String::new(),
@@ -176,17 +152,17 @@ impl Census {
         })
     }
 
-    fn worker(&self, row: &Entry) -> Option<Process> {
+    fn worker(&self, row: &Stat) -> Option<Process> {
         let is_parent =
-            |process: &&Process| process.role == Role::Node && process.pid == row.parent;
+            |process: &&Process| process.role == Role::Node && process.pid == row.ppid as u32;
         let node = self.processes.iter().find(is_parent)?;
-        let [.., subcommand, name] = &row.words()[..] else { return None };
+        let [.., subcommand, name] = &words(row)[..] else { return None };
         let index = name.rsplit_once('/')?.1.parse().ok().filter(|_| subcommand == "worker")?;
-        Some(Process { role: Role::Worker, pid: row.pid, index: Some(index), ..node.clone() })
+        Some(Process { role: Role::Worker, pid: row.pid as u32, index: Some(index), ..node.clone() })
     }
 
     /// In a container, the same path can be another cluster's folder.
-    fn sees_same_folder(&self, pid: u32) -> bool {
+    fn sees_same_folder(&self, pid: i32) -> bool {
         let identity = |path: String| fs::metadata(path).ok().map(|file| (file.dev(), file.ino()));
         let cluster = self.cluster.display();
         let mounts = |pid: &str| fs::read_link(format!("/proc/{pid}/ns/mnt")).ok();

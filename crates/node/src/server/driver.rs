@@ -7,6 +7,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::process::{Signal, set_parent_process_death_signal};
 use stencil_net::{Access, Role};
 use stencil_protocol::JobId;
 use stencil_protocol::node::{Driver, DriverEnd, Printer};
@@ -58,6 +59,12 @@ async fn live(
     let (tether, minder) = start_minder(shared).await?;
     command.process_group(minder.id().unwrap_or_default() as i32).stdin(Stdio::null());
     command.kill_on_drop(true);
+    // The minder may be killed together with the node, as `stencil down` does.
+    // SAFETY: between fork and exec it makes one system call, and allocates nothing.
+    #[allow(unsafe_code)]
+    unsafe {
+        command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?))
+    };
     command.current_dir(home.join("work"));
     command.env("STENCIL_CLUSTER", home.join("cluster")).env("STENCIL_JOB", name);
     command.env("STENCIL_SUBMISSION", format!("{job}@{}", shared.config.machine));
