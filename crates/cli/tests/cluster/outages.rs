@@ -47,7 +47,13 @@ fn drain_returns_and_says_so_when_too_few_machines_can_take_the_copies() {
     lab.await_event("j", "checkpoint_saved");
     lab.ask("drain m0 --no-wait");
     harm(lab, Signal::KILL, |it| it["role"] == "node" && it["machine"] == "m1");
-    let is_safe = || lab.ask("drain m0")[1]["safe_to_remove"] == true;
+    let is_safe = || {
+        let output = lab.start("drain m0").output();
+        let last = String::from_utf8(output.stdout).unwrap().lines().nth(1).unwrap().to_owned();
+        let is_safe = serde_json::from_str::<Value>(&last).unwrap()["safe_to_remove"] == true;
+        assert_eq!(output.status.code(), Some(if is_safe { 0 } else { 1 }));
+        is_safe
+    };
     eventually("m0 is needed for a third copy", || !is_safe());
 }
 
