@@ -57,7 +57,8 @@ pub(crate) fn cpus() -> Vec<usize> {
 pub(crate) fn state_bytes_each(workers: u32) -> u64 {
     let system = rustix::system::sysinfo();
     let installed = system.totalram * u64::from(system.mem_unit);
-    let memory = stencil_forensics::cgroup::memory_limit().map_or(installed, |limit| limit.min(installed));
+    let memory =
+        stencil_forensics::cgroup::memory_limit().map_or(installed, |limit| limit.min(installed));
     memory / 100 * STATE_PERCENT / u64::from(workers.max(1))
 }
 

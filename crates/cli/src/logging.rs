@@ -38,7 +38,8 @@ fn filter(default: &str) -> EnvFilter {
 /// Hands lines to a thread of their own. If the disk is stuck, lines are dropped, so that logging
 /// never delays a heartbeat.
 fn in_background(sink: impl Write + Send + 'static) -> NonBlocking {
-    let (writer, guard) = NonBlockingBuilder::default().buffered_lines_limit(QUEUED_LINES_MAX).finish(sink);
+    let (writer, guard) =
+        NonBlockingBuilder::default().buffered_lines_limit(QUEUED_LINES_MAX).finish(sink);
     // The thread lasts as long as the process.
     std::mem::forget(guard);
     writer

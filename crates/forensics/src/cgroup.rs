@@ -39,7 +39,10 @@ mod tests {
         let found = |groups| files(groups, Path::new(MOUNT), &["file"]);
         let old = ["/sys/fs/cgroup/memory/a/file", "/sys/fs/cgroup/memory/file"];
         assert_eq!(found("5:cpu:/b\n4:memory:/a\n0::/\n"), old.map(Path::new));
-        assert_eq!(found("0::/a\n"), ["/sys/fs/cgroup/a/file", "/sys/fs/cgroup/file"].map(Path::new));
+        assert_eq!(
+            found("0::/a\n"),
+            ["/sys/fs/cgroup/a/file", "/sys/fs/cgroup/file"].map(Path::new)
+        );
     }
 
     #[test]

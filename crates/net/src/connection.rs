@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio_rustls::TlsStream;
 
-use crate::read_ahead::ReadAhead;
+use crate::read_ahead::Socket;
 use crate::{Error, Receiver, Role, Sender, Service, halves, tls};
 
 /// How much is encrypted before it is handed to the system, so that bulk data takes few calls.
@@ -24,12 +24,12 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(mut stream: TlsStream<ReadAhead>, service: Service) -> Result<Self, Error> {
+    pub(crate) fn new(mut stream: TlsStream<Socket>, service: Service) -> Result<Self, Error> {
         match &mut stream {
             TlsStream::Client(tls) => tls.get_mut().1.set_buffer_limit(Some(SEND_BUFFER_BYTES)),
             TlsStream::Server(tls) => tls.get_mut().1.set_buffer_limit(Some(SEND_BUFFER_BYTES)),
         }
-        let (socket, session) = (stream.get_ref().0.socket(), stream.get_ref().1);
+        let (socket, session) = (stream.get_ref().0.writer().as_ref(), stream.get_ref().1);
         let (peer_addr, local_addr) = (socket.peer_addr()?, socket.local_addr()?);
         let role = tls::peer_role(session);
         let (sender, receiver) = halves::split(stream);

@@ -18,7 +18,7 @@ use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio_rustls::TlsStream;
 
 use crate::frame::{self, DEFAULT_FRAME_LIMIT, Deframer};
-use crate::read_ahead::ReadAhead;
+use crate::read_ahead::Socket;
 use crate::{Error, Frame, socket};
 
 /// How many queued frames are offered to TLS at once.
@@ -26,17 +26,17 @@ const GATHER_MAX: usize = 256;
 
 /// The TLS session that both halves share. Its lock is never held across an await.
 #[derive(Clone)]
-pub(crate) struct Stream(Arc<Mutex<TlsStream<ReadAhead>>>);
+pub(crate) struct Stream(Arc<Mutex<TlsStream<Socket>>>);
 
 impl Stream {
     /// Ends both directions now, waking any task that waits on either.
     pub fn abort(&self) {
         // This fails only if the connection has already ended.
-        let _ = SockRef::from(self.0.lock().get_ref().0.socket()).shutdown(Shutdown::Both);
+        let _ = SockRef::from(self.0.lock().get_ref().0.writer().as_ref()).shutdown(Shutdown::Both);
     }
 
     pub fn least_round_trip(&self) -> Option<Duration> {
-        socket::least_round_trip(self.0.lock().get_ref().0.socket())
+        socket::least_round_trip(self.0.lock().get_ref().0.writer().as_ref())
     }
 
     async fn write(&self, slices: &[IoSlice<'_>]) -> Result<usize, Error> {
@@ -47,7 +47,7 @@ impl Stream {
     }
 }
 
-pub(crate) fn split(tls: TlsStream<ReadAhead>) -> (Sender, Receiver) {
+pub(crate) fn split(tls: TlsStream<Socket>) -> (Sender, Receiver) {
     let stream = Stream(Arc::new(Mutex::new(tls)));
     let receiver =
         Receiver { stream: stream.clone(), deframer: Deframer::new(DEFAULT_FRAME_LIMIT) };

@@ -37,7 +37,7 @@ async fn dial(addr: &str, access: &Access, service: Service) -> Result<Connectio
         .map_err(|cause| Error::Unreachable { addr: addr.into(), cause })?;
     socket::tune(&socket, socket::SILENCE_MAX)?;
     let connector = TlsConnector::from(access.tls.dialer.clone());
-    let mut stream = connector.connect(tls::cluster_name(), ReadAhead::new(socket)).await?;
+    let mut stream = connector.connect(tls::cluster_name(), ReadAhead::of(socket)).await?;
     stream.write_all(&greeting::request(service)).await?;
     stream.flush().await?;
     let mut answer = Greeting::default();
@@ -50,7 +50,7 @@ async fn dial(addr: &str, access: &Access, service: Service) -> Result<Connectio
 pub(crate) async fn admit(socket: TcpStream, access: &Access) -> Result<Connection, Error> {
     socket::tune(&socket, socket::SILENCE_MAX)?;
     let mut stream =
-        TlsAcceptor::from(access.tls.acceptor.clone()).accept(ReadAhead::new(socket)).await?;
+        TlsAcceptor::from(access.tls.acceptor.clone()).accept(ReadAhead::of(socket)).await?;
     let mut request = Greeting::default();
     stream.read_exact(&mut request).await?;
     let verdict = greeting::judge(&request, tls::peer_role(stream.get_ref().1), &Service::ALL);

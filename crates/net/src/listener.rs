@@ -1,6 +1,6 @@
 //! Accepting connections without letting one dialer hold up the others.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
@@ -12,7 +12,7 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use crate::{Access, CONNECT_TIMEOUT, Connection, Error, Role, handshake, socket};
 
-/// More than the largest cluster. At the cap the oldest handshake makes way, so that strangers
+/// This is more than the largest cluster. A handshake is dropped once so many have begun after it, so that strangers
 /// who connect and say nothing cannot lock anyone out.
 const HANDSHAKES_MAX: usize = 16_384;
 const ADMITTED_MAX: usize = 1024;
@@ -86,27 +86,36 @@ async fn listen_when_free(addr: SocketAddr) -> io::Result<std::net::TcpListener>
 }
 
 async fn serve(listener: TcpListener, access: Access, queue: mpsc::Sender<Connection>) {
-    let mut handshakes = Handshakes::default();
-    let mut failing = false;
+    // The set ends the handshakes when the listener goes. The queue has them oldest first.
+    let (mut handshakes, mut by_age) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
+    let mut is_failing = false;
     loop {
-        tokio::select! {
+        let accepted = tokio::select! {
             () = queue.closed() => return,
-            Some(Ok(number)) = handshakes.tasks.join_next() => {
-                handshakes.by_age.remove(&number);
+            Some(_) = handshakes.join_next() => continue,
+            accepted = listener.accept() => accepted,
+        };
+        while by_age.pop_front_if(|oldest| oldest.is_finished()).is_some() {}
+        if accepted.is_err() || by_age.len() >= HANDSHAKES_MAX {
+            tracing::debug!("dropping the oldest unfinished handshake to make room");
+            by_age.pop_front().inspect(AbortHandle::abort);
+        }
+        let was_failing = std::mem::replace(&mut is_failing, accepted.is_err());
+        match accepted {
+            Ok((socket, peer)) => {
+                by_age.push_back(handshakes.spawn(admit(
+                    socket,
+                    peer,
+                    access.clone(),
+                    queue.clone(),
+                )));
             }
-            accepted = listener.accept() => match accepted {
-                Ok((socket, peer)) => {
-                    failing = false;
-                    handshakes.start(admit(socket, peer, access.clone(), queue.clone()));
+            Err(error) => {
+                if !was_failing {
+                    tracing::warn!(%error, "cannot accept connections; raise `ulimit -n`");
                 }
-                Err(error) => {
-                    if !std::mem::replace(&mut failing, true) {
-                        tracing::warn!(%error, "cannot accept connections; raise `ulimit -n`");
-                    }
-                    handshakes.drop_oldest();
-                    tokio::time::sleep(RETRY_DELAY).await;
-                }
-            },
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
         }
     }
 }
@@ -121,34 +130,5 @@ async fn admit(
     match outcome.unwrap_or(Err(Error::TimedOut(CONNECT_TIMEOUT))) {
         Ok(connection) => drop(queue.send(connection).await),
         Err(error) => error.log_refusal(peer),
-    }
-}
-
-#[derive(Default)]
-struct Handshakes {
-    tasks: JoinSet<u64>,
-    by_age: BTreeMap<u64, AbortHandle>,
-    started: u64,
-}
-
-impl Handshakes {
-    fn start(&mut self, handshake: impl Future<Output = ()> + Send + 'static) {
-        if self.by_age.len() >= HANDSHAKES_MAX {
-            self.drop_oldest();
-        }
-        self.started += 1;
-        let number = self.started;
-        let task = self.tasks.spawn(async move {
-            handshake.await;
-            number
-        });
-        self.by_age.insert(number, task);
-    }
-
-    fn drop_oldest(&mut self) {
-        if let Some((_, task)) = self.by_age.pop_first() {
-            tracing::debug!("dropped the oldest unfinished handshake to make room");
-            task.abort();
-        }
     }
 }

@@ -4,38 +4,33 @@
 //! checkpoint. The buffer here grows only while reads fill it, so the thousands of connections
 //! that carry short messages hold almost nothing.
 
-use std::io::{self, IoSlice};
+use std::io;
+use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, Join, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
+const BUFFER_BYTES_MIN: usize = 4 << 10;
 /// More would no longer stay in a core's cache between being read and being decrypted.
 const BUFFER_BYTES_MAX: usize = 256 << 10;
 
+/// A socket that is read ahead.
+pub(crate) type Socket = Join<ReadAhead, OwnedWriteHalf>;
+
 pub(crate) struct ReadAhead {
-    socket: TcpStream,
+    socket: OwnedReadHalf,
     buffer: Vec<u8>,
     /// The part of `buffer` that has been received and not yet taken.
-    unread: std::ops::Range<usize>,
-    /// How much the next read of the socket asks for, if that is more than the caller does.
-    next_read_bytes: usize,
+    unread: Range<usize>,
 }
 
 impl ReadAhead {
-    pub fn new(socket: TcpStream) -> Self {
-        Self { socket, buffer: Vec::new(), unread: 0..0, next_read_bytes: 0 }
-    }
-
-    pub fn socket(&self) -> &TcpStream {
-        &self.socket
-    }
-
-    fn note_read(&mut self, asked: usize, got: usize) {
-        if got == asked {
-            self.next_read_bytes = (4 * asked).min(BUFFER_BYTES_MAX);
-        }
+    pub fn of(socket: TcpStream) -> Socket {
+        let (socket, writer) = socket.into_split();
+        tokio::io::join(Self { socket, buffer: vec![0; BUFFER_BYTES_MIN], unread: 0..0 }, writer)
     }
 }
 
@@ -45,53 +40,18 @@ impl AsyncRead for ReadAhead {
         cx: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let this = self.get_mut();
-        if this.unread.is_empty() {
-            let room = into.remaining();
-            if this.next_read_bytes <= room {
-                ready!(Pin::new(&mut this.socket).poll_read(cx, into))?;
-                this.note_read(room, room - into.remaining());
-                return Poll::Ready(Ok(()));
+        let Self { socket, buffer, unread } = self.get_mut();
+        if unread.start == unread.end {
+            if unread.end == buffer.len() {
+                buffer.resize((4 * buffer.len()).min(BUFFER_BYTES_MAX), 0);
             }
-            this.buffer.resize(this.next_read_bytes, 0);
-            let mut buffer = ReadBuf::new(&mut this.buffer);
-            ready!(Pin::new(&mut this.socket).poll_read(cx, &mut buffer))?;
-            this.unread = 0..buffer.filled().len();
-            this.note_read(this.next_read_bytes, this.unread.len());
+            let mut buffer = ReadBuf::new(buffer);
+            ready!(Pin::new(socket).poll_read(cx, &mut buffer))?;
+            *unread = 0..buffer.filled().len();
         }
-        let count = into.remaining().min(this.unread.len());
-        into.put_slice(&this.buffer[this.unread.start..][..count]);
-        this.unread.start += count;
+        let count = into.remaining().min(unread.len());
+        into.put_slice(&buffer[unread.start..][..count]);
+        unread.start += count;
         Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncWrite for ReadAhead {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
     }
 }

@@ -48,4 +48,3 @@ pub(crate) fn run(Args { job, follow }: Args, context: &Context) -> Result<()> {
         std::thread::sleep(POLL);
     }
 }
-

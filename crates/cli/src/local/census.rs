@@ -23,7 +23,11 @@ const REAPING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The same process as it is now, unless it is gone. An id and a start time name a process for ever.
 fn again(row: &Stat) -> Option<Stat> {
-    procfs::process::Process::new(row.pid).ok()?.stat().ok().filter(|now| now.starttime == row.starttime)
+    procfs::process::Process::new(row.pid)
+        .ok()?
+        .stat()
+        .ok()
+        .filter(|now| now.starttime == row.starttime)
 }
 
 fn is_alive(row: &Stat) -> bool {
@@ -158,7 +162,12 @@ impl Census {
         let node = self.processes.iter().find(is_parent)?;
         let [.., subcommand, name] = &words(row)[..] else { return None };
         let index = name.rsplit_once('/')?.1.parse().ok().filter(|_| subcommand == "worker")?;
-        Some(Process { role: Role::Worker, pid: row.pid as u32, index: Some(index), ..node.clone() })
+        Some(Process {
+            role: Role::Worker,
+            pid: row.pid as u32,
+            index: Some(index),
+            ..node.clone()
+        })
     }
 
     /// In a container, the same path can be another cluster's folder.

@@ -4,14 +4,14 @@
 //! one at a time, and to the next only when that one refuses or is slow to reply.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use stencil_net::{Access, Connection, Service, connect_within};
+use stencil_net::{Access, Connection, Error as NetError, Service, connect_within};
 use stencil_protocol::client::{Refusal, Reply, Request, RetryKey};
-use tokio::sync::{Semaphore, mpsc};
-use tokio::task::JoinSet;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{Error, Result};
@@ -38,39 +38,38 @@ pub(super) struct Controllers {
     addresses: Mutex<BTreeSet<String>>,
 }
 
-/// One request's search for the leader.
-struct Search {
-    controllers: Arc<Controllers>,
+/// One request's search for the leader. All its attempts run in the task that waits for the answer,
+/// so none can send the request after that task has given its verdict.
+struct Search<'a> {
+    controllers: &'a Controllers,
     request: Request,
     /// Held from sending to one controller until it replies or its time is up. Closed at the end.
     turn: Semaphore,
-    news: mpsc::Sender<News>,
-    /// The controllers to which every dial has failed, and since when.
-    unreachable: Mutex<BTreeMap<String, Instant>>,
+    tally: Mutex<Tally>,
 }
 
-enum News {
-    /// A sending is about to leave, or `Withheld` follows.
-    Sending,
-    /// The sending did not leave after all.
-    Withheld,
-    NotLeader(Option<String>),
-    Answered(Box<Answer>),
-    /// No connection was made.
-    Unreachable(String, stencil_net::Error),
-    /// A sending got no reply, and never will.
-    Lost(String),
-}
-
-/// What has become of a request's sendings.
+/// What has become of a request's attempts.
 #[derive(Default)]
 struct Tally {
+    /// How many controllers have been sent the request, and may yet reply.
     in_flight: usize,
-    /// Why some sending may have been applied.
+    /// Why the request may have been applied.
     doubt: Option<String>,
+    /// The latest reply of a controller that does not lead.
     refusal: Option<Refusal>,
-    unreachable: Option<String>,
+    /// Why the latest dial failed.
+    dial_failure: Option<String>,
+    /// The controllers to which every dial has failed, and since when.
+    unreachable: BTreeMap<String, Instant>,
+    /// The controllers of another cluster, or of another release.
     misconfigured: BTreeSet<String>,
+}
+
+/// The next attempt to reach one controller.
+struct Target {
+    address: String,
+    pause: Duration,
+    connect_max: Duration,
 }
 
 impl Controllers {
@@ -91,97 +90,88 @@ impl Controllers {
         self.addresses.lock().insert(address)
     }
 
-    pub async fn dial(&self, to: &str, limit: Duration) -> Result<Connection, stencil_net::Error> {
+    pub async fn dial(&self, to: &str, limit: Duration) -> Result<Connection, NetError> {
         connect_within(to, &self.access, Service::Client, limit).await
     }
 
     /// Sends `request` until a leader answers or `timeout` runs out. With `was_sent`, it is in
     /// doubt from the start.
     pub async fn ask(
-        self: Arc<Self>,
+        &self,
         request: Request,
         was_sent: bool,
         timeout: Option<Duration>,
     ) -> Result<Answer> {
-        let (news, mut inbox) = mpsc::channel(16);
-        let search = Search {
-            controllers: self.clone(),
-            request,
-            turn: Semaphore::new(1),
-            news,
-            unreachable: Mutex::default(),
-        };
-        let search = Arc::new(search);
         let doubt = was_sent.then(|| "it was sent before, and no leader answers now".to_owned());
-        let mut tally = Tally { doubt, ..Tally::default() };
-        let (mut dialled, mut tasks) = (BTreeSet::new(), JoinSet::new());
+        let tally = Mutex::new(Tally { doubt, ..Tally::default() });
+        let search = Search { controllers: self, request, turn: Semaphore::new(1), tally };
+        let (mut dialled, mut attempts) = (BTreeSet::new(), FuturesUnordered::new());
         let mut deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
-        loop {
+        while !search.turn.is_closed() || search.tally.lock().in_flight > 0 {
             for address in self.addresses().into_iter().filter(|to| dialled.insert(to.clone())) {
-                tasks.spawn(search.clone().keep_trying(address));
+                let first = Target { address, pause: Duration::ZERO, connect_max: CONNECT_MIN };
+                attempts.push(search.attempt(first));
             }
-            let news = match deadline {
-                Some(deadline) => timeout_at(deadline, inbox.recv()).await.ok().flatten(),
-                None => inbox.recv().await,
+            let outcome = match deadline {
+                Some(deadline) => timeout_at(deadline, attempts.next()).await.ok().flatten(),
+                None => attempts.next().await,
             };
-            match news {
-                Some(News::Answered(answer)) => match *answer {
-                    // A leader's refusal is the reply to every sending under that key.
-                    (Reply::Refused(refusal), _) => return Err(refusal.into()),
-                    answer => return Ok(answer),
-                },
-                Some(news) => tally.add(news, &self),
+            match outcome {
+                // A leader's refusal is the reply to every sending under that key.
+                Some(Ok((Reply::Refused(refusal), _))) => return Err(refusal.into()),
+                Some(Ok(answer)) => return Ok(answer),
+                Some(Err(again)) => attempts.push(search.attempt(again)),
                 None if search.turn.is_closed() => break,
                 None => {
                     search.turn.close();
                     deadline = Some(Instant::now() + GRACE);
                 }
             }
-            if tally.misconfigured == dialled {
+            if search.tally.lock().misconfigured == dialled {
                 search.turn.close();
             }
-            if search.turn.is_closed() && tally.in_flight == 0 && inbox.is_empty() {
-                break;
-            }
         }
-        Err(tally.verdict(retry_key(&search.request), &dialled))
+        drop(attempts);
+        Err(search.tally.into_inner().verdict(retry_key(&search.request), &dialled))
     }
 }
 
-impl Search {
-    async fn keep_trying(self: Arc<Self>, address: String) {
-        let mut limit = CONNECT_MIN;
-        while !self.turn.is_closed() {
-            let began = Instant::now();
-            match self.controllers.dial(&address, limit).await {
-                Ok(connection) => {
-                    self.unreachable.lock().remove(&address);
-                    self.send(connection, &address).await;
-                }
-                Err(error) => {
-                    self.unreachable.lock().entry(address.clone()).or_insert(began);
-                    if matches!(error, stencil_net::Error::TimedOut(_)) {
-                        limit = STEP_MAX.min(limit * 2);
-                    }
-                    self.tell(News::Unreachable(address.clone(), error)).await;
+impl Search<'_> {
+    /// Dials one controller, and asks it. Returns the leader's answer, or else how to try again.
+    async fn attempt(&self, mut target: Target) -> Result<Answer, Target> {
+        if !target.pause.is_zero() {
+            sleep(target.pause).await;
+        }
+        let (address, began) = (&target.address, Instant::now());
+        match self.controllers.dial(address, target.connect_max).await {
+            Ok(connection) => {
+                self.tally.lock().unreachable.remove(address);
+                if let Some(answer) = self.send(connection, address).await {
+                    return Ok(answer);
                 }
             }
-            sleep(RETRY).await;
+            Err(error) => {
+                if matches!(error, NetError::TimedOut(_)) {
+                    target.connect_max = STEP_MAX.min(target.connect_max * 2);
+                }
+                let mut tally = self.tally.lock();
+                tally.unreachable.entry(address.clone()).or_insert(began);
+                tally.misconfigured.extend(error.is_misconfiguration().then(|| address.clone()));
+                tally.dial_failure = Some(error.to_string());
+            }
         }
+        Err(Target { pause: RETRY, ..target })
     }
 
-    async fn send(&self, mut connection: Connection, address: &str) {
-        let Ok(turn) = self.turn.acquire().await else { return };
-        // Telling first, and looking second, means that no sending can leave after the verdict.
-        self.tell(News::Sending).await;
-        if self.turn.is_closed() {
-            return self.tell(News::Withheld).await;
-        }
+    /// Sends the request when its turn comes. Returns the reply, if that is a leader's.
+    async fn send(&self, mut connection: Connection, address: &str) -> Option<Answer> {
+        let turn = self.turn.acquire().await.ok()?;
+        self.tally.lock().in_flight += 1;
         let reply = {
             let mut exchange = std::pin::pin!(async {
                 connection.send(&self.request).await?;
                 let reply = timeout(STEP_MAX, connection.recv()).await;
-                reply.map_err(|_| stencil_net::Error::TimedOut(STEP_MAX))?
+                reply.map_err(|_| NetError::TimedOut(STEP_MAX))?
             });
             match timeout(TURN, &mut exchange).await {
                 Ok(reply) => reply,
@@ -191,60 +181,34 @@ impl Search {
                 }
             }
         };
-        let news = match reply {
+        self.tally.lock().in_flight -= 1;
+        match reply {
             Ok(Reply::Refused(Refusal::NotLeader(hint))) => {
-                if let Some(leader) = hint.clone().filter(|leader| self.is_out_of_reach(leader)) {
-                    let _ = timeout(TURN, connection.send(&Request::CannotReach { leader })).await;
-                }
-                News::NotLeader(hint)
+                self.controllers.addresses.lock().extend(hint.clone());
+                self.tally.lock().refusal = Some(Refusal::NotLeader(hint.clone()));
+                let leader = hint.filter(|leader| self.is_out_of_reach(leader))?;
+                let _ = timeout(TURN, connection.send(&Request::CannotReach { leader })).await;
             }
-            Ok(reply) => {
-                self.turn.close();
-                News::Answered(Box::new((reply, connection)))
+            Ok(reply) => return Some((reply, connection)),
+            Err(error) => {
+                self.tally.lock().doubt = Some(format!("{address} did not reply: {error}"))
             }
-            Err(error) => News::Lost(format!("{address} did not reply: {error}")),
-        };
-        self.tell(news).await;
+        }
+        None
     }
 
     fn is_out_of_reach(&self, address: &str) -> bool {
-        self.unreachable.lock().get(address).is_some_and(|since| since.elapsed() >= COMPLAINT_DELAY)
-    }
-
-    async fn tell(&self, news: News) {
-        if self.news.send(news).await.is_err() {
-            self.turn.close();
-        }
+        let since = self.tally.lock().unreachable.get(address).copied();
+        since.is_some_and(|since| since.elapsed() >= COMPLAINT_DELAY)
     }
 }
 
 impl Tally {
-    fn add(&mut self, news: News, controllers: &Controllers) {
-        match news {
-            News::Sending => self.in_flight += 1,
-            News::Withheld | News::Answered(_) => self.in_flight -= 1,
-            News::NotLeader(hint) => {
-                self.in_flight -= 1;
-                controllers.addresses.lock().extend(hint.clone());
-                self.refusal = Some(Refusal::NotLeader(hint));
-            }
-            News::Lost(why) => {
-                self.in_flight -= 1;
-                self.doubt = Some(why);
-            }
-            News::Unreachable(address, error) => {
-                if error.is_misconfiguration() {
-                    self.misconfigured.insert(address);
-                }
-                self.unreachable = Some(error.to_string());
-            }
-        }
-    }
-
+    /// The error for a request that no leader has answered. It is unknown if it may have been applied.
     fn verdict(self, key: Option<RetryKey>, dialled: &BTreeSet<String>) -> Error {
         let unanswered = (self.in_flight > 0).then(|| "a controller has not replied".to_owned());
         let doubt = self.doubt.or(unanswered);
-        match (key, doubt, self.refusal, self.unreachable) {
+        match (key, doubt, self.refusal, self.dial_failure) {
             (Some(key), Some(why), ..) => Error::Unknown { key, why },
             (_, _, Some(refusal), _) => refusal.into(),
             (.., Some(why)) if self.misconfigured == *dialled => Error::Misconfigured(why),

@@ -141,13 +141,13 @@ impl Link {
 
     async fn reconnect(
         &self,
-        controllers: &Arc<Controllers>,
+        controllers: &Controllers,
         open: &Request,
         job: JobId,
     ) -> Result<(Connection, Timeouts), End> {
         let mut timeout = Some(LEADERLESS_NOTICE);
         loop {
-            match controllers.clone().ask(open.clone(), true, timeout).await {
+            match controllers.ask(open.clone(), true, timeout).await {
                 Ok((Reply::Opened(opened), connection)) if opened.job == job => {
                     if timeout.is_none() {
                         self.monitor.notify("a controller leads again".into());

@@ -223,7 +223,8 @@ impl Cluster {
     }
 
     fn ask(&self, request: Request, was_sent: bool, timeout: Option<Duration>) -> Result<Answer> {
-        self.block_on(self.controllers.clone().ask(request, was_sent, timeout))?
+        let controllers = self.controllers.clone();
+        self.block_on(async move { controllers.ask(request, was_sent, timeout).await })?
     }
 
     /// Runs `work` in the background and waits for it, unless interrupted, which cancels it.

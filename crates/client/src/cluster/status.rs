@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{Reply, Request};
 use stencil_protocol::status::{ClusterStatus, DrainState, JobStatus, Process};
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::leader::{Controllers, RETRY};
@@ -61,23 +61,14 @@ pub(super) async fn gather(
 ) -> Result<Status> {
     let start = Instant::now();
     loop {
-        let mut tasks = JoinSet::new();
-        for address in controllers.addresses() {
-            let controllers = controllers.clone();
-            tasks.spawn(async move { (view_of(&controllers, &address).await, address) });
-        }
-        let mut results = tasks.join_all().await;
-        results.sort_by(|a, b| a.1.cmp(&b.1));
-        let (mut views, mut silent, mut errors) = (Vec::new(), Vec::new(), Vec::new());
-        for (result, address) in results {
-            match result {
-                Ok(view) => views.push(view),
-                Err(error) => {
-                    silent.push(address);
-                    errors.push(error);
-                }
-            }
-        }
+        let addresses = controllers.addresses();
+        let results = join_all(addresses.iter().map(|to| view_of(&controllers, to))).await;
+        let failed = addresses
+            .iter()
+            .zip(&results)
+            .filter_map(|(to, it)| Some((to.clone(), it.as_ref().err()?)));
+        let (silent, errors): (Vec<_>, Vec<_>) = failed.unzip();
+        let views: Vec<_> = results.iter().flatten().collect();
         // The leader may have replaced a controller since the addresses were written down.
         let has_answered = |leader: &String| views.iter().any(|v| v.controller.address == *leader);
         let mut unasked =
@@ -85,21 +76,18 @@ pub(super) async fn gather(
         if unasked.any(|leader| controllers.learn(leader)) {
             continue;
         }
-        if let Some(status) = merge(views, silent) {
-            if status.leader.is_some() || !wants_leader || start.elapsed() >= timeout {
+        let is_late = start.elapsed() >= timeout;
+        let why = errors.first().map_or("none is listed".into(), ToString::to_string);
+        match merge(views, silent) {
+            Some(status) if status.leader.is_some() || !wants_leader || is_late => {
                 return Ok(status);
             }
-            sleep(RETRY).await;
-            continue;
+            None if errors.iter().all(|it| it.is_misconfiguration()) => {
+                return Err(Error::Misconfigured(why));
+            }
+            None if is_late => return Err(Error::Unreachable(why)),
+            _ => sleep(RETRY).await,
         }
-        let why = errors.first().map_or("none is listed".into(), ToString::to_string);
-        if errors.iter().all(stencil_net::Error::is_misconfiguration) {
-            return Err(Error::Misconfigured(why));
-        }
-        if start.elapsed() >= timeout {
-            return Err(Error::Unreachable(why));
-        }
-        sleep(RETRY).await;
     }
 }
 
@@ -118,7 +106,7 @@ async fn view_of(
 }
 
 /// Believes the leader that most controllers point to, since a deposed one may not know it yet.
-fn merge(mut views: Vec<ClusterStatus>, silent: Vec<String>) -> Option<Status> {
+fn merge(mut views: Vec<&ClusterStatus>, silent: Vec<String>) -> Option<Status> {
     // One controller may have answered under two names.
     views.sort_by(|a, b| a.controller.address.cmp(&b.controller.address));
     views.dedup_by(|a, b| a.controller.address == b.controller.address);
@@ -128,13 +116,13 @@ fn merge(mut views: Vec<ClusterStatus>, silent: Vec<String>) -> Option<Status> {
     let best =
         views.iter().max_by_key(|view| (view.controller.leader, followers(&view.controller)))?;
     let leader = best.controller.leader.then(|| best.controller.address.clone());
-    let controller = |view: &ClusterStatus| Process {
+    let controller = |view: &&ClusterStatus| Process {
         leader: leader.as_ref() == Some(&view.controller.address),
         ..view.controller.clone()
     };
     let processes = views.iter().map(controller).chain(best.processes.iter().cloned()).collect();
     let waits =
-        |view: &ClusterStatus| Some((view.controller.address.clone(), view.waiting.clone()?));
+        |view: &&ClusterStatus| Some((view.controller.address.clone(), view.waiting.clone()?));
     let leading = Some(best).filter(|view| view.controller.leader);
     Some(Status {
         leader_cpu: leader.as_ref().map(|_| Duration::from_millis(best.cpu_ms)),
