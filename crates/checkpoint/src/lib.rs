@@ -13,6 +13,7 @@ mod copysets;
 mod disk;
 pub mod export;
 #[cfg(any(test, fuzzing))]
+#[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
 mod inventory;
 mod manifest;

@@ -20,6 +20,7 @@ mod compaction;
 mod config;
 mod error;
 #[cfg(any(test, fuzzing))]
+#[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
 mod leadership;
 mod leadership_transfer;

@@ -21,6 +21,7 @@ mod connection;
 mod error;
 mod frame;
 #[cfg(any(test, fuzzing))]
+#[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
 mod greeting;
 mod halves;

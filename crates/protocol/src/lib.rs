@@ -10,6 +10,7 @@ pub mod client;
 mod core_time;
 pub mod export;
 #[cfg(any(test, fuzzing))]
+#[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
 mod grain;
 mod ids;

@@ -4,6 +4,7 @@ mod context;
 mod core;
 mod frame;
 #[cfg(any(test, fuzzing))]
+#[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
 mod inbox;
 mod kernel_history;
