@@ -8,6 +8,7 @@ import pytest
 from support import HERE
 
 import stencil
+from stencil._capture import origin
 from stencil._shipping import snapshots
 
 HELPER = """
@@ -63,3 +64,11 @@ def test_code_from_another_python_is_refused(monkeypatch):
     with refusal, stencil.Job(reference=True) as job:
         job.graph(1)
         job.launch(print)
+
+
+def test_a_package_that_pip_has_put_in_any_folder_is_not_the_users(tmp_path, monkeypatch):
+    (tmp_path / "theirs-1.0.dist-info").mkdir()
+    (tmp_path / "theirs-1.0.dist-info/RECORD").write_text("../../bin/x,,\ntheirs/core.py,,\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    assert not origin.is_users_file(str(tmp_path / "theirs/core.py"))
+    assert origin.is_users_file(str(tmp_path / "mine.py"))

@@ -5,6 +5,7 @@ import sys
 import sysconfig
 from collections.abc import Iterator
 from functools import cache
+from pathlib import Path
 from types import FrameType, ModuleType
 
 SHIPPED = "__stencil_shipped__"
@@ -19,7 +20,18 @@ _LIBRARIES = (sysconfig.get_path("stdlib") + os.sep, PACKAGE_FOLDER)
 @cache
 def is_users_file(path: str | None) -> bool:
     """Whether `path` is a file outside the standard library and the installed packages."""
-    return bool(path and not path.startswith((*_LIBRARIES, "<frozen")) and "-packages/" not in path)
+    if not path or path.startswith((*_LIBRARIES, "<frozen")) or "-packages/" in path:
+        return False
+    return all(_installed(it).isdisjoint((Path(path), *Path(path).parents)) for it in sys.path)
+
+
+@cache
+def _installed(folder: str) -> set[Path]:
+    """The packages and modules that pip has put in a folder of any name, as `--target` does."""
+    records = Path(folder).glob("*.dist-info/RECORD")
+    lines = (line for record in records for line in record.read_text().splitlines())
+    names = {line.partition(",")[0].partition("/")[0] for line in lines} - {"", ".."}
+    return {Path(folder, name).absolute() for name in names}
 
 
 def is_users(module: object) -> bool:
