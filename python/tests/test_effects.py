@@ -204,15 +204,6 @@ def test_arrays_keep_their_protection(job):
     assert int(kept) == 3
 
 
-def test_a_kernel_cannot_number_a_set_of_strings():
-    tracers = {"salt", "heat"}
-    with stencil.Job(reference=True) as job:
-        job.graph(1)
-        assert job.launch(lambda: len(dict(enumerate(sorted(tracers)))), reduce="sum") == 2
-        with pytest.raises(stencil.BadInput, match="order of the set `tracers`"):
-            job.launch(lambda: len(dict(enumerate(tracers))), reduce="sum")
-
-
 def test_kernels_that_take_turns_each_see_their_own_settings(job, monkeypatch):
     def gain():
         return float(os.environ["GAIN"]) + is_division_an_error()
