@@ -18,6 +18,7 @@ from stencil.fields import TiledField as TiledField
 from stencil.job import Job as Job
 from stencil.launches import halo as halo
 from stencil.launches import out as out
+from stencil.launches import padded as padded
 from stencil.launches import write as write
 from stencil.library import Library as Library
 from stencil.library import build as build
@@ -31,5 +32,7 @@ from stencil.task import Task as Task
 from stencil.topologies import Graph as Graph
 from stencil.topologies import Grid as Grid
 from stencil.topologies import Subset as Subset
+from stencil.values import Bins as Bins
 from stencil.values import Value as Value
 from stencil.values import Variable as Variable
+from stencil.values import Vector as Vector

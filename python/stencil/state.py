@@ -17,6 +17,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
+from stencil._capture.introspect import is_plain, root, slots
 from stencil._driver.core import JobCore
 from stencil._lints import edits
 from stencil._lints.carried import Surroundings
@@ -32,7 +33,6 @@ _COST_SHARE = 0.02
 # Exports hold these pickles, so the protocol must not follow Python's default.
 _PICKLE_PROTOCOL = 5
 _KEYS = (int, str, tuple)
-_PICKLING_HOOKS = ("__new__", "__reduce_ex__", "__reduce__", "__getstate__")
 
 
 class State(SimpleNamespace):
@@ -59,12 +59,8 @@ class State(SimpleNamespace):
 def _is_plain_object(item: Any) -> bool:
     """Whether its attributes are all that there is to it, as with most classes of a script."""
     kind = type(item)
-    return kind is SimpleNamespace or (
-        hasattr(item, "__dict__")
-        and not any(hasattr(base, "__slots__") for base in kind.__mro__)
-        and kind.__module__.partition(".")[0] != "stencil"
-        and all(getattr(kind, hook) is getattr(object, hook) for hook in _PICKLING_HOOKS)
-    )
+    has_only_a_dict = hasattr(item, "__dict__") and is_plain(kind) and not slots(kind)
+    return has_only_a_dict and kind.__module__.partition(".")[0] != "stencil"
 
 
 def _is_fixture(item: Any) -> bool:
@@ -145,15 +141,11 @@ def _restorable(
     return found
 
 
-def _owner(array: Any) -> Any:
-    return array.base if isinstance(array.base, np.ndarray) else array
-
-
 def _shares_memory(arrays: Iterable[Any]) -> set[int]:
     """The ids of those of `arrays` that share memory with another of them."""
     views = defaultdict(list)
     for array in arrays:
-        views[id(_owner(array))].append(array)
+        views[id(root(array))].append(array)
     shared = set()
     for group in views.values():
         spans = sorted((*np.lib.array_utils.byte_bounds(it), id(it)) for it in group if it.size)
@@ -189,7 +181,7 @@ class _Codec:
         if len(self._restorable) > len(self.holders):
             shared = around.reachable([state, *self.holders.values()])
             arrays = [it for it in self._restorable.values() if isinstance(it, np.ndarray)]
-            shared |= _shares_memory(arrays) | {id(it) for it in arrays if id(_owner(it)) in shared}
+            shared |= _shares_memory(arrays) | {id(it) for it in arrays if id(root(it)) in shared}
             self.holders |= {path: it for path, it in self._restorable.items() if id(it) in shared}
         inputs = [(f"state.{name}", it) for name, it in vars(state).items()] + around.inputs()
         self._inputs = edits.describe(inputs)

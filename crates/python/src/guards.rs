@@ -15,7 +15,7 @@ type Object<'py> = Bound<'py, PyAny>;
 type Held = Py<PyAny>;
 
 /// A list of guards, each with a subject that says what it guards.
-#[pyclass]
+#[pyclass(subclass)]
 #[derive(Default)]
 pub struct Guards {
     guards: Vec<(Held, Guard)>,
@@ -49,6 +49,7 @@ impl Guards {
         broken.map(|(subject, _)| subject).collect()
     }
 
+    /// Guards one entry of a dictionary, or its absence.
     fn entry(&mut self, scope: Bound<'_, PyDict>, key: Held) -> PyResult<()> {
         let value = scope.get_item(&key)?.map(Bound::unbind);
         let subject = scope.clone().into_any().unbind();
@@ -56,10 +57,12 @@ impl Guards {
         Ok(())
     }
 
+    /// Guards which keys a dictionary has.
     fn keys(&mut self, dict: Bound<'_, PyDict>) {
         self.add_dict(dict, None);
     }
 
+    /// Guards which objects a dictionary, list or set holds, and their order.
     fn items(&mut self, container: Object<'_>) -> PyResult<()> {
         if let Ok(dict) = container.cast::<PyDict>() {
             self.add_dict(dict.clone(), Some(dict.iter().map(|(_, v)| v.unbind()).collect()));
@@ -72,6 +75,7 @@ impl Guards {
         Ok(())
     }
 
+    /// Guards which object an attribute is, or with `by_value` that it stays equal.
     fn attribute(&mut self, owner: Object<'_>, name: &str, by_value: bool) {
         let name = PyString::intern(owner.py(), name);
         let value = owner.getattr(&name).ok().map(Bound::unbind);
@@ -79,10 +83,12 @@ impl Guards {
         self.guards.push((subject, Guard::Attribute { owner, name, value, by_value }));
     }
 
+    /// Guards a subject by a function, which must go on returning an equal value.
     fn returns(&mut self, subject: Held, function: Held, value: Held) {
         self.guards.push((subject, Guard::Returns { function, value }));
     }
 
+    /// Guards an array's bytes by their copy.
     fn memory(&mut self, subject: Held, memory: Py<Memory>) {
         self.guards.push((subject, Guard::Memory { memory }));
     }

@@ -12,7 +12,7 @@ _IDENTIFIER = re.compile(r"[^\W\d]\w*")
 _NAMES_A_VARIABLE = re.compile(r"(LOAD|STORE|DELETE)_(?:FAST|NAME|GLOBAL|DEREF|CLOSURE|FROM_DICT)")
 _OUTER_LOADS = {"LOAD_DEREF", "LOAD_GLOBAL", "LOAD_NAME"}
 _ATTRIBUTE_LOADS = {"LOAD_ATTR", "LOAD_METHOD"}
-_GLOBALS = {"LOAD_GLOBAL", "LOAD_NAME", "STORE_GLOBAL", "DELETE_GLOBAL"}
+_GLOBAL_READS = {"LOAD_GLOBAL", "LOAD_NAME", "DELETE_GLOBAL"}
 _SETTERS = {"setattr", "patch", "__dict__", "vars"}
 _CONSTANTS = {"LOAD_CONST", "LOAD_SMALL_INT"}
 _CALLS = {"PRECALL", "CALL"}
@@ -22,6 +22,10 @@ class Names(NamedTuple):
     """The names in one code object and in those nested in it."""
 
     globals: tuple[str, ...]
+    """The global variables that it reads or assigns, in order."""
+    globals_read: frozenset[str]
+    rebound: frozenset[str]
+    """The global and enclosing variables that it assigns."""
     words: frozenset[str]
     """Every name that it may read as an attribute, including the identifiers in its strings."""
     read: frozenset[str]
@@ -66,43 +70,30 @@ def _is_subscript(step: dis.Instruction) -> bool:
 @lru_cache(maxsize=8192)
 def names(code: CodeType) -> Names:
     """Reads the names out of `code`."""
-    outer, words, read, assigned, imports, reads_any = set(), set(), set(), set(), [], False
+    steps = [step for each in nested(code) for step in instructions(each)]
+
+    def named_by(*verbs: str) -> frozenset[str]:
+        return frozenset(step.argval for step in steps if step.opname in verbs)
+
+    words, assigned, imports, reads_any = set(), set(named_by("STORE_ATTR")), [], False
+    for at, step in enumerate(steps):
+        if step.opname == "IMPORT_NAME":
+            imports.append((step.argval, steps[at - 2].argval, steps[at - 1].argval or ()))
+        if step.opname == "MATCH_CLASS" and step.arg:
+            # Positional patterns read attributes that only the class names.
+            words.add("getattr")
+        if step.opcode in dis.hasname and step.opname != "STORE_ATTR":
+            words.update(step.argval.split("."))
+            if step.argval in ("environ", "environb", "getenv", "expandvars"):
+                reads_any |= not _is_literal_lookup(steps[at + 1 : at + 6])
     for each in nested(code):
-        steps = instructions(each)
-        for at, step in enumerate(steps):
-            if step.opname in _GLOBALS:
-                outer.add(step.argval)
-            if step.opname in _ATTRIBUTE_LOADS:
-                read.add(step.argval)
-            if step.opname == "IMPORT_NAME":
-                imports.append((step.argval, steps[at - 2].argval, steps[at - 1].argval or ()))
-            if step.opname == "MATCH_CLASS" and step.arg:
-                # Positional patterns read attributes that only the class names.
-                words.add("getattr")
-            if step.opname == "STORE_ATTR":
-                assigned.add(step.argval)
-            elif step.opcode in dis.hasname:
-                words.update(step.argval.split("."))
-                if step.argval in ("environ", "environb", "getenv", "expandvars"):
-                    reads_any |= not _is_literal_lookup(steps[at + 1 : at + 6])
         words.update(_identifiers(each.co_consts))
         if not _SETTERS.isdisjoint(each.co_names):
             assigned.update(_identifiers(each.co_consts))
-    sets = frozenset(words), frozenset(read), frozenset(assigned)
-    return Names(tuple(sorted(outer)), *sets, tuple(imports), reads_any)
-
-
-@lru_cache(maxsize=8192)
-def numbered(code: CodeType) -> frozenset[str]:
-    """The variables that `code` gives first to `enumerate` or `zip`, which rely on their order."""
-    found = set()
-    for each in nested(code):
-        steps = instructions(each)
-        for called, given, after in zip(steps, steps[1:], steps[2:], strict=False):
-            is_whole = given.opname in _OUTER_LOADS and after.opname not in _ATTRIBUTE_LOADS
-            if called.argval in ("enumerate", "zip") and is_whole:
-                found.add(given.argval)
-    return frozenset(found)
+    globals_read, stored = named_by(*_GLOBAL_READS), named_by("STORE_GLOBAL")
+    rebound = stored | (named_by("STORE_DEREF") & {*code.co_freevars})
+    sets = globals_read, rebound, frozenset(words), named_by(*_ATTRIBUTE_LOADS), frozenset(assigned)
+    return Names(tuple(sorted(globals_read | stored)), *sets, tuple(imports), reads_any)
 
 
 @lru_cache(maxsize=8192)

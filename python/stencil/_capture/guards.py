@@ -21,32 +21,13 @@ _memories: weakref.WeakValueDictionary[tuple[int, int], _native.Memory]
 _memories = weakref.WeakValueDictionary()
 
 
-class Guards:
-    """A set of guards, each on one object, its subject."""
-
-    def __init__(self) -> None:
-        self._native = native = _native.Guards()
-        self.hold = native.hold
-        """Whether nothing has changed."""
-        self.take_broken = native.take_broken
-        """Removes the guards that do not hold, and returns their subjects."""
-        self.entry = native.entry
-        """Guards one entry of a dictionary, or its absence."""
-        self.keys = native.keys
-        """Guards which keys a dictionary has."""
-        self.items = native.items
-        """Guards which objects a dictionary, list or set holds, and their order."""
-        self.returns = native.returns
-        """Guards a subject by a function, which must go on returning an equal value."""
-        self.memory = native.memory
-        """Guards an array's bytes by their copy, from `copy_of`."""
-        self.inline_state = native.inline_state
-        """Guards an object, such as a random generator, whose state lies in its C struct."""
+class Guards(_native.Guards):
+    """A set of guards, each on one object, its subject. The base class has the simple kinds."""
 
     def attributes(self, owner: object, *names: str) -> None:
         """Guards which objects some attributes are, or their absence."""
         for name in names:
-            self._native.attribute(owner, name, by_value=False)
+            self.attribute(owner, name, by_value=False)
 
     def function(self, function: FunctionType) -> None:
         """Guards a function, apart from its global variables."""
@@ -70,7 +51,7 @@ class Guards:
         """Guards an array's shape and type, which can be assigned."""
         self.attributes(array, "dtype")
         for name in ("shape", "strides"):
-            self._native.attribute(array, name, by_value=True)
+            self.attribute(array, name, by_value=True)
 
     def instance(self, thing: object, names: Iterable[str]) -> None:
         """Guards which attributes a plain object has, and the values of those in `names`."""

@@ -64,7 +64,8 @@ def _declare(things: Iterable[Any], module: str) -> None:
             _declare((thing.__self__, thing.__func__), module)
         else:
             if isinstance(thing, FunctionType):
-                _declare(_assigned(thing), thing.__globals__.get("__name__", ""))
+                rebound = code_names.names(thing.__code__).rebound
+                _declare(rebound, thing.__globals__.get("__name__", ""))
             elif isinstance(thing, ModuleType):
                 variables.add((thing.__name__, EVERY_VARIABLE))
             _remember(root(thing) if isinstance(thing, np.ndarray) else thing)
@@ -77,14 +78,3 @@ def _remember(thing: object) -> None:
             known[key] = weakref.ref(thing, lambda _: known.pop(key))
         except TypeError:
             known[key] = thing
-
-
-def _assigned(function: FunctionType) -> set[str]:
-    """The global and enclosing variables that `function` assigns."""
-    outer = function.__code__.co_freevars
-    return {
-        step.argval
-        for code in code_names.nested(function.__code__)
-        for step in code_names.instructions(code)
-        if step.opname == "STORE_GLOBAL" or (step.opname == "STORE_DEREF" and step.argval in outer)
-    }

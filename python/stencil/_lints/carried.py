@@ -54,11 +54,9 @@ def _uses(instruction: dis.Instruction) -> list[tuple[bool, str]]:
     return code_names.variables(instruction)
 
 
-@cache
 def globals_read(code: CodeType) -> frozenset[str]:
-    own = {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
-    uses = (use for instruction in code_names.instructions(code) for use in _uses(instruction))
-    return frozenset(name for is_read, name in uses if is_read and name not in own)
+    """The global variables that `code`, or a function in it, may read."""
+    return code_names.names(code).globals_read
 
 
 @cache

@@ -347,7 +347,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.guards.function(function)
         if code.co_qualname == "singledispatch.<locals>.wrapper":
             return restoring.single_dispatch, (vars(function)["registry"],)
-        _refuse_numbered_sets(function)
         names = code_names.names(code)
         self.reach.words |= names.words
         if names.reads_any_variable:
@@ -563,17 +562,6 @@ def _as_read(code: CodeType, name: str, variable: Any) -> Any:
     keys = code_names.literal_keys(code).get(name)
     value = introspect.read(variable) if type(variable) is CellType else variable
     return tuple(map(value.get, keys)) if keys and type(value) is dict else variable
-
-
-def _refuse_numbered_sets(function: FunctionType) -> None:
-    """The order of a set of strings differs from process to process."""
-    for name in sorted(code_names.numbered(function.__code__)):
-        value = introspect.read(introspect.cells(function).get(name, function.__globals__), name)
-        if isinstance(value, set | frozenset) and sum(type(each) is str for each in value) > 1:
-            raise TypeError(
-                f"it relies on the order of the set `{name}`, which is another in each process; "
-                "make it a tuple, or use sorted() here and in the driver"
-            )
 
 
 def _fortran_home(wrapped: Any) -> tuple[str, str] | None:
