@@ -9,7 +9,7 @@ from stencil import _native
 
 def main() -> int:
     """Runs the command line, and returns its exit code."""
-    # Python would only note the signal, and never get to act on it.
+    # Python's handler would never run, because the command stays in native code.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     os.environ.setdefault("STENCIL_PYTHON", sys.executable)
     return _native.main(sys.executable, ["stencil", *sys.argv[1:]])

@@ -225,7 +225,7 @@ class Launcher:
         self._known.clear()
 
     def after_skipping(self) -> Launcher:
-        """One that presumes nothing about what the job holds, for use after skipped steps."""
+        """A launcher that assumes nothing about what the job holds, for use after skipped steps."""
         launcher = Launcher(self._job)
         launcher._setups, launcher._shipper.setups = self._setups, self._shipper.setups
         return launcher

@@ -216,7 +216,8 @@ class _Codec:
                 arrays[id(item)] = item
             if id(item) in self._names:
                 return "declared", self._names[id(item)], type(item).__name__
-            # One that has been replaced by an equal one may itself have changed.
+            # The path must still lead to this object. One that was replaced there may have changed
+            # unnoticed.
             if (path := self._outside_paths.get(id(item))) and outside_now().get(path) is item:
                 return "outside", path, type(item).__name__
             if isinstance(item, Variable):

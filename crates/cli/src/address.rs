@@ -30,7 +30,8 @@ pub(crate) fn is_loopback(address: &str) -> bool {
 pub(crate) fn towards(controllers: &[String]) -> Result<IpAddr> {
     let routes = controllers.iter().filter_map(|to| route(preferred(to.to_socket_addrs().ok()?)?));
     let Some(address) = routes.min_by_key(IpAddr::is_loopback) else {
-        // Not bad input, since at boot it passes, and a service manager should try again.
+        // This is not reported as bad input, because it happens while a machine boots, and a
+        // service manager should then try again.
         return Err(Error::failed(format!(
             "there is no route to {}; check those names, or give --advertise",
             controllers.join(", ")

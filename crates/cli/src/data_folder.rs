@@ -10,7 +10,7 @@ use crate::{Error, Result, host};
 
 const IDENTITY_FILE: &str = "identity.json";
 
-/// Whose a data folder is.
+/// The cluster and the role that a data folder belongs to.
 #[derive(Serialize, Deserialize)]
 struct Identity {
     format: u32,

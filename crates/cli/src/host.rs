@@ -12,7 +12,7 @@ const STATE_PERCENT: u64 = 45;
 
 /// A killed process holds its ports and locks until the system has freed all its memory.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A shorter wait is not worth mentioning.
+/// The user is told about a wait once it has lasted this long.
 const RELEASE_NOTICE_DELAY: Duration = Duration::from_secs(1);
 
 /// Waits while `what` is held, in case its holder is a dying predecessor. A role that gave up at

@@ -10,7 +10,7 @@ use tracing_subscriber::{EnvFilter, fmt};
 
 use crate::{Result, folder};
 
-/// A longer file becomes the `.old` one.
+/// A log file that grows beyond this is renamed to `.old`, and a new one is begun.
 const FILE_BYTES_MAX: u64 = 32 << 20;
 const QUEUED_LINES_MAX: usize = 4096;
 

@@ -28,7 +28,7 @@ pub(crate) fn parse(args: Vec<OsString>) -> Result<CommandLine, clap::Error> {
     CommandLine::from_arg_matches(&command.try_get_matches_from(args)?)
 }
 
-/// Found by hand, since the file shapes the parser.
+/// Finds the config file without the parser, because the file supplies the parser's defaults.
 fn config_path(args: &[OsString]) -> Option<PathBuf> {
     let mut words = args.iter().take_while(|word| *word != "--");
     while let Some(word) = words.next() {

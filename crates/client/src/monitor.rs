@@ -19,7 +19,7 @@ pub struct Progress {
     pub expected: Option<Iteration>,
     /// The worker cores that the job holds, spares included; none in the reference run.
     pub cores: u32,
-    /// Whether this is the last word: the job has ended, or the driver has left it.
+    /// Whether there will be no more updates, because the job has ended or the driver has left it.
     pub ended: bool,
 }
 

@@ -23,12 +23,14 @@ pub use platform::Platform;
 pub use signature::{Argument, Signature};
 pub use view::{DTYPES, dtype_name};
 
-/// What the process that runs the kernels can do about trouble.
+/// The kind of process that runs the kernels, which decides how they are checked and how failures
+/// are handled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Role {
-    /// It is supervised, so ending it rolls the job back. Speed matters.
+    /// A worker. Its node supervises it, so ending the process rolls the job back. Checks are
+    /// sampled, for speed.
     Worker,
-    /// It is the driver's own process. Finding mistakes matters.
+    /// The driver's own process, in the reference run. Every task is checked.
     Reference,
     /// As `Reference`, but all tasks share the driver's own objects and one copy of each library.
     Serial,

@@ -26,7 +26,7 @@ const EXACT: &str = "sqrt fabs floor ceil trunc round lround llround rint lrint 
 const UNARY: &str = "exp exp2 exp10 expm1 log log2 log10 log1p sin cos tan asin acos atan sinh cosh \
     tanh asinh acosh atanh cbrt erf erfc tgamma lgamma j0 j1 y0 y1";
 const BINARY: &str = "pow atan2 hypot";
-/// The others, such as the complex functions, are built on these.
+/// Functions that are not sampled themselves, such as the complex ones, are built on these.
 const BASIC: &str = "exp log sin cos atan2 pow hypot";
 
 /// Facts about a machine, by a name that a person can read.

@@ -82,7 +82,8 @@ impl Error {
         )
     }
 
-    /// Logs why a dialer was dropped. One that merely went away, like a port probe, is no news.
+    /// Logs why a dialer was dropped. One that only disconnected, as a port scan does, is logged at
+    /// debug level.
     pub(crate) fn log_refusal(&self, peer: SocketAddr) {
         match self {
             Self::Closed | Self::Io(_) => tracing::debug!(%peer, error = %self, "a dialer left"),

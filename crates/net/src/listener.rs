@@ -17,7 +17,8 @@ use crate::{Access, CONNECT_TIMEOUT, Connection, Error, Role, handshake, socket}
 const HANDSHAKES_MAX: usize = 16_384;
 const ADMITTED_MAX: usize = 1024;
 const BIND_RETRIES: usize = 100;
-/// The rest after a failed bind or accept. The latter usually means that we are out of files.
+/// The pause after a failed bind or accept. The latter usually means that the process is out of
+/// files.
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 
 /// A port on which any [`Service`](crate::Service) can be opened. Dropping it stops listening.

@@ -63,7 +63,7 @@ impl Credentials {
     }
 }
 
-/// The curve is named because rcgen's default, P-384, makes a handshake many times dearer.
+/// The curve is named because rcgen's default, P-384, makes a handshake many times slower.
 fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -158,7 +158,8 @@ pub fn blocking<T: Send>(
 ) -> PyResult<T> {
     py.detach(call).map_err(|error| match error {
         client::Error::Interrupted => RAISED.take().unwrap_or(PyKeyboardInterrupt::new_err(())),
-        // Ctrl-C also reaches the reference run's host, whose death is then not the news.
+        // Ctrl-C also kills the reference run's host, so a pending interrupt is reported instead of
+        // that failure.
         _ => py.check_signals().err().unwrap_or(exception(error.exit(), error.to_string())),
     })
 }

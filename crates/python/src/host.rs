@@ -60,7 +60,7 @@ impl Host {
             _ = lifeline.read_to_end(&mut Vec::new());
             std::process::exit(0);
         });
-        // Where this is refused, the worker has said so already.
+        // If the system refuses the filter, the worker has already logged a warning.
         _ = stencil_forensics::tripwire::arm();
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! The client's job, call for call.
+//! The methods of the client's `Job`, for Python.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -43,7 +43,7 @@ impl Job {
     pub fn new(name: &str, mut job: client::Job) -> Self {
         job.set_interrupt(on_signal());
         let monitor = job.monitor();
-        // `_capture/log_records.py` reads the other end.
+        // Kernels' log records are written to this pipe, and `_capture/log_records.py` reads them.
         let pipe = std::env::var_os("STENCIL_LOG_PIPE");
         let records = pipe.and_then(|path| std::fs::File::options().write(true).open(path).ok());
         let bar = Some(deaf_to_interrupt(|| bar::follow(name, monitor.clone(), records)));
@@ -108,7 +108,7 @@ impl Job {
         Ok(self.driver()?.job.is_in_loop())
     }
 
-    /// Any thread may ask.
+    /// Unlike most methods, this may be called from any thread.
     fn committed(&self) -> u64 {
         self.monitor.progress().iterations.0
     }

@@ -84,6 +84,7 @@ def _handle(line: str) -> None:
         return
     record.pathname, record.module = record.filename, record.filename.removesuffix(".py")
     logger = logging.getLogger(record.name)
-    # A host makes lesser records only by the levels that the driver had at the launch.
+    # A host has already filtered records below WARNING, by the levels that the driver had at the
+    # launch.
     if record.levelno < logging.WARNING or logger.isEnabledFor(record.levelno):
         logger.handle(record)

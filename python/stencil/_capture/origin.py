@@ -66,7 +66,7 @@ def is_users_class(kind: type) -> bool:
 
 
 def _has_no_binary(kind: type) -> bool:
-    """Extension types often name a module that does not exist."""
+    """Whether `kind` is no extension type. Those often claim a module that does not exist."""
     return type(vars(kind).get("__new__")).__name__ != "builtin_function_or_method"
 
 

@@ -188,7 +188,7 @@ def _is_number(argument: Any) -> bool:
 
 
 if __name__ == "__main__":
-    # A kernel's process would take the exception for a failure of its own.
+    # Ctrl-C must end the run at once, since a kernel that got the exception would count as failed.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     planned = Plan(**json.loads(sys.argv.pop(1)))
     venue.recorder = lambda job: Recorder(planned, job)

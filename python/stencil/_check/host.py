@@ -48,7 +48,7 @@ def serve(host: _native.Host, printer: hosting.Labelled) -> None:
     while True:
         key, kernels.place, arguments, *_ = task = host.next()
         can_fork = False
-        # `answer` meets the same error, and reports it.
+        # If loading fails, `answer` gets the same error below, and reports it.
         with suppress(BaseException):
             kernels.load(key, arguments)
             can_fork = _threads() == threads

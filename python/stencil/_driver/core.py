@@ -21,7 +21,7 @@ class JobCore:
     _grids: list[Any]
     _outputs: list[Any]
     _tiles = 0
-    """In the grid that has most."""
+    """The number of tiles in the job's largest grid."""
 
     @property
     def partitions(self) -> list[int]:

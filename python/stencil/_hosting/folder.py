@@ -75,7 +75,7 @@ class WorkingDirectory:
                 self._relative_path = self._relative_path or os.fsdecode(details[0])
 
         def noting_stat(path: Any, **options: Any) -> os.stat_result:
-            """It raises no audit event, and `exists` hides its errors."""
+            """`os.stat` raises no audit event, and `os.path.exists` hides its errors."""
             note("open", (path,))
             return stat(path, **options)
 

@@ -160,7 +160,8 @@ class _Hasher(pickle.Pickler):
             if isinstance(item, np.ndarray):
                 self.reached.add(id(item.base))
         if datasets.is_read_on_demand(item):
-            # It stays exempt once it has been read, and alive so that no other object gets its id.
+            # The dataset stays exempt after it has been read. It is kept alive, so that no other
+            # object gets its id.
             self._on_demand[id(item)] = item
         if id(item) in self._declared or id(item) in self._on_demand:
             return id(item)
@@ -212,7 +213,8 @@ class _Hasher(pickle.Pickler):
         if isinstance(item, property):
             return item.fget
         if isinstance(item, types.GeneratorType):
-            # What its loops iterate over is out of sight, so only an idle one is unchanged.
+            # The iterators of a generator's loops cannot be inspected, so one that is suspended
+            # counts as changed.
             is_idle = inspect.getgeneratorstate(item) != inspect.GEN_SUSPENDED
             return inspect.getgeneratorstate(item) if is_idle else os.urandom(8)
         if isinstance(item, io.IOBase):

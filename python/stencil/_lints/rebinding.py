@@ -106,7 +106,8 @@ class Bindings:
     ) -> str | None:
         """Describes a change that the workers may skip, and how to do without it."""
         for place, before, now in itertools.chain(*map(_changes, self._at_breaks)):
-            # Had Python skipped making a new name, any use would fail. A new entry may be a cache.
+            # A new name is harmless, since plain Python would fail at its use if the line had been
+            # skipped. A new entry in a dictionary may be a cache.
             is_new = before is ABSENT and (place.name or not isinstance(now, Number | str))
             if is_new or is_safe(now) or (place.frame and is_temporary(place.frame, place.label)):
                 continue

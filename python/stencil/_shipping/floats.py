@@ -37,7 +37,7 @@ class Floats:
                 while at >= 0 and len(places) <= count:
                     places.append(at := image.find(old, at + 1))
                 if places.pop() >= 0 or len(places) != count:
-                    # Something else has the same bytes.
+                    # Something else in the pickle has the same bytes, so the place is ambiguous.
                     return None
                 for at in places:
                     copy[at : at + len(new)] = new

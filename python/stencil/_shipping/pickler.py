@@ -188,7 +188,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 self._seen[id(obj)] = self._guard_container(obj)
             return self._seen[id(obj)]
         if isinstance(obj, np.dtype | np.number | np.bool_):
-            # One that was restored from a restart point is a copy.
+            # Equal scalars are made one object, because one from a restart point is a copy.
             self.trace[-1] = self._scalars.setdefault(pickle.dumps(obj), obj)
             return self.trace[-1]
         return None
@@ -307,7 +307,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return parts
         digest, has_classes = self.digest(obj)
         self.compiled.append((obj, digest))
-        # It would keep an older copy of a class, whose instances are of another type.
+        # One that reaches a class is not kept, since it would hold an older copy of that class.
         return restoring.once, (None if has_classes else _no_data(digest), _Call(parts))
 
     def _array(self, array: Any) -> Any:

@@ -185,7 +185,8 @@ class Shipper:
                 self._held[key] = len(piece)
                 self._held_bytes += len(piece)
                 if key in self._discarded:
-                    # It was in use after all.
+                    # The last sweep discarded a piece that was still needed, so keep more next
+                    # time.
                     self._allowance = min(self._allowance + len(piece), _HELD_BYTES_MAX // 2)
         return hashes
 
@@ -249,7 +250,8 @@ def _add_facts(pickler: Pickler, words: set[str], setups: Sequence[Setup]) -> No
     source = tuple((file, *sorted(lines.items())) for file, lines in pickler.source.items())
     declared = tuple(pickler.scratch.values()), tuple(sorted(scratch.variables))
     keys = tuple(_key(at, *setup, pickler) for at, setup in enumerate(setups))
-    # The lines are no format strings, so they must not add to what the kernel can name.
+    # Source lines can look like format strings, and must not add to the names that the kernel
+    # reaches.
     pickler.reach = Reach()
     pickler.dump((source, tuple(pickler.modules.values()), *declared, keys))
     scratch.captured.update(pickler.scratch, (name for _, name in declared[1] if name in words))
@@ -300,7 +302,7 @@ def _pickle(name: str, roots: Any, reach: Reach, ship: Ship) -> _Pickled:
 
 
 def _why(error: Exception, pickler: Pickler) -> str:
-    # Stencil's own objects say what to do instead.
+    # Stencil's own objects refuse to be pickled with a message that already gives the fix.
     if str(error).startswith("it ") or not (name := pickler.unpicklable_variable()):
         return str(error)
     return (

@@ -1,4 +1,5 @@
-//! The subcommands. Each has a file with its options and a `run`, which close kin share.
+//! The subcommands. Each has a file with its options and its `run` function, and closely related
+//! ones share a file.
 
 mod bench;
 mod completions;

@@ -33,7 +33,7 @@ pub(crate) fn amount(text: &str) -> Result<f64, &'static str> {
     amount.ok_or("it must be a number from 0 to 1e9")
 }
 
-/// A machine alone means its first worker.
+/// Parses `MACHINE/INDEX`. A machine's name alone means its first worker.
 pub(super) fn worker_name(text: &str) -> Result<WorkerName, &'static str> {
     let (machine, index) = text.split_once('/').unwrap_or((text, "0"));
     let index =

@@ -29,7 +29,8 @@ impl KeyArg {
         let digest = blake3::hash(name.as_bytes());
         let key =
             RetryKey(u128::from_le_bytes(*digest.as_bytes().first_chunk().expect("32 bytes")));
-        // A key from outside may have been sent before, so no silence can mean "never applied".
+        // The user's own key may have been sent before, so the request cannot count as refused
+        // merely because nobody answers.
         let key = if self.key.is_some() { Key::Again(key) } else { Key::First(key) };
         let result = request(key).map_err(|error| match error {
             stencil_client::Error::Unknown { why, .. } => Error::unknown(format!(

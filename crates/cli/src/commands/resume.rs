@@ -65,8 +65,8 @@ pub(super) fn resume_from(
     Ok((name, iteration))
 }
 
-/// A damaged record fails the job. A driver that came after that would find the name free, and begin
-/// a new job from the start.
+/// Waits until the export's record has been read. A damaged record fails the job, and a driver that
+/// started after that would find the name free and begin a new job from the start.
 fn await_import(cluster: &Cluster, name: &str) -> Result<()> {
     for event in cluster.events(name, true) {
         match event?.kind {

@@ -55,7 +55,7 @@ pub(crate) struct Census {
     cluster: PathBuf,
     /// Its controllers, nodes and workers.
     pub processes: Vec<Process>,
-    /// Those, and everything that they started.
+    /// The same processes, and all their descendants.
     family: Vec<Stat>,
 }
 
@@ -66,7 +66,7 @@ impl Census {
             Self { cluster: cluster.unwrap_or_default(), processes: vec![], family: vec![] };
         let all = procfs::process::all_processes().into_iter().flatten();
         let mut table: Vec<_> = all.flat_map(|process| process?.stat()).filter(is_alive).collect();
-        // Parents first.
+        // Sorting by start time puts parents before their children.
         table.sort_by_key(|row| (row.starttime, row.pid));
         let mut pids = BTreeSet::new();
         for row in table {
@@ -108,7 +108,8 @@ impl Census {
     /// Kills them all and waits until they are gone. They need no warning, since whatever they have
     /// promised is on disk.
     pub fn end(mut self) -> Result<()> {
-        // A node can start a child between the count and its own death, and that child follows it.
+        // A node can start a child after the census and before it is killed, so the census is
+        // repeated until it is empty.
         while !self.family.is_empty() {
             self.family.iter().for_each(kill);
             self.outwait(DEATH_TIMEOUT, is_alive);

@@ -21,7 +21,7 @@ use crate::{Error, Exit, Program, Result, folder, host};
 const TIMEOUT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(10);
 const SPARE_FILES: u64 = 256;
-/// Where a process's last words go, such as why it could not start.
+/// The file for a process's standard error, which says why if it could not start.
 const STDERR_FILE: &str = "logs/stderr.out";
 const BANNER: &str = "--- started ---";
 
@@ -48,7 +48,7 @@ pub(crate) fn up(
     lifetime: Lifetime,
 ) -> Result<Up> {
     let cluster = folder::create(cluster)?;
-    // Two at once would each start what is missing.
+    // Without this lock, two `up` commands at once would each start the missing processes.
     let lock = File::open(&cluster).map_err(|error| folder::unwritable(&cluster, &error))?;
     let _ = lock.lock();
     let (mut layout, _ports) = match Layout::read(&cluster)? {
@@ -87,7 +87,8 @@ impl Startup<'_> {
         let (mut fewest, mut progressed) = (usize::MAX, Instant::now());
         loop {
             let round = Instant::now();
-            // Each round, since a process that was still dying at the last count may be gone now.
+            // This is done in each round, since a process that was still dying at the last census
+            // may be gone now.
             parts
                 .iter()
                 .filter(|part| !census.has(&part.name))
@@ -186,7 +187,8 @@ fn detach(command: &mut Command, lifetime: Lifetime, cpus: &[usize]) {
     cpus.iter().for_each(|&cpu| set.set(cpu));
     let signal = (lifetime == Lifetime::ThisThread).then_some(Signal::KILL);
     let prepare = move || {
-        // An empty set is refused, which changes nothing. After any refusal it is only slower.
+        // An empty set is refused, which leaves all CPUs allowed. Any other failure only costs
+        // speed.
         _ = sched_setaffinity(None, &set);
         Ok(setsid().and_then(|_| set_parent_process_death_signal(signal))?)
     };

@@ -26,7 +26,7 @@ impl TemporaryCluster {
     pub fn start(program: &Program, shape: &Shape) -> Result<Self> {
         let failed = |error| Error::failed(format!("cannot start a local cluster: {error}"));
         let mut command = program.command();
-        // In a group of its own, Ctrl-C does not reach it.
+        // The keeper gets a process group of its own, so that Ctrl-C does not reach it.
         command.arg("keeper").args(shape.options()).env("STENCIL_CONFIG", "").process_group(0);
         let mut keeper =
             command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().map_err(failed)?;
@@ -48,7 +48,7 @@ impl TemporaryCluster {
 
 impl Drop for TemporaryCluster {
     fn drop(&mut self) {
-        // Waiting closes its standard input first.
+        // `wait` first closes the keeper's standard input, which tells it to end the cluster.
         let killed = self.keeper.wait().is_ok_and(|status| status.code().is_none());
         if killed && self.folder.exists() {
             let _ = Census::take(&self.folder).end();

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use crate::data_folder::DataFolder;
 use crate::{ClusterArg, Error, Result, folder, host, logging, timeouts};
 
-/// The time for controllers to object to the access file. Those that are not up yet cannot.
+/// How long a starting process waits for controllers to accept or refuse its access file.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The options of both a controller and a node.
@@ -63,7 +63,8 @@ impl Common {
 
     /// Takes the data folder and starts the log in it.
     fn settle(&self, role: &str, cluster: &ClusterSettings) -> Result<DataFolder> {
-        // Before the folder is stamped with the cluster of a wrong access file.
+        // A wrong access file must be found now, before the folder is marked with that file's
+        // cluster.
         if !DataFolder::is_claimed(&self.data) {
             runtime()?.block_on(probe(cluster))?;
         }

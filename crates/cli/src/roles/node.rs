@@ -10,7 +10,8 @@ use super::{Common, runtime};
 use crate::{Context, Error, Result, address, host};
 
 const FILES_MIN: u64 = 256;
-/// The node's own for each worker, and the store's connections from it and its like elsewhere.
+/// The files that each worker costs its node: those to supervise it, and connections to the store
+/// from workers here and elsewhere.
 const FILES_PER_WORKER: u64 = 12;
 
 #[derive(clap::Args)]

@@ -35,7 +35,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         let fix = "workers are started by `stencil node`";
         Error::bad_input(format!("worker {} has no node ({error}); {fix}", args.name))
     })?;
-    // A full disk is no reason to stay down.
+    // A worker that cannot write its log, as on a full disk, still runs.
     if logging::to_folder(&setup.data_dir, &format!("worker-{}", setup.name.index), false).is_err()
     {
         logging::to_terminal();

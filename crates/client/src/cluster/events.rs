@@ -11,7 +11,8 @@ use stencil_protocol::status::{Event, EventKind};
 use super::{Cluster, unexpected};
 use crate::Result;
 
-/// A quiet job looks like a dead leader, so after this long the question is asked afresh.
+/// A job with no new events cannot be told from a dead leader, so the request is repeated after
+/// this much silence.
 const QUIET_MAX: Duration = Duration::from_secs(1);
 
 /// The events of one job. It yields nothing after an error.
@@ -51,7 +52,7 @@ impl Events {
             reply => return Err(unexpected(&reply)),
         };
         if *self.job.get_or_insert(job) != job {
-            // Ours ended while we were away, and another has its name.
+            // The job ended while this client was disconnected, and a new job has taken its name.
             return Err(Refusal::Ended(self.name.clone()).into());
         }
         self.is_done = !self.follow;

@@ -10,7 +10,8 @@ pub enum Key {
     Fresh,
     /// One that the caller chose, and has never used.
     First(RetryKey),
-    /// One that may have been used, so only a leader's word can make the request refused.
+    /// A key that may have been used before. The request then counts as refused only if a leader
+    /// refuses it.
     Again(RetryKey),
 }
 

@@ -94,8 +94,8 @@ impl Controllers {
         connect_within(to, &self.access, Service::Client, limit).await
     }
 
-    /// Sends `request` until a leader answers or `timeout` runs out. With `was_sent`, it is in
-    /// doubt from the start.
+    /// Sends `request` until a leader answers or `timeout` runs out. `was_sent` says that it may
+    /// have been applied already.
     pub async fn ask(
         &self,
         request: Request,
@@ -117,7 +117,7 @@ impl Controllers {
                 None => attempts.next().await,
             };
             match outcome {
-                // A leader's refusal is the reply to every sending under that key.
+                // A leader's refusal also settles every earlier attempt under the same key.
                 Some(Ok((Reply::Refused(refusal), _))) => return Err(refusal.into()),
                 Some(Ok(answer)) => return Ok(answer),
                 Some(Err(again)) => attempts.push(search.attempt(again)),

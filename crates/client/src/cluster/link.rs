@@ -19,9 +19,10 @@ const LINGER: Duration = Duration::from_millis(1);
 /// message costs a write to the log.
 const LINGER_WHEN_AHEAD: Duration = Duration::from_millis(20);
 const AHEAD_STATEMENTS: u64 = 4096;
-/// The limit on silence starts at the leader being overdue, and doubles up to this.
+/// The driver reconnects if the leader is silent for too long. That limit starts at the heartbeat
+/// timeout, and doubles up to this.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
-/// After this many messages, a connection has shown that the limit on silence is not too tight.
+/// After this many messages on one connection, the limit on silence returns to its first value.
 const MESSAGES_TO_TRUST: usize = 50;
 /// How long the job may be without a leader before the user hears of it.
 const LEADERLESS_NOTICE: Duration = Duration::from_secs(5);
@@ -33,9 +34,9 @@ pub(super) struct Link {
     /// Signalled when the session has heard something.
     pub heard: Condvar,
     pub monitor: Monitor,
-    /// There may be something to send.
+    /// This is notified when the session may have something to send.
     due: Notify,
-    /// It should not linger.
+    /// Messages should be sent at once, without waiting for others to join them.
     urgent: Notify,
 }
 
@@ -95,7 +96,8 @@ impl Link {
             };
             for message in messages {
                 if sender.send(&message).await.is_err() {
-                    // The reader will see the same, after any last words from the leader.
+                    // The reader gets the same error after the leader's last messages, and it ends
+                    // the connection.
                     return std::future::pending().await;
                 }
             }
@@ -120,7 +122,8 @@ impl Link {
             let message = match timeout(*silence, receiver.recv::<ToDriver>()).await {
                 Ok(Ok(ToDriver::Refused(Refusal::NotLeader(_))) | Err(_)) => return,
                 Ok(Ok(message)) => message,
-                // The leader may only be slow, and hanging up each time would then get nowhere.
+                // The leader may only be slow. If the limit stayed the same, the driver would
+                // reconnect for ever.
                 Err(_) => return *silence = SILENCE_MAX.min(*silence * 2),
             };
             if count == MESSAGES_TO_TRUST {

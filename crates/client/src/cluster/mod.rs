@@ -39,7 +39,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 /// An election usually takes less than this.
 const ELECTION_TIME: Duration = Duration::from_secs(2);
 
-/// The way to one cluster's controllers. Clones are cheap, and share a background thread.
+/// A client of one cluster's controllers. Clones are cheap, and share a background thread.
 ///
 /// Every request ends within the [timeout](Self::with_timeout) as accepted (`Ok`), refused
 /// ([`Error::Refused`] or [`Error::Unreachable`]: it will never be applied) or [`Error::Unknown`].
@@ -89,7 +89,7 @@ impl Cluster {
         Self { interrupter: Interrupter::new(interrupt), ..self }
     }
 
-    /// What tells this cluster from every other.
+    /// The cluster's unique id.
     pub fn id(&self) -> &str {
         self.controllers.cluster_id()
     }

@@ -1,4 +1,4 @@
-//! Close looks at a job.
+//! Requests for details of a job: status snapshots and traces.
 
 use stencil_protocol::WorkerName;
 use stencil_protocol::client::{Reply, Request};

@@ -25,7 +25,8 @@ pub(super) struct OpenBlock {
     args: Vec<Arg>,
     /// The value that this block's first register becomes.
     first_value: ValueId,
-    /// The first value of the newest block that was closed, unless the driver has waited for it.
+    /// The first value of the newest closed block, or of the open one if the driver has waited for
+    /// that closed block.
     first_unawaited: ValueId,
     /// The open loops and branches, outermost first.
     scopes: Vec<OpenScope>,
@@ -99,7 +100,7 @@ impl OpenBlock {
         }
     }
 
-    /// Whether the driver has neither added to it, nor taken a random stream in this iteration.
+    /// Whether the block is empty, and the driver has taken no random stream in this iteration.
     pub fn is_untouched(&self) -> bool {
         self.is_empty() && self.variables[STREAMS] == Arg::Literal(0_u64.into())
     }

@@ -206,8 +206,9 @@ impl Job {
         self.structure.check_change(&change)?;
         let statement = Statement::Change(change.clone());
         check_size(encoded_len(&statement) as u64, || format!("this call to {action}"))?;
-        // These hold no data, and go ahead of the open block. So a loop may be their first use, and a
-        // job's blocks do not depend on whether its driver had declared a kernel before.
+        // These declarations hold no field data, so they are issued ahead of the open block without
+        // cutting it. They can therefore be made inside a loop, and a job's blocks do not depend on
+        // whether its driver had declared a kernel before.
         let is_topology = matches!(change, Change::Declare(Declaration::Topology(_)));
         if !(change.is_on_demand() || (is_topology && self.block.is_in_loop())) {
             self.cut(action)?;

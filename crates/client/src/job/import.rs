@@ -288,7 +288,8 @@ impl Job {
         compared.changes.into_iter().for_each(|change| self.report_change(change));
         let backend = self.backend()?;
         let issue = |statement| backend.make_room().and_then(|()| backend.issue(statement));
-        // The job is of no use with half of these, so an interruption is final.
+        // A job that has only some of these statements is unusable, so an interruption detaches the
+        // driver.
         [start].into_iter().chain(statements).try_for_each(issue).inspect_err(|_| self.detach())
     }
 }

@@ -191,7 +191,8 @@ impl Job {
     fn make_room(&mut self) -> Result<()> {
         self.backend()?.make_room()?;
         self.import_after_record()?;
-        // What the driver declared on demand while it caught up went nowhere.
+        // Declarations that the driver made on demand while it caught up were not sent, so they are
+        // sent now.
         if self.on_cluster.is_some()
             && !self.is_catching_up()
             && let Some(earlier) = self.on_cluster.take()

@@ -71,8 +71,9 @@ impl ScratchFields {
         }
     }
 
-    /// A field that only `scope` overwrote stays listed, so that a later write is refused. Taking
-    /// that for the first would clear what the scope may have put there.
+    /// Forgets the overwrites that a break from `scope` may have skipped. Their fields stay in the
+    /// map, so that a later write is refused. If it counted as the first write, it would clear what
+    /// the scope may have written.
     pub fn on_end_of_scope(&mut self, scope: Scope) {
         self.0.values_mut().for_each(|all| all.retain(|it| it.scope != Some(scope)));
     }

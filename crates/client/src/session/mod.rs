@@ -54,7 +54,7 @@ pub struct Session {
     resources: Option<Resources>,
     /// What had happened when this driver first opened the job.
     past: Option<Arc<Past>>,
-    /// Until the driver has caught up with that.
+    /// The comparison with the job's record, until the driver has caught up.
     replay: Option<Replay>,
     /// Whether the job has finished. The session goes on until the driver has caught up.
     has_job_finished: bool,

@@ -66,7 +66,8 @@ pub(super) struct Replay {
 /// What comparing an export's record has found so far.
 #[derive(Debug, Default)]
 struct Leniency {
-    /// How many more entries loaded a still earlier export, and so are not the script's.
+    /// How many of the next entries belong to the loading of an earlier export. The script did not
+    /// issue those.
     foreign_entries: u64,
     /// The sum of the digests of the recorded uploads, less that of the driver's.
     uploads: u64,

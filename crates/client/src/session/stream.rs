@@ -14,13 +14,13 @@ const BATCH_BYTES_MAX: usize = 1 << 20;
 /// Counts of statements obey `settled <= accepted <= sent <= issued`.
 #[derive(Debug, Default)]
 pub(super) struct Stream {
-    /// Both accepted and committed, or issued by an earlier driver.
+    /// How many statements are both accepted and committed, or were issued by an earlier driver.
     settled: u64,
     accepted: u64,
-    /// Sent on the current connection, or accepted before it.
+    /// How many have been sent on the current connection, or were accepted before it was opened.
     sent: u64,
     committed: u64,
-    /// Those from `settled` on, with their sizes.
+    /// The statements from `settled` on, with their sizes.
     unsettled: VecDeque<(Statement, usize)>,
     unsettled_bytes: usize,
 }

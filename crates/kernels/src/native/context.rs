@@ -50,7 +50,8 @@ thread_local! {
 impl Environment {
     pub(crate) fn new(DriverContext { variables, folder }: DriverContext, role: Role) -> Self {
         let in_c = |(name, value)| Some((name, CString::new(value).ok()?));
-        // Each worker has a value of its own for this one.
+        // `STENCIL_WORKER` is the only variable that comes from the worker, and not from the
+        // driver.
         let worker = std::env::var(WORKER).map(|name| (WORKER.into(), name.into_bytes()));
         let fortran = FORTRAN_SETTINGS.map(|(name, value)| (name.into(), value.into()));
         let variables =
@@ -62,7 +63,8 @@ impl Environment {
         *NEWEST.lock().insert(Self(known))
     }
 
-    /// For threads that a kernel has started.
+    /// The environment that was made last. Threads that a kernel has started use it, since they
+    /// have no task.
     pub fn newest() -> Option<Self> {
         *NEWEST.lock()
     }

@@ -90,7 +90,7 @@ impl Image {
         Platform::of_library(&self.imports, &paths)
     }
 
-    /// With their indexes.
+    /// The user's own files, with their indexes. The Fortran run-time library is left out.
     fn user_files(&self) -> impl Iterator<Item = (usize, &Elf)> {
         let files = self.files.iter().enumerate();
         files.filter(|(_, (name, _))| !name.starts_with(FORTRAN_RUNTIME)).map(|(i, f)| (i, &f.1))
@@ -179,11 +179,14 @@ pub struct Instance {
     base: usize,
     /// Where its static variables are.
     segments: Vec<Range<usize>>,
-    /// Those of them that have symbols.
+    /// The static variables that have symbols, with their addresses.
     variables: Vec<(String, Range<usize>)>,
-    /// Code that a thread of its own may be running is never unloaded.
+    /// Whether the library starts threads. It is then never unloaded, since they may still run its
+    /// code.
     is_permanent: bool,
-    /// It has thread-local variables, or the dynamic linker would not unload the one before it.
+    /// Whether reloading may leak memory that no static variable points to. That is so if the
+    /// library has thread-local variables, or the dynamic linker would not unload the previous
+    /// copy.
     leaks_unseen: bool,
     thread_setters: Vec<unsafe extern "C" fn(c_int)>,
     process: ProcessState,
@@ -286,7 +289,8 @@ impl Instance {
         Ok(Function(address - self.base))
     }
 
-    /// A lookup also searches dependencies, and the C library has a `step` and an `advance`.
+    /// Finds a symbol in the library itself. `dlsym` also searches its dependencies, and the C
+    /// library has functions called `step` and `advance`.
     fn own_symbol(&self, name: &str) -> Option<usize> {
         // SAFETY: only the address is taken.
         let address = *unsafe { self.library.as_ref()?.get::<*const c_void>(name) }.ok()?;
@@ -334,7 +338,8 @@ impl Instance {
         unsafe { std::mem::transmute::<usize, Entry>(self.base + function.0) }
     }
 
-    /// Each core has a task already, and the order of a sum depends on how many threads share it.
+    /// Limits OpenMP and BLAS to one thread. Every core is busy with its own task, and the rounding
+    /// of a sum depends on how many threads share it.
     fn hold_to_one_thread(&self) {
         for set_threads in &self.thread_setters {
             // SAFETY: it only changes a setting.
@@ -435,7 +440,7 @@ fn is_on_heap(word: usize) -> bool {
         && backtrace::locate(word).is_none()
 }
 
-/// C holds back what it prints to a pipe, and a worker's output is one.
+/// Makes C print each line at once. A worker's output is a pipe, which C would otherwise buffer.
 fn print_by_line() {
     unsafe extern "C" {
         static stdout: *mut libc::FILE;

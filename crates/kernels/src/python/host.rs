@@ -13,7 +13,8 @@ use stencil_model::KernelError;
 use super::{Mailbox, Reply, Request, WIRE_VERSION, arena};
 use crate::Role;
 
-/// Each core has a host already, and a sum split over threads is not reproducible.
+/// These variables limit libraries to one thread. Every core has its own host, and a sum that is
+/// split over threads is not reproducible.
 const THREAD_COUNTS: [&str; 4] =
     ["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"];
 const STARTS_MAX: usize = 3;
@@ -35,10 +36,10 @@ pub(crate) struct Hosts {
 }
 
 struct Host {
-    /// It ends itself when its standard input closes, as it does when the worker dies.
+    /// The process exits when its standard input closes, which happens when the worker dies.
     process: Child,
     mailbox: Mailbox,
-    /// As it started.
+    /// The count of kills for lack of memory when the process started.
     oom_kills: Option<u64>,
     /// The environment variables that hold its libraries to the driver's instructions, as each
     /// earlier host of this thread asked for them.
@@ -148,12 +149,14 @@ fn died_in_task(status: Option<ExitStatus>, memory_ran_out: bool, role: Role) ->
         _ => (crash.unwrap_or("killed from outside"), false),
     };
     if role == Role::Worker && crash.is_none() {
-        // Its fields are half written, which only a rollback fixes, so the worker ends too.
+        // The task's fields may be half written, which only a rollback fixes, so the worker ends
+        // too.
         eprintln!("a kernel's Python process was {how}");
         if !is_to_blame {
             tripwire::send_anyway(libc::SIGKILL);
         }
-        // This marks the thread's task, so the third time fails the job by name.
+        // Aborting blames this thread's task, so that the job fails if that task is killed three
+        // times.
         std::process::abort();
     }
     format!("its Python process crashed ({how})").into()

@@ -13,9 +13,9 @@ use super::mapping::Mapping;
 /// The most that a task can send as messages and replaced lists.
 const MAILBOX_BYTES: usize = 1 << 36;
 const HEADER_BYTES: usize = 64;
-/// Waking a sleeper costs more than a small task, so a waiter first looks for this long.
+/// Waking a sleeping process costs more than a small task, so a side first spins for this long.
 const SPIN: Duration = Duration::from_micros(100);
-/// How often a sleeper gets to check that the other side lives.
+/// How often a sleeping side wakes, so that its caller can check that the other process is alive.
 const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
 
 #[repr(C)]
@@ -75,7 +75,7 @@ impl Mailbox {
         }
         let sleeping = &header.sleeping[self.turn as usize % 2];
         sleeping.store(1, SeqCst);
-        // However it ends, the count is looked at again.
+        // The wait may be woken, time out or fail. In each case the count is checked again below.
         _ = futex::wait(&header.posted, Flags::empty(), self.turn.wrapping_sub(1), Some(&NAP));
         sleeping.store(0, SeqCst);
         self.is_my_turn()

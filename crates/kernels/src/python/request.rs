@@ -15,7 +15,8 @@ pub fn arguments(
 ) -> Result<Vec<Given>, KernelError> {
     for written in &mut *task.writes {
         arena::share(written)?;
-        // Counts as a change, which frees the private copy that it may have had.
+        // Asking for a mutable pointer makes the buffer free the private copy that it had before it
+        // was shared.
         _ = written.as_mut_ptr();
     }
     signature.arguments.iter().map(|&argument| given(argument, task, made)).collect()

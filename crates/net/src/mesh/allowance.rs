@@ -14,7 +14,7 @@ const REFILL_SHARE: f64 = 0.25;
 pub(super) struct Allowance {
     /// While the link has no connection, when it gives up.
     deadline: Option<Instant>,
-    /// When it last got one, and how much of the allowance it had left then.
+    /// When the link last got a connection, and how much of the allowance it had left then.
     left: Option<(Instant, Duration)>,
 }
 
@@ -28,7 +28,7 @@ impl Allowance {
         let refilled = self.left.map_or(timeouts.reconnect, |(since, left)| {
             left.saturating_add((now - since).mul_f64(REFILL_SHARE))
         });
-        // A handshake always gets some time.
+        // Even a link that has used up its allowance gets time for one handshake.
         let allowed = refilled.max(timeouts.silence / 2).min(timeouts.reconnect);
         *self.deadline.get_or_insert(now + allowed)
     }

@@ -30,13 +30,13 @@ enum Phase {
     Open { peer: MeshId, reader: RecordReader },
 }
 
-/// What our direction is for.
+/// What this end uses its sending direction for.
 pub(super) enum Purpose {
-    /// Nothing yet: the peer dialled.
+    /// The peer dialled, and no link of ours uses the connection yet.
     Spare,
     /// The link that it was dialled for, or that took it over from the peer.
     Carries(Arc<Link>),
-    /// Nothing any more.
+    /// This end has said goodbye, and will send nothing more.
     Spent,
 }
 

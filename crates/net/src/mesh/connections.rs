@@ -24,7 +24,7 @@ use super::wire::Wire;
 use super::{Event, Link, LinkTimeouts};
 use crate::{Error, socket};
 
-/// The rest after a dial that failed.
+/// The pause after a dial that failed.
 const REDIAL_DELAY: Duration = Duration::from_millis(200);
 /// A link breaks after this many connections in a row have opened and then carried nothing.
 const FRUITLESS_MAX: u32 = 5;
@@ -46,10 +46,12 @@ pub(super) struct MeshConnections {
 #[derive(Default)]
 struct Route {
     connection: Option<Token>,
-    /// The mesh that first answered. A successor at its address knows nothing of the link.
+    /// The mesh that first answered. If another later answers at that address, the link breaks,
+    /// since that one lacks the earlier records.
     peer: Option<MeshId>,
     allowance: Allowance,
-    /// What the peer had received at the last opening, and how often in a row that was too little.
+    /// How many records the peer had at the last opening, and how many openings in a row have shown
+    /// no progress although records were outstanding.
     received: u64,
     fruitless: u32,
 }
@@ -138,7 +140,8 @@ impl MeshConnections {
         link: Option<&Arc<Link>>,
         open_by: Instant,
     ) -> Result<(), Error> {
-        // It is for a sender to notice a failure soon. A mere receiver only frees its memory.
+        // A sender must notice a failure quickly. A connection that only receives needs a timeout
+        // just to free its memory.
         let timeout = if link.is_some() { self.timeouts.silence } else { socket::SILENCE_MAX };
         let ours = link.map(|link| Introduction {
             mesh: self.board.id,
@@ -192,7 +195,8 @@ impl MeshConnections {
         let is_fruitless = received == route.received && received < link.sent();
         route.fruitless = if is_fruitless { route.fruitless + 1 } else { 0 };
         route.received = received;
-        // The peer's connection may have died unnoticed, so a link that gets nowhere keeps its own.
+        // The peer's connection may have died unnoticed. So a link whose last connections delivered
+        // nothing uses the one that it has dialled.
         let may_share = route.fruitless <= 1 && (has_link || peer < self.board.id);
         let shared = self.all.iter().rev().filter(|_| may_share).find(|(_, other)| {
             other.peer() == Some(peer) && matches!(other.purpose, Purpose::Spare)
@@ -212,7 +216,8 @@ impl MeshConnections {
     fn retire(&mut self, token: Token) {
         match self.all.get_mut(&token).map(MeshConnection::retire) {
             Some(Ok(true)) => drop(self.remove(token)),
-            // The event that this causes has it read to its end first, like any that fails.
+            // The shutdown causes an event, whose handler reads what is left and then removes the
+            // connection.
             Some(Err(_)) => self.all[&token].wire.shut_down(),
             Some(Ok(false)) | None => {}
         }

@@ -17,7 +17,8 @@ use super::wire::Wire;
 use crate::Error;
 use crate::frame::{self, SPARE_BYTES_MAX};
 
-/// A last defence for this process's memory; senders are meant to pace themselves far below it.
+/// A link breaks beyond this backlog, to protect the process's memory. Senders pace themselves far
+/// below it.
 const BACKLOG_BYTES_MAX: usize = 4 * MESH_FRAME_LIMIT;
 
 /// An ordered stream of frames to one peer's [`Mesh`](super::Mesh).
@@ -34,7 +35,8 @@ pub struct Link {
     backlog: AtomicUsize,
     /// Calls of `drive` not yet served. The thread that raises this from zero serves them all.
     requests: AtomicUsize,
-    /// Locked by that thread, and by the poller when the link changes its wire.
+    /// This is locked by the thread that serves `drive`, and by the poller when the link changes
+    /// its connection.
     outbound: Mutex<Outbound>,
     established: AtomicBool,
     broken: AtomicBool,
@@ -128,7 +130,8 @@ impl Link {
             return;
         }
         match error {
-            // Peers come and go; the caller decides whether that matters.
+            // A peer that has gone is normal here. The owner of the mesh decides whether that
+            // matters.
             Error::Closed | Error::Io(_) => {
                 tracing::debug!(peer = %self.addr, %error, "link broke")
             }

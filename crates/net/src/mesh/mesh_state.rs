@@ -16,11 +16,11 @@ use crate::Access;
 pub(super) const WAKER: Token = Token(0);
 pub(super) const LISTENER: Token = Token(1);
 
-/// News of a link, for the polling thread. Each link gives each at most once.
+/// What other threads tell the polling thread about a link. A link sends each notice at most once.
 pub(super) enum Notice {
-    /// It needs a connection.
+    /// The link is new, and needs a connection.
     Made(Token),
-    /// It has failed or been closed, and needs none any more.
+    /// The link has failed or been closed, and no longer needs a connection.
     Ended(Token),
     Failed(Token),
 }

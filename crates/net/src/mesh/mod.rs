@@ -36,7 +36,7 @@ use crate::{Access, Error, Role, socket};
 /// The longest frame that a [`Link`] carries.
 pub const MESH_FRAME_LIMIT: usize = 1 << 30;
 
-/// How long a [`Link`] bears with its peer.
+/// How long a [`Link`] waits for a peer that does not respond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LinkTimeouts {
     /// A connection is replaced once the peer has taken no data for this long.

@@ -25,7 +25,8 @@ pub(super) struct Outbound {
     wire: Option<Arc<Wire>>,
     /// How many records have been taken from the link's queue.
     sent: u64,
-    /// The last of those, if they came back from an earlier wire and the current one lacks them.
+    /// The newest of those records, if they were taken back from a failed connection and have not
+    /// been resent yet.
     to_resend: VecDeque<Record>,
     /// What has been sent since the socket was last asked.
     untrimmed_records: usize,

@@ -17,7 +17,7 @@ const BATCH_MAX: usize = 64;
 /// At this many recent handshakes the oldest makes way, so that strangers who connect and say
 /// nothing cannot lock anyone out.
 const HANDSHAKES_MAX: usize = 16_384;
-/// The rest after a failed accept, which usually means that the process is out of files.
+/// The pause after a failed accept, which usually means that the process is out of files.
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 
 pub(super) struct Poller {

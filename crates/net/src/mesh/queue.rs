@@ -22,7 +22,7 @@ const SPARES_MAX: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Queue {
-    /// Oldest first, none of them empty.
+    /// The records that wait to be sent, oldest first. None is empty.
     records: VecDeque<Record>,
     /// Records that have been delivered, whose memory is used again.
     spares: Vec<Record>,

@@ -42,7 +42,7 @@ const FIRST_ATTACHMENT: usize = 2;
 
 /// The pieces of one record. It keeps their memory when it is cleared.
 pub(crate) struct Record {
-    /// Those from `count` on are spare.
+    /// The buffers from index `count` on are not in use, and are kept for their memory.
     pieces: Vec<Buffer>,
     count: usize,
 }
@@ -125,7 +125,8 @@ fn decode_length(bytes: &[u8]) -> usize {
 /// Seals records, and keeps each until the peer's system has acknowledged it.
 pub(crate) struct RecordWriter {
     sealer: Sealer,
-    /// Oldest first. A record with an opener can be reclaimed.
+    /// The records, oldest first. One that has an opener can be decrypted again and sent on another
+    /// connection.
     records: VecDeque<(Record, Option<Opener>)>,
     /// How many of `records` have been written whole, and how many bytes of the next.
     written_records: usize,

@@ -25,9 +25,9 @@ pub(super) struct Wire {
     pub socket: TcpStream,
     token: Token,
     registry: Arc<Registry>,
-    /// Set once the opening is over. Reading needs no part of it.
+    /// This is set once the opening is over. The thread that reads never locks it.
     writer: OnceLock<Mutex<RecordWriter>>,
-    /// There is more to write, and the next event is to see to it.
+    /// Whether there is more to write, which the handler of the next event must do.
     stalled: AtomicBool,
 }
 
@@ -78,7 +78,8 @@ impl Wire {
     /// Leaves the rest of the writing to a later poll.
     pub fn stall(&self) -> Result<(), Error> {
         self.stalled.store(true, Release);
-        // The event that said that there is room again may have come just before that.
+        // The socket may have become writable before the flag was set, so another event is
+        // requested.
         self.resume_later()
     }
 
