@@ -12,8 +12,8 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use crate::{Access, CONNECT_TIMEOUT, Connection, Error, Role, handshake, socket};
 
-/// This is more than the largest cluster. A handshake is dropped once so many have begun after it, so that strangers
-/// who connect and say nothing cannot lock anyone out.
+/// This is more than the largest cluster. A handshake is dropped once so many have begun after it,
+/// so that strangers who connect and say nothing cannot lock anyone out.
 const HANDSHAKES_MAX: usize = 16_384;
 const ADMITTED_MAX: usize = 1024;
 const BIND_RETRIES: usize = 100;

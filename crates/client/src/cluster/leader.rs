@@ -204,7 +204,7 @@ impl Search<'_> {
 }
 
 impl Tally {
-    /// The error for a request that no leader has answered. It is unknown if it may have been applied.
+    /// The error for a request that no leader has answered, which says if it may have been applied.
     fn verdict(self, key: Option<RetryKey>, dialled: &BTreeSet<String>) -> Error {
         let unanswered = (self.in_flight > 0).then(|| "a controller has not replied".to_owned());
         let doubt = self.doubt.or(unanswered);

@@ -59,7 +59,8 @@ async fn live(
     let (tether, minder) = start_minder(shared).await?;
     command.process_group(minder.id().unwrap_or_default() as i32).stdin(Stdio::null());
     command.kill_on_drop(true);
-    // The minder may be killed together with the node, as `stencil down` does.
+    // The minder may be killed together with the node, as `stencil down` does. The signal comes when
+    // this thread ends, and the node's event loop keeps to one thread.
     // SAFETY: between fork and exec it makes one system call, and allocates nothing.
     #[allow(unsafe_code)]
     unsafe {
