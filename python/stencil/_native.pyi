@@ -113,7 +113,7 @@ class Job:
     def grid(
         self,
         tiling: tuple[Sequence[int], bool],
-        periodic: list[bool],
+        edges: tuple[list[bool], str | None],
         width: int,
         corners: bool,
         mask: _Mask,
@@ -131,7 +131,7 @@ class Job:
         items: str,
         grid: Topology,
         axes: list[tuple[int, str]],
-        margin: tuple[int, bool],
+        margin: tuple[int, bool, tuple[bool, bool], bool],
     ) -> Field: ...
     def local(self, named: _Named, items: str, shape: Sequence[int] | None) -> Field: ...
     def messages(self, name: str) -> Field: ...

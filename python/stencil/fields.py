@@ -119,13 +119,14 @@ class TiledField(Field):
         self.halo = layout.halo
         """How many cells deep its halos are."""
         self._layout, self._dims = layout, dims
+        is_on_far_face = layout.point in "VF", layout.point in "UF"
         axes = list(zip(layout.shape, layout.kinds, strict=True))
         self._handle = self._job._native.tiled(
             (name, dims or (grid._axes.dims if layout.shape == grid.shape else ()), scratch),
             self.dtype.name,
             grid._handle,
             axes,
-            (layout.halo, layout.has_ghosts),
+            (layout.halo, layout.has_ghosts, is_on_far_face, layout.is_vector),
         )
         self._sources: dict[tuple[str, str, bool], input.Source] = {}
 

@@ -19,7 +19,7 @@ from stencil._capture import log_records
 from stencil._driver import unfinished, venue
 from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
-from stencil._io.tiling import ONE_GRID, Tiling
+from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
 from stencil._lints import stalls
 from stencil.control import Branch, Loop
 from stencil.errors import BadInput, Error
@@ -124,6 +124,7 @@ class Job(JobCore):
         *,
         halo: int = 1,
         periodic: bool | Sequence[bool] = False,
+        fold: Literal["F", "T"] | None = None,
         corners: bool = False,
         star: bool = False,
         mask: ArrayLike | None = None,
@@ -141,6 +142,9 @@ class Job(JobCore):
                 and sums are given term by term. Kernels that are seen to break this fail the job.
             halo: How many cells deep a tile sees into its neighbours. A field may see less far.
             periodic: Whether the axes wrap around: all of them, or each.
+            fold: Joins the last row to itself, as on a tripolar grid, whose `periodic` is
+                `(False, True)`. `"F"` folds along that row's far side, as MOM, POP and NEMO's ORCA1
+                do. `"T"` folds through its middle, as ORCA2 and ORCA025 do.
             corners: Whether diagonal tiles count as neighbours for messages and for halos of whole
                 arrays. The halos of the grid's own fields have their corners in any case.
             star: Promises that kernels never read a halo's corners, as with a five-point stencil.
@@ -168,15 +172,21 @@ class Job(JobCore):
             tiling = Tiling.auto(self._native, cells, halo, mask)
         else:
             tiling = Tiling(cells, tuple(map(int, tiles)))
+        if fold not in (None, "F", "T"):
+            raise BadInput(
+                f'`fold` is "F" or "T", for the kind of point at its poles, not {fold!r}'
+            )
+        thickness = halo + (FOLD_SLACK if fold else 0)
+        tiling = tiling.for_fold(thickness) if fold else tiling
         if self._recorder:
-            tiling = self._recorder.on_grid(tiling, halo, mask is not None)
+            tiling = self._recorder.on_grid(tiling, thickness, mask is not None)
         axes = self._axes.setdefault(tiling.shape, Axes(len(tiling.shape)))
         if dims or coords:
             shared = axes
             axes = Axes.declared(tiling.shape, dims or tuple(coords or ()), coords or {})
             shared.dims = shared.dims or axes.dims
         is_first = not self.partitions
-        grid = Grid(self, tiling, halo, periodic, corners, star, mask, ghosts, axes)
+        grid = Grid(self, tiling, halo, periodic, fold, corners, star, mask, ghosts, axes)
         if cost is not None:
             grid._hint_costs(cost)
         elif grid._land is not None and is_first:

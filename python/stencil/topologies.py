@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable, Sequence
 from functools import cached_property
 from math import prod
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -55,6 +55,7 @@ class Grid(Topology):
         tiling: Tiling,
         halo: int,
         periodic: bool | Sequence[bool],
+        fold: str | None,
         corners: bool,
         star: bool,
         mask: ArrayLike | None,
@@ -73,7 +74,7 @@ class Grid(Topology):
         wraps = list(periodic) if isinstance(periodic, Iterable) else [periodic] * len(self.tiles)
         if corners and star:
             raise BadInput("a star stencil has no corners; give corners=True or star=True")
-        self._periodic, self._has_ghosts = tuple(wraps), ghosts
+        self._periodic, self._fold, self._has_ghosts = tuple(wraps), fold, ghosts
         sea, self._land, inland = self._split_mask(mask)
         self._lacks_coast = not ghosts and (self._land is not None or not all(sea))
         self._check_against_job(sea)
@@ -83,7 +84,7 @@ class Grid(Topology):
         land, inland_bytes = (None if it is None else it.tobytes() for it in (self._land, inland))
         tiles = (self.tiles, tiling.is_auto)
         self._handle = job._native.grid(
-            tiles, wraps, halo, diagonals, (sea, self.shape, land, inland_bytes)
+            tiles, (wraps, fold), halo, diagonals, (sea, self.shape, land, inland_bytes)
         )
         job._tiles = max(job._tiles, len(sea))
         job._grids.append(self)
@@ -150,6 +151,9 @@ class Grid(Topology):
     def _inland(self, land: Array) -> Array:
         """The land that is too far from the sea to hold ghost cells. Those reach one cell further
         than halos, since a cell's last face goes with the next cell."""
+        if self._fold:
+            # There may be sea just across the fold.
+            land = np.vstack([land[:-2], np.zeros_like(land[-2:])])
         for axis, wraps in zip(range(land.ndim), self._periodic, strict=False):
             for _ in range(self.halo + 1):
                 before, after = (shifted(land, axis, by, wraps) for by in (-1, 1))
@@ -188,6 +192,8 @@ class Grid(Topology):
         extra: Sequence[int] = (),
         dims: Sequence[str] = (),
         staggered: str | int | Sequence[str | int] = (),
+        point: Literal["T", "U", "V", "F"] = "T",
+        vector: bool = False,
         halo: int | None = None,
         ghosts: bool | None = None,
         scratch: bool = False,
@@ -205,6 +211,10 @@ class Grid(Topology):
             staggered: Axes of the grid, by name or number, on which it has an item for each face.
                 It has one more there than there are cells, and so has every tile. Both tiles
                 compute a face that they share, and reductions count it once.
+            point: Where its items lie, if the grid has a fold and it is not `staggered`: at the
+                centres of cells (T), on their east faces (U) or north faces (V), or on their
+                north-east corners (F).
+            vector: Whether it is a horizontal component, which changes sign across a fold.
             halo: How many cells deep its halos are, if that is less than the grid's.
             ghosts: Whether its margins beyond closed edges, and land near the coast, keep what
                 kernels write there. Otherwise `halo` shows zeros. The default is the grid's.
@@ -243,7 +253,9 @@ class Grid(Topology):
                 f"`{name}` has ghost cells or faces on the coast, which may lie in tiles that the "
                 "mask has left out; declare job.grid(..., ghosts=True) to keep those"
             )
-        layout = Layout(tuple(shape), tuple(kinds), self._periodic, halo, ghosts)
+        if point not in ("T", "U", "V", "F"):
+            raise BadInput(f'the `point` of `{name}` is "T", "U", "V" or "F", not {point!r}')
+        layout = Layout(tuple(shape), tuple(kinds), self._periodic, halo, ghosts, point, vector)
         own_dims = tuple(names) if len(names) == len(shape) else ()
         field = TiledField(self, name, dtype or np.float64, layout, own_dims, scratch)
         self._axes.add_dims(own_dims)

@@ -300,8 +300,7 @@ fn check_tiled(tiled: &Tiled, grid: &Grid) -> Result<(), &'static str> {
     if tiled.axes.len() != tiled.shape.len() || tiled.split().count() != grid.tiles.len() {
         return Err("it must have each axis of its grid, and has fewer axes or more");
     }
-    let is_thick =
-        |(cells, &tiles): (u64, &u32)| cells / u64::from(tiles) >= grid.width.max(1).into();
+    let is_thick = |(cells, &tiles): (u64, &u32)| cells / u64::from(tiles) >= grid.thickness_min();
     let needs_coast = tiled.has_ghosts || tiled.axes.contains(&Axis::Faces);
     let rules = [
         (
@@ -310,7 +309,15 @@ fn check_tiled(tiled: &Tiled, grid: &Grid) -> Result<(), &'static str> {
         ),
         (
             tiled.cells().zip(&grid.tiles).all(is_thick),
-            "a tile would be thinner than its halo; use fewer tiles",
+            "a tile would be thinner than its halo, or than a fold needs; use fewer tiles",
+        ),
+        (
+            grid.fold.is_none() || tiled.cells().last().is_some_and(|columns| columns % 2 == 0),
+            "a fold needs an even number of columns; add or drop one",
+        ),
+        (
+            !tiled.orientation.is_vector || matches!(tiled.dtype, Dtype::F32 | Dtype::F64),
+            "only floats can be the components of a vector",
         ),
         (tiled.halo <= grid.width, "its halo is deeper than its grid's; give the grid the deepest"),
         (
@@ -328,6 +335,10 @@ fn check_grid(grid: &Grid) -> Checked {
     let rules = [
         ((1..=Grid::AXES_MAX).contains(&axes), "it needs one to six axes"),
         (grid.periodic.len() == axes, "say for each axis whether it is periodic"),
+        (
+            grid.fold.is_none() || grid.periodic == [false, true],
+            "a fold needs two axes, of which only the second is periodic; give periodic=(False, True)",
+        ),
         ((1..=u32::MAX.into()).contains(&grid.count()), "it needs 1 to 2^32 - 1 tiles"),
         (grid.land.iter().chain(&grid.inland).all(fits), "its mask does not fit it"),
     ];

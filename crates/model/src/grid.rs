@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Land, PartitionId, id_type};
+use crate::{Fold, Land, PartitionId, id_type};
 
 id_type! {
     /// The direction of a neighbour on a grid: its offset on each axis, plus one, as digits in
@@ -17,6 +17,10 @@ pub struct Grid {
     pub tiles: Vec<u32>,
     /// Whether each axis wraps around.
     pub periodic: Vec<bool>,
+    /// Whether the last row is joined to itself, as on a tripolar grid. There must be two axes, of
+    /// which only the second is periodic. A tile on the fold has three neighbours across it, even
+    /// without `corners`.
+    pub fold: Option<Fold>,
     /// How many cells deep the halos of its fields are, at most.
     pub width: u32,
     /// Whether diagonal neighbours count. If not, kernels must not read the corners of a tiled
@@ -42,12 +46,17 @@ impl Grid {
     pub fn new(tiles: &[u32]) -> Self {
         let periodic = vec![false; tiles.len()];
         let (tiles, land, inland) = (tiles.to_vec(), None, None);
-        Self { tiles, periodic, width: 1, corners: false, auto: false, land, inland }
+        Self { tiles, periodic, fold: None, width: 1, corners: false, auto: false, land, inland }
     }
 
     /// The number of tiles, land included.
     pub fn count(&self) -> u64 {
         self.tiles.iter().fold(1, |count, &tiles| count.saturating_mul(tiles.into()))
+    }
+
+    /// The fewest cells that a tile may have on an axis.
+    pub fn thickness_min(&self) -> u64 {
+        (u64::from(self.width) + self.fold.map_or(0, |_| Fold::SLACK)).max(1)
     }
 
     /// Whether `partition` is one of the tiles.
@@ -78,9 +87,19 @@ impl Grid {
         offsets
     }
 
-    /// The side from which the neighbour on `side` sees us.
-    pub fn opposite(&self, side: Side) -> Side {
-        Side(self.side_codes() - 1 - side.0)
+    /// The side from which the neighbour on `side` of `partition` sees it.
+    pub fn opposite(&self, partition: PartitionId, side: Side) -> Side {
+        if self.crosses_fold(partition, side) { side } else { Side(self.side_codes() - 1 - side.0) }
+    }
+
+    /// Whether `partition` is in the last row of tiles, and that has a fold.
+    pub fn is_on_fold(&self, partition: PartitionId) -> bool {
+        self.fold.is_some() && partition.0 / self.tiles[1] + 1 == self.tiles[0]
+    }
+
+    /// Whether the neighbour on `side` of `partition` is across a fold.
+    pub fn crosses_fold(&self, partition: PartitionId, side: Side) -> bool {
+        self.is_on_fold(partition) && self.offsets(side)[0] == 1
     }
 
     /// Every side that can have a neighbour, in ascending order.
@@ -95,7 +114,7 @@ impl Grid {
         (0..codes).filter(move |&code| code != centre).map(Side)
     }
 
-    /// The tile on `side` of `partition`, unless that is past a closed edge.
+    /// The tile on `side` of `partition`, unless that is past a closed edge or a fold.
     pub fn neighbour(&self, partition: PartitionId, side: Side) -> Option<PartitionId> {
         let (coordinates, offsets) = (self.coordinates(partition), self.offsets(side));
         let mut id = 0;
@@ -111,12 +130,20 @@ impl Grid {
     }
 
     /// Calls `visit` with each of [`Self::sides`] that has a [`Self::neighbour`], and with that tile.
+    /// Then does the same for those across a fold.
     pub fn visit_neighbours(
         &self,
         partition: PartitionId,
         mut visit: impl FnMut(Side, PartitionId),
     ) {
         self.visit_from(0, &self.coordinates(partition), (0, 0, false), &mut visit);
+        if self.is_on_fold(partition) {
+            let (columns, own) = (i64::from(self.tiles[1]), partition.0 % self.tiles[1]);
+            for offset in [-1, 0, 1] {
+                let column = (-1 - i64::from(own) - i64::from(offset)).rem_euclid(columns);
+                visit(Self::side(&[1, offset]), PartitionId(partition.0 - own + column as u32));
+            }
+        }
     }
 
     /// Tries each offset on `axis`, given the side's code and the tile's id over the axes before it.

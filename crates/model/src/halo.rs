@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::fold::Image;
 use crate::{Buffer, Channel, Layout, PartitionId, Schema, Side, Topology, messages};
 
 /// A partition's tie to one neighbour. The neighbour always has the matching link, even where data
@@ -57,10 +58,14 @@ pub fn cut(
     let layout = &schema.field(channel.field).layout;
     let tile = schema.tile(channel.field, partition);
     for (link, halo) in links.iter().zip(&mut *halos) {
-        (halo.side, halo.from) = (topology.opposite(link.side), partition);
+        (halo.side, halo.from) = (topology.opposite(partition, link.side), partition);
         halo.data.clear();
         match (&tile, topology) {
             _ if !link.sends || *layout == Layout::Messages => {}
+            (Some(_), Topology::Grid(grid)) if grid.crosses_fold(partition, link.side) => {
+                let image = Image::new(schema, channel.field, link.neighbour);
+                image.expect("both ends are on the fold").read(partition, stored, &mut halo.data);
+            }
             (Some(tile), Topology::Grid(grid)) => {
                 tile.read_strip(grid, link.side, stored, &mut halo.data);
             }
@@ -88,9 +93,14 @@ pub fn fill_margins(
 ) {
     let Topology::Grid(grid) = schema.topology(channel.topology) else { return };
     let Some(tile) = schema.tile(channel.field, partition) else { return };
+    let (halos, turned) =
+        halos.split_at(halos.partition_point(|it| !grid.crosses_fold(partition, it.side)));
     let mut halos = halos.iter().peekable();
     for side in grid.margins() {
         let strip = halos.next_if(|halo| halo.side == side).map(|halo| &halo.data[..]);
         tile.write_margin(grid, side, stored, strip);
+    }
+    if let Some(image) = Image::new(schema, channel.field, partition) {
+        turned.iter().for_each(|halo| image.write(halo.from, &halo.data, stored));
     }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::fold::Image;
 use crate::tile::PerAxis;
 use crate::{FieldId, Grid, PartitionId, Schema, Tile, Tiled};
 
@@ -170,11 +171,16 @@ impl StoredLand {
     pub fn new(schema: &Schema, field: FieldId, partition: PartitionId) -> Self {
         let runs = schema.tiled(field).and_then(|(tiled, grid)| {
             let tile = schema.tile(field, partition)?;
-            let cells = match tiled.has_ghosts {
+            let land = if tiled.has_ghosts { &grid.inland } else { &grid.land }.as_ref()?;
+            let hidden = |tile: &Tile, reach| match tiled.has_ghosts {
                 // A face is hidden with the cell after it, since that cell's tile supplies it.
-                true => grid.inland.as_ref()?.shifted(grid, &tile, tile.width, PerAxis::default()),
-                false => grid.land.as_ref()?.around(grid, &tile, tile.width),
+                true => land.shifted(grid, tile, reach, PerAxis::default()),
+                false => land.around(grid, tile, reach),
             };
+            let mut cells = hidden(&tile, tile.width);
+            if let Some(image) = Image::new(schema, field, partition) {
+                image.show_land(&mut cells, |points| hidden(points, 0));
+            }
             Some(tiled.bytes_of(&cells, &tile, tile.width))
         });
         Self { runs: runs.unwrap_or_default() }

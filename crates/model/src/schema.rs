@@ -84,10 +84,10 @@ pub enum Topology {
 }
 
 impl Topology {
-    /// The side from which the neighbour on `side` sees us.
-    pub fn opposite(&self, side: Side) -> Side {
+    /// The side from which the neighbour on `side` of `partition` sees it.
+    pub fn opposite(&self, partition: PartitionId, side: Side) -> Side {
         match self {
-            Self::Grid(grid) => grid.opposite(side),
+            Self::Grid(grid) => grid.opposite(partition, side),
             Self::Graph => side,
         }
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dtype, Grid, PartitionId, Rectangle, Tile, TopologyId};
+use crate::{Dtype, Grid, Orientation, PartitionId, Rectangle, Tile, TopologyId};
 
 /// What one axis of a tiled array is to its grid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub struct Tiled {
     /// Whether it has ghost cells, which keep what kernels write and travel in halos like any other
     /// cell. They are the margins beyond closed edges, and all land but [`Grid::inland`].
     pub has_ghosts: bool,
+    /// How it looks across the grid's [fold](Grid::fold), if there is one.
+    pub orientation: Orientation,
 }
 
 impl Tiled {
@@ -42,7 +44,8 @@ impl Tiled {
     pub fn new(dtype: Dtype, (id, grid): (TopologyId, &Grid), shape: &[u64]) -> Self {
         let mut axes = vec![Axis::Cells; grid.tiles.len()];
         axes.resize(shape.len(), Axis::Whole);
-        Self { dtype, grid: id, shape: shape.to_vec(), axes, halo: grid.width, has_ghosts: false }
+        let (shape, orientation) = (shape.to_vec(), Orientation::default());
+        Self { dtype, grid: id, shape, axes, halo: grid.width, has_ghosts: false, orientation }
     }
 
     /// Which of the array's axes is each axis of the grid.
@@ -82,7 +85,8 @@ impl Tiled {
             tile.repeats[axis] = std::mem::replace(&mut unsplit_items, 1);
             tile.is_staggered[axis] = kind == Axis::Faces;
             tile.extent[axis] += usize::from(kind == Axis::Faces);
-            let is_at_end = [origin[axis] == 0, origin[axis] + tile.extent[axis] == len as usize];
+            let is_last = origin[axis] + tile.extent[axis] == len as usize;
+            let is_at_end = [origin[axis] == 0, is_last && grid.fold.is_none()];
             tile.has_ghosts[axis] =
                 is_at_end.map(|is_at_end| is_at_end && self.has_ghosts && !grid.periodic[axis]);
         }

@@ -10,8 +10,8 @@ use pyo3::types::PyBytes;
 use stencil_client::{self as client, KernelRef, Monitor, bar};
 use stencil_kernels::Loader;
 use stencil_model::{
-    Axis, CHECKSUM_KERNEL, CodeHash, Edit, Grid, Iteration, KernelSource, KernelSpec, Land, Layout,
-    PartitionId, Reduce, Registry, Tiled,
+    Axis, CHECKSUM_KERNEL, CodeHash, Edit, Fold, Grid, Iteration, KernelSource, KernelSpec, Land,
+    Layout, Orientation, PartitionId, Reduce, Registry, Tiled,
 };
 
 use crate::convert::*;
@@ -131,17 +131,18 @@ impl Job {
         &self,
         py: Python<'_>,
         tiling: (Vec<u32>, bool),
-        periodic: Vec<bool>,
+        edges: (Vec<bool>, Option<String>),
         width: u32,
         corners: bool,
         mask: Mask<'_>,
     ) -> PyResult<Topology> {
-        let (tiles, auto) = tiling;
+        let ((tiles, auto), (periodic, pivot)) = (tiling, edges);
+        let fold = pivot.map(|pivot| if pivot == "T" { Fold::Centres } else { Fold::Faces });
         let (sea, shape, land, inland) = mask;
         let [land, inland] = [land, inland].map(|cells| {
             cells.map(|cells| Land::new(&shape, cells.as_bytes().iter().map(|&it| it != 0)))
         });
-        let grid = Grid { tiles, periodic, width, corners, auto, land, inland };
+        let grid = Grid { tiles, periodic, fold, width, corners, auto, land, inland };
         self.call(py, |job| job.masked_grid(grid, &sea)).map(Topology)
     }
 
@@ -193,16 +194,19 @@ impl Job {
         items: &str,
         grid: Topology,
         axes: Vec<(u64, String)>,
-        margin: (u32, bool),
+        margin: (u32, bool, [bool; 2], bool),
     ) -> PyResult<Field> {
         let axis = |(len, kind): (u64, String)| match &*kind {
             "cells" => (len, Axis::Cells),
             "faces" => (len, Axis::Faces),
             _ => (len, Axis::Whole),
         };
-        let ((shape, axes), (halo, has_ghosts)) = (axes.into_iter().map(axis).unzip(), margin);
+        let (shape, axes) = axes.into_iter().map(axis).unzip();
+        let (halo, has_ghosts, is_on_far_face, is_vector) = margin;
+        let orientation = Orientation { is_on_far_face, is_vector };
         let (dtype, grid) = (dtype(items)?, grid.0.id());
-        self.field(py, named, Layout::Tiled(Tiled { dtype, grid, shape, axes, halo, has_ghosts }))
+        let tiled = Tiled { dtype, grid, shape, axes, halo, has_ghosts, orientation };
+        self.field(py, named, Layout::Tiled(tiled))
     }
 
     fn local(

@@ -83,7 +83,7 @@ impl Reference {
     fn halos(&self, reader: PartitionId, channel: Channel) -> Vec<Halo> {
         let schema = self.structure.schema();
         let cut = |link: &Link| {
-            let side = schema.topology(channel.topology).opposite(link.side);
+            let side = schema.topology(channel.topology).opposite(reader, link.side);
             let back = Link { side, neighbour: reader, sends: true, receives: link.sends };
             let stored = &self.partitions[&link.neighbour].fields[channel.field.index()];
             let mut halo = [Halo::default()];

@@ -20,6 +20,9 @@ class Layout:
     """Whether each of the grid's axes wraps around."""
     halo: int
     has_ghosts: bool
+    point: str = "T"
+    """Where in its cell an item lies, as a fold sees it: T, U, V or F."""
+    is_vector: bool = False
 
     @property
     def split(self) -> list[int]:

@@ -16,6 +16,8 @@ ONE_GRID = (
     'declare one grid of only the axes to split, as in job.grid((ny, nx), dims=("y", "x"), ...), '
     'and give its fields the others, as in grid.field("t", dims=("z", "y", "x"), extra=(nz,))'
 )
+FOLD_SLACK = 3
+"""On a grid with a fold, tiles must be this much thicker than their halos."""
 
 
 @dataclass(frozen=True)
@@ -49,6 +51,22 @@ class Tiling:
             )
         if not all(0 < tiles <= cells for cells, tiles in zip(self.shape, self.tiles, strict=True)):
             raise BadInput(f"{self.shape} cells cannot be split into {self.tiles} tiles")
+
+    def for_fold(self, thickness: int) -> Tiling:
+        """This, or fewer automatic tiles, if that suits a fold with tiles so many cells thick."""
+        if (columns := self.shape[-1]) % 2:
+            raise BadInput(
+                f"a fold joins the two halves of the last row, so it cannot have {columns} "
+                f"columns; use {columns - 1} or {columns + 1}, without any that repeat others"
+            )
+        most = tuple(cells // thickness for cells in self.shape)
+        tiles = tuple(map(min, self.tiles, most))
+        if 0 in most or (tiles != self.tiles and not self.is_auto):
+            fix = "a shallower halo" if 0 in most else f"at most {most} tiles"
+            raise BadInput(
+                f"with this fold and halo, tiles must be {thickness} cells thick; use {fix}"
+            )
+        return Tiling(self.shape, tiles, self.is_auto)
 
     def span(self, axis: int, tile: int) -> slice:
         """The cells of the nth tile along `axis`."""

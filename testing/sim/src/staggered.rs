@@ -79,7 +79,15 @@ pub fn staggered_plate(tiles: [u32; 2]) -> Vec<Call> {
         let grid = job.grid(Grid { periodic, land, inland, ..plain })?;
         let mut declare = |name, axes: &[_], shape: &[u64], halo, has_ghosts| {
             let (dtype, axes, shape) = (Dtype::U64, axes.to_vec(), shape.to_vec());
-            let tiled = Tiled { dtype, grid: grid.id(), shape, axes, halo, has_ghosts };
+            let tiled = Tiled {
+                dtype,
+                grid: grid.id(),
+                shape,
+                axes,
+                halo,
+                has_ghosts,
+                orientation: Default::default(),
+            };
             job.field(name, Layout::Tiled(tiled))
         };
         let [rows, columns] = CELLS;

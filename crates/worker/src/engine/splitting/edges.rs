@@ -58,6 +58,9 @@ pub fn compute(
     else {
         unreachable!("edges are planned only for tiled fields");
     };
+    if grid.is_on_fold(task.partition) {
+        return Err("halos across a fold reach beyond the tile's edges".into());
+    }
     let links: &[Link] = &task.links[channel.topology.index()];
     let remote = || links.iter().enumerate().filter(|&(index, _)| is_remote(index));
     // A corner is cut from a larger strip that holds it, if one is computed anyway.
@@ -77,7 +80,7 @@ pub fn compute(
                 let (field, halo) = (exchange.channel.field, &mut halos[index]);
                 let written = task.launch.writes.iter().position(|&other| other == field);
                 let stored = part.written(written.expect("edges supply only written fields"));
-                (halo.side, halo.from) = (grid.opposite(link.side), task.partition);
+                (halo.side, halo.from) = (grid.opposite(task.partition, link.side), task.partition);
                 halo.data.clear();
                 let strip = task.schema.part(field, &cells).expect("it is tiled");
                 strip.read_strip(grid, link.side, stored, &mut halo.data);
