@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use stencil_client::Launch;
 use stencil_model::Axis::{Cells, Faces, Whole};
-use stencil_model::{Dtype, Grid, Kernel, KernelError, Land, Layout, Registry, Task, Tile, Tiled};
+use stencil_model::{
+    Dtype, Fold, Grid, Kernel, KernelError, Land, Layout, Orientation, Registry, Task, Tile, Tiled,
+};
 use stencil_programs::Call;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -68,26 +70,21 @@ fn levels(tile: &Tile, y: isize, x: isize) -> impl Iterator<Item = usize> {
         .map(move |line| (line * tile.padded(1) + x) * 8)
 }
 
-/// The calls of a program on a channel with walls and land, some of which is inland.
-pub fn staggered_plate(tiles: [u32; 2]) -> Vec<Call> {
+/// The calls of a program on a channel with walls and land, some of which is inland. With a
+/// `fold`, it can have at most two tiles on each axis.
+pub fn staggered_plate(tiles: [u32; 2], fold: Option<Fold>) -> Vec<Call> {
     let mut kernels = Registry::default();
     register(&mut kernels);
     let calls = stencil_programs::record(Arc::new(kernels), |mut job| {
         let mask = |period| Land::new(&CELLS, (0..CELLS[0] * CELLS[1]).map(|at| at % period < 2));
         let (land, inland, periodic) = (Some(mask(7)), Some(mask(14)), vec![false, true]);
         let plain = Grid { width: 2, corners: true, auto: true, ..Grid::new(&tiles) };
-        let grid = job.grid(Grid { periodic, land, inland, ..plain })?;
+        let grid = job.grid(Grid { periodic, fold, land, inland, ..plain })?;
         let mut declare = |name, axes: &[_], shape: &[u64], halo, has_ghosts| {
             let (dtype, axes, shape) = (Dtype::U64, axes.to_vec(), shape.to_vec());
-            let tiled = Tiled {
-                dtype,
-                grid: grid.id(),
-                shape,
-                axes,
-                halo,
-                has_ghosts,
-                orientation: Default::default(),
-            };
+            let orientation = Orientation { is_on_far_face: [name == "h"; 2], is_vector: false };
+            let tiled =
+                Tiled { dtype, grid: grid.id(), shape, axes, halo, has_ghosts, orientation };
             job.field(name, Layout::Tiled(tiled))
         };
         let [rows, columns] = CELLS;

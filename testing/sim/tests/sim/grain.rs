@@ -1,5 +1,6 @@
 //! When workers choose to compute the edges of a tile first or to fuse launches, and that it is safe.
 
+use stencil_model::Fold;
 use stencil_protocol::client::Outcome;
 use stencil_protocol::status::JobState;
 use stencil_sim::{
@@ -76,10 +77,24 @@ fn faces_ghost_cells_and_levels_keep_every_promise_in_storms() {
     let mut counts = paths.map(|path| (path, 0));
     for seed in (2..22).chain(LONE_LOSS_SEEDS + 2..LONE_LOSS_SEEDS + 42) {
         let tiles = [1 + seed as u32 % 4, 2 + seed as u32 % 3];
-        let report = run_program(Setup::new(seed), &staggered_plate(tiles));
+        let report = run_program(Setup::new(seed), &staggered_plate(tiles, None));
         assert!(report.problems.is_empty(), "seed {seed}: {:#?}", report.problems);
         counts.iter_mut().for_each(|(path, count)| *count += report.counts.get(path).unwrap_or(&0));
     }
     println!("{counts:?}");
+    assert!(counts.iter().all(|&(_, count)| count > 0), "{counts:?}");
+}
+
+#[test]
+fn a_fold_keeps_every_promise_in_storms() {
+    let mut counts =
+        [EDGES, "a partition moves", "a rollback to a checkpoint"].map(|path| (path, 0));
+    for seed in (2..22).chain(LONE_LOSS_SEEDS + 2..LONE_LOSS_SEEDS + 42) {
+        let fold = if seed % 2 == 0 { Fold::Faces } else { Fold::Centres };
+        let tiles = [1 + u32::from(seed % 3 > 0), 2];
+        let report = run_program(Setup::new(seed), &staggered_plate(tiles, Some(fold)));
+        assert!(report.problems.is_empty(), "seed {seed}: {:#?}", report.problems);
+        counts.iter_mut().for_each(|(path, count)| *count += report.counts.get(path).unwrap_or(&0));
+    }
     assert!(counts.iter().all(|&(_, count)| count > 0), "{counts:?}");
 }
