@@ -16,6 +16,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [giving-way.md](giving-way.md): late halos were waiting for CPUs; cores give way, stay awake for tight partitions, and are freed when starved.
 - [four-copies.md](four-copies.md): halos are encrypted in place, in records of our own; against MPI, half of what is left is the controllers.
 - [one-policy.md](one-policy.md): the rules for pinning, spinning and coalescing, none of which knows about the loopback, and what each is worth.
+- [resting-cores.md](resting-cores.md): spinning cores use up a virtual machine's allowance, and sleeping ones lose their place on a crowded host, so each worker measures which costs it less.
 - [task-rate.md](task-rate.md): the engine's lock, and not packets, limited the task rate; cores take short tasks in batches.
 - [automatic-tiles.md](automatic-tiles.md): tile counts are chosen once from cores and latency; workers then compute edges first, on copies.
 - [crowded-machines.md](crowded-machines.md): with 20 workers on a machine, late wake-ups set the pace; Unix sockets and CPU homes gained nothing.

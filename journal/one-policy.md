@@ -10,7 +10,7 @@ said little about separate machines, and nobody could state the whole policy.
 1. **Pinning.** If a node has as many CPUs as cores, each core keeps to one. `stencil up` gives stand-in machines CPUs of their own when together they fill the host. If a node has
    every CPU of its machine, its cores also [give way](giving-way.md) to the system's threads, which have nowhere else to run.
 2. **Spinning.** A pinned core stays awake for 20 ms after a task of a tight partition, and sleeps at once after a task with a millisecond of slack. Otherwise an idle core stays
-   awake until another thread wants its CPU, for at most 4 ms.
+   awake until another thread wants its CPU, for at most 4 ms. Later, a worker learnt to [let all its cores rest](resting-cores.md) where that loses less time to its host.
 3. **Coalescing.** Halos wait for a part of their partition's slack, and only while more are likely to join them: a running task sends to the same worker, or every core has a further task waiting.
 
 Four rules went: a connection each way on the loopback, a lone core's batching on the loopback, sending at once after a brief task, and a least wait of 50 µs.

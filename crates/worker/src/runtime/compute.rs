@@ -139,7 +139,7 @@ impl<'a> Thread<'a> {
     fn spin(&mut self, mut now: Instant) -> (bool, Option<MutexGuard<'a, Mail>>) {
         self.unflushed.flush();
         while !self.shared.claim_task() {
-            if !self.spin_policy.goes_on(now) {
+            if !self.spin_policy.goes_on(now, self.shared.is_resting()) {
                 return (false, None);
             }
             if let Some(mail) = self.shared.collect(false) {

@@ -116,7 +116,9 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
     let pins = pin::Pins::new();
     if !config.cpus.is_empty() {
         let (pins, shared) = (pins.clone(), shared.clone());
-        spawn("pins".to_owned(), move || pins.watch(|| shared.is_assigned()))?;
+        spawn("pins".to_owned(), move || {
+            pins.watch(|| shared.is_assigned(), |rests| shared.set_resting(rests))
+        })?;
     }
     for index in 0..cores as usize {
         let (shared, observer, pins) = (shared.clone(), tracer.clone(), pins.clone());

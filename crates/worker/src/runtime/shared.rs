@@ -30,6 +30,8 @@ pub struct Shared {
     ready: CachePadded<AtomicUsize>,
     /// Whether [`Engine::assignment`] is one. Only the leader's messages change that.
     is_assigned: CachePadded<AtomicBool>,
+    /// Whether idle cores should soon sleep, since the host stalls a machine that is always awake.
+    is_resting: AtomicBool,
     /// By core, the partition of its latest kernel.
     running: Vec<CachePadded<AtomicU32>>,
     mail: CachePadded<Mutex<Mail>>,
@@ -85,6 +87,7 @@ impl Shared {
             idle: Condvar::new(),
             ready: CachePadded::default(),
             is_assigned: CachePadded::default(),
+            is_resting: AtomicBool::new(false),
             running: (0..cores).map(|_| AtomicU32::new(u32::MAX).into()).collect(),
             mail: CachePadded::default(),
             mesh,
@@ -192,6 +195,14 @@ impl Shared {
     /// Whether the worker has a job. It takes no lock, which a starved core may hold.
     pub fn is_assigned(&self) -> bool {
         self.is_assigned.load(Ordering::Relaxed)
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.is_resting.load(Ordering::Relaxed)
+    }
+
+    pub fn set_resting(&self, is_resting: bool) {
+        self.is_resting.store(is_resting, Ordering::Relaxed);
     }
 
     /// Reads what the network has brought, unless another thread is doing that. The mail must be

@@ -5,7 +5,8 @@
 //! its waits if another thread takes the CPU.
 //!
 //! On a virtual machine a sleeping CPU can take milliseconds to wake. So pinned cores stay awake
-//! while a late halo would hold the job up, and sleep at once while it would not.
+//! while a late halo would hold the job up, and sleep at once while it would not. But where staying
+//! awake is what loses time to the host, all cores [rest](super::pin).
 
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,8 @@ const OFFER_INTERVAL: Duration = Duration::from_micros(20);
 const OFFER_TAKEN: Duration = Duration::from_micros(10);
 /// How long cores stay awake after a task of a tight partition, whoever else wants the CPU.
 const ALERT: Duration = Duration::from_millis(20);
+/// A resting core still waits this long, so that jobs of short tasks do not sleep between them.
+const LENGTH_RESTING: Duration = Duration::from_micros(100);
 /// Partitions with this much slack lose nothing by a late wake, so their cores leave the CPU idle.
 const SLACK_AMPLE: Duration = Duration::from_millis(1);
 
@@ -50,7 +53,10 @@ impl SpinPolicy {
     }
 
     /// Whether the core should stay awake a little longer.
-    pub fn goes_on(&mut self, now: Instant) -> bool {
+    pub fn goes_on(&mut self, now: Instant, is_resting: bool) -> bool {
+        if is_resting && now - self.began >= LENGTH_RESTING {
+            return false;
+        }
         let is_alert = self.alert_until.is_some_and(|until| now < until);
         if !is_alert && self.is_relaxed {
             return false;
@@ -79,11 +85,19 @@ mod tests {
     fn a_core_with_slack_sleeps_at_once_unless_a_tight_partition_has_just_run() {
         let (mut spin_policy, now) = (SpinPolicy::new(), Instant::now());
         spin_policy.begin(now, None);
-        assert!(spin_policy.goes_on(now));
+        assert!(spin_policy.goes_on(now, false));
         spin_policy.on_task_ended(SLACK_AMPLE);
-        assert!(!spin_policy.goes_on(now));
+        assert!(!spin_policy.goes_on(now, false));
         spin_policy.begin(now, Some(now));
-        assert!(spin_policy.goes_on(now + ALERT / 2));
-        assert!(!spin_policy.goes_on(now + ALERT));
+        assert!(spin_policy.goes_on(now + ALERT / 2, false));
+        assert!(!spin_policy.goes_on(now + ALERT, false));
+    }
+
+    #[test]
+    fn a_resting_core_soon_sleeps_even_after_a_tight_partition() {
+        let (mut spin_policy, now) = (SpinPolicy::new(), Instant::now());
+        spin_policy.begin(now, Some(now));
+        assert!(spin_policy.goes_on(now, true));
+        assert!(!spin_policy.goes_on(now + LENGTH_RESTING, true));
     }
 }

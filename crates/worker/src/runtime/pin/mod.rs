@@ -5,6 +5,7 @@
 //! itself, Linux makes it wait for the next tick, which is longer than a halo can spare. But a core
 //! that gives way to everything is starved by any busy program, so a warden frees it then.
 
+mod rest;
 mod starvation;
 pub mod system;
 
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, gettid, sched_getaffinity};
 
+use self::rest::RestChoice;
 use self::starvation::{Change, Starvation, should_give_way};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(40);
@@ -57,10 +59,15 @@ impl Pins {
     }
 
     /// Keeps the session's priority low while the cores work, unless another program starves one.
-    /// Cores with no job have nothing to be starved of, and are not looked at.
-    pub fn watch(&self, has_job: impl Fn() -> bool) -> ! {
-        let mut session = system::Session::start();
+    /// Cores with no job have nothing to be starved of, and are not looked at. It also tells `set_resting`
+    /// whether idle cores should rest.
+    pub fn watch(&self, has_job: impl Fn() -> bool, set_resting: impl Fn(bool)) -> ! {
+        let (mut session, mut rest) = (system::Session::start(), RestChoice::default());
         loop {
+            match self.gives_way && has_job() {
+                true => set_resting(rest.on_look(Instant::now(), system::stolen_time)),
+                false => rest.look_away(),
+            }
             let mut pinned = self.pinned.lock();
             match has_job() {
                 true => pinned.iter_mut().for_each(|pinned| self.look_at(pinned)),

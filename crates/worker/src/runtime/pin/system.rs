@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use procfs::{CurrentSI, KernelStats};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_setaffinity};
 
@@ -37,6 +38,12 @@ pub fn give_way() -> io::Result<()> {
 pub fn cpus_online() -> u32 {
     // SAFETY: the call takes no pointer, and changes nothing.
     unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) }.try_into().unwrap_or(0)
+}
+
+/// How long the host has kept an average CPU of this virtual machine waiting, since it started.
+pub fn stolen_time() -> Duration {
+    let of = |stats: KernelStats| stats.total.steal_duration()?.checked_div(cpus_online());
+    KernelStats::current().ok().and_then(of).unwrap_or_default()
 }
 
 /// Keeps a thread and its processes on these CPUs.
