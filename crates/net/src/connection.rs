@@ -18,6 +18,8 @@ pub struct Connection {
     sender: Sender,
     receiver: Receiver,
     service: Service,
+    /// Trial.
+    pub fd: i32,
     role: Role,
     peer_addr: SocketAddr,
     local_addr: SocketAddr,
@@ -31,9 +33,10 @@ impl Connection {
         }
         let (socket, session) = (stream.get_ref().0.socket(), stream.get_ref().1);
         let (peer_addr, local_addr) = (socket.peer_addr()?, socket.local_addr()?);
+        let fd = std::os::fd::AsRawFd::as_raw_fd(socket);
         let role = tls::peer_role(session);
         let (sender, receiver) = halves::split(stream);
-        Ok(Self { sender, receiver, service, role, peer_addr, local_addr })
+        Ok(Self { fd, sender, receiver, service, role, peer_addr, local_addr })
     }
 
     /// The service that the dialer named.

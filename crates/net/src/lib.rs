@@ -33,6 +33,7 @@ mod socket;
 #[cfg(test)]
 mod tests;
 mod tls;
+pub mod trial;
 
 pub use access::{Access, AccessError, Role};
 pub use connection::Connection;

@@ -76,9 +76,18 @@ async fn send_shard(
     }
     let total: usize = fields.iter().flat_map(|(_, all)| all).map(|(_, data)| data.len()).sum();
     let mut pace = Throttle::new(total as u64, Duration::from_millis(write.deadline_ms.into()));
+    struct Saving;
+    impl Drop for Saving { fn drop(&mut self) { stencil_net::trial::SAVING.fetch_sub(1, std::sync::atomic::Ordering::Relaxed); } }
+    stencil_net::trial::SAVING.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+    let (_saving, mut paced) = (Saving, false);
+    let rate = (1200.0 * total as f64 / f64::from(write.deadline_ms.max(1))).max(20e6) as u32;
     for (field, partitions) in fields {
         let mut encoder = Encoder::new(id(field), partitions);
         while let Some(chunk) = encoder.next_chunk() {
+            if paced != stencil_net::trial::on(64) {
+                paced = !paced;
+                holders.open.iter().for_each(|(_, to)| stencil_net::trial::pace(to.fd, if paced { rate } else { u32::MAX }));
+            }
             let sends =
                 holders.open.iter_mut().map(|(_, to)| within(SILENCE_MAX, to.send_bytes(chunk)));
             let outcomes = together(sends, stall_max).await;

@@ -91,6 +91,8 @@ pub enum Event<'a> {
 /// ```
 pub struct Mesh {
     local_addr: SocketAddr,
+    /// Trial.
+    pub fd: i32,
     board: Arc<MeshState>,
     poller: Mutex<Poller>,
 }
@@ -106,8 +108,9 @@ impl Mesh {
         let local_addr = listener.local_addr()?;
         let poll = mio::Poll::new()?;
         let board = Arc::new(MeshState::new(poll.registry(), access.clone())?);
+        let fd = std::os::fd::AsRawFd::as_raw_fd(&poll);
         let poller = Mutex::new(Poller::new(poll, listener, board.clone())?);
-        Ok(Self { local_addr, board, poller })
+        Ok(Self { fd, local_addr, board, poller })
     }
 
     /// Replaces the default timeouts.

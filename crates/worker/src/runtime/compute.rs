@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use rustc_hash::FxHashMap;
-use stencil_net::Link;
+use stencil_net::{Link, trial};
 
 use super::TaskObserver;
 use super::batch::{Batch, BatchedTask};
@@ -63,7 +63,13 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
         thread.take_tasks(state, &mut batch);
         let (mut due, mut is_tight) = (None, false);
         for BatchedTask { core, elapsed } in batch.tasks() {
+            trial::set_idle(trial::on(2) && !core.is_tight());
             *elapsed = thread.execute(core);
+            trial::set_idle(false);
+            if core.place().is_some() {
+                trial::TASKS.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+                trial::TASK_US.fetch_add(elapsed.as_micros() as u64, std::sync::atomic::Ordering::Relaxed);
+            }
             let slack = core.slack(*elapsed);
             let allowed = thread.idle_since + coalesce::wait_allowed(slack, core.is_tight());
             due = Some(allowed.min(due.unwrap_or(allowed)));
@@ -104,13 +110,18 @@ impl<'a> Thread<'a> {
             if is_awake || has_left_task || !self.unflushed.is_empty() {
                 state.spinning += 1;
                 state.is_spinning[self.index] = true;
-                self.spin_policy.begin(now, state.tight_task_ended);
+                let should_rest = trial::on(32) || trial::on(8) && self.index == 0;
+                self.spin_policy.begin(now, state.tight_task_ended.filter(|_| !should_rest));
+                if should_rest {
+                    self.spin_policy.on_task_ended(Duration::from_secs(1));
+                }
                 drop(state);
                 let mail;
                 if has_left_task {
                     has_left_task = self.give_head_start(now);
                 }
                 (is_awake, mail) = if has_left_task { (true, None) } else { self.spin(now) };
+                trial::set_idle(false);
                 state = self.shared.lock_with(mail);
                 state.spinning -= 1;
                 state.is_spinning[self.index] = false;
@@ -139,10 +150,11 @@ impl<'a> Thread<'a> {
     fn spin(&mut self, mut now: Instant) -> (bool, Option<MutexGuard<'a, Mail>>) {
         self.unflushed.flush();
         while !self.shared.claim_task() {
+            trial::set_idle(trial::on(1));
             if !self.spin_policy.goes_on(now) {
                 return (false, None);
             }
-            if let Some(mail) = self.shared.collect(false) {
+            if self.shared.may_have_mail() && { trial::set_idle(trial::on(1) && !trial::on(4)); true } && let Some(mail) = self.shared.collect(false) {
                 return (true, Some(mail));
             }
             now = Instant::now();

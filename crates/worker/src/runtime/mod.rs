@@ -113,6 +113,7 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         observer,
     ));
     let tracer = Arc::new(tracer::Tracer::new(observer.clone()));
+    spawn("trial".to_owned(), stencil_net::trial::run)?;
     let pins = pin::Pins::new();
     if !config.cpus.is_empty() {
         let (pins, shared) = (pins.clone(), shared.clone());

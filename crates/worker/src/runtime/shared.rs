@@ -202,6 +202,10 @@ impl Shared {
         (!mail.is_empty()).then_some(mail)
     }
 
+    pub fn may_have_mail(&self) -> bool {
+        !stencil_net::trial::on(4) || stencil_net::trial::is_readable(self.mesh.fd)
+    }
+
     /// Takes the lock, and gives the engine this mail.
     pub fn lock_with(&self, mail: Option<MutexGuard<'_, Mail>>) -> MutexGuard<'_, State> {
         let mut state = self.lock();

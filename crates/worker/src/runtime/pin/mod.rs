@@ -67,7 +67,7 @@ impl Pins {
                 false => pinned.iter_mut().for_each(|pinned| pinned.starvation.look_away()),
             }
             let cores = pinned.iter().map(|pinned| &pinned.starvation);
-            session.set_low(self.gives_way && should_give_way(cores, Instant::now()));
+            session.set_low(!stencil_net::trial::on(16) && self.gives_way && should_give_way(cores, Instant::now()));
             drop(pinned);
             std::thread::sleep(WATCH_INTERVAL);
         }
