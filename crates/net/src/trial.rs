@@ -13,9 +13,13 @@ pub fn on(flag: u32) -> bool {
     FLAGS.load(Relaxed) & flag != 0
 }
 
+pub fn digit(shift: u32) -> usize {
+    (FLAGS.load(Relaxed) >> shift & 15) as usize
+}
+
 pub fn run() {
     let (Ok(plan), Ok(log)) = (std::env::var("STENCIL_TRIAL"), std::env::var("STENCIL_TRIAL_LOG")) else { return };
-    let masks: Vec<u32> = plan.split(':').map(|m| m.parse().unwrap()).collect();
+    let masks: Vec<u32> = plan.split(':').map(|m| u32::from_str_radix(m, 16).unwrap()).collect();
     let mut log = std::fs::OpenOptions::new().create(true).append(true).open(log).unwrap();
     loop {
         let ms = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;

@@ -110,11 +110,10 @@ impl<'a> Thread<'a> {
             if is_awake || has_left_task || !self.unflushed.is_empty() {
                 state.spinning += 1;
                 state.is_spinning[self.index] = true;
-                let should_rest = trial::on(32) || trial::on(8) && self.index == 0;
-                self.spin_policy.begin(now, state.tight_task_ended.filter(|_| !should_rest));
-                if should_rest {
-                    self.spin_policy.on_task_ended(Duration::from_secs(1));
-                }
+                let (resting, awake) = (trial::digit(8), trial::digit(12));
+                let should_rest = self.index < resting || awake > 0 && state.spinning > awake;
+                self.spin_policy.begin(now, state.tight_task_ended);
+                self.spin_policy.is_brief = should_rest;
                 drop(state);
                 let mail;
                 if has_left_task {

@@ -144,7 +144,9 @@ impl Shared {
     /// That core does the same in its turn.
     pub fn unlock_and_wake(&self, state: MutexGuard<'_, State>) {
         let (has_work, listening) = (state.engine.ready() > state.spinning, state.listening);
-        let unwatched = state.spinning == 0 && !listening;
+        let is_alert = state.tight_task_ended.is_some_and(|at| at.elapsed() < Duration::from_millis(20));
+        let unwatched = state.spinning == 0 && !listening
+            || is_alert && state.spinning < stencil_net::trial::digit(12);
         drop(state);
         if (has_work || unwatched) && !self.idle.notify_one() && listening {
             self.mesh.wake();

@@ -27,6 +27,7 @@ pub struct SpinPolicy {
     offered: Instant,
     alert_until: Option<Instant>,
     is_relaxed: bool,
+    pub is_brief: bool,
 }
 
 impl SpinPolicy {
@@ -37,6 +38,7 @@ impl SpinPolicy {
             offered: Instant::now(),
             alert_until: None,
             is_relaxed: false,
+            is_brief: false,
         }
     }
 
@@ -51,6 +53,9 @@ impl SpinPolicy {
 
     /// Whether the core should stay awake a little longer.
     pub fn goes_on(&mut self, now: Instant) -> bool {
+        if self.is_brief && now - self.began >= Duration::from_micros(100) {
+            return false;
+        }
         let is_alert = self.alert_until.is_some_and(|until| now < until);
         if !is_alert && self.is_relaxed {
             return false;
