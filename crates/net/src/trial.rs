@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 pub static FLAGS: AtomicU32 = AtomicU32::new(0);
+pub static RESTS: AtomicU32 = AtomicU32::new(0);
 pub static SAVING: AtomicU32 = AtomicU32::new(0);
 pub static TASKS: AtomicU64 = AtomicU64::new(0);
 pub static TASK_US: AtomicU64 = AtomicU64::new(0);
@@ -21,6 +22,7 @@ pub fn run() {
     let (Ok(plan), Ok(log)) = (std::env::var("STENCIL_TRIAL"), std::env::var("STENCIL_TRIAL_LOG")) else { return };
     let masks: Vec<u32> = plan.split(':').map(|m| u32::from_str_radix(m, 16).unwrap()).collect();
     let mut log = std::fs::OpenOptions::new().create(true).append(true).open(log).unwrap();
+    let (mut stolen, mut at, mut turn_steal) = ([0.0f32; 2], 0u64, 0u64);
     loop {
         let ms = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         std::thread::sleep(Duration::from_millis(100 - ms() % 100));
@@ -33,7 +35,19 @@ pub fn run() {
         if tasks > 0 || SAVING.load(Relaxed) > 0 {
             let stat = std::fs::read_to_string("/proc/stat").unwrap();
             let steal = stat.split_whitespace().nth(8).unwrap().to_owned();
-            let line = format!("{} {before} {tasks} {us} {} {steal}\n", tick - 1, SAVING.load(Relaxed));
+            // The choice learns only from turns in which it was obeyed.
+            let now: u64 = steal.parse().unwrap();
+            if before & 8 != 0 && turn_steal > 0 {
+                let mode = usize::from(RESTS.load(Relaxed) > 0);
+                stolen[mode] += 0.25 * ((now - turn_steal) as f32 / 80.0 - stolen[mode]);
+                at += 1;
+                if at % 3 == 0 {
+                    let is_better = stolen[1] + 0.005 < stolen[0];
+                    RESTS.store(u32::from(is_better != (at % 30 == 0 && stolen[0] > 0.005)), Relaxed);
+                }
+            }
+            turn_steal = now;
+            let line = format!("{} {before} {tasks} {us} {} {steal} {}\n", tick - 1, SAVING.load(Relaxed), RESTS.load(Relaxed));
             let _ = log.write_all(line.as_bytes());
         }
     }

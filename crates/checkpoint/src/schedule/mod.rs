@@ -460,7 +460,7 @@ impl Schedule {
     fn deadline_ms(&self) -> u64 {
         let gentle_ms = self.load.machine_bytes_max / DEADLINE_BYTES_PER_MS;
         let cap_ms = self.cap_ms.or(self.fixed_ms.is_none().then_some(DEFAULT_LIMIT_MS));
-        let limits_ms = [cap_ms.map(|ms| ms / 5 * 2), self.fixed_ms.map(|ms| if ms < 10_000 { ms - 1000 } else { ms / 5 })];
+        let limits_ms = [cap_ms.map(|ms| ms / 5 * 2), self.fixed_ms.map(|ms| if ms < 10_000 { ms - 1200 } else { ms / 5 })];
         // A retry is late already.
         let deadline_ms = limits_ms.into_iter().flatten().fold(gentle_ms, u64::min);
         deadline_ms >> self.misses.min(2)

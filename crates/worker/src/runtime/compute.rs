@@ -111,6 +111,7 @@ impl<'a> Thread<'a> {
                 state.spinning += 1;
                 state.is_spinning[self.index] = true;
                 let (resting, awake) = (trial::digit(8), trial::digit(12));
+                let resting = if trial::on(8) && trial::RESTS.load(std::sync::atomic::Ordering::Relaxed) == 0 { 0 } else { resting };
                 let should_rest = self.index < resting || awake > 0 && state.spinning > awake;
                 self.spin_policy.begin(now, state.tight_task_ended);
                 self.spin_policy.is_brief = should_rest;
