@@ -7,7 +7,7 @@ therefore kept its quorum, while nodes and clients were sent to it for ever.
 
 **Followers collect the evidence, and the leader decides.** Each follower attaches a complaint to its answers,
 since those travel on the one connection that is known to work. The leader hands over, by Raft's
-transfer of leadership, in three cases (`consensus/src/handover.rs`).
+transfer of leadership, in three cases (`consensus/src/raft/leadership_transfer.rs`).
 
 | Evidence | Gathered by | The leader hands over if |
 |---|---|---|

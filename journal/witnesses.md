@@ -171,7 +171,7 @@ have no tight deadlines; only timing it showed the stall. The two ways to a floo
 
 ## Checked by
 
-`consensus/src/tests/model.rs` runs a small Raft on the production rules, over messages that are lost, repeated and delayed without bound. Members
+`testing/sim/tests/sim/commit_rules.rs` runs a small Raft on the production rules, over messages that are lost, repeated and delayed without bound. Members
 and a witness get old disks, and the list changes all the time. In 40,000 runs of 4,000 steps, with over 200,000 commits and 700,000 restarts admitted by witnesses, it found no violation. Nor did 2,000 runs in which voters are excused now and then. It finds a violation when any one of six rules is taken out: certifying votes, certifying
 acknowledgements, asking whether the follower has restarted, the limit on old witnesses, changing lists in two steps, and leaving out only voters that are excused. In 20,000 further runs, all members but one came back on old disks 48,797 times, from copies that the witnesses had been told were out of date. There was no violation, and there is one within 14 runs without the background marks. It does not model wiped members or changes of voters.
 

@@ -64,3 +64,6 @@ pub enum ReplaceError {
     #[error("the controller at {0} is still copying the log; try again")]
     CatchingUp(Address),
 }
+
+/// A reason for a member to stop for good, or for a connection to end.
+pub(crate) type Fault = Box<dyn std::error::Error + Send + Sync>;

@@ -10,13 +10,17 @@ use stencil_net::{Connection, Service};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
-use crate::admission::Report;
-use crate::leadership::{Leadership, Proposal};
 use crate::member::Member;
-use crate::rpc::{self, Request};
-use crate::store::{LogStore, Snapshots};
+use crate::member::certify::Certifier;
+use crate::member::membership::replace_voter;
+use crate::member::run::run;
+use crate::member::server::serve;
+use crate::raft::leadership::Leadership;
+use crate::raft::messages::Request;
+use crate::raft::store;
+use crate::raft::store::{LogStore, Snapshots};
+use crate::rejoin::Report;
 use crate::{Callers, Config, OpenError, ProposeError, ReplaceError, Role, Status, Term, Update};
-use crate::{membership, store};
 
 const UPDATES_QUEUED: usize = 1024;
 
@@ -27,6 +31,7 @@ const UPDATES_QUEUED: usize = 1024;
 #[derive(Clone)]
 pub struct Log {
     pub(crate) member: Arc<Member>,
+    certifier: Arc<Certifier>,
     runtime: Handle,
     stop: watch::Sender<()>,
     /// Closes when the member has stopped and released its folder.
@@ -55,9 +60,23 @@ impl Log {
         let (updates, receiver) = mpsc::channel(UPDATES_QUEUED);
         let (leadership, proposals) = Leadership::new(updates);
         let member = Arc::new(Member::new(config, store, snapshots, leadership));
-        let ((stop, stopped), (alive, running)) = (watch::channel(()), watch::channel(()));
-        tokio::spawn(supervise(member.clone(), proposals, stopped, alive));
-        Ok((Self { member, runtime: Handle::current(), stop, running }, receiver))
+        let ((stop, mut stopped), (alive, running)) = (watch::channel(()), watch::channel(()));
+        let certifier = Arc::new(Certifier::new(member.clone()));
+        let log = Self { member, certifier, runtime: Handle::current(), stop, running };
+        let (member, certifier) = (log.member.clone(), log.certifier.clone());
+        tokio::spawn(async move {
+            let outcome = tokio::select! {
+                outcome = run(&member, &certifier, proposals) => outcome,
+                _ = stopped.changed() => Ok(()),
+            };
+            member.close().await;
+            drop(alive);
+            if let Err(fault) = outcome {
+                tracing::error!(%fault, "this controller's log has stopped");
+                member.leadership.fail(fault.to_string()).await;
+            }
+        });
+        Ok((log, receiver))
     }
 
     /// Serves a connection of `Service::Raft` or `Service::Witness`, in the background.
@@ -67,7 +86,7 @@ impl Log {
             let served = async {
                 match connection.service() {
                     Service::Witness => member.witnesses.serve(connection).await,
-                    _ => rpc::serve(&member, connection).await,
+                    _ => serve(&member, connection).await,
                 }
             };
             tokio::select! {
@@ -90,20 +109,20 @@ impl Log {
     /// True only if a quorum still followed this member, in `term`, after the call began. Takes a
     /// round trip and no disk write; concurrent calls share it. Gives up after about a lease.
     pub async fn confirm(&self, term: Term) -> bool {
-        let member = &self.member;
-        let (Some(raft), Some(raft_term)) = (member.raft(), member.leadership.raft_term(term))
+        let (member, leading) = (&self.member, self.member.leadership.leading());
+        let Some((raft, (_, raft_term))) = member.raft().zip(leading.filter(|it| it.0 == term))
         else {
             return false;
         };
         let read = raft.get_read_linearizer(ReadPolicy::ReadIndex);
         let read = tokio::time::timeout(member.config.timing.lapse(), read).await;
         matches!(read, Ok(Ok(read)) if read.noop_log_id().leader_id.term == raft_term)
-            && member.leadership.raft_term(term).is_some()
+            && member.leadership.leading() == leading
     }
 
     /// This member's view, without asking the others.
     pub fn status(&self) -> Status {
-        let status = self.member.status();
+        let status = self.member.status(self.certifier.stall());
         if self.running.has_changed().is_err() {
             return Status { role: Role::Stopped, leader: None, waiting: None, ..status };
         }
@@ -118,7 +137,7 @@ impl Log {
 
     /// Tells the log who calls on this member, so that an unreachable leader can step down.
     pub fn set_callers(&self, callers: Callers) {
-        self.member.leadership_transfer.set_callers(callers);
+        self.member.transfer.lock().set_callers(callers);
     }
 
     /// On the leader: gives the slot of the controller at `old` to the one running at `new`, once
@@ -127,7 +146,7 @@ impl Log {
         const TIMEOUT: Duration = Duration::from_secs(60);
         let report = self.member.dialer.link(new).call::<Report>(&Request::Report).await;
         let report = report.map_err(|_| ReplaceError::Unreachable(new.into()))?;
-        membership::replace_voter(&self.member, (report.id, new), old, TIMEOUT).await
+        replace_voter(&self.member, (report.id, new), old, TIMEOUT).await
     }
 
     /// Stops the member, and returns once its folder can be opened again.
@@ -145,22 +164,4 @@ async fn open_folder(config: &Config) -> Result<(LogStore, Arc<Snapshots>), Open
         dir: config.dir.clone(),
         reason: panic.to_string(),
     })?
-}
-
-async fn supervise(
-    member: Arc<Member>,
-    proposals: mpsc::UnboundedReceiver<Proposal>,
-    mut stopped: watch::Receiver<()>,
-    alive: watch::Sender<()>,
-) {
-    let outcome = tokio::select! {
-        outcome = member.run(proposals) => outcome,
-        _ = stopped.changed() => Ok(()),
-    };
-    member.close().await;
-    drop(alive);
-    if let Err(fault) = outcome {
-        tracing::error!(%fault, "this controller's log has stopped");
-        member.leadership.fail(fault.to_string()).await;
-    }
 }

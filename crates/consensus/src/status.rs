@@ -2,49 +2,23 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
-
-use crate::{Address, MemberId, Term};
+use crate::Address;
 
 /// What one member knows. It may be out of date; only `Log::confirm` is proof.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
-    /// This member's identity.
-    pub id: MemberId,
-    /// This member's address.
-    pub address: Address,
     /// Its part in the cluster.
     pub role: Role,
-    /// The last term whose start it has seen.
-    pub term: Term,
     /// The leader, if one has been heard lately.
     pub leader: Option<Address>,
-    /// The members, by its own log.
-    pub members: Vec<MemberStatus>,
-    /// The index of the last entry handed to the owner.
-    pub applied: u64,
     /// The machines whose nodes are witnesses, by its own log. Empty during a change of them.
     pub witnesses: Vec<String>,
-    /// The voters that are gone, and for which the others no longer need witnesses. Empty during a change.
-    pub excused: Vec<MemberId>,
     /// What keeps it from taking full part.
     pub waiting: Option<Waiting>,
 }
 
-/// One member, as the log lists it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MemberStatus {
-    /// Its identity.
-    pub id: MemberId,
-    /// Its address.
-    pub address: Address,
-    /// False while it is copying the log.
-    pub voter: bool,
-}
-
 /// A member's part in the cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     /// Not yet a full member; `Status::waiting` says why.
     Joining,
@@ -57,8 +31,7 @@ pub enum Role {
 }
 
 /// Why a member does not take full part yet. `Display` gives a sentence for the operator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Waiting {
     /// It is blank, and has found no cluster. One forms once these answer and are blank too.
     ToForm(Vec<Address>),

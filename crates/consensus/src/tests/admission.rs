@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use openraft::BasicNode;
 
-use crate::admission::{CatchUpPoint, PeerReports, Report};
-use crate::types::{GroupId, LogId, MemberId, Membership};
+use crate::rejoin::{CatchUpPoint, PeerReports, Report};
+use crate::{GroupId, LogId, MemberId, Membership};
 
 fn report(raft_term: u64, last: (u64, u64), voters: &[&str]) -> Report {
     let nodes = voters.iter().zip(0..).map(|(at, id)| (MemberId::from(id), BasicNode::new(at)));

@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 
 use super::node::Node;
 use super::owner::{self, Command, History, Owner};
-use crate::{Compaction, Config, Log, Role, Status, Term, WitnessConfig};
+use crate::{Compaction, Config, Log, MemberId, Membership, Role, Status, Term, WitnessConfig};
 
 /// Long enough for several elections, were they possible.
 pub const A_WHILE: Duration = Duration::from_secs(3);
@@ -205,6 +205,18 @@ impl Cluster {
         self.slots[i].config.address.clone()
     }
 
+    /// The members, as this one's Raft knows them.
+    pub fn members(&self, i: usize) -> std::sync::Arc<Membership> {
+        let raft = self.log(i).member.raft().cloned();
+        raft.map(|raft| crate::raft::machine::metrics(&raft).membership_config).unwrap_or_default()
+    }
+
+    /// The voters that are excused, unless a change is under way.
+    pub fn excused(&self, i: usize) -> Vec<MemberId> {
+        let lists = self.log(i).member.witness_lists();
+        lists.excused().filter(|_| lists.next.is_none()).collect()
+    }
+
     pub fn status(&self, i: usize) -> Status {
         self.log(i).status()
     }
@@ -252,9 +264,9 @@ impl Cluster {
     pub async fn converge(&self) {
         let command = self.commit(1, 0).await;
         let done = |i| {
-            let status = self.status(i);
+            let (status, members) = (self.status(i), self.members(i));
             let size = self.slots[i].config.controllers.len();
-            self.has(i, command) && status.role != Role::Joining && status.members.len() == size
+            self.has(i, command) && status.role != Role::Joining && members.nodes().count() == size
         };
         self.until("all members to catch up", || self.up().into_iter().all(done)).await;
     }

@@ -28,12 +28,14 @@ async fn every_member_in_turn_can_be_wiped() {
     let mut cluster = Cluster::running(3).await;
     let first = cluster.commit(10, 0).await;
     for i in 0..3 {
-        let old_id = cluster.status(i).id;
+        let old_id = cluster.log(i).member.id();
         cluster.wipe(i).await;
         cluster.start(i).await;
         cluster.converge().await;
-        let status = cluster.status(i);
-        assert!(status.members.iter().all(|member| member.voter && member.id != old_id));
+        let members = cluster.members(i);
+        assert!(
+            members.nodes().all(|(&id, _)| members.voter_ids().any(|it| it == id) && id != old_id)
+        );
         assert!(cluster.has(i, first));
     }
 }

@@ -3,10 +3,11 @@
 use openraft::raft::{SnapshotResponse, StreamAppendResult, VoteResponse};
 use serde::de::DeserializeOwned;
 
-use crate::admission::Report;
-use crate::rpc::{Answer, Joined, Request};
-use crate::store::{Identity, snapshots};
-use crate::types::{Entry, LogId, Types, Vote};
+use crate::LogId;
+use crate::raft::messages::{Answer, Joined, Request};
+use crate::raft::store::{Identity, snapshots};
+use crate::raft::types::{Entry, Types, Vote};
+use crate::rejoin::Report;
 use crate::witness::{WitnessHello, WitnessQuery};
 
 const DECODERS: [fn(&[u8]); 13] = [

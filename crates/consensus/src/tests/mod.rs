@@ -4,7 +4,6 @@ mod admission;
 mod chaos;
 mod cluster;
 mod disks;
-mod model;
 mod node;
 mod owner;
 mod replication;

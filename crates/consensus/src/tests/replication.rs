@@ -90,7 +90,8 @@ async fn a_member_far_behind_gets_a_snapshot() {
         cluster.converge().await;
         let behind = cluster.others(cluster.leader().await)[0];
         cluster.stop(behind).await;
-        let purged = |i| crate::member::metrics(cluster.log(i).member.raft().unwrap()).purged;
+        let purged =
+            |i| crate::raft::machine::metrics(cluster.log(i).member.raft().unwrap()).purged;
         while cluster.up().into_iter().any(|i| purged(i).is_none()) {
             cluster.commit(30, 10_000).await;
         }
@@ -109,7 +110,7 @@ async fn large_commands_and_snapshots_get_through() {
     let mut cluster = Cluster::plan(3, Compaction { entries: u64::MAX, bytes: 1 << 20 }).await;
     cluster.start_all().await;
     cluster.slots.iter().for_each(|slot| slot.owner.lock().ballast_bytes = 9 << 20);
-    let purged = |i| crate::member::metrics(cluster.log(i).member.raft().unwrap()).purged;
+    let purged = |i| crate::raft::machine::metrics(cluster.log(i).member.raft().unwrap()).purged;
     cluster.converge().await;
     while (0..3).any(|i| purged(i).is_none()) {
         cluster.commit(1, 16 << 20).await;

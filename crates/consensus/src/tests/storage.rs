@@ -10,10 +10,10 @@ use stencil_net::Access;
 use tempfile::TempDir;
 
 use super::cluster::Cluster;
-use crate::leadership::Leadership;
-use crate::machine::Machine;
-use crate::store::{self, LogStore};
-use crate::types::Types;
+use crate::raft::leadership::Leadership;
+use crate::raft::machine::Machine;
+use crate::raft::store::{self, LogStore};
+use crate::raft::types::Types;
 use crate::{Compaction, Config, Log, OpenError, Update, Waiting};
 
 struct Builder;

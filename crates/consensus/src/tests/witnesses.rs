@@ -143,7 +143,7 @@ async fn three_machines() -> Cluster {
 async fn lose_the_third(mut cluster: Cluster) -> Cluster {
     cluster.stop(2).await;
     cluster.witnesses[2].stop();
-    let is_excused = || [0, 1].iter().all(|&i| cluster.status(i).excused.len() == 1);
+    let is_excused = || [0, 1].iter().all(|&i| cluster.excused(i).len() == 1);
     cluster.until("the lost member to be excused", is_excused).await;
     cluster
 }
@@ -166,7 +166,7 @@ async fn two_of_three_machines_vouch_for_each_other_until_the_third_returns() {
     cluster.witnesses[2].start();
     cluster.converge().await;
     cluster.add_witnesses(0).await;
-    assert!((0..3).all(|i| cluster.has(i, x) && cluster.status(i).excused.is_empty()));
+    assert!((0..3).all(|i| cluster.has(i, x) && cluster.excused(i).is_empty()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -189,7 +189,7 @@ async fn another_member_may_be_stopped_once_the_excused_one_has_no_remark() {
     let mut cluster = lose_the_third(three_machines().await).await;
     cluster.start(2).await;
     cluster.until("no remark", || (0..3).all(|i| cluster.status(i).waiting.is_none())).await;
-    assert_eq!(cluster.status(2).excused, []);
+    assert_eq!(cluster.excused(2), []);
     cluster.stop(0).await;
     cluster.commit(1, 0).await;
 }

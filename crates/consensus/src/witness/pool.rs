@@ -8,10 +8,11 @@ use stencil_net::Connection;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use super::{WitnessHello, WitnessId, WitnessLists, WitnessQuery, WitnessReplies};
-use crate::admission::CatchUpPoint;
-use crate::member::Fault;
-use crate::rpc::DISK_TIMEOUT;
+use crate::WitnessId;
+use crate::error::Fault;
+use crate::raft::link::DISK_TIMEOUT;
+use crate::rejoin::{CatchUpPoint, WitnessLists, WitnessReplies};
+use crate::witness::{WitnessHello, WitnessQuery};
 
 /// Nodes dial every controller, because a node's own address changes when it restarts. Only the
 /// connections of listed witnesses carry any traffic.

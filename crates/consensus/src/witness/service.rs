@@ -15,12 +15,11 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-use super::{WitnessHello, WitnessId, WitnessQuery};
-use crate::Address;
-use crate::admission::CatchUpPoint;
-use crate::member::Fault;
-use crate::store::SmallFile;
-use crate::types::GroupId;
+use crate::error::Fault;
+use crate::raft::store::SmallFile;
+use crate::rejoin::CatchUpPoint;
+use crate::witness::{WitnessHello, WitnessQuery};
+use crate::{Address, GroupId, WitnessId};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const REDIAL_MIN: Duration = Duration::from_millis(20);

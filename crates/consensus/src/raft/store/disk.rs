@@ -11,17 +11,15 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
-use super::folder::{damaged, io_error};
-use crate::OpenError;
-use crate::types::{Entry, GroupId, LogId, MemberId, Record, Types, Vote};
+use super::folder::{LOG_FILE, damaged, io_error};
+use crate::error::Fault;
+use crate::raft::types::{Entry, Record, Types, Vote};
+use crate::{GroupId, LogId, MemberId, OpenError};
 
-pub(super) const FILE: &str = "log.redb";
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const STATE: TableDefinition<&str, &[u8]> = TableDefinition::new("state");
 /// Reads are served from our own copy, so redb needs little cache.
 const CACHE_BYTES: usize = 16 << 20;
-
-type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// Who this member is.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -88,7 +86,7 @@ impl Disk {
         let opened = Database::builder()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
-            .create(dir.join(FILE));
+            .create(dir.join(LOG_FILE));
         let database = opened.map_err(|error| match error {
             redb::DatabaseError::DatabaseAlreadyOpen => OpenError::InUse(dir.into()),
             redb::DatabaseError::Storage(redb::StorageError::Io(error))
@@ -111,7 +109,7 @@ impl Disk {
         Ok((disk, contents))
     }
 
-    fn read(&self) -> Result<Contents, Failure> {
+    fn read(&self) -> Result<Contents, Fault> {
         let transaction = self.database.begin_read()?;
         let state = match transaction.open_table(STATE) {
             Err(redb::TableError::TableDoesNotExist(_)) => return Ok(Contents::default()),
@@ -165,7 +163,7 @@ impl Disk {
     }
 
     /// One sync, not redb's optional two: its checksums detect a torn commit and roll it back.
-    fn commit(&self, changes: Vec<Change>) -> Result<(), Failure> {
+    fn commit(&self, changes: Vec<Change>) -> Result<(), Fault> {
         #[cfg(test)]
         std::thread::sleep(self.delay);
         let transaction = self.database.begin_write()?;
@@ -196,7 +194,7 @@ impl Disk {
 fn get<T: serde::de::DeserializeOwned>(
     state: &redb::ReadOnlyTable<&'static str, &'static [u8]>,
     key: &str,
-) -> Result<Option<T>, Failure> {
+) -> Result<Option<T>, Fault> {
     Ok(state.get(key)?.map(|value| postcard::from_bytes(value.value())).transpose()?)
 }
 
@@ -204,7 +202,7 @@ fn put(
     state: &mut redb::Table<&'static str, &'static [u8]>,
     key: &str,
     value: &impl Serialize,
-) -> Result<(), Failure> {
+) -> Result<(), Fault> {
     state.insert(key, &*postcard::to_stdvec(value)?)?;
     Ok(())
 }

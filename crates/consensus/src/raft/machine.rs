@@ -7,25 +7,38 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use openraft::EntryPayload;
+use openraft::async_runtime::WatchReceiver;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::compaction::Compactor;
-use crate::leadership::Leadership;
-use crate::store::Snapshots;
-use crate::types::{Entry, Image, LogId, Membership, Record, Snapshot};
-use crate::types::{SnapshotMeta, Types, entry_weight};
-use crate::witness::WitnessLists;
-use crate::{Compaction, SnapshotReply, Term, Update};
+use crate::raft::leadership::Leadership;
+use crate::raft::store::Snapshots;
+use crate::raft::types::{
+    Entry, Image, Metrics, Record, Snapshot, SnapshotMeta, Types, entry_weight,
+};
+use crate::rejoin::WitnessLists;
+use crate::{LogId, Membership, SnapshotReply, Term, Update};
+
+pub(crate) type Raft = openraft::Raft<Types, Machine>;
+
+pub(crate) fn metrics(raft: &Raft) -> Metrics {
+    raft.metrics().borrow_watched().clone()
+}
+
+/// What the rest of the member needs to know about the entries applied, which are committed.
+#[derive(Default)]
+pub(crate) struct Applied {
+    pub witnesses: Mutex<WitnessLists>,
+    pub bytes_since_snapshot: AtomicU64,
+}
 
 pub(crate) struct Machine {
     leadership: Arc<Leadership>,
     snapshots: Arc<Snapshots>,
-    applied: SnapshotMeta,
+    applied: Arc<Applied>,
+    meta: SnapshotMeta,
     term: Term,
-    witnesses: Arc<Mutex<WitnessLists>>,
-    bytes_since_snapshot: Arc<AtomicU64>,
 }
 
 impl Machine {
@@ -33,40 +46,34 @@ impl Machine {
     pub async fn start(
         leadership: Arc<Leadership>,
         snapshots: Arc<Snapshots>,
-        witnesses: Arc<Mutex<WitnessLists>>,
+        applied: Arc<Applied>,
     ) -> Self {
-        let (applied, bytes_since_snapshot) = Default::default();
         let mut machine =
-            Self { leadership, snapshots, applied, term: 0, witnesses, bytes_since_snapshot };
+            Self { leadership, snapshots, applied, meta: Default::default(), term: 0 };
         if let Some(snapshot) = machine.snapshots.newest() {
             machine.restore(snapshot).await;
         }
         machine
     }
 
-    pub fn compactor(&self, limits: Compaction) -> Compactor {
-        let (snapshots, bytes) = (self.snapshots.clone(), self.bytes_since_snapshot.clone());
-        Compactor::new(limits, snapshots, bytes, self.applied.last_log_id)
-    }
-
     async fn restore(&mut self, Snapshot { meta, snapshot }: Snapshot) {
-        (self.applied, self.term) = (meta, snapshot.term);
-        *self.witnesses.lock() = snapshot.witnesses;
-        self.bytes_since_snapshot.store(0, Ordering::Relaxed);
-        self.leadership.restore(snapshot.term, snapshot.state).await;
+        (self.meta, self.term) = (meta, snapshot.term);
+        *self.applied.witnesses.lock() = snapshot.witnesses;
+        self.applied.bytes_since_snapshot.store(0, Ordering::Relaxed);
+        self.leadership.restore(snapshot.state).await;
     }
 
     async fn apply_entry(&mut self, entry: Entry) {
         let (log_id, weight) = (entry.log_id, entry_weight(&entry));
-        self.applied.last_log_id = Some(log_id);
-        self.bytes_since_snapshot.fetch_add(weight as u64, Ordering::Relaxed);
+        self.meta.last_log_id = Some(log_id);
+        self.applied.bytes_since_snapshot.fetch_add(weight as u64, Ordering::Relaxed);
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Membership(new) => {
-                self.applied.last_membership = Membership::new(Some(log_id), new);
+                self.meta.last_membership = Membership::new(Some(log_id), new);
             }
             EntryPayload::Normal(Record::Witnesses(new)) => {
-                *self.witnesses.lock() = WitnessLists { log_id: Some(log_id), ..*new };
+                *self.applied.witnesses.lock() = WitnessLists { log_id: Some(log_id), ..*new };
             }
             EntryPayload::Normal(Record::Recovered { term_min, command }) => {
                 self.term = self.term.max(term_min);
@@ -79,7 +86,7 @@ impl Machine {
             EntryPayload::Normal(Record::Command { term, bytes }) if term == self.term => {
                 self.leadership.apply(log_id.index(), bytes, weight).await;
             }
-            EntryPayload::Normal(stale) => tracing::warn!(%stale, "skipping a stale command"),
+            EntryPayload::Normal(_) => tracing::warn!(%log_id, "skipping a stale command"),
         }
     }
 }
@@ -89,7 +96,7 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotBuilder = PendingSnapshot;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
-        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+        Ok((self.meta.last_log_id, self.meta.last_membership.clone()))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
@@ -107,10 +114,12 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn get_snapshot_builder(&mut self) -> PendingSnapshot {
         let (reply, state) = oneshot::channel();
-        self.bytes_since_snapshot.store(0, Ordering::Relaxed);
+        self.applied.bytes_since_snapshot.store(0, Ordering::Relaxed);
         self.leadership.deliver(Update::TakeSnapshot(SnapshotReply(reply))).await;
-        let (snapshots, witnesses) = (self.snapshots.clone(), self.witnesses.lock().clone());
-        PendingSnapshot { meta: self.applied.clone(), term: self.term, witnesses, state, snapshots }
+        let witnesses = self.applied.witnesses.lock().clone();
+        let image = Image { term: self.term, witnesses, state: Bytes::new() };
+        let draft = Snapshot { meta: self.meta.clone(), snapshot: image };
+        PendingSnapshot { draft, state, snapshots: self.snapshots.clone() }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
@@ -127,9 +136,8 @@ impl RaftStateMachine<Types> for Machine {
 
 /// A snapshot that the owner has been asked for.
 pub(crate) struct PendingSnapshot {
-    meta: SnapshotMeta,
-    term: Term,
-    witnesses: WitnessLists,
+    /// Complete but for the owner's state.
+    draft: Snapshot,
     state: oneshot::Receiver<Bytes>,
     snapshots: Arc<Snapshots>,
 }
@@ -138,11 +146,8 @@ impl RaftSnapshotBuilder<Types> for PendingSnapshot {
     type SnapshotData = Image;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let state = (&mut self.state).await;
-        let state =
-            state.map_err(|_| io::Error::other("the request for a snapshot was dropped"))?;
-        let image = Image { term: self.term, witnesses: self.witnesses.clone(), state };
-        let snapshot = Snapshot { meta: self.meta.clone(), snapshot: image };
+        let mut snapshot = self.draft.clone();
+        snapshot.snapshot.state = (&mut self.state).await.map_err(io::Error::other)?;
         self.snapshots.save(snapshot.clone()).await?;
         Ok(snapshot)
     }

@@ -6,11 +6,14 @@ use bytes::Bytes;
 use openraft::raft::{StreamAppendResult, VoteRequest};
 use stencil_net::Connection;
 
-use super::link::TIMEOUT;
-use super::{Answer, Joined, Message, Request};
-use crate::member::{Fault, Member};
-use crate::types::{Image, Raft, Snapshot, Types};
-use crate::{ReplaceError, membership};
+use crate::ReplaceError;
+use crate::error::Fault;
+use crate::member::Member;
+use crate::member::membership::replace_voter;
+use crate::raft::link::TIMEOUT;
+use crate::raft::machine::Raft;
+use crate::raft::messages::{Answer, Joined, Message, Request};
+use crate::raft::types::{Image, Snapshot, Types};
 
 /// How long a snapshot's sender may be silent.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -27,14 +30,12 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
                 connection.send(&written.log_id).await?;
             }
             Request::Join { id, address } => {
-                let joined =
-                    match membership::replace_voter(member, (id, &address), &address, TIMEOUT / 2)
-                        .await
-                    {
-                        Ok(()) => Joined::Yes,
-                        Err(ReplaceError::UnknownMember(_)) => Joined::Stranger,
-                        Err(_) => Joined::NotYet,
-                    };
+                let replacing = replace_voter(member, (id, &address), &address, TIMEOUT / 2);
+                let joined = match replacing.await {
+                    Ok(()) => Joined::Yes,
+                    Err(ReplaceError::UnknownMember(_)) => Joined::Stranger,
+                    Err(_) => Joined::NotYet,
+                };
                 connection.send(&joined).await?;
             }
             Request::Raft { to, group_id, message } => {
@@ -93,7 +94,7 @@ async fn answer(
 }
 
 fn enclose<R>(member: &Member, reply: R) -> Answer<R> {
-    let complaint = member.leadership_transfer.complaint(member.witnesses.connected_count());
+    let complaint = member.transfer.lock().complaint(member.witnesses.connected_count());
     Answer::Reply { run: member.run_id, complaint, reply }
 }
 

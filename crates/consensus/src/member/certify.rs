@@ -5,35 +5,37 @@
 //! member that made it has afterwards shown that it has not restarted in between. To Raft, a promise
 //! that is never certified is a lost message. `journal/witnesses.md` has the argument.
 
-mod tally;
-
 use std::convert::Infallible;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::tally::{Certificate, Promise, Tally, VoterSet};
 use crate::member::Member;
-use crate::rpc::{DISK_TIMEOUT, Link, Request};
-use crate::types::RunId;
-use crate::{MemberId, Waiting};
+use crate::raft::link::{DISK_TIMEOUT, Link};
+use crate::raft::messages::Request;
+use crate::rejoin::{Certificate, Promise, Tally, VoterSet};
+use crate::{MemberId, RunId, Waiting};
 
 const RETRY: Duration = Duration::from_millis(20);
 
 /// The promises that this member has received as a candidate or as the leader.
-#[derive(Default)]
 pub(crate) struct Certifier {
+    member: Arc<Member>,
     tally: watch::Sender<Tally>,
-    is_recording_election: AtomicBool,
     /// Since when the witnesses have been asked to record a promise, and which.
     recording: Mutex<Option<(Instant, Promise)>>,
 }
 
 impl Certifier {
+    pub fn new(member: Arc<Member>) -> Self {
+        Self { member, tally: Default::default(), recording: Mutex::default() }
+    }
+
     pub fn on_promise(&self, from: MemberId, run: RunId, promise: Promise) {
         self.tally.send_if_modified(|tally| {
             let is_news = tally.received_in(from, run) < Some(promise);
@@ -43,25 +45,20 @@ impl Certifier {
     }
 
     /// Another identity has answered at the address of `member`.
-    pub fn on_wiped(&self, member: MemberId, raft_term: u64) {
+    pub fn on_wiped(&self, member: MemberId) {
+        let raft_term = self.member.store.raft_term();
         self.tally.send_modify(|tally| tally.on_wiped(member, raft_term));
     }
 
-    /// Whether this member has the votes, and only waits for the witnesses' disks. Another election
-    /// would have to wait as long, so starting one could go on for ever.
-    pub fn is_recording_election(&self) -> bool {
-        self.is_recording_election.load(Ordering::Relaxed)
-    }
-
     /// Whom this member waits for, if it has been unable to certify a promise for some time.
-    pub fn stall(&self, member: &Member) -> Option<Waiting> {
-        let (lapse, membership) = (member.config.timing.lapse(), member.membership());
+    pub fn stall(&self) -> Option<Waiting> {
+        let (lapse, membership) = (self.member.config.timing.lapse(), self.member.membership());
         let (_, promise) = self.recording.lock().filter(|(since, _)| since.elapsed() >= lapse)?;
-        let lagging = self.look(member, |tally, voter_set| tally.lagging(promise, voter_set));
+        let lagging = self.look(|tally, voter_set| tally.lagging(promise, voter_set));
         let addresses = lagging.iter().filter_map(|id| Some(membership.get_node(id)?.addr.clone()));
         // A machine that has lost power still seems connected, but answers no pings.
-        let machines = member.witness_lists().absent_machines(|id| {
-            member.witnesses.last_answer(id).is_some_and(|(_, at)| at.elapsed() < lapse)
+        let machines = self.member.witness_lists().absent_machines(|id| {
+            self.member.witnesses.last_answer(id).is_some_and(|(_, at)| at.elapsed() < lapse)
         });
         Some(Waiting::ToRecord { controllers: addresses.collect(), machines })
     }
@@ -70,17 +67,17 @@ impl Certifier {
     /// the other end of `link`. Fails if that run has ended, or the term has.
     pub async fn certify(
         &self,
-        member: &Member,
         link: &mut Link,
         from: MemberId,
         run: RunId,
         promise: Promise,
     ) -> io::Result<()> {
-        if self.tally.borrow().is_certified(from, promise) || member.witness_lists().is_empty() {
+        if self.tally.borrow().is_certified(from, promise) || self.member.witness_lists().is_empty()
+        {
             return Ok(());
         }
-        let certificate = self
-            .wait_for(member, |tally, voter_set| tally.certificate(from, run, promise, voter_set));
+        let certificate =
+            self.wait_for(|tally, voter_set| tally.certificate(from, run, promise, voter_set));
         let reach = match timeout(2 * DISK_TIMEOUT, certificate).await? {
             Certificate::Unanimous(reach) => reach,
             // Had it restarted before the mark was recorded, it could have missed the mark.
@@ -97,26 +94,26 @@ impl Certifier {
     }
 
     /// Has the witnesses record every promise that a quorum has made, and some voter has not.
-    pub async fn keep_recording(&self, member: &Member) -> Infallible {
+    pub async fn keep_recording(&self) -> Infallible {
         loop {
-            let (promise, was_lagging) = self.wait_for(member, Tally::unrecorded).await;
+            let (promise, was_lagging) = self.wait_for(Tally::unrecorded).await;
             if !was_lagging {
                 // Usually the last voter is only a moment behind, and witnesses are not needed.
-                let caught_up = self.wait_for(member, |tally, voter_set| {
+                let caught_up = self.wait_for(|tally, voter_set| {
                     (tally.unanimous(voter_set) >= Some(promise)).then_some(())
                 });
-                if timeout(member.config.timing.straggler(), caught_up).await.is_ok() {
+                if timeout(self.member.config.timing.straggler(), caught_up).await.is_ok() {
                     continue;
                 }
             }
             let (since, mut logged) = (Instant::now(), None);
-            while let Some((promise, _)) = self.look(member, Tally::unrecorded) {
+            while let Some((promise, _)) = self.look(Tally::unrecorded) {
                 *self.recording.lock() = Some((since, promise));
-                if self.record(member, promise).await {
+                if self.record(promise).await {
                     self.tally.send_modify(|tally| tally.on_recorded(promise));
                     break;
                 }
-                if let Some(waiting) = self.stall(member).filter(|it| Some(it) != logged.as_ref()) {
+                if let Some(waiting) = self.stall().filter(|it| Some(it) != logged.as_ref()) {
                     tracing::warn!("{}", logged.insert(waiting));
                 }
                 sleep(RETRY).await;
@@ -125,39 +122,36 @@ impl Certifier {
         }
     }
 
-    async fn record(&self, member: &Member, promise: Promise) -> bool {
-        let (lists, pool) = (member.witness_lists(), &member.witnesses);
-        let Some(query) = member.witness_query(promise) else { return false };
+    async fn record(&self, promise: Promise) -> bool {
+        let (lists, pool) = (self.member.witness_lists(), &self.member.witnesses);
+        let Some(query) = self.member.witness_query(promise) else { return false };
         let is_vote = promise.last_log_id.is_none();
-        let lagging = || self.look(member, |tally, voter_set| tally.lagging(promise, voter_set));
+        let lagging = || self.look(|tally, voter_set| tally.lagging(promise, voter_set));
         let can_record =
             lists.may_leave_out(&lagging()) && lists.is_write_quorum(|id| pool.is_connected(id));
-        self.is_recording_election.store(is_vote && can_record, Ordering::Relaxed);
+        self.member.is_recording_election.store(is_vote && can_record, Ordering::Relaxed);
         let is_recorded = can_record && pool.record(&lists, query).await;
-        self.is_recording_election.store(false, Ordering::Relaxed);
+        self.member.is_recording_election.store(false, Ordering::Relaxed);
         // Wiped voters do not count as lagging. Such a voter is the one whose loss the cluster allows
         // for, so if every other voter has made the promise, no witness is needed.
-        is_recorded || lagging().is_empty() || member.disk_trusted.load(Ordering::Relaxed)
+        is_recorded || lagging().is_empty() || self.member.disk_trusted.load(Ordering::Relaxed)
     }
 
-    fn look<T>(&self, member: &Member, look: impl Fn(&Tally, &VoterSet) -> T) -> T {
-        let (membership, durable) = (member.membership(), *member.store.durable().borrow());
-        let (own_id, tally) = (member.id(), self.tally.borrow());
+    fn look<T>(&self, look: impl Fn(&Tally, &VoterSet) -> T) -> T {
+        let (membership, durable) =
+            (self.member.membership(), *self.member.store.durable().borrow());
+        let (own_id, tally) = (self.member.id(), self.tally.borrow());
         look(&tally, &tally.voter_set(membership, own_id, durable))
     }
 
-    async fn wait_for<T>(
-        &self,
-        member: &Member,
-        find: impl Fn(&Tally, &VoterSet) -> Option<T>,
-    ) -> T {
-        let (mut tally, mut durable) = (self.tally.subscribe(), member.store.durable());
+    async fn wait_for<T>(&self, find: impl Fn(&Tally, &VoterSet) -> Option<T>) -> T {
+        let (mut tally, mut durable) = (self.tally.subscribe(), self.member.store.durable());
         loop {
-            if let Some(found) = self.look(member, &find) {
+            if let Some(found) = self.look(&find) {
                 return found;
             }
             // Only the leader's own syncs can change the outcome, so a follower's do not wake it.
-            let is_current = tally.borrow().raft_term() == member.store.raft_term();
+            let is_current = tally.borrow().raft_term() == self.member.store.raft_term();
             tokio::select! {
                 _ = tally.changed() => {}
                 Ok(()) = durable.changed(), if is_current => {}

@@ -1,5 +1,5 @@
 //! Gets a member from start-up to being a full voter, by asking the others and acting on what
-//! [`crate::admission`] concludes.
+//! [`PeerReports`] concludes.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -7,16 +7,19 @@ use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use openraft::BasicNode;
 use openraft::storage::RaftLogStorage;
 use tokio::sync::watch;
 
-use crate::admission::{CatchUpPoint, PeerReports};
-use crate::member::{Fault, Member};
-use crate::rpc::{Joined, Request};
-use crate::types::{GroupId, Raft, Vote};
-use crate::witness::{WitnessList, WitnessReplies};
-use crate::{Address, MemberId, Waiting};
+use crate::error::Fault;
+use crate::member::Member;
+use crate::raft::machine::Raft;
+use crate::raft::messages::{Joined, Request};
+use crate::raft::types::Vote;
+use crate::rejoin::{CatchUpPoint, PeerReports, WitnessList, WitnessReplies};
+use crate::{Address, GroupId, Waiting};
+
+const RETRY_MIN: Duration = Duration::from_millis(20);
+const RETRY_MAX: Duration = Duration::from_millis(250);
 
 /// Waits until a restarted member may run Raft, and prepares its vote and catch-up point.
 pub(crate) async fn readmit(member: &Member) -> Result<(), Fault> {
@@ -26,7 +29,12 @@ pub(crate) async fn readmit(member: &Member) -> Result<(), Fault> {
         catch_up_point = catch_up_point_from_reports(member, leaders) => catch_up_point?,
         catch_up_point = catch_up_point_from_fence(member, leader) => catch_up_point,
     };
-    resume(member, catch_up_point).await
+    if catch_up_point.raft_term > member.store.raft_term() {
+        // Spend our vote in that term, and shut out the leaders of earlier ones.
+        member.store.clone().save_vote(&Vote::new(catch_up_point.raft_term, member.id())).await?;
+    }
+    *member.catch_up_point.lock() = catch_up_point.last_log_id;
+    Ok(())
 }
 
 /// Meanwhile keeps `leaders` up to date with whoever reports that it leads.
@@ -34,7 +42,7 @@ async fn catch_up_point_from_reports(
     member: &Member,
     leaders: watch::Sender<Option<Address>>,
 ) -> Result<CatchUpPoint, Fault> {
-    let mut pace = Backoff::new();
+    let began = Instant::now();
     loop {
         let peer_reports = gather_reports(member).await?;
         let waiting = match sound_catch_up_point(member, &peer_reports).await {
@@ -47,7 +55,7 @@ async fn catch_up_point_from_reports(
         }
         leaders.send_replace(peer_reports.leader().cloned());
         member.set_waiting(peer_reports.missing_to_form().map(Waiting::ToForm).or(Some(waiting)));
-        pace.wait().await;
+        back_off(began).await;
     }
 }
 
@@ -84,24 +92,15 @@ async fn sound_catch_up_point(
     peer_reports.witnessed_catch_up_point(&witness_replies, &member.config.machine)
 }
 
-async fn resume(member: &Member, catch_up_point: CatchUpPoint) -> Result<(), Fault> {
-    if catch_up_point.raft_term > member.store.raft_term() {
-        // Spend our vote in that term, and shut out the leaders of earlier ones.
-        member.store.clone().save_vote(&Vote::new(catch_up_point.raft_term, member.id())).await?;
-    }
-    *member.catch_up_point.lock() = catch_up_point.last_log_id;
-    Ok(())
-}
-
 /// Runs beside Raft. Whenever this member is not a full voter under a live leader, it looks for a
 /// cluster to found or to join.
 pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> {
-    let (mut pace, mut seemed_lost) = (Backoff::new(), false);
+    let (mut began, mut seemed_lost) = (Instant::now(), false);
     loop {
         if member.is_settled() {
             member.set_waiting(None);
-            (pace, seemed_lost) = (Backoff::new(), false);
-            tokio::time::sleep(Backoff::SLOW).await;
+            (began, seemed_lost) = (Instant::now(), false);
+            tokio::time::sleep(RETRY_MAX).await;
             continue;
         }
         let peer_reports = gather_reports(member).await?;
@@ -122,7 +121,10 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
             std::mem::replace(&mut seemed_lost, peer_reports.has_lost_quorum());
         let mut waiting = peer_reports.missing_to_form().map(Waiting::ToForm);
         if let Some(founders) = peer_reports.founders() {
-            found(member, raft, founders).await?;
+            tracing::info!(?founders, "founding the cluster");
+            if member.adopt(GroupId(rand::random())) {
+                raft.initialize(founders).await?;
+            }
         } else if let Some(leader) = peer_reports.leader() {
             let join =
                 Request::Join { id: peer_reports.own.id, address: peer_reports.address.clone() };
@@ -138,22 +140,8 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
             waiting = Some(Waiting::ForControllers(absent));
         }
         member.set_waiting(waiting.or((!member.is_full_voter()).then_some(Waiting::ToCatchUp)));
-        pace.wait().await;
+        back_off(began).await;
     }
-}
-
-async fn found(
-    member: &Member,
-    raft: &Raft,
-    founders: BTreeMap<MemberId, String>,
-) -> Result<(), Fault> {
-    tracing::info!(?founders, "founding the cluster");
-    if member.adopt(GroupId(rand::random())) {
-        let voters: BTreeMap<_, _> =
-            founders.into_iter().map(|(id, address)| (id, BasicNode::new(address))).collect();
-        raft.initialize(voters).await?;
-    }
-    Ok(())
 }
 
 /// Asks every listed controller and every voter that the answers reveal.
@@ -191,20 +179,7 @@ pub(crate) async fn gather_reports(member: &Member) -> Result<PeerReports, Fault
     Ok(peer_reports)
 }
 
-/// Retries quickly at first, so that clusters start quickly, and then at leisure.
-pub(crate) struct Backoff {
-    began: Instant,
-}
-
-impl Backoff {
-    const FAST: Duration = Duration::from_millis(20);
-    const SLOW: Duration = Duration::from_millis(250);
-
-    pub fn new() -> Self {
-        Self { began: Instant::now() }
-    }
-
-    pub async fn wait(&mut self) {
-        tokio::time::sleep((self.began.elapsed() / 8).clamp(Self::FAST, Self::SLOW)).await;
-    }
+/// Waits before a retry: briefly at first, so that clusters start quickly, and then longer.
+pub(super) async fn back_off(began: Instant) {
+    tokio::time::sleep((began.elapsed() / 8).clamp(RETRY_MIN, RETRY_MAX)).await;
 }

@@ -4,40 +4,29 @@
 //! No commit waits for those marks. They are there for the case that a majority of controllers
 //! comes back on old disks, which the witnesses could otherwise not notice (`journal/witnesses.md`).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Instant;
 
-use super::peer_liveness::PeerLiveness;
-use super::{WitnessId, WitnessList, WitnessLists};
-use crate::MemberId;
-use crate::admission::CatchUpPoint;
+use crate::WitnessId;
 use crate::member::Member;
-use crate::types::Record;
-
-/// With fewer nodes, one of which shares its machine, a restarted controller never has a read quorum.
-const SIZE_TO_DO_WITHOUT_ONE: usize = 3;
+use crate::member::peer_liveness::PeerLiveness;
+use crate::raft::types::Record;
+use crate::rejoin::{CatchUpPoint, WitnessList, WitnessLists};
 
 /// Runs for as long as the member does.
-pub(crate) async fn run(member: &Member) -> Infallible {
-    let peer_liveness = PeerLiveness::default();
-    tokio::select! {
-        never = peer_liveness.run(member) => never,
-        never = keep_listed(member, &peer_liveness) => never,
-    }
-}
-
-async fn keep_listed(member: &Member, peer_liveness: &PeerLiveness) -> Infallible {
+pub(super) async fn keep_listed(member: &Member, peer_liveness: &PeerLiveness) -> Infallible {
     let mut leading: Option<Selection> = None;
     let mut marked_at = Instant::now();
     loop {
         let lists = member.witness_lists();
         let (mut pinged, mut mark) = (lists.ids(), CatchUpPoint::default());
-        let raft_term = member.leadership.raft_term(member.leadership.last_begun());
+        let raft_term = member.leadership.leading().map(|(_, raft_term)| raft_term);
         // A lone voter's quorum is always unanimous.
         if let Some(raft_term) = raft_term.filter(|_| member.membership().voter_ids().count() > 1) {
             let kept = leading.take().filter(|selection| selection.raft_term == raft_term);
-            let selection = leading.insert(kept.unwrap_or_else(|| Selection::new(raft_term)));
+            let selection =
+                leading.insert(kept.unwrap_or(Selection { raft_term, ..Default::default() }));
             pinged.extend(selection.review(member, peer_liveness).await);
             // Each mark costs the witnesses a sync. Those that leave must learn of the change.
             if marked_at.elapsed() >= member.config.timing.lease || lists.next.is_some() {
@@ -53,6 +42,7 @@ async fn keep_listed(member: &Member, peer_liveness: &PeerLiveness) -> Infallibl
 }
 
 /// The leader's view of the witnesses during one Raft term.
+#[derive(Default)]
 struct Selection {
     raft_term: u64,
     /// The latest proposal. No other may follow until it has been committed.
@@ -62,14 +52,10 @@ struct Selection {
 }
 
 impl Selection {
-    fn new(raft_term: u64) -> Self {
-        Self { raft_term, proposed: None, heard: BTreeMap::new() }
-    }
-
     /// Proposes the next step of a change, if one is due. Returns the candidates to ping.
     async fn review(&mut self, member: &Member, peer_liveness: &PeerLiveness) -> Vec<WitnessId> {
         // A leader has applied every entry of earlier terms, so only its own proposal can be newer.
-        let WitnessLists { current, next, .. } = member.applied_witnesses.lock().clone();
+        let WitnessLists { current, next, .. } = member.applied.witnesses.lock().clone();
         if self.proposed.as_ref().is_some_and(|(c, n)| (c, n) != (&current, &next)) {
             return Vec::new();
         }
@@ -95,11 +81,19 @@ impl Selection {
             chosen.retain(|_, other| *other != machine);
             chosen.insert(id, machine);
         }
-        let mut excused = voters_to_excuse(member, peer_liveness, &current, &chosen);
+        let to_excuse = || {
+            let connected = chosen.iter().filter(|(id, _)| pool.is_connected(**id));
+            let machines: Vec<_> = connected.map(|(_, machine)| machine).collect();
+            let voters = member.membership().voter_ids().collect();
+            let is_back = |id| id == member.id() || peer_liveness.has_answered(id);
+            let nodes = (&machines[..], &member.config.machine);
+            current.to_excuse(&voters, &peer_liveness.gone(), is_back, nodes)
+        };
+        let mut excused = to_excuse();
         if !excused.is_subset(current.excused()) {
             // One may have returned since its last probe, and its operator may stop the next.
             peer_liveness.probe_now(member, &excused).await;
-            excused = voters_to_excuse(member, peer_liveness, &current, &chosen);
+            excused = to_excuse();
         }
         if !excused.is_empty() {
             if excused != *current.excused() {
@@ -120,25 +114,4 @@ impl Selection {
         let lists = WitnessLists { log_id: None, current, next };
         member.leadership.append(self.raft_term, Record::Witnesses(Box::new(lists)));
     }
-}
-
-/// The voters that are gone, if the `chosen` nodes could not vouch for a restart of one of the rest.
-/// Those must be a bare majority, so that every commit needs them all in any case.
-fn voters_to_excuse(
-    member: &Member,
-    peer_liveness: &PeerLiveness,
-    current: &WitnessList,
-    chosen: &BTreeMap<WitnessId, String>,
-) -> BTreeSet<MemberId> {
-    let connected = chosen.iter().filter(|(id, _)| member.witnesses.is_connected(**id));
-    let machines: Vec<_> = connected.map(|(_, machine)| machine).collect();
-    let voters: BTreeSet<_> = member.membership().voter_ids().collect();
-    // An excuse outlasts a change of leader, and the restart of the leader's own node.
-    let mut excused = current.excused() & &voters;
-    excused.retain(|&id| id != member.id() && !peer_liveness.has_answered(id));
-    if machines.contains(&&member.config.machine) {
-        excused.extend(&peer_liveness.gone() & &voters);
-    }
-    let is_bare_majority = excused.len() == (voters.len() - 1) / 2;
-    if machines.len() < SIZE_TO_DO_WITHOUT_ONE && is_bare_majority { excused } else { [].into() }
 }

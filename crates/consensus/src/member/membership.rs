@@ -7,7 +7,8 @@ use std::time::Duration;
 use openraft::{BasicNode, ChangeMembers, LogIdOptionExt};
 
 use crate::member::Member;
-use crate::types::{Metrics, Raft};
+use crate::raft::machine::{Raft, metrics};
+use crate::raft::types::Metrics;
 use crate::{MemberId, ReplaceError};
 
 /// Makes `id` at `address` a learner, waits up to `timeout` for it to catch up, and then gives
@@ -20,34 +21,38 @@ pub(crate) async fn replace_voter(
 ) -> Result<(), ReplaceError> {
     let raft = member.raft().filter(|raft| raft.is_leader()).ok_or(ReplaceError::NotLeading)?;
     let _one_at_a_time = member.membership_change.lock().await;
-    if CurrentMembership::of(raft).joint {
+    if metrics(raft).membership_config.get_joint_config().len() > 1 {
         change(raft, ChangeMembers::AddVoterIds(BTreeSet::new())).await?;
     }
-    let membership = CurrentMembership::of(raft);
+    let membership = metrics(raft).membership_config;
+    let mut voters: BTreeSet<_> = membership.voter_ids().collect();
+    let members_at = |at: &str| {
+        let here = membership.nodes().filter(|(_, node)| node.addr == at);
+        here.map(|(id, _)| *id).collect::<BTreeSet<_>>()
+    };
     // Only `id` lives at this address now, so other learners there are its dead predecessors.
-    let (known, stale): (BTreeSet<_>, BTreeSet<_>) = (membership.learners.iter())
-        .filter_map(|(learner, at)| (at == address).then_some(*learner))
-        .partition(|learner| *learner == id);
+    let mut stale = &members_at(address) - &voters;
+    let is_learner = stale.remove(&id);
     if !stale.is_empty() {
         change(raft, ChangeMembers::RemoveNodes(stale)).await?;
     }
-    if membership.voters.iter().any(|(voter, _)| *voter == id) {
+    if voters.contains(&id) {
         return Ok(());
     }
-    let leaving =
-        membership.voter_at(slot).ok_or_else(|| ReplaceError::UnknownMember(slot.into()))?;
-    if slot != address && membership.voter_at(address).is_some() {
+    let leaving = (&members_at(slot) & &voters).pop_first();
+    let leaving = leaving.ok_or_else(|| ReplaceError::UnknownMember(slot.into()))?;
+    if slot != address && !members_at(address).is_disjoint(&voters) {
         return Err(ReplaceError::AlreadyMember(address.into()));
     }
-    if known.is_empty() {
+    if !is_learner {
         change(raft, ChangeMembers::AddNodes([(id, BasicNode::new(address))].into())).await?;
     }
     if !catches_up(raft, id, timeout).await {
         return Err(ReplaceError::CatchingUp(address.into()));
     }
-    let staying =
-        membership.voters.iter().map(|(voter, _)| *voter).filter(|voter| *voter != leaving);
-    change(raft, ChangeMembers::ReplaceAllVoters(staying.chain([id]).collect())).await?;
+    voters.remove(&leaving);
+    voters.insert(id);
+    change(raft, ChangeMembers::ReplaceAllVoters(voters)).await?;
     tracing::info!(%leaving, joining = %id, address, "replaced a voter");
     Ok(())
 }
@@ -67,29 +72,10 @@ async fn change(raft: &Raft, edit: ChangeMembers<MemberId, BasicNode>) -> Result
 
 /// Whether `learner` gets everything that is in the log now within `timeout`.
 async fn catches_up(raft: &Raft, learner: MemberId, timeout: Duration) -> bool {
-    let goal = crate::member::metrics(raft).last_log_index;
+    let goal = metrics(raft).last_log_index;
     let reached = |metrics: &Metrics| {
         let matched = metrics.replication.as_ref().and_then(|all| all.get(&learner));
         matched.is_some_and(|matched| matched.index() >= goal)
     };
     raft.wait(Some(timeout)).metrics(reached, "a learner").await.is_ok()
-}
-
-struct CurrentMembership {
-    joint: bool,
-    voters: Vec<(MemberId, String)>,
-    learners: Vec<(MemberId, String)>,
-}
-
-impl CurrentMembership {
-    fn of(raft: &Raft) -> Self {
-        let membership = crate::member::metrics(raft).membership_config;
-        let (voters, learners) = (membership.nodes().map(|(id, node)| (*id, node.addr.clone())))
-            .partition(|(id, _)| membership.voter_ids().any(|voter| voter == *id));
-        Self { joint: membership.get_joint_config().len() > 1, voters, learners }
-    }
-
-    fn voter_at(&self, address: &str) -> Option<MemberId> {
-        self.voters.iter().find(|(_, at)| at == address).map(|(id, _)| *id)
-    }
 }

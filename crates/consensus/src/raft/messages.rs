@@ -1,29 +1,21 @@
 //! What members say to each other: one request and one reply at a time on each connection.
 //! A member that will not answer hangs up.
 
-mod link;
-mod network;
-mod server;
-
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use link::{DISK_TIMEOUT, Dialer, Link};
-pub(crate) use network::Network;
-pub(crate) use server::serve;
-
-use crate::leadership_transfer::Complaint;
-use crate::types::{GroupId, LogId, RunId, SnapshotMeta, Types, Vote};
-use crate::witness::WitnessLists;
-use crate::{Address, MemberId, Term};
+use crate::raft::leadership_transfer::Complaint;
+use crate::raft::types::{SnapshotMeta, Types, Vote};
+use crate::rejoin::WitnessLists;
+use crate::{Address, GroupId, LogId, MemberId, RunId, Term};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Answered with a [`crate::admission::Report`].
+    /// Answered with a [`crate::rejoin::Report`].
     Report,
     /// Answered at once with the [`RunId`].
     Run,
-    /// Asks the leader to commit an empty entry. Answered with its [`crate::types::LogId`].
+    /// Asks the leader to commit an empty entry. Answered with its [`LogId`].
     Fence,
     /// Asks the leader for the slot at `address`. Answered with [`Joined`].
     Join { id: MemberId, address: Address },

@@ -8,8 +8,9 @@ use openraft::vote::leader_id_std::CommittedLeaderId;
 use tokio::sync::mpsc;
 use tokio::sync::oneshot::error::TryRecvError;
 
-use crate::leadership::Proposal;
-use crate::types::{Raft, Types};
+use crate::raft::leadership::Proposal;
+use crate::raft::machine::Raft;
+use crate::raft::types::Types;
 
 const BATCH_ENTRIES: usize = 4096;
 const RETRY: Duration = Duration::from_millis(5);

@@ -11,10 +11,10 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::MemberId;
 use crate::member::Member;
-use crate::rpc::{Link, Request};
-use crate::types::RunId;
+use crate::raft::link::Link;
+use crate::raft::messages::Request;
+use crate::{MemberId, RunId};
 
 #[derive(Clone, Copy)]
 enum Contact {
@@ -46,7 +46,7 @@ impl PeerLiveness {
     pub async fn run(&self, member: &Member) -> Infallible {
         let (timing, mut links) = (member.config.timing, BTreeMap::<MemberId, Link>::new());
         loop {
-            let is_leading = member.leadership.raft_term(member.leadership.last_begun()).is_some();
+            let is_leading = member.leadership.leading().is_some();
             let membership = member.membership();
             let others: Vec<_> =
                 membership.voter_ids().filter(|id| is_leading && *id != member.id()).collect();

@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use super::disk::{Change, Contents, Disk, Identity, Work};
-use crate::types::{Entry, LogId, Membership, Record, Types, Vote, entry_weight};
-use crate::witness::WitnessLists;
+use crate::raft::types::{Entry, Record, Types, Vote, entry_weight};
+use crate::rejoin::WitnessLists;
+use crate::{LogId, Membership};
 
 /// A replication message stops growing at this size.
 const BATCH_BYTES: usize = 4 << 20;

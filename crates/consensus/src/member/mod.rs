@@ -1,58 +1,61 @@
-//! One member's shared state, and the task that runs it.
+//! One member's shared state, and the tasks that apply the rules of `rejoin` to `raft`.
+//!
+//! - `run`: starts the others, and follows Raft's state.
+//! - `admit`, `membership`, `recover`: from start-up to being a voter.
+//! - `network`, `server`, `certify`: Raft's messages, held back until they may count.
+//! - `selection`, `peer_liveness`: the leader's choice of witnesses.
 
-use std::sync::atomic::AtomicBool;
+mod admit;
+pub(crate) mod certify;
+pub(crate) mod membership;
+mod network;
+mod peer_liveness;
+pub(crate) mod recover;
+pub(crate) mod run;
+mod selection;
+pub(crate) mod server;
+
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use openraft::Instant as _;
-use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
 
-use crate::admission::{CatchUpPoint, Report};
-use crate::certify::Certifier;
-use crate::compaction::Compactor;
-use crate::leadership::{Leadership, Proposal, Sighting};
-use crate::leadership_transfer::LeadershipTransfer;
-use crate::machine::Machine;
-use crate::rpc::{Dialer, Message, Network};
-use crate::store::{self, Identity, LogStore, Snapshots};
-use crate::types::{GroupId, LogId, Membership, Metrics, Raft, RunId};
-use crate::witness::{self, WitnessLists, WitnessPool, WitnessQuery};
-use crate::{Config, MemberId, MemberStatus, Role, Status, Waiting, proposer, recover, rejoin};
-
-/// How often leadership, catching up and compaction are looked at.
-const TICK: Duration = Duration::from_millis(20);
-
-/// A reason for this member to stop for good.
-pub(crate) type Fault = Box<dyn std::error::Error + Send + Sync>;
+use crate::raft::leadership::{Leadership, Sighting};
+use crate::raft::leadership_transfer::LeadershipTransfer;
+use crate::raft::link::Dialer;
+use crate::raft::machine::{Applied, Raft, metrics};
+use crate::raft::messages::Message;
+use crate::raft::store;
+use crate::raft::store::{Identity, LogStore, Snapshots};
+use crate::raft::types::Metrics;
+use crate::rejoin::{CatchUpPoint, Report, WitnessLists};
+use crate::witness::{WitnessPool, WitnessQuery};
+use crate::{Config, GroupId, LogId, MemberId, Membership, Role, RunId, Status, Waiting};
 
 pub(crate) struct Member {
     pub config: Config,
-    pub store: LogStore,
-    pub snapshots: Arc<Snapshots>,
+    store: LogStore,
+    snapshots: Arc<Snapshots>,
     pub leadership: Arc<Leadership>,
     pub dialer: Dialer,
-    pub run_id: RunId,
-    pub certifier: Certifier,
+    run_id: RunId,
+    /// It has the votes, and waits only for the witnesses' disks. Another election would have to
+    /// wait as long, so starting one could go on for ever.
+    is_recording_election: AtomicBool,
     pub witnesses: WitnessPool,
-    /// The witnesses as of the entries applied, which are committed.
-    pub applied_witnesses: Arc<Mutex<WitnessLists>>,
-    pub leadership_transfer: LeadershipTransfer,
+    applied: Arc<Applied>,
+    pub transfer: Mutex<LeadershipTransfer>,
     /// This member helps to elect nobody, itself included, whose log ends below this.
-    pub catch_up_point: Mutex<Option<LogId>>,
+    catch_up_point: Mutex<Option<LogId>>,
     pub disk_trusted: AtomicBool,
-    pub membership_change: tokio::sync::Mutex<()>,
+    membership_change: tokio::sync::Mutex<()>,
     /// Unset until this member is admitted; until then it only gives reports.
     raft: OnceLock<Raft>,
     waiting: Mutex<Option<Waiting>>,
     /// Its identity was drawn in this run, so it has no past to forget.
     newborn: bool,
     has_damaged_log: bool,
-}
-
-pub(crate) fn metrics(raft: &Raft) -> Metrics {
-    raft.metrics().borrow_watched().clone()
 }
 
 impl Member {
@@ -77,43 +80,16 @@ impl Member {
             snapshots,
             leadership: Arc::new(leadership),
             run_id: RunId(rand::random()),
-            certifier: Certifier::default(),
+            is_recording_election: AtomicBool::new(false),
             witnesses: WitnessPool::default(),
-            applied_witnesses: Arc::default(),
-            leadership_transfer: LeadershipTransfer::default(),
+            applied: Arc::default(),
+            transfer: Mutex::default(),
             catch_up_point: Mutex::default(),
             disk_trusted: AtomicBool::new(false),
             membership_change: tokio::sync::Mutex::default(),
             raft: OnceLock::new(),
             waiting: Mutex::default(),
             newborn: stored.is_none(),
-        }
-    }
-
-    /// Runs until something fails.
-    pub async fn run(
-        self: &Arc<Self>,
-        proposals: mpsc::UnboundedReceiver<Proposal>,
-    ) -> Result<(), Fault> {
-        self.store.flush().await?;
-        let witnesses = self.applied_witnesses.clone();
-        let machine =
-            Machine::start(self.leadership.clone(), self.snapshots.clone(), witnesses).await;
-        let compactor = machine.compactor(self.config.compaction);
-        if !self.newborn && !recover::carry_out(self).await? {
-            rejoin::readmit(self).await?;
-        }
-        let settings = Arc::new(self.config.timing.raft_config().validate()?);
-        let network = Network(self.clone());
-        let raft = Raft::new(self.id(), settings, network, self.store.clone(), machine).await?;
-        let raft = self.raft.get_or_init(|| raft);
-        tokio::select! {
-            outcome = self.watch(raft, compactor) => outcome,
-            outcome = rejoin::maintain(self, raft) => outcome,
-            outcome = proposer::run(raft, proposals) => Ok(outcome?),
-            never = self.certifier.keep_recording(self) => match never {},
-            never = witness::selection::run(self) => match never {},
-            never = self.leadership_transfer.run(self, raft) => match never {},
         }
     }
 
@@ -125,19 +101,6 @@ impl Member {
         }
         self.snapshots.close().await;
         self.store.close().await;
-    }
-
-    async fn watch(&self, raft: &Raft, mut compactor: Compactor) -> Result<(), Fault> {
-        loop {
-            let metrics = metrics(raft);
-            metrics.running_state.clone()?;
-            if !raft.runtime_config().is_elect_enabled() && self.reached_catch_up_point() {
-                raft.runtime_config().elect(true);
-            }
-            self.leadership.observe(self.sighting(&metrics)).await;
-            compactor.poll(raft, &metrics).await;
-            tokio::time::sleep(TICK).await;
-        }
     }
 
     fn sighting(&self, metrics: &Metrics) -> Sighting {
@@ -222,7 +185,7 @@ impl Member {
 
     /// Whether the last election may still be waiting for a disk, and should not be disturbed.
     pub fn election_unsettled(&self) -> bool {
-        self.store.election_unsettled() || self.certifier.is_recording_election()
+        self.store.election_unsettled() || self.is_recording_election.load(Ordering::Relaxed)
     }
 
     fn reached_catch_up_point(&self) -> bool {
@@ -276,27 +239,20 @@ impl Member {
         Ok(report)
     }
 
-    /// Why this member cannot be elected or commit, although a quorum follows it.
-    fn stall(&self) -> Option<Waiting> {
-        let is_following = matches!(self.current_sighting(), Sighting::Other(Some(_)));
-        self.certifier.stall(self).filter(|_| !is_following)
-    }
-
-    pub fn status(&self) -> Status {
-        let metrics = self.raft().map(metrics);
-        let membership = (metrics.as_ref())
-            .map_or_else(|| Arc::new(self.membership()), |known| known.membership_config.clone());
-        let members = membership.nodes().map(|(id, node)| MemberStatus {
-            id: *id,
-            address: node.addr.clone(),
-            voter: membership.voter_ids().any(|voter| voter == *id),
-        });
-        let (address, term) = (self.config.address.clone(), self.leadership.last_begun());
+    /// `stall` is why this member cannot certify the promises that it has received.
+    pub fn status(&self, stall: Option<Waiting>) -> Status {
+        let membership = self
+            .raft()
+            .map_or_else(|| Arc::new(self.membership()), |it| metrics(it).membership_config);
         let waiting = self.waiting.lock().clone();
         // Halfway through a swap, the member that it replaces still counts toward a quorum.
         let is_admitted = self.is_full_voter() && membership.get_joint_config().len() == 1;
-        let (role, leader) = match self.current_sighting() {
-            _ if self.leadership.raft_term(term).is_some() => (Role::Leader, Some(address.clone())),
+        let sighting = self.current_sighting();
+        let stall = stall.filter(|_| !matches!(sighting, Sighting::Other(Some(_))));
+        let (role, leader) = match sighting {
+            _ if self.leadership.leading().is_some() => {
+                (Role::Leader, Some(self.config.address.clone()))
+            }
             Sighting::Me { .. } => (Role::Follower, None),
             Sighting::Other(Some(leader)) if is_admitted => (Role::Follower, Some(leader)),
             Sighting::Other(None) if is_admitted && waiting.is_none() => (Role::Follower, None),
@@ -305,21 +261,11 @@ impl Member {
         let lists = self.witness_lists();
         let has_outdated_excuse =
             lists.excused().any(|id| id == self.id() || membership.get_node(&id).is_none());
-        Status {
-            id: self.id(),
-            address,
-            role,
-            term,
-            leader,
-            members: members.collect(),
-            witnesses: lists.settled_machines(),
-            excused: lists.settled_excused().collect(),
-            applied: metrics.and_then(|known| known.last_applied).map_or(0, |id| id.index()),
-            // Operators take no remark to mean that the next controller may be stopped.
-            waiting: (role == Role::Joining)
-                .then(|| waiting.unwrap_or(Waiting::ToCatchUp))
-                .or_else(|| self.stall())
-                .or_else(|| has_outdated_excuse.then_some(Waiting::ForExcuseToEnd)),
-        }
+        // Operators take no remark to mean that the next controller may be stopped.
+        let waiting = (role == Role::Joining)
+            .then(|| waiting.unwrap_or(Waiting::ToCatchUp))
+            .or(stall)
+            .or(has_outdated_excuse.then_some(Waiting::ForExcuseToEnd));
+        Status { role, leader, witnesses: lists.settled_machines(), waiting }
     }
 }

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use stencil_net::{Access, Connection, Service};
 
-use super::Request;
 use crate::Address;
+use crate::raft::messages::Request;
 
 /// How long a member may take over a small request. Generous, because elections, not this,
 /// detect failures; it only clears away connections that will never answer.
-pub(super) const TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 /// A member that has just shaken hands is alive, so its first reply, which may have to wait for a
 /// slow disk, gets longer. Votes and reports are always first replies.
 pub(crate) const DISK_TIMEOUT: Duration = Duration::from_secs(15);

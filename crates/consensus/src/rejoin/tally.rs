@@ -1,17 +1,16 @@
-//! The votes and acknowledgements that a candidate or leader has received in one Raft term. No I/O.
+//! The votes and acknowledgements that a candidate or leader has received in one Raft term.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::MemberId;
-use crate::admission::CatchUpPoint;
-use crate::types::{LogId, Membership, RunId};
+use crate::rejoin::CatchUpPoint;
+use crate::{LogId, MemberId, Membership, RunId};
 
 /// A vote in a term, if it has no log position, or else an acknowledgement of entries up to that
 /// position. Within a term, a greater promise includes all lesser ones.
-pub(crate) type Promise = CatchUpPoint;
+pub type Promise = CatchUpPoint;
 
 #[derive(Default)]
-pub(crate) struct Tally {
+pub struct Tally {
     raft_term: u64,
     /// The greatest promise of each other member, and which run of that member made it.
     received: BTreeMap<MemberId, (RunId, Promise)>,
@@ -24,14 +23,14 @@ pub(crate) struct Tally {
 }
 
 /// Who votes, and what the candidate or leader itself has on its disk.
-pub(crate) struct VoterSet {
+pub struct VoterSet {
     pub membership: Membership,
     own_id: MemberId,
     own_promise: Promise,
 }
 
 /// The grounds on which Raft may count a member's promises, up to the one named.
-pub(crate) enum Certificate {
+pub enum Certificate {
     Unanimous(Promise),
     /// It holds only if that member turns out, from now on, to be still in the same run.
     Witnessed(Promise),

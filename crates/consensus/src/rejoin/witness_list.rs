@@ -1,21 +1,19 @@
-//! Which nodes are witnesses, and how many of them make a quorum. No I/O.
+//! Which nodes are witnesses, and how many of them make a quorum.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::WitnessId;
-use crate::MemberId;
-use crate::admission::CatchUpPoint;
-use crate::types::LogId;
+use crate::rejoin::CatchUpPoint;
+use crate::{LogId, MemberId, WitnessId};
 
 /// The records that witnesses have given in answer to one query.
-pub(crate) type WitnessReplies = BTreeMap<WitnessId, CatchUpPoint>;
+pub type WitnessReplies = BTreeMap<WitnessId, CatchUpPoint>;
 
 /// Who vouches for a commit that leaves a voter out: either some nodes, with their machines' names,
 /// or all the voters that are not excused.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct WitnessList {
+pub struct WitnessList {
     machines: BTreeMap<WitnessId, String>,
     write_quorum: usize,
     /// If there are any, no commit may leave out another voter.
@@ -27,6 +25,8 @@ impl WitnessList {
     pub const SIZE_MAX: usize = 7;
     /// A list of this size can afford to assume that any one witness has an old disk.
     const SIZE_TO_DISTRUST_ONE: usize = 5;
+    /// With fewer nodes, one of which shares its machine, a restarted controller has no read quorum.
+    const SIZE_TO_DO_WITHOUT_ONE: usize = 3;
 
     /// The quorum for writes is chosen for availability alone, since that for reads follows from it.
     /// `own_machine` is the leader's. If that runs a node, the other controllers' machines probably
@@ -47,6 +47,29 @@ impl WitnessList {
 
     pub fn excused(&self) -> &BTreeSet<MemberId> {
         &self.excused
+    }
+
+    /// The voters that the next list should excuse. `machines` has the nodes that could be listed
+    /// instead, `gone` the voters that are dead, and `is_back` tells those that answer again.
+    ///
+    /// Voters are excused only if the nodes could not vouch for a restart of one of the others. The
+    /// others must be a bare majority, so that every commit needs them all in any case.
+    pub fn to_excuse(
+        &self,
+        voters: &BTreeSet<MemberId>,
+        gone: &BTreeSet<MemberId>,
+        is_back: impl Fn(MemberId) -> bool,
+        (machines, own_machine): (&[&String], &String),
+    ) -> BTreeSet<MemberId> {
+        // An excuse outlasts a change of leader, and the restart of the leader's own node.
+        let mut excused = &self.excused & voters;
+        excused.retain(|&id| !is_back(id));
+        if machines.contains(&own_machine) {
+            excused.extend(gone & voters);
+        }
+        let is_bare_majority = excused.len() == (voters.len() - 1) / 2;
+        excused.retain(|_| machines.len() < Self::SIZE_TO_DO_WITHOUT_ONE && is_bare_majority);
+        excused
     }
 
     /// Whether nobody vouches for anything.
@@ -94,7 +117,7 @@ impl WitnessList {
 /// The witnesses according to one log. Like Raft's membership, an entry takes effect as soon as it
 /// is appended, and a change takes two entries, the first of which names both lists.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct WitnessLists {
+pub struct WitnessLists {
     /// The entry that set them, once it has been appended.
     pub log_id: Option<LogId>,
     pub current: WitnessList,
@@ -136,11 +159,6 @@ impl WitnessLists {
     /// The members that are excused by either list.
     pub fn excused(&self) -> impl Iterator<Item = MemberId> {
         self.lists().flat_map(|list| &list.excused).copied()
-    }
-
-    /// The voters that are excused, unless a change is under way.
-    pub fn settled_excused(&self) -> impl Iterator<Item = MemberId> {
-        self.current.excused.iter().copied().filter(|_| self.next.is_none())
     }
 
     /// The witnesses' machines, unless a change is under way.

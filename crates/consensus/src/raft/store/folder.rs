@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use crate::OpenError;
 
+pub(super) const LOG_FILE: &str = "log.redb";
 /// The version of every record in the folder.
 const FORMAT: u32 = stencil_formats::LOG;
 const HEADING: &str = "stencil controller log, format ";
@@ -16,7 +17,7 @@ pub(super) fn claim(dir: &Path, cluster: &str, address: &str) -> Result<(), Open
         Ok(text) => check(dir, &text, cluster, address),
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(damaged(dir, error)),
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(io_error(dir, error)),
-        Err(_) if dir.join(super::disk::FILE).exists() => Err(damaged(dir, "no format file")),
+        Err(_) if dir.join(LOG_FILE).exists() => Err(damaged(dir, "no format file")),
         Err(_) => {
             let text = format!("{HEADING}{FORMAT}\n{cluster}\n{address}\n");
             create(dir, &text).map_err(|error| io_error(dir, error))

@@ -14,32 +14,39 @@ use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
-use super::link::Link;
-use super::{Answer, Message, Request};
-use crate::MemberId;
-use crate::certify::Promise;
+use crate::error::Fault;
 use crate::member::Member;
-use crate::types::{Image, RunId, Snapshot, Types, Vote, entry_weight};
+use crate::member::certify::Certifier;
+use crate::raft::link::Link;
+use crate::raft::messages::{Answer, Message, Request};
+use crate::raft::types::{Image, Snapshot, Types, Vote, entry_weight};
+use crate::rejoin::Promise;
+use crate::{MemberId, RunId};
 
 /// Replication to one member runs at most this many messages ahead of their certification.
 const UNCERTIFIED_MAX: usize = 256;
 
 type Failure = RPCError<Types>;
 
-pub(crate) struct Network(pub Arc<Member>);
+pub(super) struct Network(pub Arc<Member>, pub Arc<Certifier>);
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Peer;
 
     /// Heartbeats, entries and snapshots each get a connection, so none waits behind another.
     async fn new_client(&mut self, id: MemberId, node: &BasicNode) -> Peer {
-        let channel =
-            || Channel { id, link: self.0.dialer.link(&node.addr), member: self.0.clone() };
+        let Self(member, certifier) = self;
+        let channel = || Channel {
+            id,
+            link: member.dialer.link(&node.addr),
+            member: member.clone(),
+            certifier: certifier.clone(),
+        };
         Peer { messages: channel(), certification: channel() }
     }
 }
 
-pub(crate) struct Peer {
+pub(super) struct Peer {
     messages: Channel,
     /// Connects only when witnesses are needed.
     certification: Channel,
@@ -49,6 +56,7 @@ struct Channel {
     id: MemberId,
     link: Link,
     member: Arc<Member>,
+    certifier: Arc<Certifier>,
 }
 
 /// A reply, and the promise in it that Raft must not see until it is certified.
@@ -60,7 +68,7 @@ struct Held<R> {
 impl Channel {
     fn address(&self, message: Message) -> Result<Request, Unreachable<Types>> {
         let group_id = self.member.group_id();
-        let group_id = group_id.ok_or_else(|| unreachable(io::Error::other("no cluster yet")))?;
+        let group_id = group_id.ok_or_else(|| unreachable("no cluster yet"))?;
         Ok(Request::Raft { to: self.id, group_id, message: Box::new(message) })
     }
 
@@ -68,12 +76,12 @@ impl Channel {
     fn open<R>(&self, answer: Answer<R>) -> Result<(RunId, R), Unreachable<Types>> {
         match answer {
             Answer::Reply { run, complaint, reply } => {
-                self.member.leadership_transfer.on_complaint(self.id, complaint);
+                self.member.transfer.lock().on_complaint(self.id, complaint);
                 Ok((run, reply))
             }
             Answer::OtherIdentity => {
-                self.member.certifier.on_wiped(self.id, self.member.store.raft_term());
-                Err(unreachable(io::Error::other("another member has that address now")))
+                self.certifier.on_wiped(self.id);
+                Err(unreachable("another member has that address now"))
             }
         }
     }
@@ -89,7 +97,7 @@ impl Channel {
     }
 
     fn hold<R>(&self, reply: R, run: RunId, promise: Option<Promise>) -> Held<R> {
-        promise.inspect(|promise| self.member.certifier.on_promise(self.id, run, *promise));
+        promise.inspect(|promise| self.certifier.on_promise(self.id, run, *promise));
         Held { reply, promise: promise.map(|promise| (run, promise)) }
     }
 
@@ -111,15 +119,17 @@ impl Channel {
 
     async fn release<R>(&mut self, held: Held<R>) -> Result<R, Failure> {
         if let Some((run, promise)) = held.promise {
-            let Self { id, link, member } = self;
-            member.certifier.certify(member, link, *id, run, promise).await.map_err(unreachable)?;
+            self.certifier
+                .certify(&mut self.link, self.id, run, promise)
+                .await
+                .map_err(unreachable)?;
         }
         Ok(held.reply)
     }
 }
 
-fn unreachable(error: io::Error) -> Unreachable<Types> {
-    Unreachable::new(&error)
+fn unreachable(error: impl Into<Fault>) -> Unreachable<Types> {
+    Unreachable::new(&io::Error::other(error))
 }
 
 impl RaftNetworkV2<Types> for Peer {
@@ -189,7 +199,7 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, Failure> {
         if self.messages.member.election_unsettled() {
-            return Err(unreachable(io::Error::other("the last election needs more time")).into());
+            return Err(unreachable("the last election needs more time").into());
         }
         Ok(self.messages.call(Message::PreVote(request), 0).await?.1)
     }

@@ -4,13 +4,11 @@
 //! through the same queue as commands, so when it is applied the fate of every earlier proposal
 //! is settled.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use crate::types::Record;
+use crate::raft::types::Record;
 use crate::{Address, ProposeError, Term, Update};
 
 /// The largest command that can be proposed.
@@ -27,10 +25,8 @@ pub(crate) struct Proposal {
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     Following,
-    /// A `Begin` is on its way.
-    Claimed {
-        raft_term: u64,
-    },
+    /// A `Begin` is on its way in this Raft term.
+    Claimed(u64),
     Leading {
         raft_term: u64,
         term: Term,
@@ -38,13 +34,10 @@ enum State {
     },
 }
 
-/// What Raft knows about leadership.
+/// Whom Raft takes for the leader.
+#[derive(PartialEq)]
 pub(crate) enum Sighting {
-    /// Raft takes this member for the leader.
-    Me {
-        raft_term: u64,
-        has_quorum: bool,
-    },
+    Me { raft_term: u64, has_quorum: bool },
     Other(Option<Address>),
 }
 
@@ -54,7 +47,6 @@ pub(crate) struct Leadership {
     proposals: mpsc::UnboundedSender<Proposal>,
     /// Locked before `state`, and held from a change of it until the owner is told.
     outbox: tokio::sync::Mutex<Outbox>,
-    last_begun: AtomicU64,
 }
 
 struct Outbox {
@@ -92,17 +84,13 @@ impl Leadership {
         let (proposals, queue) = mpsc::unbounded_channel();
         let outbox = Outbox { updates: Some(updates), following: Some(None) }.into();
         let state = Mutex::new(State::Following);
-        (Self { state, proposals, outbox, last_begun: AtomicU64::new(0) }, queue)
+        (Self { state, proposals, outbox }, queue)
     }
 
-    pub fn last_begun(&self) -> Term {
-        self.last_begun.load(Ordering::Relaxed)
-    }
-
-    /// The Raft term behind `wanted`, if this member leads in it.
-    pub fn raft_term(&self, wanted: Term) -> Option<u64> {
+    /// The term in which this member leads, and the Raft term behind it.
+    pub fn leading(&self) -> Option<(Term, u64)> {
         match *self.state.lock() {
-            State::Leading { raft_term, term, .. } if term == wanted => Some(raft_term),
+            State::Leading { raft_term, term, .. } => Some((term, raft_term)),
             _ => None,
         }
     }
@@ -158,9 +146,9 @@ impl Leadership {
         match *state {
             State::Leading { raft_term, .. } if raft_term == now && has_quorum => return true,
             // Kept without a quorum too: two `Begin`s on their way could be confused.
-            State::Claimed { raft_term } if raft_term == now => {}
+            State::Claimed(raft_term) if raft_term == now => {}
             _ if has_quorum => {
-                *state = State::Claimed { raft_term: now };
+                *state = State::Claimed(now);
                 self.append(now, Record::Begin);
             }
             _ => *state = State::Following,
@@ -171,10 +159,10 @@ impl Leadership {
     /// The `Begin` of `term`, appended in `raft_term`, has been applied.
     pub async fn begun(&self, term: Term, raft_term: u64) {
         let mut outbox = self.outbox.lock().await;
-        self.pass_to(term, &mut outbox).await;
+        self.end_term(&mut outbox).await;
         {
             let mut state = self.state.lock();
-            if *state != (State::Claimed { raft_term }) {
+            if *state != State::Claimed(raft_term) {
                 return;
             }
             *state = State::Leading { raft_term, term, backlog_bytes: 0 };
@@ -184,16 +172,15 @@ impl Leadership {
         outbox.send(Update::Leading { term }).await;
     }
 
-    /// Replaces the owner's state by a snapshot taken in `term`.
-    pub async fn restore(&self, term: Term, state: Bytes) {
+    /// Replaces the owner's state by a snapshot.
+    pub async fn restore(&self, state: Bytes) {
         let mut outbox = self.outbox.lock().await;
-        self.pass_to(term, &mut outbox).await;
+        self.end_term(&mut outbox).await;
         outbox.send(Update::Restore(state)).await;
     }
 
     /// The log can show that our term is over before Raft's metrics do.
-    async fn pass_to(&self, term: Term, outbox: &mut Outbox) {
-        self.last_begun.store(term, Ordering::Relaxed);
+    async fn end_term(&self, outbox: &mut Outbox) {
         {
             let mut state = self.state.lock();
             if matches!(*state, State::Leading { .. }) {

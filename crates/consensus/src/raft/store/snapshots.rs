@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::folder::{damaged, io_error, replace_file};
-use crate::OpenError;
-use crate::types::{Image, Snapshot, SnapshotMeta, Term};
-use crate::witness::WitnessLists;
+use crate::raft::types::{Image, Snapshot, SnapshotMeta};
+use crate::rejoin::WitnessLists;
+use crate::{OpenError, Term};
 
 const FILE: &str = "snapshot";
 

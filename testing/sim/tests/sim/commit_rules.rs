@@ -10,12 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use openraft::BasicNode;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-
-use crate::MemberId;
-use crate::admission::{CatchUpPoint, PeerReports, Report};
-use crate::certify::{Certificate, Promise, Tally, VoterSet};
-use crate::types::{GroupId, LogId, Membership, RunId};
-use crate::witness::{WitnessId, WitnessList, WitnessLists, WitnessReplies};
+use stencil_consensus::rejoin::{
+    CatchUpPoint, Certificate, PeerReports, Promise, Report, Tally, VoterSet, WitnessList,
+    WitnessLists, WitnessReplies,
+};
+use stencil_consensus::{GroupId, LogId, MemberId, Membership, RunId, WitnessId};
 
 const WITNESSES: usize = 9;
 const STEPS: usize = 4000;

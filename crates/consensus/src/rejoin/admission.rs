@@ -1,21 +1,21 @@
-//! What a member that has just started may conclude from the others' reports. No I/O.
+//! What a member that has just started may conclude from the others' reports.
 //!
 //! Any disk may be an old copy, which has forgotten votes and acknowledged entries. So a restarted
 //! member stays out of Raft until it has a [`CatchUpPoint`]. That comes from the reports of *all* the
 //! others, from a majority of reports together with the witnesses, or from a leader that commits a
-//! new entry without it. `journal/old-disks.md` and `journal/witnesses.md` have the arguments.
+//! new entry without it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use openraft::BasicNode;
 use serde::{Deserialize, Serialize};
 
-use crate::types::{GroupId, LogId, Membership};
-use crate::witness::{WitnessLists, WitnessReplies};
-use crate::{Address, MemberId, Waiting};
+use crate::rejoin::{CatchUpPoint, WitnessLists, WitnessReplies};
+use crate::{Address, GroupId, LogId, MemberId, Membership, Waiting};
 
 /// A member's account of itself. All of it was durable when sent.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Report {
+pub struct Report {
     pub id: MemberId,
     /// `None` means blank.
     pub group_id: Option<GroupId>,
@@ -31,33 +31,8 @@ pub(crate) struct Report {
     pub leading: bool,
 }
 
-/// An upper bound on whatever a member may have forgotten.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct CatchUpPoint {
-    /// It may have voted in any Raft term up to this one.
-    pub raft_term: u64,
-    /// It may have acknowledged entries up to this one.
-    pub last_log_id: Option<LogId>,
-}
-
-impl CatchUpPoint {
-    /// The point that includes this committed entry.
-    ///
-    /// It is a sound catch-up point if the entry is a fence: one that was appended after this member
-    /// started, and committed without it. No candidate that the member voted for can win any more.
-    pub fn at_commit(entry: LogId) -> Self {
-        Self { raft_term: entry.leader_id.term, last_log_id: Some(entry) }
-    }
-
-    /// The least catch-up point that bounds both.
-    pub fn merge(self, other: Self) -> Self {
-        let last_log_id = self.last_log_id.max(other.last_log_id);
-        Self { raft_term: self.raft_term.max(other.raft_term), last_log_id }
-    }
-}
-
 /// This member's report, and those that the others have given since it started.
-pub(crate) struct PeerReports {
+pub struct PeerReports {
     pub address: Address,
     pub own: Report,
     pub others: BTreeMap<Address, Report>,
@@ -170,14 +145,14 @@ impl PeerReports {
 
     /// The first voters, if this member should found the cluster now. Only the lowest address
     /// ever does, and only when all are blank: a mere majority might have been wiped.
-    pub fn founders(&self) -> Option<BTreeMap<MemberId, Address>> {
+    pub fn founders(&self) -> Option<BTreeMap<MemberId, BasicNode>> {
         let founder = self.own.listed.first() == Some(&self.address);
         (founder && self.missing_to_form()?.is_empty()).then(|| self.listed_members())
     }
 
     /// The voters of a cluster founded anew from this member's log, or else the listed controllers
     /// that are not yet present and blank.
-    pub fn recovering(&self) -> Result<BTreeMap<MemberId, Address>, Vec<Address>> {
+    pub fn recovering(&self) -> Result<BTreeMap<MemberId, BasicNode>, Vec<Address>> {
         let is_ready =
             |report: &Report| report.group_id.is_none() && report.listed == self.own.listed;
         let others = self.own.listed.iter().filter(|address| **address != self.address);
@@ -188,9 +163,9 @@ impl PeerReports {
         if missing.is_empty() { Ok(self.listed_members()) } else { Err(missing) }
     }
 
-    fn listed_members(&self) -> BTreeMap<MemberId, Address> {
+    fn listed_members(&self) -> BTreeMap<MemberId, BasicNode> {
         let id_at = |address| self.others.get(address).unwrap_or(&self.own).id;
-        self.own.listed.iter().map(|address| (id_at(address), address.clone())).collect()
+        self.own.listed.iter().map(|address| (id_at(address), BasicNode::new(address))).collect()
     }
 
     /// Whether so many controllers have lost their logs that no quorum can ever form.

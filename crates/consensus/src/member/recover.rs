@@ -7,17 +7,19 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{BasicNode, EntryPayload, LogIdOptionExt};
 
-use crate::member::{Fault, Member};
-use crate::rejoin::{Backoff, gather_reports};
-use crate::store::{self, Identity};
-use crate::types::{Entry, GroupId, LogId, Record, Vote};
-use crate::{Address, MemberId, OpenError, Waiting};
+use crate::error::Fault;
+use crate::member::Member;
+use crate::member::admit::{back_off, gather_reports};
+use crate::raft::store;
+use crate::raft::store::Identity;
+use crate::raft::types::{Entry, Record, Vote};
+use crate::{Address, GroupId, LogId, MemberId, OpenError, Waiting};
 
 /// The note's file, which holds the owner's command.
 const NOTE: &str = "recover";
@@ -45,13 +47,13 @@ pub(crate) async fn carry_out(member: &Member) -> Result<bool, Fault> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
         command => Bytes::from(command?),
     };
-    let mut pace = Backoff::new();
+    let began = Instant::now();
     let founders = loop {
         match gather_reports(member).await?.recovering() {
             Ok(founders) => break founders,
             Err(missing) => member.set_waiting(Some(Waiting::ToRecover(missing))),
         }
-        pace.wait().await;
+        back_off(began).await;
     };
     tracing::warn!(?founders, "founding the cluster anew from this log");
     rewrite(member, founders, command).await?;
@@ -62,7 +64,7 @@ pub(crate) async fn carry_out(member: &Member) -> Result<bool, Fault> {
 
 async fn rewrite(
     member: &Member,
-    founders: BTreeMap<MemberId, Address>,
+    founders: BTreeMap<MemberId, BasicNode>,
     command: Bytes,
 ) -> Result<(), Fault> {
     let (mut store, id) = (member.store.clone(), member.id());
@@ -70,11 +72,10 @@ async fn rewrite(
     store.update_identity(|_| Identity { id, group_id: Some(GroupId(rand::random())) });
     let raft_term = store.raft_term() + 1;
     store.save_vote(&Vote::new(raft_term, id)).await?;
-    let voters = founders.into_iter().map(|(id, address)| (id, BasicNode::new(address)));
     // Nodes refuse a term below one that they have seen, and this log may not know the last.
     let term_min = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
     let payloads = [
-        EntryPayload::Membership(voters.collect::<BTreeMap<_, _>>().into()),
+        EntryPayload::Membership(founders.into()),
         EntryPayload::Normal(Record::Witnesses(Box::default())),
         EntryPayload::Normal(Record::Recovered { term_min, command }),
     ];

@@ -1,0 +1,62 @@
+//! The names of members, terms and positions in the log.
+
+use derive_more::{Display, From};
+use openraft::vote::leader_id_std::CommittedLeaderId;
+use serde::{Deserialize, Serialize};
+
+/// Where a controller listens, as `host:port`. Every member must spell it the same way.
+pub type Address = String;
+
+/// Numbers the periods of leadership: 1, 2, 3 and so on, each with one leader.
+///
+/// It is not Raft's term. A leader that loses its quorum and finds it again keeps its Raft term,
+/// but starts a new `Term`.
+pub type Term = u64;
+
+/// Names one voter. A controller that starts with an empty folder draws a new one.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Display,
+    From,
+    Serialize,
+    Deserialize,
+)]
+#[display("{_0:012x}")]
+pub struct MemberId(u64);
+
+impl MemberId {
+    pub(crate) fn random() -> Self {
+        // Small enough to survive a trip through JSON's doubles.
+        Self(rand::random::<u64>() >> 16)
+    }
+}
+
+/// Drawn when a cluster forms. Logs of different group ids share positions but not history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupId(pub u64);
+
+/// Drawn each time that a member starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunId(pub u64);
+
+/// Names one witness's file. A node that has lost the file draws a new one, and so is not
+/// mistaken for a witness that was never told anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WitnessId(pub u64);
+
+/// A position in the log.
+pub type LogId = openraft::LogId<CommittedLeaderId<u64>>;
+
+/// The voters and learners, and the entry that named them.
+pub type Membership = openraft::StoredMembership<
+    CommittedLeaderId<u64>,
+    openraft::Membership<MemberId, openraft::BasicNode>,
+>;

@@ -1,0 +1,67 @@
+//! The log's records, and openraft's generic types made concrete.
+
+use bytes::Bytes;
+use derive_more::Display;
+use openraft::type_config::alias;
+use serde::{Deserialize, Serialize};
+
+use crate::rejoin::WitnessLists;
+use crate::{MemberId, Term};
+
+/// What we put in the log.
+#[derive(Clone, Debug, Display, Serialize, Deserialize)]
+#[display("a record of {} bytes", self.weight())]
+pub(crate) enum Record {
+    /// Starts the next [`Term`].
+    Begin,
+    /// The owner's command; void unless `term` is the one begun last.
+    Command { term: Term, bytes: Bytes },
+    /// The first of a cluster founded from one surviving log: raises the [`Term`] to at least
+    /// `term_min`, and applies the owner's command.
+    Recovered { term_min: Term, command: Bytes },
+    /// One step in a change of witnesses.
+    Witnesses(Box<WitnessLists>),
+}
+
+impl Record {
+    /// Roughly the room it takes in memory.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Begin | Self::Witnesses(_) => OVERHEAD_BYTES,
+            Self::Command { bytes, .. } | Self::Recovered { command: bytes, .. } => {
+                OVERHEAD_BYTES + bytes.len()
+            }
+        }
+    }
+}
+
+const OVERHEAD_BYTES: usize = 128;
+
+pub(crate) fn entry_weight(entry: &Entry) -> usize {
+    match &entry.payload {
+        openraft::EntryPayload::Normal(record) => record.weight(),
+        _ => OVERHEAD_BYTES,
+    }
+}
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Record,
+        R = (),
+        NodeId = MemberId,
+        LeaderId = openraft::impls::leader_id_std::LeaderId<u64, MemberId>,
+);
+
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type Metrics = openraft::RaftMetrics<Types>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub(crate) type Snapshot = alias::SnapshotOf<Types, Image>;
+
+/// The contents of a snapshot.
+#[derive(Clone)]
+pub(crate) struct Image {
+    pub term: Term,
+    pub witnesses: WitnessLists,
+    pub state: Bytes,
+}
