@@ -16,6 +16,7 @@ use crate::{Action, Command, ConnId, Now, Outgoing, State, Ticket};
 ///
 /// Call [`on_tick`](Self::on_tick), then any number of the other `on_` methods, and then
 /// [`poll`](Self::poll) until it gives nothing. What arrives between two polls is batched.
+#[derive(Default)]
 pub struct Controller {
     process: Process,
     timeouts: Timeouts,
@@ -34,18 +35,7 @@ pub struct Controller {
 impl Controller {
     /// A controller with an empty state that follows nobody. `process` describes it in statuses.
     pub fn new(process: Process) -> Self {
-        let (state, now, standby, decisions, actions) = Default::default();
-        Self {
-            process,
-            timeouts: Timeouts::default(),
-            state,
-            now,
-            leader: None,
-            following: None,
-            standby,
-            decisions,
-            actions,
-        }
+        Self { process, ..Self::default() }
     }
 
     /// Replaces the default timeouts. While this controller leads, nodes and drivers adopt them.

@@ -7,7 +7,6 @@
 //! - [`serve`] connects a controller to sockets and to the replicated log.
 
 mod action;
-pub mod bench;
 mod controller;
 mod decisions;
 mod leader;
@@ -19,7 +18,7 @@ mod tests;
 
 pub use action::{Action, ConnId, Now, Outgoing, TICK_MS, Ticket};
 pub use controller::Controller;
-pub use server::{Config, ServeError, recover, serve};
+pub use server::{Config, ServeError, recover, serve, serve_on};
 pub use state::{AttemptOp, Command, State};
 #[cfg(fuzzing)]
 pub use tests::fuzzing;

@@ -38,7 +38,7 @@ id_type! {
 }
 
 /// A machine's name. Copies count as distinct only if their machines' names differ.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct MachineName(pub String);
 

@@ -7,7 +7,7 @@ use crate::client::Outcome;
 use crate::*;
 
 /// One controller's view of the cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
     /// The controller that answered.
     pub controller: Process,
@@ -63,17 +63,18 @@ impl std::fmt::Display for DrainState {
 }
 
 /// What a process is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum Role {
+    #[default]
     Controller,
     Node,
     Worker,
 }
 
 /// One process of the cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Process {
     /// What it is for.
     pub role: Role,

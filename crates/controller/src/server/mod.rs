@@ -87,7 +87,8 @@ pub async fn recover(dir: &Path, access: &Access) -> Result<String, ServeError> 
     Ok(stencil_consensus::recover(&log, access.cluster_id(), &command).await?)
 }
 
-pub(crate) async fn serve_on(mut listener: Listener, config: Config) -> Result<(), ServeError> {
+/// The same as [`serve`], on a listener that is bound already.
+pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), ServeError> {
     let Config { dir, machine, advertise, controllers, access, timeouts, trust_disk, .. } = config;
     let process = Process {
         role: Role::Controller,

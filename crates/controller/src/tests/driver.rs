@@ -4,8 +4,8 @@ use stencil_model::{PartitionId, Statement, StatementId, ValueId};
 use stencil_protocol::client::*;
 
 use super::world::World;
-use crate::bench::fixtures;
 use crate::{ConnId, Outgoing};
+use stencil_fixtures as fixtures;
 
 pub struct Driver {
     pub conn: ConnId,

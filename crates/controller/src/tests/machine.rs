@@ -9,8 +9,8 @@ use stencil_protocol::{ConfirmationId, JobId, PackId};
 
 use super::world::World;
 use crate::ConnId;
-use crate::bench::fixtures;
-use crate::bench::worker::InstantWorker;
+use stencil_fixtures as fixtures;
+use stencil_fixtures::worker::InstantWorker;
 
 pub struct Machine {
     /// If not, it is paused or cut off: its connections stay open, and nothing moves on them.

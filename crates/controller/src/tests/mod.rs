@@ -19,7 +19,7 @@ use driver::Driver;
 use stencil_protocol::client::JobSpec;
 use world::World;
 
-use crate::bench::fixtures::{self, spec};
+use stencil_fixtures::{self as fixtures, spec};
 
 /// A job of 24 partitions called `job`, which checkpoints every second and has run for a while.
 fn running(machines: usize, change: impl FnOnce(&mut JobSpec)) -> (World, Driver) {

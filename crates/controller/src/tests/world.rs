@@ -9,8 +9,8 @@ use stencil_protocol::worker::{FromWorker, Order, ShardWrite, ToWorker};
 use stencil_protocol::{JobId, PackId, Term};
 
 use super::machine::{Machine, Worker};
-use crate::bench::fixtures;
 use crate::{Action, Command, ConnId, Controller, Now, Outgoing, TICK_MS};
+use stencil_fixtures as fixtures;
 
 pub struct World {
     pub controller: Controller,
@@ -39,8 +39,8 @@ impl World {
     /// With one worker on each machine.
     pub fn new(machines: usize) -> Self {
         let mut world = Self {
-            controller: fixtures::controller(),
-            follower: fixtures::controller(),
+            controller: Controller::default(),
+            follower: Controller::default(),
             term: Term(0),
             now_ms: 0,
             unapplied: VecDeque::new(),
@@ -72,7 +72,7 @@ impl World {
     pub fn fail_over(&mut self) {
         let snapshot = encoded(&self.follower);
         assert!(snapshot == encoded(&self.controller), "two controllers disagree");
-        (self.controller, self.term) = (fixtures::controller(), self.term.next());
+        (self.controller, self.term) = (Controller::default(), self.term.next());
         self.controller.on_restore(postcard::from_bytes(&snapshot).unwrap());
         self.tick();
         self.controller.on_leading(self.term);

@@ -3,7 +3,7 @@
 use std::process::Stdio;
 use std::time::Duration;
 
-use stencil_controller::bench::{self, ControlBench, ControlReport};
+use stencil_control_bench::{self as bench, ControlBench, ControlReport};
 use stencil_net::{Access, Role};
 
 use crate::local::CONTROLLER_COUNTS;

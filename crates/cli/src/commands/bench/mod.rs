@@ -1,12 +1,13 @@
-//! `stencil bench`.
+//! The options and output of `stencil bench`. The benchmarks themselves are the crates in `bench/`.
 
 mod control;
 mod job;
-mod patch;
 mod random;
 mod workload;
 
-use crate::{Context, Result};
+use stencil_control_bench::patch;
+
+use crate::{Context, Error, Result};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Bench {
@@ -29,7 +30,12 @@ impl Bench {
             Self::Ocean(args) => workload::ocean(args, context),
             Self::Control(args) => control::run(args, context),
             Self::Random(args) => random::run(args, context),
-            Self::Patch(args) => patch::run(args, context),
+            Self::Patch(args) => {
+                args.conflict().map_or(Ok(()), |why| Err(Error::bad_input(why)))?;
+                let report = patch::run(args).map_err(Error::failed)?;
+                context.emit(&report, || report.to_string());
+                Ok(())
+            }
         }
     }
 }

@@ -1,14 +1,16 @@
-//! Measures how fast real controllers can drive workers that finish at once.
+//! Measures how fast real controllers can drive workers that finish at once, and in [`patch`] what
+//! moving partitions costs.
 
 mod cpu;
-pub(crate) mod fixtures;
+pub mod patch;
 mod peers;
-pub(crate) mod worker;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
+use stencil_controller::{Config, serve_on};
+use stencil_fixtures as fixtures;
 use stencil_model::{StatementId, ValueId};
 use stencil_net::{Access, Connection, Listener, Service, connect};
 use stencil_protocol::client::*;
@@ -16,15 +18,14 @@ use stencil_protocol::status::Traffic;
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
-pub use self::fixtures::controller;
 pub use self::peers::peers;
-use crate::Config;
 
 const PARTITIONS_PER_WORKER: u32 = 20;
 const WARM_UP: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
+/// The failure of a benchmark is only shown.
+pub type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 /// What to measure.
 #[derive(Clone, Debug)]
@@ -74,7 +75,7 @@ pub fn control(
         let serve = async move {
             let Ok(config) = started.await else { return };
             tokio::select! {
-                Err(error) = crate::server::serve_on(listener, config) => tracing::error!(%error),
+                Err(error) = serve_on(listener, config) => tracing::error!(%error),
                 _ = stopped.changed() => {}
             }
         };

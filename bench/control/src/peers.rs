@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use stencil_fixtures::worker::InstantWorker;
 use stencil_net::{Access, Connection, Error, Service, connect};
 use stencil_protocol::Timeouts;
 use stencil_protocol::node::{FromNode, Hello};
@@ -10,7 +11,6 @@ use stencil_protocol::worker::WorkerInfo;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use super::worker::InstantWorker;
 use super::{Result, fixtures};
 
 const DIALS_AT_ONCE: usize = 64;

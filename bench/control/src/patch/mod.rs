@@ -14,10 +14,11 @@ use serde::Serialize;
 use stencil_model::PartitionId;
 use stencil_protocol::client::Moves;
 
-use crate::{Context, Error, Result};
+use crate::Result;
 
+/// What to measure.
 #[derive(clap::Args)]
-pub(crate) struct Args {
+pub struct Args {
     /// How many partitions the job has.
     #[arg(long, default_value_t = 24_000, value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
     partitions: u32,
@@ -39,8 +40,9 @@ pub(crate) struct Args {
     patches: u32,
 }
 
+/// What was measured.
 #[derive(Serialize)]
-struct Report {
+pub struct Report {
     bench: &'static str,
     partitions: u32,
     total_workers: u32,
@@ -62,11 +64,16 @@ struct Report {
     install: Cost,
 }
 
-pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
-    let Args { partitions, total_workers, moved, scatter, controllers, patches } = args;
-    if moved > partitions {
-        return Err(Error::bad_input("--move cannot be more than --partitions"));
+impl Args {
+    /// Why these make no sense together, if they do not.
+    pub fn conflict(&self) -> Option<&'static str> {
+        (self.moved > self.partitions).then_some("--move cannot be more than --partitions")
     }
+}
+
+/// Runs the benchmark on the calling thread.
+pub fn run(args: Args) -> Result<Report> {
+    let Args { partitions, total_workers, moved, scatter, controllers, patches } = args;
     let mut rig = Rig::new(controllers, total_workers)?;
     // A block becomes a template when it recurs.
     let start =
@@ -92,7 +99,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     rig.finish_iterations(3)?;
     let rebuild = rig.roll_back()?;
 
-    let report = Report {
+    Ok(Report {
         bench: "patch",
         partitions,
         total_workers,
@@ -108,12 +115,17 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         patch,
         rebuild,
         install,
-    };
-    context.emit(&report, || {
-        format!(
+    })
+}
+
+impl std::fmt::Display for Report {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { partitions, total_workers, controllers, moved, patch, rebuild, install, .. } =
+            self;
+        write!(
+            f,
             "{partitions} partitions on {total_workers} workers, with {controllers} controllers\n\
              move {moved}: {patch}\nrebuild: {rebuild}\nfirst install: {install}"
         )
-    });
-    Ok(())
+    }
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stencil_controller::bench::controller;
 use stencil_controller::{Action, ConnId, Controller, Now, Outgoing, TICK_MS};
 use stencil_model::{Iteration, Statement, StatementId, ValueId};
 use stencil_protocol::Term;
@@ -19,7 +18,7 @@ use stencil_worker::{Core, Engine};
 
 use super::cast::{WORKERS_PER_MACHINE, index, node, worker};
 use super::cost::{Cost, cpu_us};
-use crate::{Error, Result};
+use crate::Result;
 
 const JOB: &str = "patch";
 /// Workers' connections are numbered from zero, and nodes' from here.
@@ -61,8 +60,8 @@ impl Rig {
     pub fn new(controllers: u32, workers: u32) -> Result<Self> {
         let kernels = Arc::new(super::script::kernels());
         let mut rig = Self {
-            leader: controller(),
-            followers: (1..controllers).map(|_| controller()).collect(),
+            leader: Controller::default(),
+            followers: (1..controllers).map(|_| Controller::default()).collect(),
             workers: (0..workers).map(|n| Engine::new(worker(n), kernels.clone())).collect(),
             now: Now::default(),
             log: Vec::new(),
@@ -104,7 +103,7 @@ impl Rig {
         self.settle(Tasks::Run)?;
         match self.committed == Iteration(count) {
             true => Ok(()),
-            false => Err(Error::failed(format!("the job stalled at iteration {}", self.committed))),
+            false => Err(format!("the job stalled at iteration {}", self.committed).into()),
         }
     }
 
@@ -120,8 +119,7 @@ impl Rig {
 
     /// Has a worker call for a rollback, and returns the cost of the tick that makes it.
     pub fn roll_back(&mut self) -> Result<Cost> {
-        let assignment =
-            self.workers[0].assignment().ok_or_else(|| Error::failed("the job is not running"))?;
+        let assignment = self.workers[0].assignment().ok_or("the job is not running")?;
         let fault = WorkerFault::Inconsistent("the benchmark wants a rebuild".into());
         self.leader.on_worker(ConnId(0), FromWorker::WorkerFault(assignment, fault));
         for _ in 0..TIMEOUT_TICKS {
@@ -130,7 +128,7 @@ impl Rig {
                 return Ok(cost);
             }
         }
-        Err(Error::failed("the job did not roll back"))
+        Err("the job did not roll back".into())
     }
 
     /// Delivers messages until there are none, and returns the cost since it last did.
@@ -187,7 +185,7 @@ impl Rig {
                     self.committed = progress.iterations;
                 }
                 Action::Send(_, Outgoing::Reply(Reply::Refused(refusal))) => {
-                    return Err(Error::failed(refusal.to_string()));
+                    return Err(refusal.to_string().into());
                 }
                 Action::Send(..) | Action::Close(_) | Action::Throttle(..) => {}
             }
@@ -235,7 +233,7 @@ impl Rig {
         while let Some(action) = self.workers[worker].poll() {
             match action {
                 stencil_worker::Action::Tell(FromWorker::WorkerFault(_, fault)) => {
-                    return Err(Error::failed(format!("a worker stopped: {fault:?}")));
+                    return Err(format!("a worker stopped: {fault:?}").into());
                 }
                 stencil_worker::Action::Tell(message) => {
                     self.to_leader.push((worker, encode(&message)))
