@@ -12,6 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use stencil_checkpoint::{StoreServer, lower_priority, read_packs, write_shard};
 use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_net::Access;
+use stencil_protocol::node::StoreOrder;
 use stencil_protocol::worker::{PackRead, Shard, ShardWrite};
 use stencil_protocol::{CheckpointId, JobId, PackId, ShardId};
 
@@ -46,7 +47,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         )
         .await?;
         let old = saved.replace(PackId { job, checkpoint, shard, field });
-        stores.iter().for_each(|store| store.delete(old.into_iter().collect()));
+        stores.iter().for_each(|store| store.obey(StoreOrder::Delete(old.into_iter().collect())));
     }
     let partitions = (0..count).map(PartitionId).collect();
     let read = [PackRead { pack: saved.ok_or("no rounds")?, partitions, holders }];

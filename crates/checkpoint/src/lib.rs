@@ -21,14 +21,16 @@ pub mod pack;
 pub mod pages;
 mod schedule;
 mod store;
+mod testing;
 mod transfer;
 
 pub use copysets::Copysets;
-pub use disk::{Disk, Folder, MemoryDisk};
+pub use disk::{Disk, Folder};
 pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, Safety};
 pub use manifest::Manifest;
 pub use schedule::{Demand, Load, Policy, Schedule, binding_cap_ms, span};
 pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError};
+pub use testing::MemoryDisk;
 pub use transfer::{StoreServer, WriteError, lower_priority, part_of, read_packs, write_shard};
 
 /// How many distinct machines hold each pack of a saved checkpoint.

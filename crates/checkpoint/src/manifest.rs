@@ -19,7 +19,7 @@ type Sources = BTreeMap<FieldId, CheckpointId>;
 /// A checkpoint writes only the fields marked since the one before, and inherits the rest. Ids only
 /// rise, and nothing is inherited except from the saved checkpoint. So a pack that the manifest has
 /// let go is never needed again, and even a deposed leader can safely order it deleted.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     job: JobId,
     next: CheckpointId,
@@ -66,19 +66,8 @@ impl Manifest {
     /// A manifest with nothing saved. Checkpoint ids start at the time of the job's creation, so
     /// that packs which outlived an earlier, wiped log can never pass for this job's.
     pub fn new(job: JobId, created_ms: u64) -> Self {
-        Self {
-            job,
-            next: CheckpointId(created_ms),
-            saved: None,
-            sources: Sources::new(),
-            pending: None,
-            marked: BTreeSet::new(),
-            dead: BTreeSet::new(),
-            left_out: BTreeSet::new(),
-            cuts: BTreeMap::new(),
-            record: CheckpointId(created_ms | 1 << 63),
-            skipped_pages: 0..0,
-        }
+        let (next, record) = (CheckpointId(created_ms), CheckpointId(created_ms | 1 << 63));
+        Self { job, next, record, ..Self::default() }
     }
 
     /// What remains once the job has ended: the names of its record's pages.
@@ -179,12 +168,11 @@ impl Manifest {
 
     /// Makes this the saved checkpoint. Does nothing, and returns false, unless it is pending.
     pub fn acknowledge(&mut self, checkpoint: CheckpointId) -> bool {
-        let Some((_, fields)) = self.pending.take_if(|(id, _)| *id == checkpoint) else {
+        let Some(sources) = self.pending_sources().filter(|_| self.pending() == Some(checkpoint))
+        else {
             return false;
         };
-        self.saved = Some(checkpoint);
-        self.sources.retain(|field, _| !self.left_out.contains(field));
-        self.sources.extend(fields.into_iter().map(|field| (field, checkpoint)));
+        (self.saved, self.sources, self.pending) = (Some(checkpoint), sources, None);
         self.drop_unused_cuts();
         true
     }
@@ -231,11 +219,9 @@ impl Manifest {
         self.sources.iter().flat_map(|(&field, &checkpoint)| self.packs(field, checkpoint))
     }
 
-    /// The packs of the saved checkpoint that the pending one uses too. None if none is pending.
-    pub(crate) fn inherited_packs(&self) -> impl Iterator<Item = PackId> {
-        let sources = self.pending_sources().into_iter().flatten();
-        let inherited = sources.filter(|&(_, checkpoint)| Some(checkpoint) != self.pending());
-        inherited.flat_map(|(field, checkpoint)| self.packs(field, checkpoint))
+    /// Every pack that the pending checkpoint writes or inherits. None if none is pending.
+    pub(crate) fn pending_packs(&self) -> impl Iterator<Item = PackId> {
+        self.pending_sources().into_iter().flatten().flat_map(|(field, id)| self.packs(field, id))
     }
 
     /// Whether the saved or the pending checkpoint uses this field's packs from that checkpoint,
@@ -305,14 +291,22 @@ impl Manifest {
     }
 
     /// Panics unless the checkpoint is in use.
-    pub(crate) fn packs(
-        &self,
-        field: FieldId,
-        checkpoint: CheckpointId,
-    ) -> impl Iterator<Item = PackId> + use<> {
+    fn packs(&self, field: FieldId, checkpoint: CheckpointId) -> impl Iterator<Item = PackId> {
         let job = self.job;
         let shards = (0..self.cut(checkpoint).shard_count() as u32).map(ShardId);
         shards.map(move |shard| PackId { job, checkpoint, shard, field })
+    }
+
+    /// The first of its invariants that does not hold.
+    pub fn broken_invariant(&self) -> Option<&'static str> {
+        let used: BTreeSet<_> = self.sources.values().copied().chain(self.pending()).collect();
+        if !self.cuts.keys().eq(&used) {
+            return Some("a manifest knows the shards of exactly the checkpoints that it uses");
+        }
+        let is_ordered = self.sources.values().all(|&id| Some(id) <= self.saved)
+            && self.pending().is_none_or(|id| self.saved < Some(id))
+            && self.saved.max(self.pending()) < Some(self.next);
+        (!is_ordered).then_some("checkpoint ids rise from inherited to saved, pending and next")
     }
 
     /// The machines that were given this pack. Empty if it is not in use.

@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stencil_model::{Buffer, PartitionId};
-use stencil_protocol::node::{StoreRequest, StoreRequestId, StoreRequestTarget, ToNode};
+use stencil_protocol::node::{
+    StoreOrder, StoreRequest, StoreRequestId, StoreRequestTarget, ToNode,
+};
 use stencil_protocol::{MachineName, PackId};
 
 use crate::{COPIES, Disk, Inventory, Manifest, Store, StoreError, pack};
@@ -147,7 +149,7 @@ fn store_request(pack: PackId, store_request: StoreRequest) -> ToNode {
         folder: String::new(),
         target: StoreRequestTarget::Pack(pack),
     };
-    ToNode::StoreRequest(id, store_request)
+    ToNode::Store(StoreOrder::Request(id, store_request))
 }
 
 /// Stores a page.

@@ -2,34 +2,16 @@
 
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
-use std::sync::{Once, OnceLock};
 
 use libc::{c_int, c_void, siginfo_t};
 use stencil_forensics::{backtrace, faults, oom, tripwire};
 
-use crate::Scoreboard;
-
-static BOARD: OnceLock<Scoreboard> = OnceLock::new();
+use crate::scoreboard::{BOARD, Scoreboard};
 
 /// Makes a thread that faults, aborts or calls `exit` mark its task on the way out.
 pub(crate) fn confess_on_death(board: Scoreboard) {
     if BOARD.set(board).is_ok() {
         faults::install(on_fault, confess);
-    }
-}
-
-/// Prepares the calling thread to run tasks, if this process is a worker. It gets a stack for the
-/// handlers, and also marks its task if it sends the process a fatal signal.
-pub(crate) fn prepare_thread() {
-    static WARNING: Once = Once::new();
-    if BOARD.get().is_none() {
-        return;
-    }
-    faults::reserve_handler_stack();
-    if let Err(error) = tripwire::arm() {
-        WARNING.call_once(
-            || tracing::warn!(%error, "a kernel that kills this worker will go unnamed"),
-        );
     }
 }
 

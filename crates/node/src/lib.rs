@@ -13,7 +13,7 @@ mod server;
 mod supervised;
 mod vitals;
 
-pub use logic::{Action, CallId, Directive, Ending, Node, Settings, TICK_MS};
+pub use logic::{Action, CallId, Directive, Node, TICK_MS};
 pub use scoreboard::Scoreboard;
 pub use server::{Config, ServeError, serve};
 pub use supervised::{Supervised, WorkerSetup};

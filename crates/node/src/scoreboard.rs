@@ -9,9 +9,11 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::{Once, OnceLock};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
+use stencil_forensics::{faults, tripwire};
 use stencil_model::{Iteration, PartitionId, Place};
 use stencil_protocol::JobId;
 
@@ -40,10 +42,28 @@ pub struct Scoreboard {
     file: &'static File,
 }
 
+/// This process's board, if it is a worker.
+pub(crate) static BOARD: OnceLock<Scoreboard> = OnceLock::new();
+
+/// Prepares the calling thread to run tasks, if this process is a worker. It gets a stack for the
+/// handlers, and also marks its task if it sends the process a fatal signal.
+fn prepare_thread() {
+    static WARNING: Once = Once::new();
+    if BOARD.get().is_none() {
+        return;
+    }
+    faults::reserve_handler_stack();
+    if let Err(error) = tripwire::arm() {
+        WARNING.call_once(
+            || tracing::warn!(%error, "a kernel that kills this worker will go unnamed"),
+        );
+    }
+}
+
 thread_local! {
     /// First read as a core begins its first task.
     static THIS_THREAD: u64 = {
-        crate::crash::prepare_thread();
+        prepare_thread();
         thread_id()
     };
 }

@@ -1,5 +1,6 @@
 //! Names of things, and the counters that fence off stale ones.
 
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 use stencil_model::{FieldId, id_type};
 use stencil_placement::RankId;
@@ -38,29 +39,20 @@ id_type! {
 }
 
 /// A machine's name. Copies count as distinct only if their machines' names differ.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Display,
+)]
 #[serde(transparent)]
 pub struct MachineName(pub String);
 
-impl std::fmt::Display for MachineName {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
 /// One of a machine's workers, across restarts.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Display)]
+#[display("{machine}/{index}")]
 pub struct WorkerName {
     /// Where it runs.
     pub machine: MachineName,
     /// Which of the machine's workers it is.
     pub index: u32,
-}
-
-impl std::fmt::Display for WorkerName {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{}/{}", self.machine, self.index)
-    }
 }
 
 /// One worker's part in one attempt at one job. Every message about a job's data is stamped with it.

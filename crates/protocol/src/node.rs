@@ -20,7 +20,7 @@ pub enum FromNode {
     /// Its workers, whenever they change. A run of a worker that is not listed has ended.
     Workers(Vec<WorkerProcess>),
     /// A worker ended, or stopped answering and was killed. Sent before the list that lacks it.
-    WorkerEnded(WorkerEnd),
+    WorkerEnded(WorkerProcess, WorkerEnd),
     /// This pack, of this many bytes, is now synced to its disk.
     Stored(PackId, u64),
     /// This pack turned out to be damaged or missing.
@@ -88,10 +88,8 @@ pub struct WorkerProcess {
 }
 
 /// How a worker ended.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerEnd {
-    /// The worker.
-    pub process: WorkerProcess,
     /// The signal or exit code, in words.
     pub how: String,
     /// The tasks that may have caused it: the one that raised the signal if that is known, else all
@@ -129,10 +127,8 @@ pub enum ToNode {
     Rejected(String),
     /// It still leads.
     Heartbeat,
-    /// Copy this pack from one of these stores.
-    Copy(PackId, Vec<SocketAddr>),
-    /// Delete these packs, which no checkpoint will ever need again.
-    Delete(Vec<PackId>),
+    /// Have the store do this.
+    Store(StoreOrder),
     /// Run the driver of the job with this id and name, unless it is running here already.
     StartDriver {
         /// The job.
@@ -146,17 +142,8 @@ pub enum ToNode {
     StopDriver(JobId),
     /// Replace this worker process by a fresh one, unless it has ended. It holds no job.
     RestartWorker(Incarnation),
-    /// Write or read part of an export, or a page of a record.
-    StoreRequest(StoreRequestId, StoreRequest),
     /// Answer at once. A checkpoint waits to hear that its holders are all still there.
     ReplicaConfirmation(ConfirmationId),
-    /// Read these copies from disk, and report each as `Verified` or `Lost`.
-    Verify {
-        /// The pending checkpoint, which inherits them.
-        checkpoint: CheckpointId,
-        /// The packs.
-        packs: Vec<PackId>,
-    },
     /// Kill a worker that is stuck, report its end, and start another.
     KillWorker {
         /// Which run of which worker.
@@ -164,6 +151,20 @@ pub enum ToNode {
         /// What to report as the way that it ended.
         reason: String,
     },
+}
+
+/// What the leader has a node's store do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreOrder {
+    /// Copy this pack from one of these stores, and report it as `Stored` or `NotStored`.
+    Copy(PackId, Vec<SocketAddr>),
+    /// Delete these packs, which no checkpoint will ever need again.
+    Delete(Vec<PackId>),
+    /// Read these copies from disk for the pending checkpoint, which inherits them, and report each
+    /// as `Verified` or `Lost`.
+    Verify(CheckpointId, Vec<PackId>),
+    /// Write or read part of an export, or a page of a record, and report `StoreRequestDone`.
+    Request(StoreRequestId, StoreRequest),
 }
 
 /// Names a store request by what it achieves, so that an answer is true whichever leader asked.

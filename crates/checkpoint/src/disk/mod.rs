@@ -1,12 +1,10 @@
 //! The little that a store needs from a file system.
 
 mod folder;
-mod memory;
 
 use std::io;
 
 pub use self::folder::Folder;
-pub use self::memory::MemoryDisk;
 
 /// One flat folder of files. A loss of power may undo any write that [`Disk::sync`] has not
 /// covered, and any creation, renaming or removal that [`Disk::sync_folder`] has not.

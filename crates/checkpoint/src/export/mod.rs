@@ -22,7 +22,6 @@ use std::path::{Path, PathBuf};
 pub use self::files::{FORMAT, find};
 pub use self::loader::Loader;
 pub use self::plans::{Export, Import, Step};
-pub(crate) use self::writing::run_store_request;
 
 /// Why an export could not be written or read.
 #[derive(Debug, thiserror::Error)]

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use stencil_protocol::node::{StoreRequest, StoreRequestId, StoreRequestTarget, ToNode};
+use stencil_protocol::node::{
+    StoreOrder, StoreRequest, StoreRequestId, StoreRequestTarget, ToNode,
+};
 use stencil_protocol::{JobId, MachineName};
 
 use crate::Inventory;
@@ -72,7 +74,7 @@ impl StoreRequests {
         store_requests.insert(key, now_ms + TIMEOUT_MS);
         self.runners.insert(key, name.clone());
         let id = StoreRequestId { job: self.job, folder: self.folder.clone(), target: key };
-        Some((name.clone(), ToNode::StoreRequest(id, store_request.clone())))
+        Some((name.clone(), ToNode::Store(StoreOrder::Request(id, store_request.clone()))))
     }
 
     /// Takes a node's answer, and says whether it is the success of a store request that it was given.

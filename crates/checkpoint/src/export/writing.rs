@@ -14,12 +14,15 @@ use super::files::{self, DESCRIPTION, DRAFT, page_path, sync_folder, write_check
 use super::{Result, metadata, unusable};
 use crate::{Disk, Store, pages};
 
-/// Runs one store request to its end.
-pub fn run_store_request<D: Disk>(
-    store: &Store<D>,
-    id: &StoreRequestId,
-    store_request: &StoreRequest,
-) -> Result<()> {
+impl<D: Disk> Store<D> {
+    /// Writes or reads part of an export or a page of a record, and reports `StoreRequestDone`.
+    pub fn run_store_request(&self, id: StoreRequestId, store_request: &StoreRequest) {
+        let outcome = run(self, &id, store_request).map_err(|why| why.to_string());
+        self.report(FromNode::StoreRequestDone(id, outcome));
+    }
+}
+
+fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequest) -> Result<()> {
     let folder = Path::new(&id.folder);
     let read_page = |pack| pages::get(store, pack, PartitionId(0));
     let path_of = |pack: PackId| page_path(folder, pack.field.0.into());

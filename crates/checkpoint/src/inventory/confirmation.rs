@@ -1,8 +1,8 @@
 //! Proves that a checkpoint's copies were all there at one moment (`journal/roll-call.md`).
 //!
 //! A destroyed machine stays connected until its silence is noticed, so reports alone can add up to
-//! three copies that never existed together. A holder that reported its copy before the roll was
-//! called, and answers afterwards in the same session, held it at the moment of the call.
+//! three copies that never existed together. A holder that reported its copy before the
+//! confirmation began, and answers afterwards in the same session, held it when it began.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use stencil_protocol::{ConfirmationId, MachineName};
 use super::Inventory;
 use crate::{COPIES, Manifest};
 
-/// Who held the pending checkpoint's packs when the roll was called.
+/// Who held the pending checkpoint's packs when a confirmation began.
 #[derive(Clone, Debug)]
 pub struct ReplicaConfirmation {
     /// What to ask each of them.
@@ -28,7 +28,7 @@ pub enum ConfirmationStatus {
     Enough(u32),
     /// Enough may yet answer.
     Waiting,
-    /// Too many have left, so it must be called again.
+    /// Too many have left, so another must begin.
     Void,
 }
 
@@ -43,15 +43,13 @@ impl Inventory {
     /// Begins a replica confirmation, once [`Inventory::safety`] has found every copy. It costs O(packs).
     pub fn begin_confirmation(&mut self, manifest: &Manifest) -> ReplicaConfirmation {
         self.confirmation = self.confirmation.next();
-        let sources = manifest.pending_sources().into_iter().flatten();
-        let packs = sources.flat_map(|(field, id)| manifest.packs(field, id));
         let holders: BTreeSet<BTreeSet<_>> =
-            packs.map(|pack| self.holders(pack).cloned().collect()).collect();
+            manifest.pending_packs().map(|pack| self.holders(pack).cloned().collect()).collect();
         let sessions = holders.iter().flatten().map(|name| (name.clone(), self.session(name)));
         ReplicaConfirmation { id: self.confirmation, sessions: sessions.collect(), holders }
     }
 
-    /// Counts the answers so far. An answer to a later call does for an earlier one.
+    /// Counts the answers so far. An answer to a later confirmation counts for an earlier one.
     pub fn confirmation_status(&self, call: &ReplicaConfirmation) -> ConfirmationStatus {
         let asked = |name| {
             self.machines.get(name).filter(|machine| Some(machine.session) == call.sessions[name])

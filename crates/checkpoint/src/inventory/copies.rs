@@ -33,7 +33,7 @@ pub struct Entry {
     pub holders: BTreeSet<MachineName>,
 }
 
-fn group_of(pack: PackId) -> GroupId {
+pub fn group_of(pack: PackId) -> GroupId {
     (pack.job, pack.checkpoint, pack.field)
 }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use stencil_protocol::{JobId, MachineName, PackId};
 
+use super::copies::group_of;
 use super::{Inventory, Owner};
 use crate::COPIES;
 
@@ -25,7 +26,7 @@ impl Inventory {
     /// on the machine.
     pub fn relies_on<'a>(&self, name: &MachineName, owner: impl Fn(JobId) -> Owner<'a>) -> bool {
         let is_needed = |pack: PackId| match owner(pack.job) {
-            _ if self.kept.contains(&(pack.job, pack.checkpoint, pack.field)) => true,
+            _ if self.kept.contains(&group_of(pack)) => true,
             Owner::Live(manifest) => manifest.uses(pack.field, pack.checkpoint),
             Owner::Ended | Owner::Unknown => false,
         };

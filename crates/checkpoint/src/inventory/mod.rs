@@ -27,7 +27,7 @@ const SHUN_MS: u64 = 120_000;
 /// one, and nodes list their packs when they connect.
 ///
 /// A message about one pack costs O(log packs), and a connection that much for each of its packs.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Inventory {
     /// The latest time heard.
     now_ms: u64,
@@ -71,19 +71,7 @@ pub struct Safety {
 impl Inventory {
     /// An inventory of nothing, for a leader elected at this time.
     pub fn new(now_ms: u64, timeouts: Timeouts) -> Self {
-        Self {
-            now_ms,
-            grace_ms: timeouts.repair_grace_ms(),
-            machines: BTreeMap::new(),
-            failed_at_ms: BTreeMap::new(),
-            drained: BTreeSet::new(),
-            copies: Copies::default(),
-            kept: BTreeSet::new(),
-            sessions: 0,
-            confirmation: ConfirmationId(0),
-            repairs: BTreeMap::new(),
-            repaired: BTreeSet::new(),
-        }
+        Self { now_ms, grace_ms: timeouts.repair_grace_ms(), ..Self::default() }
     }
 
     /// Starts a node's session. What it lists replaces all that was known of its machine.
@@ -157,11 +145,7 @@ impl Inventory {
     /// The evidence for a provisional checkpoint: every pack is synced on each connected machine,
     /// or on three if there are more. It costs O(packs).
     pub fn provisional_safety(&self, manifest: &Manifest) -> Option<Safety> {
-        let (copies, sources) = (self.machines.len().min(COPIES), manifest.pending_sources()?);
-        let packs = sources.into_iter().flat_map(|(field, id)| manifest.packs(field, id));
-        let stored = |pack| self.copies.get(pack).filter(|entry| entry.holders.len() >= copies);
-        let bytes = packs.map(|pack| Some(stored(pack)?.bytes)).sum::<Option<u64>>()?;
-        Some(Safety { machines_min: copies as u32, bytes })
+        self.safety_with(manifest, self.machines.len().min(COPIES))
     }
 
     /// Whether every pack that the pending checkpoint writes or inherits is synced on enough
@@ -174,13 +158,18 @@ impl Inventory {
                 return None;
             }
         }
-        let (mut fewest, mut bytes) = (None::<usize>, 0_u64);
-        for pack in sources.into_iter().flat_map(|(field, id)| manifest.packs(field, id)) {
-            let entry = self.copies.get(pack).filter(|entry| entry.holders.len() >= COPIES)?;
-            fewest = Some(fewest.unwrap_or(usize::MAX).min(entry.holders.len()));
-            bytes = bytes.saturating_add(entry.bytes);
-        }
-        Some(Safety { machines_min: fewest.unwrap_or(COPIES) as u32, bytes })
+        self.safety_with(manifest, COPIES)
+    }
+
+    /// The evidence that each of the pending checkpoint's packs has so many copies.
+    fn safety_with(&self, manifest: &Manifest, copies: usize) -> Option<Safety> {
+        let stored = |pack| self.copies.get(pack).filter(|entry| entry.holders.len() >= copies);
+        let entries = manifest
+            .pending()
+            .and(manifest.pending_packs().map(stored).collect::<Option<Vec<_>>>())?;
+        let fewest = entries.iter().map(|entry| entry.holders.len()).min().unwrap_or(copies);
+        let bytes = entries.iter().map(|entry| entry.bytes).fold(0, u64::saturating_add);
+        Some(Safety { machines_min: fewest as u32, bytes })
     }
 
     /// The machine that alone keeps the pending checkpoint from being saved: others' packs are safe,
@@ -190,10 +179,8 @@ impl Inventory {
         manifest: &Manifest,
         writer: Option<&'a MachineName>,
     ) -> Option<&'a MachineName> {
-        let sources = manifest.pending_sources()?;
-        let packs = sources.into_iter().flat_map(|(field, id)| manifest.packs(field, id));
         let (safe, short): (Vec<_>, Vec<_>) =
-            packs.partition(|&pack| self.holders(pack).count() >= COPIES);
+            manifest.pending_packs().partition(|&pack| self.holders(pack).count() >= COPIES);
         let mut holders = short.into_iter().flat_map(|pack| self.holders(pack));
         let machine = writer.or_else(|| holders.next())?;
         let others_saved = safe.iter().any(|pack| Some(pack.checkpoint) == manifest.pending());

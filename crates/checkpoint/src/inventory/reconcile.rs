@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use stencil_protocol::node::ToNode;
+use stencil_protocol::node::{StoreOrder, ToNode};
 use stencil_protocol::{JobId, MachineName, PackId};
 
 use super::Inventory;
-use super::copies::GroupId;
+use super::copies::{GroupId, group_of};
 use crate::{COPIES, Copysets, Manifest};
 
 const REPAIRS_MAX: usize = 256;
@@ -63,7 +63,7 @@ impl Inventory {
 
     /// Keeps these packs from being deleted, in place of those of the last call.
     pub fn keep(&mut self, packs: impl IntoIterator<Item = PackId>) {
-        self.kept = packs.into_iter().map(|pack| (pack.job, pack.checkpoint, pack.field)).collect();
+        self.kept = packs.into_iter().map(group_of).collect();
     }
 
     /// Ends the grace of a pack that has too few copies.
@@ -78,7 +78,7 @@ impl Inventory {
         let groups: Vec<_> = self.copies.groups().filter(|&group| is_garbage(group)).collect();
         if !groups.is_empty() {
             self.copies.prune_away(&is_garbage);
-            self.repaired.retain(|(pack, _)| !is_garbage((pack.job, pack.checkpoint, pack.field)));
+            self.repaired.retain(|(pack, _)| !is_garbage(group_of(*pack)));
         }
         // An order that is lost ends its session, and the next session lists the pack again.
         let mut doomed = BTreeMap::<MachineName, Vec<PackId>>::new();
@@ -92,7 +92,10 @@ impl Inventory {
                 doomed.entry(holder).or_default().push(pack);
             }
         }
-        doomed.into_iter().map(|(name, packs)| (name, ToNode::Delete(packs))).collect()
+        doomed
+            .into_iter()
+            .map(|(name, packs)| (name, ToNode::Store(StoreOrder::Delete(packs))))
+            .collect()
     }
 
     fn expire_repairs(&mut self) {
@@ -185,7 +188,7 @@ impl Inventory {
         sources.rotate_left(first);
         let until_ms = self.now_ms + REPAIR_TIMEOUT_MS + entry.bytes / REPAIR_BYTES_PER_MS;
         self.repairs.insert(pack, Repair { target: Some(target.clone()), until_ms });
-        Some((target, ToNode::Copy(pack, sources)))
+        Some((target, ToNode::Store(StoreOrder::Copy(pack, sources))))
     }
 
     /// Notes that `holder` has stored `pack`, and says whether that was a repair.

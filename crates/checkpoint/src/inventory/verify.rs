@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use stencil_model::FieldId;
-use stencil_protocol::node::ToNode;
+use stencil_protocol::node::{StoreOrder, ToNode};
 use stencil_protocol::{CheckpointId, MachineName, PackId};
 
 use super::Inventory;
@@ -24,7 +24,9 @@ impl Inventory {
     /// The inherited packs of which too few copies have been verified for the pending checkpoint.
     /// It costs O(inherited packs).
     pub fn unverified(&self, manifest: &Manifest) -> Vec<PackId> {
-        manifest.inherited_packs().filter(|&pack| !self.is_verified(manifest, pack)).collect()
+        let inherited =
+            manifest.pending_packs().filter(|it| Some(it.checkpoint) != manifest.pending());
+        inherited.filter(|&pack| !self.is_verified(manifest, pack)).collect()
     }
 
     /// Asks each holder of these packs to verify them, once for each pending checkpoint.
@@ -45,7 +47,7 @@ impl Inventory {
                 }
             }
         }
-        let request = |(name, packs)| (name, ToNode::Verify { checkpoint, packs });
+        let request = |(name, packs)| (name, ToNode::Store(StoreOrder::Verify(checkpoint, packs)));
         requests.into_iter().map(request).collect()
     }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use stencil_model::PartitionId;
 use stencil_protocol::PackId;
-use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId};
+use stencil_protocol::node::FromNode;
 
 pub use self::error::StoreError;
 pub use self::reader::PackReader;
@@ -141,13 +141,6 @@ impl<D: Disk> Store<D> {
     pub fn report_not_stored(&self, pack: PackId, why: &StoreError) {
         tracing::error!(pack = file_name(pack), %why, "cannot store a pack");
         self.state.lock().report(FromNode::NotStored(pack, why.to_string()));
-    }
-
-    /// Writes or reads part of an export or a page of a record, and reports `StoreRequestDone`.
-    pub fn run_store_request(&self, id: StoreRequestId, store_request: &StoreRequest) {
-        let outcome = crate::export::run_store_request(self, &id, store_request)
-            .map_err(|why| why.to_string());
-        self.report(FromNode::StoreRequestDone(id, outcome));
     }
 
     pub(crate) fn report(&self, event: FromNode) {

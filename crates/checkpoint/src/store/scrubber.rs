@@ -36,7 +36,7 @@ impl<D: Disk> Store<D> {
     }
 
     /// Reports packs whose files are gone or have changed length as `Lost`. It reads no data.
-    pub fn call_roll(&self) {
+    pub fn check_presence(&self) {
         let packs = self.state.lock().packs.clone();
         for (pack, listing) in packs {
             match self.disk.open(&file_name(pack)) {

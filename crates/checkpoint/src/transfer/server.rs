@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use stencil_net::{Access, Listener, Service};
-use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId};
-use stencil_protocol::{CheckpointId, PackId};
+use stencil_protocol::PackId;
+use stencil_protocol::node::{FromNode, StoreOrder};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -16,7 +16,7 @@ use crate::{Folder, Store, StoreError};
 
 /// How many transfers run at once. More wait to be accepted.
 const SESSIONS_MAX: usize = 256;
-const CHORES_MAX: usize = 4096;
+const ORDERS_MAX: usize = 4096;
 const EVENTS_MAX: usize = 65_536;
 
 /// Serves a [`Store`] from threads of its own, and scrubs it. Dropping it stops them.
@@ -25,14 +25,7 @@ const EVENTS_MAX: usize = 65_536;
 pub struct StoreServer {
     store: Arc<Store<Folder>>,
     local_addr: SocketAddr,
-    chores: mpsc::Sender<Chore>,
-}
-
-enum Chore {
-    Copy(PackId, Vec<SocketAddr>),
-    Delete(Vec<PackId>),
-    Verify(CheckpointId, Vec<PackId>),
-    StoreRequest(StoreRequestId, StoreRequest),
+    orders: mpsc::Sender<StoreOrder>,
 }
 
 impl StoreServer {
@@ -76,29 +69,10 @@ impl StoreServer {
         (self.store.watch(forward), events)
     }
 
-    /// Starts to copy a pack from one of these stores. It ends in `Stored` or `NotStored`.
-    pub fn copy(&self, pack: PackId, sources: Vec<SocketAddr>) {
-        self.assign(Chore::Copy(pack, sources));
-    }
-
-    /// Starts to read packs again for a checkpoint that inherits them. Each ends in `Verified` or `Lost`.
-    pub fn verify(&self, checkpoint: CheckpointId, packs: Vec<PackId>) {
-        self.assign(Chore::Verify(checkpoint, packs));
-    }
-
-    /// Starts to delete packs.
-    pub fn delete(&self, packs: Vec<PackId>) {
-        self.assign(Chore::Delete(packs));
-    }
-
-    /// Starts to write or read part of an export. It ends in `StoreRequestDone`.
-    pub fn run_store_request(&self, id: StoreRequestId, store_request: StoreRequest) {
-        self.assign(Chore::StoreRequest(id, store_request));
-    }
-
-    fn assign(&self, chore: Chore) {
+    /// Starts to carry out the leader's order.
+    pub fn obey(&self, order: StoreOrder) {
         // The leader repeats a copy after a while, and a deletion in the node's next session.
-        if self.chores.try_send(chore).is_err() {
+        if self.orders.try_send(order).is_err() {
             tracing::error!("the store is too far behind to take an order; check its disk");
         }
     }
@@ -114,8 +88,8 @@ async fn run(
         Ok(opened) => opened,
         Err(error) => return drop(started.send(Err(error))),
     };
-    let (chores, mut inbox) = mpsc::channel(CHORES_MAX);
-    let server = StoreServer { store: store.clone(), local_addr: listener.local_addr(), chores };
+    let (orders, mut inbox) = mpsc::channel(ORDERS_MAX);
+    let server = StoreServer { store: store.clone(), local_addr: listener.local_addr(), orders };
     drop(started.send(Ok(server)));
     let mut sessions = Sessions { store, threads: JoinSet::new(), alive: watch::Sender::new(()) };
     sessions.spawn(async |store| session::scrub(store).await);
@@ -128,20 +102,15 @@ async fn run(
                     sessions.spawn(async |store| session::serve(store, connection).await);
                 }
             }
-            chore = inbox.recv(), if has_room => match chore {
-                Some(Chore::Copy(pack, from)) => {
-                    let access = access.clone();
-                    sessions.spawn(async move |store| session::copy(store, &access, pack, &from).await);
-                }
-                Some(Chore::Verify(checkpoint, packs)) => {
-                    sessions.spawn(async move |store| store.verify(checkpoint, &packs));
-                }
-                Some(Chore::Delete(packs)) => sessions.spawn(async move |store| store.delete(&packs)),
-                Some(Chore::StoreRequest(id, store_request)) => {
-                    sessions.spawn(async move |store| store.run_store_request(id, &store_request));
-                }
-                None => break,
-            },
+            order = inbox.recv(), if has_room => {
+                let (Some(order), access) = (order, access.clone()) else { break };
+                sessions.spawn(async move |store| match order {
+                    StoreOrder::Copy(pack, from) => session::copy(store, &access, pack, &from).await,
+                    StoreOrder::Verify(checkpoint, packs) => store.verify(checkpoint, &packs),
+                    StoreOrder::Delete(packs) => store.delete(&packs),
+                    StoreOrder::Request(id, request) => store.run_store_request(id, &request),
+                });
+            }
         }
     }
     // The sessions need this thread to drive their sockets and timers until they have ended.

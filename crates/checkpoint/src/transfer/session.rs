@@ -120,7 +120,7 @@ pub async fn scrub(store: &Store<Folder>) {
         while (0..SCRUB_CHUNKS).all(|_| scrubber.step()) || began.elapsed() < SCRUB_PERIOD {
             sleep(SCRUB_TICK).await;
             if asked_to_confirm.elapsed() >= CONFIRMATION_PERIOD {
-                store.call_roll();
+                store.check_presence();
                 asked_to_confirm = Instant::now();
             }
         }

@@ -8,7 +8,9 @@ use stencil_checkpoint::export::{Export, ExportError, Import, Step, find};
 use stencil_checkpoint::{Manifest, MemoryDisk, Store, pack};
 use stencil_model::{Buffer, PartitionId};
 use stencil_protocol::export::*;
-use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId, StoreRequestTarget, ToNode};
+use stencil_protocol::node::{
+    FromNode, StoreOrder, StoreRequest, StoreRequestId, StoreRequestTarget, ToNode,
+};
 use stencil_protocol::{JobId, PackId};
 use tempfile::TempDir;
 
@@ -53,7 +55,7 @@ fn run(packs: &[PackId], order: ToNode) -> (Store<MemoryDisk>, StoreRequestId, R
     }
     let (sender, events) = mpsc::channel();
     store.watch(move |event| drop(sender.send(event)));
-    let ToNode::StoreRequest(id, store_request) = order else { panic!("{order:?}") };
+    let ToNode::Store(StoreOrder::Request(id, store_request)) = order else { panic!("{order:?}") };
     store.run_store_request(id, &store_request);
     let Some(FromNode::StoreRequestDone(id, outcome)) = events.try_iter().last() else { panic!() };
     (store, id, outcome)
@@ -162,7 +164,10 @@ fn an_import_reads_each_whole_page_once_and_ends_with_three_copies_of_it() {
     let mut reads = 0;
     while let Step::Continue(orders) = import.poll(&mut world.inventory, 0) {
         for (name, order) in orders {
-            assert!(matches!(order, ToNode::StoreRequest(_, StoreRequest::ImportPage(_))));
+            assert!(matches!(
+                order,
+                ToNode::Store(StoreOrder::Request(_, StoreRequest::ImportPage(_)))
+            ));
             let (store, id, outcome) = run(&[], order);
             let StoreRequestTarget::Pack(pack) = id.target else { panic!("{id:?}") };
             let stored = pack::decode(pack, &store.get(pack, None).unwrap());

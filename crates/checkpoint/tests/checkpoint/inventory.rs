@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use stencil_checkpoint::{Inventory, Owner, Safety};
 use stencil_model::FieldId;
 use stencil_protocol::PackId;
-use stencil_protocol::node::{FromNode, ToNode};
+use stencil_protocol::node::{FromNode, StoreOrder, ToNode};
 
 use crate::world::{World, owned_by};
 use crate::{address, machine};
@@ -72,10 +72,12 @@ fn repairs_are_bounded_and_move_on_from_targets_that_fail() {
     let orders = world.reconcile(6_000);
     assert!((1..=20).contains(&orders.len()));
     assert_eq!(world.reconcile(1_000), []);
-    let (target, ToNode::Copy(pack, sources)) = &orders[0] else { panic!() };
+    let (target, ToNode::Store(StoreOrder::Copy(pack, sources))) = &orders[0] else { panic!() };
     assert_eq!(sources.len(), 2);
     let retries = world.reconcile(20_000);
-    let retry = retries.iter().find(|(_, order)| matches!(order, ToNode::Copy(p, _) if p == pack));
+    let retry = retries
+        .iter()
+        .find(|(_, order)| matches!(order, ToNode::Store(StoreOrder::Copy(p, _)) if p == pack));
     assert_ne!(&retry.unwrap().0, target);
     world.settle(20_000);
     assert!(
@@ -259,7 +261,9 @@ fn inherited_copies_are_verified_afresh_for_each_checkpoint() {
         let mut answers = Vec::new();
         let packs = world.inventory.unverified(&world.manifest);
         for (holder, request) in world.inventory.request_verification(&world.manifest, &packs) {
-            let ToNode::Verify { checkpoint, packs } = request else { panic!("{request:?}") };
+            let ToNode::Store(StoreOrder::Verify(checkpoint, packs)) = request else {
+                panic!("{request:?}")
+            };
             let holder = crate::world::number(&holder);
             answers.extend(
                 packs.into_iter().map(|pack| (holder, FromNode::Verified { checkpoint, pack })),

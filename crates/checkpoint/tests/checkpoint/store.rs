@@ -85,13 +85,13 @@ fn the_scrubber_and_the_confirmation_find_what_nobody_reads() {
         while scrubber.step() {}
     };
     scrub();
-    store.call_roll();
+    store.check_presence();
     assert!(events.try_recv().is_err());
     disk.corrupt(&file_name(pack_id(1)), 500);
     scrub();
     assert_eq!(events.try_recv(), Ok(FromNode::Lost(pack_id(1))));
     disk.remove(&file_name(pack_id(0))).unwrap();
-    store.call_roll();
+    store.check_presence();
     assert_eq!(events.try_recv(), Ok(FromNode::Lost(pack_id(0))));
     assert_eq!(store.packs(), []);
 }

@@ -11,6 +11,7 @@ use stencil_model::{FieldId, PartitionId};
 use stencil_net::Access;
 use stencil_protocol::PackId;
 use stencil_protocol::node::FromNode;
+use stencil_protocol::node::StoreOrder;
 use stencil_protocol::worker::{PackRead, Shard, ShardWrite};
 use tokio::sync::mpsc;
 
@@ -112,7 +113,7 @@ async fn a_shard_of_many_shapes_comes_back_from_any_holder() {
     let with_field =
         |(f, data)| owned(data).into_iter().map(move |(id, data)| (id, FieldId(f), data));
     assert!(restored.into_iter().eq((0..).zip(&fields).flat_map(with_field)));
-    nodes[0].server.delete((0..40).map(pack_id).collect());
+    nodes[0].server.obey(StoreOrder::Delete((0..40).map(pack_id).collect()));
     until(|| nodes[0].pack_files() == 0).await;
 }
 
@@ -162,11 +163,11 @@ async fn a_copy_comes_from_a_sound_source_or_is_reported() {
     let data = partitions(&[3 << 20]);
     let (_, [corrupt, sound, mut target]) = two_copies(&data).await;
     corrupt.corrupt();
-    target.server.copy(pack_id(1), vec![sound.addr()]);
+    target.server.obey(StoreOrder::Copy(pack_id(1), vec![sound.addr()]));
     assert!(matches!(target.event().await, FromNode::NotStored(id, _) if id == pack_id(1)));
     let whole = pack::encode(pack_id(0), data);
     for _ in 0..2 {
-        target.server.copy(pack_id(0), vec![corrupt.addr(), sound.addr()]);
+        target.server.obey(StoreOrder::Copy(pack_id(0), vec![corrupt.addr(), sound.addr()]));
         assert_eq!(target.event().await, FromNode::Stored(pack_id(0), whole.len() as u64));
     }
     assert!(std::fs::read(target.path()).unwrap() == whole);

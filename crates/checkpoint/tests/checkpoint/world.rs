@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stencil_checkpoint::{Inventory, Manifest, Owner};
 use stencil_model::{FieldId, PartitionId};
-use stencil_protocol::node::{FromNode, Hello, ToNode};
+use stencil_protocol::node::{FromNode, Hello, StoreOrder, ToNode};
 use stencil_protocol::{Incarnation, MachineName, PackId};
 
 use crate::{JOB, address, machine};
@@ -111,8 +111,8 @@ impl World {
         let orders = self.reconcile(after_ms);
         for (name, order) in &orders {
             match order {
-                ToNode::Copy(pack, _) => self.store(number(name), *pack),
-                ToNode::Delete(packs) => {
+                ToNode::Store(StoreOrder::Copy(pack, _)) => self.store(number(name), *pack),
+                ToNode::Store(StoreOrder::Delete(packs)) => {
                     self.disks[usize::from(number(name))].retain(|pack| !packs.contains(pack));
                 }
                 other => panic!("{other:?}"),

@@ -4,12 +4,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stencil_consensus::Update;
 use stencil_net::{Connection, Error, Frame, Outbox, Receiver, Role, Service};
-use stencil_protocol::client::Request;
-use tokio::sync::{Semaphore, mpsc, watch};
+use stencil_protocol::Term;
+use stencil_protocol::client::{FromDriver, Request};
+use stencil_protocol::node::FromNode;
+use stencil_protocol::worker::FromWorker;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
-use super::turn::Input;
-use crate::ConnId;
+use crate::{ConnId, Ticket};
 
 /// A peer that is this far behind is cut off. The leader's windows keep honest ones far below it.
 const BACKLOG_BYTES_MAX: usize = 4 << 30;
@@ -20,6 +23,20 @@ const UNTAKEN_BYTES_MAX: usize = 256 << 20;
 /// How long a peer is given to read the last words before its connection is reset.
 const LINGER: Duration = Duration::from_secs(5);
 
+/// What the controller is told. A client's message comes with the room that it takes up.
+pub(super) enum Input {
+    Log(Update),
+    Confirmed { term: Term, ticket: Ticket, held: bool },
+    Request(ConnId, Box<Request>, OwnedSemaphorePermit),
+    Driver(ConnId, FromDriver, OwnedSemaphorePermit),
+    Worker(ConnId, FromWorker),
+    Node(ConnId, FromNode),
+    Closed(ConnId),
+    CannotReach { leader: String },
+    Replace { conn: ConnId, old: String, new: String },
+    Replaced(ConnId, Instruction),
+}
+
 /// Something to do to a connection.
 pub(super) enum Instruction {
     Send(Frame),
@@ -27,6 +44,15 @@ pub(super) enum Instruction {
     ExpectDriver,
     Throttle(bool),
     Close,
+}
+
+impl Instruction {
+    /// Sends the message, or hangs up if it cannot be encoded.
+    pub fn send(message: &impl serde::Serialize) -> Self {
+        Frame::encode(message)
+            .inspect_err(|error| tracing::error!(%error))
+            .map_or(Self::Close, Self::Send)
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -128,15 +154,13 @@ async fn read(
                 let bytes = frame.len().min(UNTAKEN_BYTES_MAX) as u32;
                 let Ok(held) = room.clone().acquire_many_owned(bytes).await else { return Ok(()) };
                 match modes.borrow().is_driver {
-                    true => Input::Driver { conn, message: Frame::decode(&frame)?, permit: held },
+                    true => Input::Driver(conn, Frame::decode(&frame)?, held),
                     false => match Frame::decode(&frame)? {
                         Request::ReplaceController(old, new) if role == Role::Cluster => {
                             Input::Replace { conn, old, new }
                         }
                         Request::CannotReach { leader } => Input::CannotReach { leader },
-                        request => {
-                            Input::Request { conn, request: Box::new(request), permit: held }
-                        }
+                        request => Input::Request(conn, Box::new(request), held),
                     },
                 }
             }

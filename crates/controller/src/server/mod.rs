@@ -5,21 +5,20 @@
 
 mod callers;
 mod connections;
-mod replace;
 mod turn;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use callers::CutOffCallers;
-use connections::Connections;
+use connections::{Connections, Input};
 use stencil_consensus::{Log, Update};
 use stencil_net::{Access, Connection, Listener, Service};
-use stencil_protocol::status::{Process, Role};
+use stencil_protocol::status::Process;
 use stencil_protocol::{MachineName, Timeouts};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
-use turn::{Chore, Input};
+use turn::Turns;
 
 use crate::state::Op;
 use crate::{Command, Controller, Now, TICK_MS};
@@ -91,15 +90,11 @@ pub async fn recover(dir: &Path, access: &Access) -> Result<String, ServeError> 
 pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), ServeError> {
     let Config { dir, machine, advertise, controllers, access, timeouts, trust_disk, .. } = config;
     let process = Process {
-        role: Role::Controller,
         machine: machine.clone(),
         pid: std::process::id(),
         data_dir: dir.display().to_string(),
-        leader: false,
         address: advertise.clone(),
-        index: None,
-        cores: None,
-        job: None,
+        ..Process::default()
     };
     let threads = LogThreads::start()?;
     let mut config =
@@ -114,8 +109,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
             log.trust_disk();
         }
         let controller = Controller::new(process.clone()).with_timeouts(timeouts);
-        let cut_off = CutOffCallers::new(timeouts);
-        match run(controller, cut_off, &mut listener, &log, updates).await {
+        match run(controller, CutOffCallers::new(timeouts), &mut listener, &log, updates).await {
             // The log's file may have been damaged while in use, which opening it finds and fixes.
             Err(ServeError::Log(_)) if reopened.is_none_or(|at| at.elapsed() > REOPEN_GAP) => {
                 log.shutdown().await;
@@ -127,14 +121,15 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
 }
 
 async fn run(
-    mut controller: Controller,
-    mut cut_off: CutOffCallers,
+    controller: Controller,
+    cut_off: CutOffCallers,
     listener: &mut Listener,
     log: &Log,
     mut updates: mpsc::Receiver<Update>,
 ) -> Result<(), ServeError> {
     let (sender, mut inputs) = mpsc::channel(INPUTS_MAX);
     let mut connections = Connections::new(sender.clone());
+    let mut turns = Turns { controller, cut_off, log: log.clone(), inputs: sender };
     let mut ticks = tokio::time::interval(Duration::from_millis(TICK_MS));
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let started = Instant::now();
@@ -161,32 +156,11 @@ async fn run(
         batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(INPUTS_MAX));
         connections.note_closed(&batch);
 
-        let (log_handle, now) = (log.clone(), now(started));
-        let turn = tokio::task::spawn_blocking(move || {
-            let tasks = turn::take(&mut controller, &mut cut_off, now, batch, &log_handle);
-            tasks.map(|tasks| (controller, cut_off, tasks))
-        });
-        let tasks;
-        (controller, cut_off, tasks) = turn.await??;
-        for task in tasks {
-            match task {
-                Chore::Confirm(term, ticket) => {
-                    let (log, sender) = (log.clone(), sender.clone());
-                    tokio::spawn(async move {
-                        let held = log.confirm(term.0).await;
-                        sender.send(Input::Confirmed { term, ticket, held }).await.ok();
-                    });
-                }
-                Chore::Replace { conn, old, new } => {
-                    let (log, sender) = (log.clone(), sender.clone());
-                    tokio::spawn(async move {
-                        let answer = replace::replace(&log, &old, &new).await;
-                        sender.send(Input::Replaced(conn, answer)).await.ok();
-                    });
-                }
-                Chore::Connection(conn, instruction) => connections.carry_out(conn, instruction),
-            }
-        }
+        let now = now(started);
+        let turn = tokio::task::spawn_blocking(move || (turns.take(now, batch), turns));
+        let todo;
+        (todo, turns) = turn.await?;
+        todo?.into_iter().for_each(|(conn, instruction)| connections.carry_out(conn, instruction));
     }
 }
 

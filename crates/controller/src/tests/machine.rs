@@ -3,7 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use stencil_model::Place;
-use stencil_protocol::node::{FromNode, StoreRequestId, StoreRequestTarget, ToNode, WorkerEnd};
+use stencil_protocol::node::{
+    FromNode, StoreOrder, StoreRequestId, StoreRequestTarget, ToNode, WorkerEnd,
+};
 use stencil_protocol::worker::ToWorker;
 use stencil_protocol::{ConfirmationId, JobId, PackId};
 
@@ -64,10 +66,12 @@ impl Machine {
 
     pub fn obey(&mut self, message: ToNode) {
         match message {
-            ToNode::Delete(packs) => self.packs.retain(|pack| !packs.contains(pack)),
+            ToNode::Store(StoreOrder::Delete(packs)) => {
+                self.packs.retain(|pack| !packs.contains(pack))
+            }
             ToNode::StartDriver { job, .. } => _ = self.drivers.insert(job),
             ToNode::StopDriver(job) => _ = self.drivers.remove(&job),
-            ToNode::StoreRequest(id, _) => self.store_requests.push(id),
+            ToNode::Store(StoreOrder::Request(id, _)) => self.store_requests.push(id),
             _ => {}
         }
     }
@@ -141,13 +145,8 @@ impl World {
         let listed = vec![fixtures::process(&successor.logic.info)];
         let killed = std::mem::replace(&mut self.machines[index].worker, successor);
         killed.conn.into_iter().for_each(|conn| self.controller.on_closed(conn));
-        let end = WorkerEnd {
-            process: fixtures::process(&killed.logic.info),
-            how: "a signal".into(),
-            suspects,
-            lacked_memory: false,
-        };
-        self.node_says(index, FromNode::WorkerEnded(end));
+        let end = WorkerEnd { how: "a signal".into(), suspects, lacked_memory: false };
+        self.node_says(index, FromNode::WorkerEnded(fixtures::process(&killed.logic.info), end));
         self.node_says(index, FromNode::Workers(listed));
     }
 

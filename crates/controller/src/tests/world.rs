@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use stencil_protocol::client::{Refusal, Reply, Request, RetryKey};
-use stencil_protocol::node::{FromNode, ToNode};
+use stencil_protocol::node::{FromNode, StoreOrder, ToNode};
 use stencil_protocol::status::{Event, EventKind, JobStatus};
 use stencil_protocol::worker::{FromWorker, Order, ShardWrite, ToWorker};
 use stencil_protocol::{JobId, PackId, Term};
@@ -244,12 +244,12 @@ impl World {
                 let found = self.machines.iter().position(|m| m.conn == Some(conn) && m.is_up);
                 let Some(index) = found else { return };
                 match message {
-                    ToNode::Verify { checkpoint, packs } => {
+                    ToNode::Store(StoreOrder::Verify(checkpoint, packs)) => {
                         for pack in packs {
                             self.node_says(index, FromNode::Verified { checkpoint, pack });
                         }
                     }
-                    ToNode::Copy(pack, _) => self.store_pack(index, pack),
+                    ToNode::Store(StoreOrder::Copy(pack, _)) => self.store_pack(index, pack),
                     message => self.machines[index].obey(message),
                 }
             }

@@ -7,15 +7,13 @@ mod tests;
 mod workers;
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Place, id_type};
+use stencil_model::id_type;
 use stencil_protocol::node::{
-    Driver, DriverEnd, FromNode, Hello, Printer, StoreRequest, StoreRequestId, ToNode, WorkerEnd,
-    WorkerProcess,
+    Driver, DriverEnd, FromNode, Hello, Printer, StoreOrder, ToNode, WorkerEnd, WorkerProcess,
 };
-use stencil_protocol::{CheckpointId, Incarnation, JobId, MachineName, PackId, Timeouts};
+use stencil_protocol::{Incarnation, JobId, PackId, Timeouts};
 
 use drivers::Drivers;
 use search::Search;
@@ -31,25 +29,6 @@ id_type! {
     CallId(u64)
 }
 
-/// Who a node is, and what it runs.
-#[derive(Clone, Debug)]
-pub struct Settings {
-    /// Its machine.
-    pub machine: MachineName,
-    /// Which run this is. Its workers' incarnations count up from here, so it must be random.
-    pub incarnation: Incarnation,
-    /// Where its checkpoint store is reached.
-    pub store: SocketAddr,
-    /// Its process id.
-    pub pid: u32,
-    /// Its folder.
-    pub data_dir: String,
-    /// The controllers' addresses.
-    pub controllers: Vec<String>,
-    /// How many workers it keeps running.
-    pub workers: u32,
-}
-
 /// What a node tells a worker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Directive {
@@ -57,22 +36,6 @@ pub enum Directive {
     Leader(String),
     /// Show that you are alive.
     Ping,
-}
-
-/// How a worker's process ended. The fields are those of [`WorkerEnd`].
-#[derive(Clone, Debug)]
-#[allow(missing_docs)]
-pub struct Ending {
-    pub how: String,
-    pub suspects: Vec<(JobId, Place)>,
-    pub lacked_memory: bool,
-}
-
-impl Ending {
-    /// One that says nothing against any task.
-    pub fn plain(how: String) -> Self {
-        Self { how, suspects: Vec::new(), lacked_memory: false }
-    }
 }
 
 /// What a node wants done.
@@ -95,23 +58,10 @@ pub enum Action {
     InspectWorker(u32),
     /// Kill this worker.
     KillWorker(u32),
-    /// Have the store copy a pack from one of these others.
-    Copy(PackId, Vec<SocketAddr>),
-    /// Have the store read packs again, for the checkpoint that inherits them.
-    Verify(CheckpointId, Vec<PackId>),
-    /// Have the store delete packs.
-    Delete(Vec<PackId>),
-    /// Have the store write or read part of an export.
-    StoreRequest(StoreRequestId, StoreRequest),
+    /// Pass an order to the store.
+    Store(StoreOrder),
     /// Run the driver of the job with this id and name, and call [`Node::on_driver_ended`] in the end.
-    StartDriver {
-        /// The job.
-        job: JobId,
-        /// The job's name.
-        name: String,
-        /// What to run.
-        driver: Driver,
-    },
+    StartDriver(JobId, String, Driver),
     /// Kill this job's driver, and do not report its end.
     StopDriver(JobId),
 }
@@ -120,7 +70,8 @@ type Actions = VecDeque<Action>;
 
 /// A node's state. Give it events through the `on_` methods, and drain [`Node::poll`] after each.
 pub struct Node {
-    settings: Settings,
+    /// Who it is. The lists in it are filled in for each session.
+    hello: Hello,
     /// The defaults, until a leader has told this node the cluster's.
     timeouts: Timeouts,
     /// The time of the last tick, as given.
@@ -137,19 +88,20 @@ pub struct Node {
 }
 
 impl Node {
-    /// A node that has started nothing yet. Its first tick does.
-    pub fn new(settings: Settings) -> Self {
+    /// A node that will keep so many workers running, from its first tick on. Their incarnations
+    /// count up from that in `hello`, which must therefore be random.
+    pub fn new(hello: Hello, controllers: &[String], workers: u32) -> Self {
         Self {
             timeouts: Timeouts::default(),
             ticked_ms: None,
             now_ms: 0,
             heartbeat_due_ms: 0,
-            search: Search::new(&settings.controllers),
-            workers: Workers::new(settings.workers, settings.incarnation),
+            search: Search::new(controllers),
+            workers: Workers::new(workers, hello.incarnation),
             drivers: Drivers::default(),
             unsent: VecDeque::new(),
             actions: Actions::new(),
-            settings,
+            hello,
         }
     }
 
@@ -160,10 +112,8 @@ impl Node {
 
     /// The first message of a session, for [`Action::Greet`].
     pub fn hello(&self, packs: Vec<(PackId, u64)>) -> FromNode {
-        let Settings { machine, incarnation, store, pid, data_dir, .. } = self.settings.clone();
         let (workers, drivers) = (self.workers.list(), self.drivers.list());
-        let hello = Hello { machine, incarnation, store, pid, data_dir, workers, packs, drivers };
-        FromNode::Hello(Box::new(hello))
+        FromNode::Hello(Box::new(Hello { workers, packs, drivers, ..self.hello.clone() }))
     }
 
     /// Time has passed, on any monotonic clock.
@@ -175,8 +125,8 @@ impl Node {
             self.heartbeat_due_ms = self.now_ms + self.timeouts.heartbeat_ms() - TICK_MS / 2;
             self.broadcast(&FromNode::Heartbeat);
         }
-        for end in self.workers.tick(self.now_ms, self.timeouts, &mut self.actions) {
-            self.report_worker(end);
+        for (process, how) in self.workers.tick(self.now_ms, self.timeouts, &mut self.actions) {
+            self.report_worker(process, WorkerEnd { how, ..WorkerEnd::default() });
         }
         self.search.tick(self.now_ms, &mut self.actions);
         if self.search.is_searching(self.now_ms) {
@@ -219,21 +169,15 @@ impl Node {
             ToNode::ReplicaConfirmation(id) => {
                 actions.push_back(Action::Send(call, FromNode::Present(id)))
             }
-            ToNode::Copy(pack, sources) => actions.push_back(Action::Copy(pack, sources)),
-            ToNode::StoreRequest(id, store_request) => {
-                actions.push_back(Action::StoreRequest(id, store_request))
-            }
-            ToNode::Verify { checkpoint, packs } => {
-                actions.push_back(Action::Verify(checkpoint, packs))
-            }
-            ToNode::Delete(packs) => actions.push_back(Action::Delete(packs)),
+            ToNode::Store(order) => actions.push_back(Action::Store(order)),
             ToNode::StartDriver { job, name, driver } => {
                 if self.drivers.start(job) {
-                    actions.push_back(Action::StartDriver { job, name, driver });
+                    actions.push_back(Action::StartDriver(job, name, driver));
                 }
             }
             ToNode::RestartWorker(incarnation) => {
-                self.workers.restart(incarnation, actions);
+                // That is no fault, so it is not reported, and the successor starts with no delay.
+                self.workers.kill(|worker| worker.incarnation == incarnation, actions);
                 self.broadcast(&FromNode::Workers(self.workers.list()));
             }
             ToNode::StopDriver(job) => {
@@ -279,10 +223,9 @@ impl Node {
     }
 
     /// This worker's process is gone.
-    pub fn on_worker_ended(&mut self, index: u32, ending: Ending) {
-        let Ending { how, suspects, lacked_memory } = ending;
+    pub fn on_worker_ended(&mut self, index: u32, end: WorkerEnd) {
         if let Some(process) = self.workers.on_ended(index, self.now_ms, &mut self.actions) {
-            self.report_worker(WorkerEnd { process, how, suspects, lacked_memory });
+            self.report_worker(process, end);
         }
     }
 
@@ -306,16 +249,15 @@ impl Node {
     }
 
     fn kill_worker(&mut self, is_it: impl Fn(&WorkerProcess) -> bool, how: String) {
-        if let Some(process) = self.workers.list().into_iter().find(is_it) {
-            let end = self.workers.kill(process, how, &mut self.actions);
-            self.report_worker(end);
+        if let Some(process) = self.workers.kill(is_it, &mut self.actions) {
+            self.report_worker(process, WorkerEnd { how, ..WorkerEnd::default() });
         }
     }
 
-    fn report_worker(&mut self, end: WorkerEnd) {
-        let WorkerEnd { process, how, suspects, .. } = &end;
+    fn report_worker(&mut self, process: WorkerProcess, end: WorkerEnd) {
+        let WorkerEnd { how, suspects, .. } = &end;
         tracing::warn!(index = process.index, pid = process.pid, how, ?suspects, "a worker ended");
-        self.report(FromNode::WorkerEnded(end));
+        self.report(FromNode::WorkerEnded(process, end));
         self.broadcast(&FromNode::Workers(self.workers.list()));
     }
 

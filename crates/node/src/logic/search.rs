@@ -47,6 +47,7 @@ struct Line {
     rejected: bool,
 }
 
+#[derive(Default)]
 pub(super) struct Search {
     lines: Vec<Line>,
     timeouts: Timeouts,
@@ -59,14 +60,7 @@ pub(super) struct Search {
 
 impl Search {
     pub fn new(controllers: &[String]) -> Self {
-        let lines = controllers.iter().cloned().map(Line::new).collect();
-        Self {
-            lines,
-            timeouts: Timeouts::default(),
-            term: Term(0),
-            next_call: CallId(0),
-            led_ms: 0,
-        }
+        Self { lines: controllers.iter().cloned().map(Line::new).collect(), ..Self::default() }
     }
 
     pub fn leader(&self) -> Option<CallId> {

@@ -1,6 +1,6 @@
 //! The node's decisions, under a clock that the tests turn.
 
-use stencil_protocol::Term;
+use stencil_protocol::{MachineName, Term};
 
 use super::*;
 
@@ -14,15 +14,20 @@ struct Rig {
 impl Rig {
     /// A node with one running worker, led by `a:1` on call 0, with calls 1 and 2 on standby.
     fn led() -> Self {
-        let node = Node::new(Settings {
-            machine: MachineName("m".into()),
-            incarnation: Incarnation(100),
-            store: "127.0.0.1:1".parse().unwrap(),
-            pid: 1,
-            data_dir: String::new(),
-            controllers: CONTROLLERS.map(String::from).into(),
-            workers: 1,
-        });
+        let node = Node::new(
+            Hello {
+                machine: MachineName("m".into()),
+                incarnation: Incarnation(100),
+                store: "127.0.0.1:1".parse().unwrap(),
+                pid: 1,
+                data_dir: String::new(),
+                workers: Vec::new(),
+                packs: Vec::new(),
+                drivers: Vec::new(),
+            },
+            &CONTROLLERS.map(String::from),
+            1,
+        );
         let mut rig = Self { node, time_ms: 0 };
         assert_eq!(count(&rig.pass(TICK_MS), |action| matches!(action, Action::Dial(..))), 3);
         rig.node.on_worker_started(0, 10);
@@ -57,7 +62,7 @@ impl Rig {
     }
 
     fn crash_worker(&mut self) -> Vec<Action> {
-        self.node.on_worker_ended(0, Ending::plain("aborted".into()));
+        self.node.on_worker_ended(0, WorkerEnd { how: "aborted".into(), ..WorkerEnd::default() });
         self.drain()
     }
 }
@@ -104,14 +109,17 @@ fn a_silent_leader_is_kept_until_another_answers() {
 fn a_deposed_leader_is_not_obeyed() {
     let mut rig = Rig::led();
     rig.pass(1000);
-    assert_eq!(rig.hear(1, ToNode::Delete(Vec::new())), []);
+    assert_eq!(rig.hear(1, ToNode::Store(StoreOrder::Delete(Vec::new()))), []);
     assert_eq!(
         rig.hear(1, ToNode::Welcome(Term(4), Timeouts::default())),
         [Action::HangUp(CallId(1))]
     );
     rig.hear(2, ToNode::Welcome(Term(6), Timeouts::default()));
-    assert_eq!(rig.hear(0, ToNode::Delete(Vec::new())), []);
-    assert_eq!(rig.hear(2, ToNode::Delete(Vec::new())), [Action::Delete(Vec::new())]);
+    assert_eq!(rig.hear(0, ToNode::Store(StoreOrder::Delete(Vec::new()))), []);
+    assert_eq!(
+        rig.hear(2, ToNode::Store(StoreOrder::Delete(Vec::new()))),
+        [Action::Store(StoreOrder::Delete(Vec::new()))]
+    );
 }
 
 #[test]
@@ -175,7 +183,7 @@ fn a_worker_is_killed_for_a_long_silence_but_not_a_short_one() {
     assert!(
         matches!(&actions[..], [
             Action::KillWorker(0),
-            Action::Send(_, FromNode::WorkerEnded(_)),
+            Action::Send(_, FromNode::WorkerEnded(..)),
             Action::Send(_, FromNode::Workers(left)),
         ] if left.is_empty()),
         "{actions:?}"
@@ -208,7 +216,7 @@ fn a_crash_with_no_leader_is_reported_to_the_next() {
     rig.pass(100);
     assert_eq!(rig.hear(1, ToNode::Elected("b:1".into())), [Action::Greet(CallId(1))]);
     let actions = rig.hear(1, ToNode::Welcome(Term(6), Timeouts::default()));
-    assert!(matches!(actions[..], [Action::Send(CallId(1), FromNode::WorkerEnded(_))]));
+    assert!(matches!(actions[..], [Action::Send(CallId(1), FromNode::WorkerEnded(..))]));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Keeping a machine's workers running.
 
-use stencil_protocol::node::{WorkerEnd, WorkerProcess};
+use stencil_protocol::node::WorkerProcess;
 use stencil_protocol::{Incarnation, Timeouts};
 
 use super::{Action, Actions, Directive};
@@ -36,6 +36,7 @@ struct Slot {
     early_deaths: u32,
 }
 
+#[derive(Default)]
 pub(super) struct Workers {
     slots: Vec<Slot>,
     last_incarnation: Incarnation,
@@ -46,7 +47,7 @@ pub(super) struct Workers {
 impl Workers {
     pub fn new(count: u32, node: Incarnation) -> Self {
         let slots = (0..count).map(|_| Slot { state: State::Resting(0), early_deaths: 0 });
-        Self { slots: slots.collect(), last_incarnation: node, ping_due_ms: 0, leader: None }
+        Self { slots: slots.collect(), last_incarnation: node, ..Self::default() }
     }
 
     pub fn list(&self) -> Vec<WorkerProcess> {
@@ -57,24 +58,48 @@ impl Workers {
         self.slots.iter().filter_map(process).collect()
     }
 
-    /// Returns the workers that it has killed for their silence.
-    pub fn tick(&mut self, now: u64, timeouts: Timeouts, actions: &mut Actions) -> Vec<WorkerEnd> {
+    /// Returns the workers that it has killed for their silence, and what to say of each.
+    pub fn tick(
+        &mut self,
+        now: u64,
+        timeouts: Timeouts,
+        actions: &mut Actions,
+    ) -> Vec<(WorkerProcess, String)> {
         self.start_rested(now, actions);
         if now < self.ping_due_ms {
             return Vec::new();
         }
         self.ping_due_ms = now + timeouts.worker_ping_ms();
-        self.slots.iter_mut().filter_map(|slot| slot.check(now, timeouts, actions)).collect()
+        let mut killed = Vec::new();
+        for (index, slot) in (0..).zip(&mut self.slots) {
+            let State::Running(run) = &slot.state else { continue };
+            let limit_ms =
+                if run.ready_ms.is_some() { timeouts.failure_ms() } else { START_MAX_MS };
+            if now - run.heard_ms >= limit_ms {
+                let how =
+                    format!("silent for {} s, so its node killed it", limit_ms as f64 / 1000.0);
+                killed.push((run.process.clone(), how));
+                slot.state = State::Dying;
+                actions.push_back(Action::KillWorker(index));
+            } else {
+                actions.push_back(Action::TellWorker(index, Directive::Ping));
+                let is_late = now - run.heard_ms >= timeouts.worker_inspection_ms();
+                actions.extend(is_late.then_some(Action::InspectWorker(index)));
+            }
+        }
+        killed
     }
 
-    /// Kills a listed worker, and returns what to report.
+    /// Kills the running worker for which `is_it` holds, and returns it.
     pub fn kill(
         &mut self,
-        process: WorkerProcess,
-        how: String,
+        is_it: impl Fn(&WorkerProcess) -> bool,
         actions: &mut Actions,
-    ) -> WorkerEnd {
-        self.slots[process.index as usize].kill(process, how, actions)
+    ) -> Option<WorkerProcess> {
+        let process = self.list().into_iter().find(is_it)?;
+        self.slots[process.index as usize].state = State::Dying;
+        actions.push_back(Action::KillWorker(process.index));
+        Some(process)
     }
 
     /// Has the workers connect afresh, even to the same leader: whatever ended the node's last
@@ -102,14 +127,6 @@ impl Workers {
         if let State::Running(run) = &mut self.slots[index as usize].state {
             run.ready_ms.get_or_insert(now);
             run.heard_ms = now;
-        }
-    }
-
-    /// Kills this run of a worker. That is no fault, so its successor starts with no delay.
-    pub fn restart(&mut self, incarnation: Incarnation, actions: &mut Actions) {
-        if let Some(worker) = self.list().iter().find(|worker| worker.incarnation == incarnation) {
-            self.slots[worker.index as usize].state = State::Dying;
-            actions.push_back(Action::KillWorker(worker.index));
         }
     }
 
@@ -143,29 +160,6 @@ impl Workers {
                 actions.push_back(Action::StartWorker(index, self.last_incarnation));
             }
         }
-    }
-}
-
-impl Slot {
-    fn kill(&mut self, process: WorkerProcess, how: String, actions: &mut Actions) -> WorkerEnd {
-        self.state = State::Dying;
-        actions.push_back(Action::KillWorker(process.index));
-        WorkerEnd { process, how, suspects: Vec::new(), lacked_memory: false }
-    }
-
-    fn check(&mut self, now: u64, timeouts: Timeouts, actions: &mut Actions) -> Option<WorkerEnd> {
-        let State::Running(run) = &self.state else { return None };
-        let (index, silence_ms) = (run.process.index, now - run.heard_ms);
-        let limit_ms = if run.ready_ms.is_some() { timeouts.failure_ms() } else { START_MAX_MS };
-        if silence_ms >= limit_ms {
-            let how = format!("silent for {} s, so its node killed it", limit_ms as f64 / 1000.0);
-            return Some(self.kill(run.process.clone(), how, actions));
-        }
-        actions.push_back(Action::TellWorker(index, Directive::Ping));
-        if silence_ms >= timeouts.worker_inspection_ms() {
-            actions.push_back(Action::InspectWorker(index));
-        }
-        None
     }
 }
 

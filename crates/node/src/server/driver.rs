@@ -13,7 +13,7 @@ use stencil_protocol::JobId;
 use stencil_protocol::node::{Driver, DriverEnd, Printer};
 use tokio::process::{Child, Command};
 
-use super::{Config, Event, Shared, output};
+use super::{Config, Shared, output};
 use crate::crash::Coroner;
 
 /// What a shell exits with when its command was killed by SIGKILL or SIGTERM.
@@ -42,7 +42,11 @@ pub(super) async fn run(shared: Arc<Shared>, job: JobId, name: String, driver: D
     if !matches!(end, DriverEnd::Exited(..)) {
         tokio::time::sleep(RETRY_DELAY).await;
     }
-    shared.tell(Event::DriverEnded(job, end)).await;
+    let report = move |server: &mut super::Server| {
+        server.drivers.remove(&job);
+        server.node.on_driver_ended(job, end);
+    };
+    shared.tell(report).await;
 }
 
 async fn live(

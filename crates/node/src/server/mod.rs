@@ -15,14 +15,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stencil_checkpoint::{StoreError, StoreServer};
-use stencil_net::Outbox;
-use stencil_protocol::node::{DriverEnd, Printer, ToNode};
+use stencil_protocol::node::Hello;
 use stencil_protocol::{Incarnation, JobId};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::MissedTickBehavior;
 
-use crate::{Action, CallId, Node, Settings, TICK_MS};
+use crate::{Action, CallId, Node, TICK_MS};
 pub use config::Config;
 use launcher::Launcher;
 
@@ -39,18 +38,8 @@ pub enum ServeError {
     Thread(std::io::Error),
 }
 
-/// What the tasks around the loop tell it.
-enum Event {
-    Connected(CallId, Outbox),
-    Message(CallId, ToNode),
-    Closed(CallId),
-    WorkerStarted(u32, u32),
-    WorkerAnswered(u32),
-    KernelProcessStopped { worker: u32, pid: u32, pings: u64 },
-    WorkerEnded(u32, crate::Ending),
-    DriverEnded(JobId, DriverEnd),
-    Printed(Printer, String),
-}
+/// What a task around the loop has the loop do.
+type Event = Box<dyn FnOnce(&mut Server) + Send>;
 
 /// What those tasks share.
 struct Shared {
@@ -60,8 +49,8 @@ struct Shared {
 }
 
 impl Shared {
-    async fn tell(&self, event: Event) {
-        let _ = self.events.send(event).await;
+    async fn tell(&self, event: impl FnOnce(&mut Server) + Send + 'static) {
+        let _ = self.events.send(Box::new(event)).await;
     }
 }
 
@@ -80,16 +69,11 @@ impl Drop for Task {
     }
 }
 
-struct Call {
-    outbox: Option<Outbox>,
-    _reader: Task,
-}
-
 struct Server {
     node: Node,
     shared: Arc<Shared>,
     store: StoreServer,
-    calls: BTreeMap<CallId, Call>,
+    calls: BTreeMap<CallId, call::Call>,
     workers: BTreeMap<u32, worker::Handle>,
     drivers: BTreeMap<JobId, Task>,
 }
@@ -98,20 +82,21 @@ struct Server {
 pub async fn serve(config: Config) -> Result<(), ServeError> {
     let folder = config.data_dir.join("checkpoints");
     let store = StoreServer::start(&folder, config.store_listen(), &config.access).await?;
-    let settings = Settings {
+    let hello = Hello {
         machine: config.machine.clone(),
         incarnation: Incarnation(rand::random()),
         store: SocketAddr::new(config.advertise, store.local_addr().port()),
         pid: std::process::id(),
         data_dir: config.data_dir.display().to_string(),
-        controllers: config.controllers.clone(),
-        workers: config.workers,
+        workers: Vec::new(),
+        packs: Vec::new(),
+        drivers: Vec::new(),
     };
-    tracing::info!(machine = %settings.machine, store = %settings.store, "the node started");
+    tracing::info!(machine = %hello.machine, store = %hello.store, "the node started");
     let (events, inbox) = mpsc::channel(EVENTS_MAX);
     let launcher = Launcher::start().map_err(ServeError::Thread)?;
     let server = Server {
-        node: Node::new(settings),
+        node: Node::new(hello, &config.controllers, config.workers),
         shared: Arc::new(Shared { config, launcher, events }),
         store,
         calls: BTreeMap::new(),
@@ -139,7 +124,7 @@ impl Server {
                         self.node.on_store_overflow();
                     }
                 },
-                Some(event) = inbox.recv() => self.handle(event),
+                Some(event) = inbox.recv() => event(&mut self),
             }
             while let Some(action) = self.node.poll() {
                 self.perform(action);
@@ -147,74 +132,31 @@ impl Server {
         }
     }
 
-    fn handle(&mut self, event: Event) {
-        match event {
-            Event::Connected(id, outbox) => {
-                if let Some(call) = self.calls.get_mut(&id) {
-                    call.outbox = Some(outbox);
-                    self.node.on_connected(id);
-                }
-            }
-            Event::Message(id, message) => self.node.on_message(id, message),
-            Event::Closed(id) => {
-                self.hang_up(id);
-                self.node.on_closed(id);
-            }
-            Event::WorkerStarted(index, pid) => self.node.on_worker_started(index, pid),
-            Event::WorkerAnswered(index) => self.node.on_worker_answer(index),
-            Event::KernelProcessStopped { worker, pid, pings } => {
-                self.node.on_kernel_process_stopped(worker, pid, pings);
-            }
-            Event::WorkerEnded(index, ending) => {
-                self.node.on_worker_ended(index, ending);
-            }
-            Event::DriverEnded(job, end) => {
-                self.drivers.remove(&job);
-                self.node.on_driver_ended(job, end);
-            }
-            Event::Printed(printer, text) => self.node.on_printed(printer, text),
-        }
-    }
-
     fn perform(&mut self, action: Action) {
         let shared = || self.shared.clone();
         match action {
             Action::Dial(id, address) => {
-                let reader = Task::spawn(call::run(shared(), id, address));
-                self.calls.insert(id, Call { outbox: None, _reader: reader });
+                drop(self.calls.insert(id, call::dial(shared(), id, address)))
             }
             Action::Greet(id) => {
                 let hello = self.node.hello(self.store.packs());
                 self.perform(Action::Send(id, hello));
             }
             Action::Send(id, message) => {
-                if let Some(Call { outbox: Some(outbox), .. }) = self.calls.get(&id) {
-                    outbox.send(&message);
-                }
+                self.calls.get(&id).into_iter().for_each(|it| it.send(&message))
             }
-            Action::HangUp(id) => self.hang_up(id),
+            Action::HangUp(id) => drop(self.calls.remove(&id)),
             Action::StartWorker(index, incarnation) => {
                 self.workers.insert(index, worker::start(shared(), index, incarnation));
             }
             Action::TellWorker(index, directive) => self.workers[&index].tell(directive),
             Action::InspectWorker(index) => self.workers[&index].inspect(),
             Action::KillWorker(index) => self.workers[&index].kill(),
-            Action::Copy(pack, sources) => self.store.copy(pack, sources),
-            Action::Verify(checkpoint, packs) => self.store.verify(checkpoint, packs),
-            Action::Delete(packs) => self.store.delete(packs),
-            Action::StoreRequest(id, store_request) => {
-                self.store.run_store_request(id, store_request)
-            }
-            Action::StartDriver { job, name, driver } => {
+            Action::Store(order) => self.store.obey(order),
+            Action::StartDriver(job, name, driver) => {
                 self.drivers.insert(job, Task::spawn(driver::run(shared(), job, name, driver)));
             }
             Action::StopDriver(job) => drop(self.drivers.remove(&job)),
-        }
-    }
-
-    fn hang_up(&mut self, id: CallId) {
-        if let Some(Call { outbox: Some(outbox), .. }) = self.calls.remove(&id) {
-            outbox.close();
         }
     }
 }

@@ -12,7 +12,7 @@ use tokio::net::unix::pipe;
 use tokio::process::Command;
 use tokio::task::JoinHandle;
 
-use super::{Event, Shared};
+use super::Shared;
 
 const CHUNK_BYTES: usize = 4096;
 /// The most that one child may send to the leader in each window.
@@ -74,7 +74,8 @@ impl Relay {
         self.tail.extend(bytes);
         self.tail.drain(..self.tail.len().saturating_sub(TAIL_BYTES));
         if let Some(text) = self.ration(bytes) {
-            self.shared.tell(Event::Printed(self.printer, text)).await;
+            let printer = self.printer;
+            self.shared.tell(move |server| server.node.on_printed(printer, text)).await;
         }
         // A full disk must not stop the child.
         if let Err(error) = self.write(bytes).await {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use stencil_forensics::family;
-use stencil_protocol::node::Printer;
+use stencil_protocol::node::{Printer, WorkerEnd};
 use stencil_protocol::{Incarnation, WorkerName};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -17,10 +17,10 @@ use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::process::Child;
 use tokio::sync::{Notify, mpsc};
 
-use super::{Config, Event, Shared, Task, output};
+use super::{Config, Shared, Task, output};
 use crate::crash::Coroner;
 use crate::vitals::Vitals;
-use crate::{Directive, Ending, WorkerSetup, scoreboard};
+use crate::{Directive, Node, WorkerSetup, scoreboard};
 
 /// A worker that falls this far behind is about to be killed for its silence.
 const DIRECTIVES_MAX: usize = 64;
@@ -59,9 +59,9 @@ pub(super) fn start(shared: Arc<Shared>, index: u32, incarnation: Incarnation) -
     let task = Task::spawn(async move {
         let end = run.live(queue).await.unwrap_or_else(|error| {
             tracing::error!(index, %error, "cannot run a worker");
-            Ending::plain(error.to_string())
+            WorkerEnd { how: error.to_string(), ..WorkerEnd::default() }
         });
-        run.shared.tell(Event::WorkerEnded(index, end)).await;
+        run.shared.tell(move |server| server.node.on_worker_ended(index, end)).await;
     });
     Handle { directives, bells, _task: task }
 }
@@ -81,7 +81,7 @@ struct Watch {
 }
 
 impl Run {
-    async fn live(&self, directives: mpsc::Receiver<Directive>) -> io::Result<Ending> {
+    async fn live(&self, directives: mpsc::Receiver<Directive>) -> io::Result<WorkerEnd> {
         let cores = self.shared.config.cores;
         let board = scoreboard::create(cores)?;
         let setup = self.setup(&board);
@@ -94,7 +94,13 @@ impl Run {
         let death = watch.coroner.examine(status, confessed, watch.vitals.memory_evidence());
         suspects.retain(|_| death.self_inflicted);
         let how = death.how + &scoreboard::backtrace(&watch.board, cores);
-        Ok(Ending { how, suspects, lacked_memory: death.lacked_memory })
+        Ok(WorkerEnd { how, suspects, lacked_memory: death.lacked_memory })
+    }
+
+    /// Tells the node something about this worker, whose index `news` is given.
+    async fn tell(&self, news: impl FnOnce(&mut Node, u32) + Send + 'static) {
+        let index = self.index;
+        self.shared.tell(move |server| news(&mut server.node, index)).await;
     }
 
     fn setup(&self, board: &File) -> WorkerSetup {
@@ -137,7 +143,7 @@ impl Run {
     ) -> io::Result<ExitStatus> {
         let pid = child.id().unwrap_or_default();
         tracing::info!(index = self.index, pid, "started a worker");
-        self.shared.tell(Event::WorkerStarted(self.index, pid)).await;
+        self.tell(move |node, index| node.on_worker_started(index, pid)).await;
         let (reader, writer) = tie.split();
         // A broken tie is no event in itself: the worker's exit or its silence follows.
         let converse = async {
@@ -167,7 +173,7 @@ impl Run {
     ) -> io::Result<()> {
         let thread = reader.read_i32().await?;
         loop {
-            self.shared.tell(Event::WorkerAnswered(self.index)).await;
+            self.tell(Node::on_worker_answer).await;
             let mut answers = [0; 64];
             tokio::select! {
                 count = reader.read(&mut answers) => match count? {
@@ -184,7 +190,7 @@ impl Run {
         watch.coroner.on_alive();
         let runs_tasks = scoreboard::is_in_use(&watch.board, self.shared.config.cores);
         if let Some((pid, pings)) = watch.vitals.sample(runs_tasks) {
-            self.shared.tell(Event::KernelProcessStopped { worker: self.index, pid, pings }).await;
+            self.tell(move |node, index| node.on_kernel_process_stopped(index, pid, pings)).await;
         }
     }
 

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Failure, FieldId, Iteration, PartitionId, Pieces, RestartPoint, Scalar, Statement, StatementId,
+    FieldId, Iteration, PartitionId, Pieces, RestartPoint, Scalar, Statement, StatementId,
     Structure, ValueId,
 };
 
-use super::Refusal;
+use super::{Outcome, Refusal};
 use crate::export::Contents;
 use crate::status::Traffic;
 use crate::*;
@@ -189,15 +189,4 @@ pub struct Progress {
     pub values: Vec<Scalar>,
     /// The worker cores that the job holds, spares included.
     pub cores: u32,
-}
-
-/// How a job ended.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome {
-    /// It ran to its end.
-    Finished,
-    /// It cannot go on.
-    Failed(Failure),
-    /// Someone cancelled it.
-    Cancelled,
 }

@@ -16,10 +16,10 @@ use crate::trace::{Trace, Window};
 use crate::*;
 
 pub use driver::{
-    Bookmark, FromDriver, LoggedPoint, Opened, Origin, Outcome, PIECE_BYTES_MAX, Past, Progress,
+    Bookmark, FromDriver, LoggedPoint, Opened, Origin, PIECE_BYTES_MAX, Past, Progress,
     RUN_AHEAD_MAX, Resources, ToDriver,
 };
-pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec, PlacementStyle};
+pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec, Outcome, PlacementStyle};
 
 /// Makes a request safe to repeat: it is applied once, and a repeat gets the first reply.
 #[derive(

@@ -1,7 +1,7 @@
-//! What a job asks of the cluster.
+//! What a job asks of the cluster, and how it ends.
 
 use serde::{Deserialize, Serialize};
-use stencil_model::Iteration;
+use stencil_model::{Failure, Iteration};
 
 use crate::*;
 
@@ -65,4 +65,15 @@ pub struct JobSpec {
     /// For a driver that the cluster runs, the job that it was started for, and where. It can open
     /// no other job, and that one only while its machine is the job's host.
     pub submission: Option<(JobId, MachineName)>,
+}
+
+/// How a job ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It ran to its end.
+    Finished,
+    /// It cannot go on.
+    Failed(Failure),
+    /// Someone cancelled it.
+    Cancelled,
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 
 use stencil_checkpoint::{MemoryDisk, Store};
-use stencil_node::{Action, CallId, Directive, Ending, Node, Settings, TICK_MS};
-use stencil_protocol::node::{DriverEnd, FromNode};
+use stencil_node::{Action, CallId, Directive, Node, TICK_MS};
+use stencil_protocol::node::{DriverEnd, FromNode, Hello, StoreOrder, WorkerEnd};
 use stencil_protocol::{Incarnation, JobId};
 
 use crate::network::{ConnectionId, Incoming, Service, decode};
@@ -34,15 +34,18 @@ impl World {
         let (sender, news) = mpsc::channel();
         store.watch(move |event| drop(sender.send(event)));
         let address = host.address(self.port(pid, 0));
-        let logic = Node::new(Settings {
+        let controllers: Vec<_> = self.controller_hosts().map(Host::controller_address).collect();
+        let hello = Hello {
             machine: host.machine_name(),
             incarnation: Incarnation(self.dice.any()),
             store: address,
             pid: pid.0,
             data_dir: String::new(),
-            controllers: self.controller_hosts().map(Host::controller_address).collect(),
-            workers: self.machine(host).workers,
-        });
+            workers: Vec::new(),
+            packs: Vec::new(),
+            drivers: Vec::new(),
+        };
+        let logic = Node::new(hello, &controllers, self.machine(host).workers);
         let (calls, workers, drivers) = Default::default();
         self.nodes.insert(pid, NodeProcess { store, logic, news, calls, workers, drivers });
         self.network.listeners.insert(address, pid);
@@ -80,7 +83,10 @@ impl World {
             let mut found = world.node(node).workers.extract_if(.., |_, pid| *pid == worker);
             let Some((index, _)) = found.next() else { return };
             world.tell_node(node, |logic| {
-                logic.on_worker_ended(index, Ending::plain("killed".into()))
+                logic.on_worker_ended(
+                    index,
+                    WorkerEnd { how: "killed".into(), ..WorkerEnd::default() },
+                )
             });
         });
     }
@@ -149,13 +155,15 @@ impl World {
                 self.node(pid).workers.get(&index).copied().into_iter().for_each(|w| self.end(w));
             }
             // No simulated user exports a job.
-            Action::StoreRequest(id, store_request) => {
+            Action::Store(StoreOrder::Request(id, store_request)) => {
                 self.run_store_request(pid, id, store_request)
             }
-            Action::Copy(pack, sources) => self.copy_pack(pid, pack, &sources),
-            Action::Verify(checkpoint, packs) => self.verify_packs(pid, checkpoint, packs),
-            Action::Delete(packs) => self.delete_packs(pid, packs),
-            Action::StartDriver { job, name, .. } => {
+            Action::Store(StoreOrder::Copy(pack, sources)) => self.copy_pack(pid, pack, &sources),
+            Action::Store(StoreOrder::Verify(checkpoint, packs)) => {
+                self.verify_packs(pid, checkpoint, packs)
+            }
+            Action::Store(StoreOrder::Delete(packs)) => self.delete_packs(pid, packs),
+            Action::StartDriver(job, name, _) => {
                 let driver = self.start_driver(&name, Some((pid, job)));
                 self.node(pid).drivers.insert(job, driver);
             }

@@ -156,7 +156,7 @@ impl World {
 
     pub(super) fn scrub(&mut self, node: Pid) {
         self.use_store(node, |store| {
-            store.call_roll();
+            store.check_presence();
             let mut scrubber = store.scrub();
             while scrubber.step() {}
         });

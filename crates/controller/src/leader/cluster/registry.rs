@@ -84,9 +84,7 @@ impl Registry {
         node.heard_ms = now_ms;
         match message {
             FromNode::Workers(all) => (node.workers, self.changed_ms) = (all.clone(), now_ms),
-            FromNode::WorkerEnded(end) => {
-                node.workers.retain(|it| it.incarnation != end.process.incarnation)
-            }
+            FromNode::WorkerEnded(process, _) => node.workers.retain(|it| it != process),
             FromNode::DriverEnded(job, _) => _ = node.drivers.remove(job),
             _ => {}
         }

@@ -24,9 +24,9 @@ impl Leader {
         let worker = |index| WorkerName { machine: machine.clone(), index };
         match message {
             FromNode::Workers(_) => self.drop_ended_workers(state, &machine),
-            FromNode::WorkerEnded(end) => {
+            FromNode::WorkerEnded(process, end) => {
                 self.drop_ended_workers(state, &machine);
-                let name = worker(end.process.index);
+                let name = worker(process.index);
                 let suspect = end.suspects.first().map(|(id, _)| state.job(*id));
                 if let Some(job) = suspect.unwrap_or_else(|| state.holder(&name)) {
                     self.jobs.touch(job.id).recovery.on_worker_ended(job, name, end, &mut self.out);

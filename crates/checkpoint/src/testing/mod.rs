@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::Disk;
+use crate::Disk;
 
 /// A [`Disk`] in memory. Clones are the same disk.
 #[derive(Clone, Debug, Default)]
