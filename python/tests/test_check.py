@@ -301,6 +301,18 @@ def test_land_in_a_subtotal_of_a_kernel_that_takes_its_task(breach, subtotal, re
     assert "`total` in partition 1" in message and "includes land" in message
 
 
+@pytest.mark.parametrize("dims", [("z", "y", "x"), ("y", "z", "x"), ("y", "x", "z")], ids="".join)
+def test_land_in_a_minimum_over_levels_in_any_order(breach, dims):
+    script = f"""
+        with stencil.Job() as job:
+            grid = job.grid(SEA.shape, (2, 2), mask=SEA, dims=("y", "x"))
+            levels = np.stack([(1 + abs(START)) * SEA] * 23, axis={dims.index("z")})
+            t = grid.field("t", levels, dims={dims})
+            job.launch(lambda t, task: t.min(), t, TASK, reduce="min")
+    """
+    assert "includes land" in breach(script, run="isolated")
+
+
 def test_subtotals_that_leave_land_out_may_round_differently_on_other_tiles(check):
     script = """
         def totals(u, sea, task):

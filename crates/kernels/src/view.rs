@@ -121,12 +121,12 @@ impl View {
     ) -> Result<(Self, Buffer), KernelError> {
         let view =
             Self { dtype: Dtype::F64, margin: PerAxis::default(), ..Self::of(task, like, 0)? };
-        let (Some((tiled, _)), Some(tile)) = (task.schema.tiled(like), task.tile(like)) else {
+        let (Some(tiled), Some(tile)) = (task.schema.tiled(like), task.tile(like)) else {
             return Err("noise takes its shape from a tiled field".into());
         };
         let mut draws =
             Buffer::zeroed(view.shape[..view.axes].iter().product::<usize>() * size_of::<f64>());
-        task.random(index).fill_tile(distribution, tiled, &tile, draws.as_mut_slice());
+        task.random(index).fill_tile(distribution, tiled, &tile.cells(), draws.as_mut_slice());
         Ok((view, draws))
     }
 

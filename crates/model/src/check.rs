@@ -175,11 +175,14 @@ impl Structure {
         let schema = self.schema();
         let tiling = |&id: &FieldId| {
             let (tiled, grid) = schema.tiled(id)?;
-            Some((&schema.field(id).name, grid.tiles.iter().copied().zip(tiled.cells())))
+            Some((
+                &schema.field(id).name,
+                Vec::from_iter(grid.tiles.iter().copied().zip(tiled.cells())),
+            ))
         };
         let mut tilings = launch.writes.iter().chain(&launch.reads).filter_map(tiling);
         let Some((first, ours)) = tilings.next() else { return Ok(()) };
-        match tilings.find(|(_, theirs)| !line_up(ours.clone(), theirs.clone())) {
+        match tilings.find(|(_, theirs)| ours != *theirs && !line_up(&ours, theirs)) {
             None => Ok(()),
             Some((second, _)) => Err(ModelError::UnlikeTilings {
                 kernel: schema.kernel(launch.kernel).name.clone(),
@@ -277,21 +280,17 @@ impl Structure {
 /// Whether two tilings, each given as its tiles and cells on every axis, have their edges in the
 /// same places: at the same index, as on staggered grids, or at the same fraction of the axis, as on
 /// a coarser grid. A grid may lack axes that the other does not split.
-fn line_up<I: Iterator<Item = (u32, u64)> + Clone>(ours: I, theirs: I) -> bool {
-    if ours.clone().eq(theirs.clone()) {
-        return true;
-    }
-    let split_axes = |axes: I| Vec::from_iter(axes.filter(|&(tiles, _)| tiles > 1));
+fn line_up(ours: &[(u32, u64)], theirs: &[(u32, u64)]) -> bool {
+    let split_axes =
+        |axes: &[_]| Vec::from_iter(axes.iter().copied().filter(|&(tiles, _)| tiles > 1));
     let axes_line_up = |(&(tiles, a), &(other_tiles, b)): (&(u32, u64), &(u32, u64))| {
         let edges = || (1..tiles).map(|nth| [a, b].map(|cells| Tile::start(cells, tiles, nth)));
         let same_fraction =
             |[x, y]: [u64; 2]| u128::from(x) * u128::from(b) == u128::from(y) * u128::from(a);
         tiles == other_tiles && (edges().all(|[x, y]| x == y) || edges().all(same_fraction))
     };
-    let [our_tiles, their_tiles] =
-        [&ours, &theirs].map(|it| Vec::from_iter(it.clone().map(|it| it.0)));
     let (our_axes, their_axes) = (split_axes(ours), split_axes(theirs));
-    (our_tiles.len() != their_tiles.len() || our_tiles == their_tiles)
+    (ours.len() != theirs.len() || ours.iter().zip(theirs).all(|(a, b)| a.0 == b.0))
         && our_axes.len() == their_axes.len()
         && our_axes.iter().zip(&their_axes).all(axes_line_up)
 }

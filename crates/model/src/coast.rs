@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::land::{Runs, all_zero, intersection, items_of};
-use crate::{Axis, Buffer, FieldId, Grid, KernelError, Task, Tile, Tiled};
+use crate::land::{Runs, all_zero, intersection};
+use crate::{Axis, Grid, KernelError, Task, Tile, Tiled};
 
 /// What a task's reductions must leave out, so that they do not depend on the tiling: land, and the
 /// faces that its tile shares with later ones. Terms are matched to cells by their shape.
@@ -38,41 +38,52 @@ impl Coast {
     /// has any land here, written fields first.
     pub fn of(task: &Task<'_>) -> Option<Self> {
         let ids = task.launch.writes.iter().chain(&task.launch.reads);
-        let buffers = task.writes.iter().chain(task.reads.iter().map(|read| &**read));
-        let fields = ids.zip(buffers).filter_map(|(&id, stored): (&FieldId, &Buffer)| {
-            let (tiled, grid) = task.schema.tiled(id)?;
-            Some((id, tiled, grid, stored))
+        let fields = ids.filter_map(|&id| Some((id, task.schema.tiled(id)?)));
+        let mut searched = None;
+        let coastal = fields.clone().find_map(|(id, (tiled, grid))| {
+            let is_new = grid.land.is_some() && searched.replace(tiled.grid) != Some(tiled.grid);
+            let tile = is_new.then(|| task.tile(id))??;
+            let cells = Tile { extent: tile.cells().extent, is_staggered: [false; _], ..tile };
+            let land = cells.land(grid, &grid.land, 0);
+            (!land.is_empty()).then_some((grid, cells, land))
         });
-        let candidates = fields.clone().filter_map(|(id, tiled, grid, _)| {
-            let is_staggered = tiled.axes.contains(&Axis::Faces);
-            let cells = (is_staggered || grid.land.is_some()).then(|| task.tile(id))??.cells();
-            let plain = Tiled::new(tiled.dtype, (tiled.grid, grid), &Vec::from_iter(tiled.cells()));
-            let tile = plain.tile(grid, &cells);
-            let land = land_in(grid, &tile);
-            (is_staggered || !land.is_empty()).then_some((plain, grid, tile, land))
-        });
-        let mut with_land = candidates.clone().filter(|(.., land)| !land.is_empty());
-        let (plain, grid, cells, land) = with_land.next().or_else(|| candidates.clone().next())?;
-
-        let (mut layouts, mut is_visible) = (vec![Terms::new(&plain, grid, &cells)], false);
-        let mut seen = vec![&plain];
-        for (id, tiled, _, stored) in fields {
-            let tile = task.tile(id).filter(|tile| tile.cells().extent == cells.extent);
-            let Some(tile) = tile else { continue };
-            if !seen.iter().any(|it| (&it.axes, &it.shape) == (&tiled.axes, &tiled.shape)) {
-                seen.push(tiled);
-                layouts.push(Terms::new(tiled, grid, &tile));
+        let (grid, first, land) = coastal.or_else(|| {
+            let (id, (_, grid)) =
+                fields.clone().find(|(_, (it, _))| it.axes.contains(&Axis::Faces))?;
+            Some((grid, task.tile(id)?, Runs::new()))
+        })?;
+        let extent = first.cells().extent;
+        let (shape, split) = (extent[..first.axes].to_vec(), (0..first.axes).collect());
+        let counted = sea(&land, shape.iter().map(|&len| (len, len)));
+        let mut coast =
+            Self { layouts: vec![Terms { shape, split, counted }], is_visible: land.is_empty() };
+        let ids = task.launch.reads.iter().chain(&task.launch.writes);
+        for (&id, stored) in ids.zip(task.stored()) {
+            let tile = task.tile(id).filter(|tile| tile.cells().extent == extent);
+            if let Some(((tiled, _), tile)) = task.schema.tiled(id).zip(tile) {
+                coast.add_layout(tiled, grid, &tile);
+                let is_zero =
+                    || tile.bytes_of(&land, 0).into_iter().all(|run| all_zero(&stored[run]));
+                coast.is_visible = coast.is_visible || (tile.extent == extent && is_zero());
             }
-            is_visible = is_visible || {
-                let land: Runs =
-                    land_in(grid, &tile).iter().map(|run| tile.with_margins(run)).collect();
-                tiled
-                    .bytes_of(&land, &tile, tile.width)
-                    .into_iter()
-                    .all(|run| all_zero(&stored[run]))
-            };
         }
-        Some(Self { layouts, is_visible: is_visible || land.is_empty() })
+        Some(coast)
+    }
+
+    fn add_layout(&mut self, tiled: &Tiled, grid: &Grid, tile: &Tile) {
+        let shape = Vec::from_iter(tiled.spans(tile).map(|span| span.len()));
+        let split = Vec::from_iter(tiled.split());
+        if self.layouts.iter().any(|terms| (&terms.shape, &terms.split) == (&shape, &split)) {
+            return;
+        }
+        // A shared face counts in the later tile. Only one on a wall has none.
+        let lengths = tiled.cells().enumerate().map(|(axis, total)| {
+            let (len, cells) = (tile.extent[axis], tile.cells().extent[axis]);
+            let is_at_wall = (tile.origin[axis] + cells) as u64 == total && !grid.periodic[axis];
+            (len, if is_at_wall { len } else { cells })
+        });
+        let counted = sea(&tile.land(grid, &grid.land, 0), lengths);
+        self.layouts.push(Terms { shape, split, counted });
     }
 
     /// The number of cells on each axis of the tile.
@@ -106,31 +117,24 @@ impl Coast {
 }
 
 impl Terms {
-    fn new(tiled: &Tiled, grid: &Grid, tile: &Tile) -> Self {
-        let mut rows = Vec::from_iter(Some(0..1));
-        for (axis, total) in tiled.cells().enumerate() {
-            // A shared face counts in the later tile. Only one on a wall has none.
-            let (len, cells) = (tile.extent[axis], tile.cells().extent[axis]);
-            let is_at_wall = (tile.origin[axis] + cells) as u64 == total && !grid.periodic[axis];
-            let count = if is_at_wall { len } else { cells };
-            rows =
-                rows.into_iter().flatten().map(|outer| outer * len..outer * len + count).collect();
-        }
-        let land = land_in(grid, tile);
-        let starts = [0].into_iter().chain(land.iter().map(|run| run.end));
-        let ends = land.iter().map(|run| run.start).chain([usize::MAX]);
-        let sea: Runs = starts.zip(ends).map(|(start, end)| start..end).collect();
-        let shape = tiled.spans(tile).map(|span| span.len()).collect();
-        Self { shape, split: tiled.split().collect(), counted: intersection(&rows, &sea) }
-    }
-
     /// The items that count in an array of `shape`, if that has the grid's axes where this does.
-    fn counted_in(&self, shape: &[usize]) -> Option<Runs> {
-        let fits = self.split.iter().all(|&axis| shape.get(axis) == self.shape.get(axis));
-        fits.then(|| items_of(&self.counted, shape, &self.split).collect())
+    fn counted_in(&self, shape: &[usize]) -> Option<Vec<Range<usize>>> {
+        let (mut array, mut next) = (Tile { axes: self.split.len(), ..Tile::default() }, 0);
+        for (axis, &at) in self.split.iter().enumerate() {
+            array.extent[axis] = *shape.get(at).filter(|&&len| len == self.shape[at])?;
+            (array.repeats[axis], next) = (shape[next..at].iter().product(), at + 1);
+        }
+        array.cell_bytes = shape[next..].iter().product();
+        Some(array.bytes_of(&self.counted, 0))
     }
 }
 
-fn land_in(grid: &Grid, tile: &Tile) -> Runs {
-    grid.land.as_ref().map_or_else(Vec::new, |land| land.around(grid, tile, 0))
+/// What is not `land` in a box. Each axis has a length, and a count of its first items to consider.
+fn sea(land: &[Range<usize>], axes: impl Iterator<Item = (usize, usize)>) -> Runs {
+    let rows = axes.fold(Vec::from_iter(Some(0..1)), |outer: Runs, (len, count)| {
+        outer.into_iter().flatten().map(|at| at * len..at * len + count).collect()
+    });
+    let starts = [0].into_iter().chain(land.iter().map(|run| run.end));
+    let ends = land.iter().map(|run| run.start).chain([usize::MAX]);
+    intersection(&rows, &Vec::from_iter(starts.zip(ends).map(|(start, end)| start..end)))
 }

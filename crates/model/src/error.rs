@@ -121,3 +121,54 @@ pub enum Failure {
     )]
     UnlikeMachines { place: Place, difference: String },
 }
+
+/// Why a kernel could not be loaded, or why its task failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct KernelError {
+    /// The reason; or, for an unlike machine, what differs.
+    pub message: String,
+    /// Whether the kernel is sound, but this machine would give other bits than the driver's.
+    pub is_machine_unlike: bool,
+}
+
+impl KernelError {
+    /// Room for a long traceback. The text goes into the controllers' log, and into every status.
+    const BYTES_MAX: usize = 64 << 10;
+
+    /// The kernel must run elsewhere, because this machine differs from the driver's in `what`.
+    pub fn unlike_machine(what: String) -> Self {
+        Self { message: what, is_machine_unlike: true }
+    }
+
+    /// The job's failure, if this happened at `place`.
+    pub fn at(self, place: Place) -> Failure {
+        match self.is_machine_unlike {
+            true => Failure::UnlikeMachines { place, difference: self.message },
+            false => Failure::Kernel { place, message: self.message },
+        }
+    }
+
+    /// Drops the middle of a text that is too long.
+    pub(crate) fn shortened(self) -> Self {
+        let (text, half) = (&self.message, Self::BYTES_MAX / 2);
+        if text.len() <= Self::BYTES_MAX {
+            return self;
+        }
+        let head = &text[..text.floor_char_boundary(half)];
+        let tail = &text[text.ceil_char_boundary(text.len() - half)..];
+        Self { message: format!("{head}...{tail}"), ..self }
+    }
+}
+
+impl From<String> for KernelError {
+    fn from(message: String) -> Self {
+        Self { message, is_machine_unlike: false }
+    }
+}
+
+impl From<&str> for KernelError {
+    fn from(message: &str) -> Self {
+        message.to_owned().into()
+    }
+}

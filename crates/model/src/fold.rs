@@ -10,37 +10,9 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 use crate::land::Runs;
 use crate::tile::Region;
-use crate::{Buffer, FieldId, Grid, PartitionId, Schema, Tile, Tiled};
-
-/// Where the fold and its two poles lie. They are half of the grid's width apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fold {
-    /// Along the far side of the last row, with a pole before the first column. This is NEMO's
-    /// F-point pivot, and the fold of MOM, POP and CICE.
-    Faces,
-    /// Through the middle of the last row, with a pole in the first column: NEMO's T-point pivot.
-    Centres,
-}
-
-impl Fold {
-    /// Tiles must be this much thicker than their halos. An image is shifted by up to two points,
-    /// and the edges of opposite tiles may differ by one more.
-    pub const SLACK: u64 = 3;
-}
-
-/// How a field looks across a fold.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Orientation {
-    /// For rows and for columns, whether item `i` lies on the face after cell `i`, and not at its
-    /// centre. It is ignored on an axis of [faces](crate::Axis::Faces).
-    pub is_on_far_face: [bool; 2],
-    /// Whether it is a component of a horizontal vector, and so changes sign. Its items are floats.
-    pub is_vector: bool,
-}
+use crate::{Buffer, FieldId, Fold, Grid, PartitionId, Schema, Tile, Tiled};
 
 /// What one tile on the fold sees of a field beyond it.
 pub(crate) struct Image<'a> {

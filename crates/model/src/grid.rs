@@ -2,12 +2,28 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fold, Land, PartitionId, id_type};
+use crate::{Land, PartitionId, id_type};
 
 id_type! {
     /// The direction of a neighbour on a grid: its offset on each axis, plus one, as digits in
     /// base three with the first axis most significant. Always zero on a graph.
     Side(u16)
+}
+
+/// Where the fold and its two poles lie. They are half of the grid's width apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fold {
+    /// Along the far side of the last row, with a pole before the first column. This is NEMO's
+    /// F-point pivot, and the fold of MOM, POP and CICE.
+    Faces,
+    /// Through the middle of the last row, with a pole in the first column: NEMO's T-point pivot.
+    Centres,
+}
+
+impl Fold {
+    /// Tiles must be this much thicker than their halos. An image is shifted by up to two points,
+    /// and the edges of opposite tiles may differ by one more.
+    pub const SLACK: u64 = 3;
 }
 
 /// Partitions laid out as tiles. A tile that is not a partition of the job is land.
@@ -114,22 +130,7 @@ impl Grid {
         (0..codes).filter(move |&code| code != centre).map(Side)
     }
 
-    /// The tile on `side` of `partition`, unless that is past a closed edge or a fold.
-    pub fn neighbour(&self, partition: PartitionId, side: Side) -> Option<PartitionId> {
-        let (coordinates, offsets) = (self.coordinates(partition), self.offsets(side));
-        let mut id = 0;
-        for (axis, &tiles) in self.tiles.iter().enumerate() {
-            let at = i64::from(coordinates[axis]) + i64::from(offsets[axis]);
-            let wrapped = at.rem_euclid(tiles.into());
-            if wrapped != at && !self.periodic[axis] {
-                return None;
-            }
-            id = id * tiles + wrapped as u32;
-        }
-        Some(PartitionId(id))
-    }
-
-    /// Calls `visit` with each of [`Self::sides`] that has a [`Self::neighbour`], and with that tile.
+    /// Calls `visit` with each of [`Self::sides`] that is not past a closed edge, and with the tile there.
     /// Then does the same for those across a fold.
     pub fn visit_neighbours(
         &self,
@@ -187,6 +188,21 @@ impl Grid {
 mod tests {
     use super::*;
 
+    /// The tile on `side` of `partition`, unless that is past a closed edge.
+    fn neighbour(grid: &Grid, partition: PartitionId, side: Side) -> Option<PartitionId> {
+        let (coordinates, offsets) = (grid.coordinates(partition), grid.offsets(side));
+        let mut id = 0;
+        for (axis, &tiles) in grid.tiles.iter().enumerate() {
+            let at = i64::from(coordinates[axis]) + i64::from(offsets[axis]);
+            let wrapped = at.rem_euclid(tiles.into());
+            if wrapped != at && !grid.periodic[axis] {
+                return None;
+            }
+            id = id * tiles + wrapped as u32;
+        }
+        Some(PartitionId(id))
+    }
+
     #[test]
     fn visiting_neighbours_agrees_with_asking_side_by_side() {
         for (tiles, flags) in [&[1][..], &[2, 1], &[3, 4], &[2, 3, 4]]
@@ -199,7 +215,7 @@ mod tests {
                 let mut visited = Vec::new();
                 grid.visit_neighbours(tile, |side, other| visited.push((side, other)));
                 let asked =
-                    grid.sides().filter_map(|side| Some((side, grid.neighbour(tile, side)?)));
+                    grid.sides().filter_map(|side| Some((side, neighbour(&grid, tile, side)?)));
                 assert_eq!(visited, asked.collect::<Vec<_>>());
             }
         }

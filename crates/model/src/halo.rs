@@ -1,48 +1,10 @@
 //! What one partition sees of its neighbours' fields.
 
-use serde::{Deserialize, Serialize};
+use std::ops::{Range, RangeBounds};
 
 use crate::fold::Image;
-use crate::{Buffer, Channel, Layout, PartitionId, Schema, Side, Topology, messages};
-
-/// A partition's tie to one neighbour. The neighbour always has the matching link, even where data
-/// flows only one way. A partition's links are sorted by [`Link::key`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Link {
-    /// Where the neighbour lies. On a narrow periodic grid, one neighbour can be on several sides.
-    pub side: Side,
-    /// The neighbour.
-    pub neighbour: PartitionId,
-    /// Whether the neighbour reads from this partition.
-    pub sends: bool,
-    /// Whether this partition reads from the neighbour.
-    pub receives: bool,
-}
-
-impl Link {
-    /// What tells this link from the partition's others.
-    pub fn key(&self) -> (Side, PartitionId) {
-        (self.side, self.neighbour)
-    }
-}
-
-/// What a task reads from one neighbour.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Halo {
-    /// Where the neighbour lies, as the reader sees it.
-    pub side: Side,
-    /// The neighbour.
-    pub from: PartitionId,
-    /// A strip of a tiled field, the messages addressed to the reader, or else the whole field.
-    pub data: Buffer,
-}
-
-impl Halo {
-    /// The [`Link::key`] of the reader's link that this came over.
-    pub fn key(&self) -> (Side, PartitionId) {
-        (self.side, self.from)
-    }
-}
+use crate::land::all_zero;
+use crate::{Channel, FieldId, Halo, Layout, Link, PartitionId, Schema, Tile, Topology, messages};
 
 /// Cuts from `stored`, the field of `partition`, one halo for each of its `links`, overwriting
 /// `halos`. A link that does not send gets an empty one.
@@ -102,5 +64,60 @@ pub fn fill_margins(
     }
     if let Some(image) = Image::new(schema, channel.field, partition) {
         turned.iter().for_each(|halo| image.write(halo.from, &halo.data, stored));
+    }
+}
+
+/// The land cells in one partition's piece of a field, margins included. A task that reads the
+/// field's halos must find them zero. Ghost cells are not among them.
+pub struct StoredLand {
+    /// Byte offsets into the stored piece.
+    runs: Vec<Range<usize>>,
+}
+
+impl StoredLand {
+    /// Finds them, at the cost of a few searches of the mask for each row.
+    pub fn new(schema: &Schema, field: FieldId, partition: PartitionId) -> Self {
+        let runs = schema.tiled(field).and_then(|(tiled, grid)| {
+            let tile = schema.tile(field, partition)?;
+            let hidden = |tile: &Tile, reach| match tiled.has_ghosts {
+                // A face is hidden with the cell after it, since that cell's tile supplies it.
+                true => Tile { is_staggered: Default::default(), ..*tile }.land(
+                    grid,
+                    &grid.inland,
+                    reach,
+                ),
+                false => tile.land(grid, &grid.land, reach),
+            };
+            let mut cells = hidden(&tile, tile.width);
+            if let Some(image) = Image::new(schema, field, partition) {
+                image.show_land(&mut cells, |points| hidden(points, 0));
+            }
+            Some(tile.bytes_of(&cells, tile.width))
+        });
+        let mut runs = runs.unwrap_or_default();
+        runs.sort_unstable_by_key(|run| run.start);
+        Self { runs }
+    }
+
+    /// Whether the piece is all sea.
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Makes the land zero within `rows`, which are bytes of `stored`. Each run of bytes that is
+    /// not zero yet is first given to `keep`, with its offset.
+    pub fn hide(
+        &self,
+        stored: &mut [u8],
+        rows: impl RangeBounds<usize>,
+        mut keep: impl FnMut(usize, &[u8]),
+    ) {
+        for run in self.runs.iter().filter(|run| rows.contains(&run.start)) {
+            let bytes = &mut stored[run.clone()];
+            if !all_zero(bytes) {
+                keep(run.start, bytes);
+                bytes.fill(0);
+            }
+        }
     }
 }

@@ -6,64 +6,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use crate::{
-    Accumulator, Buffer, Failure, FieldId, Halo, Iteration, KernelSource, KernelSpec, Launch,
-    Layout, Link, PartitionId, Place, RandomStream, Rectangle, Scalar, Schema, Tile,
+    Accumulator, Buffer, FieldId, Halo, Iteration, KernelError, KernelSource, KernelSpec, Launch,
+    Layout, Link, PartitionId, RandomStream, Rectangle, Scalar, Schema, Tile,
 };
 
 /// The name of the built-in kernel that hashes a field before it leaves the job, so that a replay
 /// can be compared with it.
 pub const CHECKSUM_KERNEL: &str = "stencil.checksum";
-
-/// Why a kernel could not be loaded, or why its task failed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{message}")]
-pub struct KernelError {
-    /// The reason; or, for an unlike machine, what differs.
-    pub message: String,
-    /// Whether the kernel is sound, but this machine would give other bits than the driver's.
-    pub is_machine_unlike: bool,
-}
-
-impl KernelError {
-    /// Room for a long traceback. The text goes into the controllers' log, and into every status.
-    const BYTES_MAX: usize = 64 << 10;
-
-    /// The kernel must run elsewhere, because this machine differs from the driver's in `what`.
-    pub fn unlike_machine(what: String) -> Self {
-        Self { message: what, is_machine_unlike: true }
-    }
-
-    /// The job's failure, if this happened at `place`.
-    pub fn at(self, place: Place) -> Failure {
-        match self.is_machine_unlike {
-            true => Failure::UnlikeMachines { place, difference: self.message },
-            false => Failure::Kernel { place, message: self.message },
-        }
-    }
-
-    /// Drops the middle of a text that is too long.
-    fn shortened(self) -> Self {
-        let (text, half) = (&self.message, Self::BYTES_MAX / 2);
-        if text.len() <= Self::BYTES_MAX {
-            return self;
-        }
-        let head = &text[..text.floor_char_boundary(half)];
-        let tail = &text[text.ceil_char_boundary(text.len() - half)..];
-        Self { message: format!("{head}...{tail}"), ..self }
-    }
-}
-
-impl From<String> for KernelError {
-    fn from(message: String) -> Self {
-        Self { message, is_machine_unlike: false }
-    }
-}
-
-impl From<&str> for KernelError {
-    fn from(message: &str) -> Self {
-        message.to_owned().into()
-    }
-}
 
 /// One launch in one partition. The lists follow the order of the same lists in the [`Launch`].
 /// In a tiled field with halos, the margins have been filled and [land](crate::StoredLand) is zero.
@@ -161,13 +110,13 @@ impl Task<'_> {
         for (index, &field) in
             writes.iter().enumerate().filter(|(_, field)| outputs.contains(field))
         {
-            let stored = self.band(field).map(|(whole, _)| whole).or_else(|| self.tile(field));
+            // A part leaves its margins alone, since in a band they are other bands' cells.
             let part = self.part.filter(|_| !padded.contains(&field));
-            let band = stored.zip(part).map(|(tile, part)| tile.own_band_bytes(part));
+            let stored = self.band(field).map(|(whole, _)| whole).or_else(|| self.tile(field));
             let buffer = &mut self.writes[index];
-            match (&self.schema.field(field).layout, band) {
+            match (&self.schema.field(field).layout, stored.zip(part)) {
                 (Layout::List(_) | Layout::Messages, _) => buffer.clear(),
-                (_, Some(rows)) => buffer[rows].fill(0),
+                (_, Some((tile, part))) => tile.visit(&tile.state(part), |run| buffer[run].fill(0)),
                 (_, None) => buffer.fill(0),
             }
         }

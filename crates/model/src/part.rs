@@ -12,10 +12,10 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::{
     Accumulator, Buffer, FieldId, Kernel, KernelError, KernelId, Launch, PartitionId, Rectangle,
-    Scalar, Schema, Task, Tile, land,
+    Scalar, Schema, Task, Tile,
 };
 
-/// Fills the rows that a kernel must not use. In every type it is a finite number other than zero,
+/// Fills the margins that a kernel must not use. In every type it is a finite number other than zero,
 /// so it changes whatever it is added to, and shows what is added to it.
 const FILLER: u8 = 0x3F;
 
@@ -48,8 +48,9 @@ impl Part {
             tile.read(&tile.around(&cells, tile.width), stored, copy);
             if whole.launch.padded.contains(&field) {
                 part.blank_margins(copy);
+            } else if !whole.launch.shows_margins(field) {
+                part.visit_margins(|run| copy[run].fill(FILLER));
             }
-            unfilled_rows(whole, field, &cells).for_each(|rows| copy[rows].fill(FILLER));
         }
         self.cells = cells;
     }
@@ -71,29 +72,20 @@ impl Part {
 
     /// Whether the kernel has changed the filler around a field that it writes.
     fn has_written_filler(&self, whole: &Task<'_>) -> bool {
-        whole.launch.writes.iter().zip(&self.writes).any(|(&field, copy)| {
-            let mut filler = unfilled_rows(whole, field, &self.cells).flat_map(|rows| &copy[rows]);
-            filler.any(|&byte| byte != FILLER)
-        })
+        let mut has_changed = false;
+        let written = whole.launch.writes.iter().zip(&self.writes);
+        for (&field, copy) in written.filter(|&(&field, _)| !whole.launch.shows_margins(field)) {
+            let check =
+                |run: Range<usize>| has_changed |= copy[run].iter().any(|&byte| byte != FILLER);
+            part_of(whole, field, &self.cells).visit_margins(check);
+        }
+        has_changed
     }
 
     /// The part's copy of the field at `index` in the launch's writes, stored like a tile.
     pub fn written(&self, index: usize) -> &[u8] {
         &self.writes[index]
     }
-}
-
-/// The margin rows before and after a copy of `cells`, if the task is not shown those of `field`. In
-/// a band that runs in place they are other bands' cells, so a kernel must neither read nor write them.
-fn unfilled_rows(
-    whole: &Task<'_>,
-    field: FieldId,
-    cells: &Rectangle,
-) -> impl Iterator<Item = Range<usize>> {
-    let (tile, Launch { halos, padded, .. }) = (part_of(whole, field, cells), whole.launch);
-    let is_shown = padded.contains(&field) || halos.iter().any(|channel| channel.field == field);
-    let own = tile.own_band_bytes(cells);
-    [0..own.start, own.end..tile.stored_bytes()].into_iter().filter(move |_| !is_shown)
 }
 
 fn part_of(whole: &Task<'_>, field: FieldId, cells: &Rectangle) -> Tile {
@@ -238,10 +230,16 @@ fn merge(totals: &mut [Accumulator], terms: &[Accumulator]) {
     totals.iter_mut().zip(terms).for_each(|(total, terms)| total.merge(terms));
 }
 
+/// Whether `cells` are all land of a kind that a job may leave out.
 fn is_all_land(whole: &Task<'_>, cells: &Rectangle) -> bool {
     whole.launch.writes.iter().chain(&whole.launch.reads).any(|&field| {
         let (tiled, grid) = whole.schema.tiled(field).expect("it is tiled");
-        land::may_be_left_out(grid, &tiled.tile(grid, cells))
+        let (tile, mask) = (
+            tiled.tile(grid, cells),
+            if grid.inland.is_some() { &grid.inland } else { &grid.land },
+        );
+        let land: usize = tile.land(grid, mask, 0).iter().map(|run| run.len()).sum();
+        land == tile.extent[..tile.axes].iter().product()
     })
 }
 

@@ -8,7 +8,7 @@ use std::f64::consts::TAU;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Iteration, PartitionId, Tile, Tiled};
+use crate::{Grid, Iteration, PartitionId, Rectangle, Tile, Tiled};
 
 /// How many words one value of the counter gives.
 const BLOCK_WORDS: u64 = 4;
@@ -75,29 +75,24 @@ impl RandomStream {
         });
     }
 
-    /// Overwrites `draws` with one tile's part of a global array like `tiled` that is filled from the
-    /// start of this stream in row-major order. So they do not depend on the tiling.
+    /// Overwrites `draws` with the items of `cells`, in a global array like `tiled` that is filled
+    /// from the start of this stream in row-major order. So they do not depend on the tiling.
     pub fn fill_tile(
         mut self,
         distribution: Distribution,
-        tiled: &Tiled,
-        tile: &Tile,
-        draws: &mut [f64],
+        (tiled, grid): (&Tiled, &Grid),
+        cells: &Rectangle,
+        mut draws: &mut [f64],
     ) {
-        let (shape, spans) = (&tiled.shape, Vec::from_iter(tiled.spans(tile)));
-        let last = tiled.split().last().unwrap_or(0);
-        let cell_items = shape[last + 1..].iter().product::<u64>();
+        let mut all = Rectangle::default();
+        all.extent.iter_mut().zip(tiled.cells()).for_each(|(len, cells)| *len = cells as usize);
+        let whole = Tile { width: 0, ..tiled.tile(grid, &all) };
         let words_per_draw = if distribution == Distribution::Normal { 2 } else { 1 };
-        let row_items = spans[last].len() * cell_items as usize;
-        for (mut row, draws) in draws.chunks_mut(row_items.max(1)).enumerate() {
-            let (mut first_cell, mut stride) = (spans[last].start as u64, shape[last]);
-            for (span, len) in spans[..last].iter().zip(shape).rev() {
-                first_cell += (span.start + row % span.len()) as u64 * stride;
-                (row, stride) = (row / span.len(), stride * len);
-            }
-            self.position = first_cell * cell_items * words_per_draw;
-            self.fill(distribution, draws);
-        }
+        whole.visit(&whole.around(cells, 0), |bytes| {
+            let [first, count] = [bytes.start, bytes.len()].map(|it| it / tiled.dtype.bytes());
+            self.position = first as u64 * words_per_draw;
+            self.fill(distribution, draws.split_off_mut(..count).expect("there is room"));
+        });
     }
 
     fn block(&self, index: u64) -> [u64; 4] {

@@ -6,34 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Buffer, Channel, FieldId, Grid, KernelId, PartitionId, Rectangle, Side, Tile, Tiled, TopologyId,
+    Buffer, Dtype, FieldId, Grid, KernelId, PartitionId, Rectangle, Side, Tile, Tiled, TopologyId,
 };
-
-/// The type of an array's items, all little-endian.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub enum Dtype {
-    U8,
-    I32,
-    U32,
-    I64,
-    U64,
-    F32,
-    F64,
-    /// A byte that is 0 or 1.
-    Bool,
-}
-
-impl Dtype {
-    /// The size of one item.
-    pub fn bytes(self) -> usize {
-        match self {
-            Self::U8 | Self::Bool => 1,
-            Self::I32 | Self::U32 | Self::F32 => 4,
-            Self::I64 | Self::U64 | Self::F64 => 8,
-        }
-    }
-}
 
 /// What a field holds in each partition, which decides what its halos are.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +65,15 @@ impl Topology {
             Self::Graph => side,
         }
     }
+}
+
+/// A field as seen through a topology.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Channel {
+    /// What is read.
+    pub field: FieldId,
+    /// From whom.
+    pub topology: TopologyId,
 }
 
 /// The BLAKE3 hash of a piece of shipped code.
@@ -270,7 +253,7 @@ impl Schema {
     pub(crate) fn interior(&self, field: FieldId, tile: &Tile, stored: &[u8]) -> Buffer {
         let mut interior = Buffer::default();
         tile.read_interior(stored, &mut interior);
-        let land = self.tiled(field).into_iter().flat_map(|(it, grid)| it.land_bytes(grid, tile));
+        let land = self.tiled(field).into_iter().flat_map(|(_, grid)| tile.land_bytes(grid));
         land.for_each(|run| interior[run].fill(0));
         interior
     }

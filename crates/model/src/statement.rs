@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Arithmetic, Change, FieldId, Iteration, KernelId, PartitionId, Reduce, Register, Scalar, SetId,
-    TopologyId, ValueId,
+    Arithmetic, Change, Channel, FieldId, Iteration, KernelId, PartitionId, Reduce, Register,
+    Scalar, SetId, ValueId,
 };
 
 /// One field's value in some partitions, in ascending order. Tiles come without their margins.
@@ -182,6 +182,11 @@ impl Launch {
         self.reads.iter().chain(updated).chain(seen).copied()
     }
 
+    /// Whether its tasks may use the margins of the tiled `field`.
+    pub fn shows_margins(&self, field: FieldId) -> bool {
+        self.padded.contains(&field) || self.halos.iter().any(|channel| channel.field == field)
+    }
+
     /// The fields whose margins must be made blank before each task.
     pub fn blanked(&self) -> impl Iterator<Item = FieldId> {
         self.padded.iter().filter(|field| !self.outputs.contains(field)).copied()
@@ -191,15 +196,6 @@ impl Launch {
     pub fn changes(&self) -> impl Iterator<Item = FieldId> {
         self.writes.iter().chain(&self.receives).copied()
     }
-}
-
-/// A field as seen through a topology.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Channel {
-    /// What is read.
-    pub field: FieldId,
-    /// From whom.
-    pub topology: TopologyId,
 }
 
 /// Arithmetic on scalars, so that a reduced value can be used without the driver reading it.

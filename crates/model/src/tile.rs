@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use crate::{Buffer, Grid, Side};
+use crate::land::{Runs, intersection};
+use crate::{Buffer, Grid, Land, Side};
 
 pub(crate) type PerAxis<T> = [T; Grid::AXES_MAX];
 
@@ -94,16 +95,8 @@ impl Tile {
     /// The stored bytes that hold the rows of `band` and the margins around them, in an array whose
     /// first axis is the grid's.
     pub fn band_bytes(&self, band: &Rectangle) -> Range<usize> {
-        self.bytes_of_rows(&self.around(band, self.width))
-    }
-
-    /// The stored bytes that hold the state in the rows of `band`. If an unsplit axis comes first,
-    /// rows are not contiguous, and this is all the bytes.
-    pub(crate) fn own_band_bytes(&self, band: &Rectangle) -> Range<usize> {
-        match self.repeats[0] == 1 {
-            true => self.bytes_of_rows(&self.state(band)),
-            false => 0..self.stored_bytes(),
-        }
+        let [rows, ..] = self.around(band, self.width);
+        rows.start * self.row_bytes()..rows.end * self.row_bytes()
     }
 
     /// Appends the interior of `stored` to `out`.
@@ -141,11 +134,15 @@ impl Tile {
 
     /// Sets every bit that is not state, for a task that is shown margins without an exchange.
     pub fn blank_margins(&self, stored: &mut [u8]) {
+        self.visit_margins(|run| stored[run].fill(BLANK));
+    }
+
+    /// Visits the runs of bytes that are not state.
+    pub(crate) fn visit_margins(&self, mut visit: impl FnMut(Range<usize>)) {
         let mut done = 0;
-        self.visit(&self.state(&self.cells()), |run| {
-            stored[std::mem::replace(&mut done, run.end)..run.start].fill(BLANK);
-        });
-        stored[done..].fill(BLANK);
+        let state = self.state(&self.cells());
+        self.visit(&state, |run| visit(std::mem::replace(&mut done, run.end)..run.start));
+        visit(done..self.stored_bytes());
     }
 
     /// Cuts the interior into up to four spans on each axis: the strips at both ends, and two
@@ -192,14 +189,42 @@ impl Tile {
         region
     }
 
-    /// Where a run of interior cells, which lies within one row, is among the stored cells.
-    pub(crate) fn with_margins(&self, cells: &Range<usize>) -> Range<usize> {
-        let (mut rest, mut start, mut stride) = (cells.start, 0, 1);
-        for axis in (0..self.axes).rev() {
-            start += (rest % self.extent[axis] + self.width) * stride;
-            (rest, stride) = (rest / self.extent[axis], stride * self.padded(axis));
+    /// The part of `mask` that lies in the interior or within `reach` of it, as indices into that
+    /// box. A face is land only if the cells on both sides are.
+    pub(crate) fn land(&self, grid: &Grid, mask: &Option<Land>, reach: usize) -> Runs {
+        let Some(mask) = mask else { return Runs::new() };
+        // Each bit of `before` asks for the cells before the faces of one axis, and not those after.
+        let shifted = |before: usize| {
+            let spans: PerAxis<_> = std::array::from_fn(|axis| {
+                let start = self.origin[axis] as i64 - (reach + (before >> axis & 1)) as i64;
+                start..start + (self.extent[axis] + 2 * reach) as i64
+            });
+            mask.within(&spans[..self.axes], &grid.periodic)
+        };
+        let faces: usize = (0..self.axes).map(|axis| self.shared_faces(axis) << axis).sum();
+        let others = (1..=faces).filter(|before| before & !faces == 0).map(shifted);
+        others.fold(shifted(0), |land, other| intersection(&land, &other))
+    }
+
+    /// The land in the interior, as bytes of what [`Self::read_interior`] gives.
+    pub fn land_bytes(&self, grid: &Grid) -> Vec<Range<usize>> {
+        Self { width: 0, ..*self }.bytes_of(&self.land(grid, &grid.land, 0), 0)
+    }
+
+    /// The stored bytes of `cells`, which index the box of the interior and `reach` cells around it.
+    /// They are not in order.
+    pub(crate) fn bytes_of(&self, cells: &[Range<usize>], reach: usize) -> Vec<Range<usize>> {
+        let mut bytes = Vec::new();
+        for run in cells {
+            let (mut region, mut rest, mut count) = (Region::default(), run.start, run.len());
+            for axis in (0..self.axes).rev() {
+                let len = self.extent[axis] + 2 * reach;
+                let start = rest % len + self.width - reach;
+                (region[axis], rest, count) = (start..start + count, rest / len, 1);
+            }
+            self.visit(&region, |run| bytes.push(run));
         }
-        start..start + cells.len()
+        bytes
     }
 
     /// Appends `region` of `stored` to `out`, in row-major order and with all of each unsplit axis.
@@ -257,10 +282,6 @@ impl Tile {
             region[axis] = start..start + self.width;
         }
         region
-    }
-
-    fn bytes_of_rows(&self, region: &Region) -> Range<usize> {
-        region[0].start * self.row_bytes()..region[0].end * self.row_bytes()
     }
 
     fn shared_faces(&self, axis: usize) -> usize {

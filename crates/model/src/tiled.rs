@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dtype, Grid, Orientation, PartitionId, Rectangle, Tile, TopologyId};
+use crate::{Dtype, Grid, PartitionId, Rectangle, Tile, TopologyId};
 
 /// What one axis of a tiled array is to its grid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,16 @@ pub enum Axis {
     /// array and in every tile. Two neighbours both hold the face between them, and kernels must
     /// give it the same value in both.
     Faces,
+}
+
+/// How a field looks across a fold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Orientation {
+    /// For rows and for columns, whether item `i` lies on the face after cell `i`, and not at its
+    /// centre. It is ignored on an axis of [faces](crate::Axis::Faces).
+    pub is_on_far_face: [bool; 2],
+    /// Whether it is a component of a horizontal vector, and so changes sign. Its items are floats.
+    pub is_vector: bool,
 }
 
 /// One global array that a grid splits into [`Tile`]s. It is zero at first.
@@ -49,12 +59,12 @@ impl Tiled {
     }
 
     /// Which of the array's axes is each axis of the grid.
-    pub fn split(&self) -> impl Iterator<Item = usize> + Clone {
+    pub fn split(&self) -> impl Iterator<Item = usize> {
         (0..self.axes.len()).filter(|&axis| self.axes[axis] != Axis::Whole)
     }
 
     /// The number of cells on each axis of the grid.
-    pub fn cells(&self) -> impl Iterator<Item = u64> + Clone {
+    pub fn cells(&self) -> impl Iterator<Item = u64> {
         let faces = |axis: usize| u64::from(self.axes[axis] == Axis::Faces);
         self.split().map(move |axis| self.shape[axis].saturating_sub(faces(axis)))
     }

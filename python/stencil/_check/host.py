@@ -32,7 +32,7 @@ class _Inspected(Kernels):
             (it, it.cache_info().misses) for it in loaded.objects if type(it) is CACHED_FUNCTION
         ]
         if (sea := self._host.sea()) is not None:
-            land.check_subtotals(loaded.function, arguments, sea, self._host.reductions())
+            land.check_subtotals(loaded.function, arguments, sea, self._host)
         result = super().run(loaded, arguments)
         changed = ["`{}`".format(it.declaration.strip('"')) for it in watch.changes()]
         changed += [

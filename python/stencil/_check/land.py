@@ -6,11 +6,13 @@ show a minimum or a maximum that comes from land, which every tiling with a coas
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from itertools import combinations
 from typing import Any
 
 import numpy as np
 
-from stencil._hosting.land import ADVICE, is_subtotal
+from stencil import _native
+from stencil._hosting.land import ADVICE
 from stencil.errors import BadInput
 from stencil.task import Array, Task
 
@@ -18,7 +20,7 @@ _REDUCE: dict[str, Callable[..., Any]] = {"sum": np.sum, "min": np.min, "max": n
 
 
 def check_subtotals(
-    kernel: Callable[..., Any], arguments: Sequence[Any], sea: Array, reductions: list[str]
+    kernel: Callable[..., Any], arguments: Sequence[Any], sea: Array, host: _native.Host
 ) -> None:
     """Refuses a kernel that is seen to count land.
 
@@ -26,7 +28,8 @@ def check_subtotals(
     may look land up in a mask of its own, so it is refused only if the values on land matter too.
     """
     others = [each for each in arguments if not isinstance(each, Task)]
-    if not (reductions and sea.any()) or len(others) == len(arguments):
+    reductions = host.reductions()
+    if not (reductions and sea.any()) or sea.all() or len(others) == len(arguments):
         return
     if any(_interior(each, sea) is None for each in others):
         return
@@ -49,7 +52,7 @@ def check_subtotals(
                 _REDUCE[how](it)
                 if type(it) is not tuple
                 and np.size(it)
-                and (mask is not sea or is_subtotal(it, sea))
+                and (mask is not sea or host.counted(np.shape(it)) is None)
                 else None
                 for it, how in pairs
             ]
@@ -57,14 +60,14 @@ def check_subtotals(
 
     def disturb(whole: Array, tile: Array) -> None:
         # Sea cells may read land through a halo.
-        if whole.shape == tile.shape and tile.dtype.kind != "b":
+        if whole.size == tile.size and tile.dtype.kind != "b":
             tile[~sea] += 1
 
     def flood(_: Array, tile: Array) -> None:
         tile[~sea] = tile[a_sea_cell].copy()
 
     def drain(whole: Array, tile: Array) -> None:
-        whole[...] = tile[a_land_cell].copy()
+        _grid_axes_first(whole, sea)[...] = tile[a_land_cell].copy()
 
     trials = [(sea, lambda *_: None), (sea, disturb), (sea & False, drain), (sea | True, flood)]
     outcomes = (trial(*each) for each in trials)
@@ -80,8 +83,17 @@ def _interior(argument: Any, sea: Array) -> Any:
     """A number as it is, a tile without its halos, and None for anything else."""
     if not isinstance(argument, np.ndarray):
         return argument if isinstance(argument, int | float | np.generic) else None
-    margins = {have - want for have, want in zip(argument.shape, sea.shape, strict=False)}
-    margin = margins.pop() if argument.ndim >= sea.ndim and len(margins) == 1 else -1
-    if margin < 0 or margin % 2:
+    if (view := _grid_axes_first(argument, sea)) is None:
         return None
-    return argument[tuple(slice(margin // 2, margin // 2 + cells) for cells in sea.shape)]
+    margin = (len(view) - len(sea)) // 2
+    return view[tuple(slice(margin, margin + cells) for cells in sea.shape)]
+
+
+def _grid_axes_first(array: Array, sea: Array) -> Any:
+    """A view of a tile in that order, or None unless its shape shows which axes are the grid's."""
+    views = []
+    for axes in combinations(range(array.ndim), sea.ndim):
+        margins = {array.shape[axis] - cells for axis, cells in zip(axes, sea.shape, strict=True)}
+        if len(margins) == 1 and min(margins) >= 0 and min(margins) % 2 == 0:
+            views.append(np.moveaxis(array, axes, range(sea.ndim)))
+    return views[0] if len(views) == 1 else None

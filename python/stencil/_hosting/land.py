@@ -31,12 +31,6 @@ def at_sea(result: Any, arguments: Sequence[Any], sea: Array, counted: Array | N
     return np.asanyarray(result)[counted]
 
 
-def is_subtotal(result: Any, sea: Array) -> bool:
-    """Whether the terms cannot be matched to cells."""
-    shape = np.shape(result)
-    return bool(shape[: sea.ndim] != sea.shape and shape != (sea.size,))
-
-
 def _may_be_selected(result: Any, arguments: Sequence[Any], sea: Array) -> bool:
     """Whether what seems to be a term for each cell could be the levels of the sea cells."""
     arrays = (each for each in arguments if isinstance(each, np.ndarray) and each.ndim > sea.ndim)
