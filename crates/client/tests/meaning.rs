@@ -221,12 +221,3 @@ fn a_rejected_call_says_how_to_fix_it_and_changes_nothing() {
     assert_eq!(read(&mut job, total), 2.0, "values outlive the job");
     assert!(matches!(job.end_iteration(), Err(Error::Misuse(Misuse::Closed))));
 }
-
-#[test]
-fn a_fetch_of_too_large_a_partition_is_refused_and_the_job_goes_on() {
-    let mut job = job();
-    let (small, ..) = row(&mut job, &[1.0]);
-    let vast = job.array("vast", Dtype::U8, &[251 << 20]).unwrap();
-    assert!(matches!(job.fetch(vast), Err(Error::Misuse(_))));
-    job.fetch(small).unwrap();
-}

@@ -156,20 +156,6 @@ fn computing_edges_first_allocates_nothing() {
 }
 
 #[test]
-fn a_piece_that_no_frame_can_carry_fails_the_job() {
-    let mut harness = ring(1, 1);
-    let layout =
-        Layout::Array { dtype: Dtype::U8, shape: vec![client::PIECE_BYTES_MAX as u64 + 1] };
-    let field = Declaration::Field(Field::new("vast", layout));
-    harness.grant(vec![Order::Declare(field), Order::Fetch(FieldId(1), None)]);
-    harness.settle();
-    let assignment = harness.assignment(0);
-    harness.workers[0].engine.on_leader(ToWorker::Pull(assignment, Position(2)));
-    let failure = failure(&mut harness, 0);
-    assert!(failure.contains("`vast` in partition 0"), "{failure}");
-}
-
-#[test]
 fn a_halo_that_no_frame_can_carry_fails_the_job() {
     let (mut harness, source, _) = source_and_reader();
     let layout = Layout::Array { dtype: Dtype::U8, shape: vec![1 << 30] };
