@@ -3,9 +3,12 @@
 from __future__ import annotations
 
 import os
+from bisect import bisect_left
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, cast
+from math import prod
+from types import EllipsisType
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, TypeAlias, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -26,6 +29,7 @@ if TYPE_CHECKING:
     from stencil.values import Value
 
 _DTYPES = ("bool", "uint8", "int32", "uint32", "int64", "uint64", "float32", "float64")
+_Index: TypeAlias = int | slice | EllipsisType
 
 
 class Use(NamedTuple):
@@ -159,26 +163,58 @@ class TiledField(Field):
 
         Land, and tiles that are not in the job, hold `land`: by default NaN, or 0 for integers.
         """
-        land = input.no_data(self.dtype) if land is None else land
-        whole = np.full(self.shape, land, self.dtype)
-        stalls.note(self._job._native, stalls.AS_A_FETCH)
-        pieces = self._job._native.fetch(self._handle, self.grid.partitions)
-        for partition, data in pieces:
-            tile = whole[self.index(partition)]
-            tile[...] = np.frombuffer(data, self.dtype).reshape(tile.shape)
-        if "faces" in self._layout.kinds:
-            self._check_shared_faces(whole, pieces)
-        if self.grid._land is not None:
-            np.putmask(whole, self._layout.land(self.grid._land), land)
-        return whole
+        return self._fetch([range(length) for length in self.shape], land)
 
-    def _check_shared_faces(self, whole: Array, pieces: list[tuple[int, bytes]]) -> None:
+    def __getitem__(self, key: _Index | tuple[_Index, ...]) -> Any:
+        """Waits for it, and returns `fetch()[key]`. Only those items leave the workers."""
+        keys = list(key) if isinstance(key, tuple) else [key]
+        if not all(map(_is_basic_index, keys)):
+            raise BadInput(f"`{self.name}` takes integers, slices and `...`; fetch() it for others")
+        # NumPy checks their number and their bounds.
+        np.broadcast_to(0, self.shape)[key]
+        at = keys.index(...) if ... in keys else len(keys)
+        keys[at : at + 1] = [slice(None)] * (len(self.shape) - len(keys) + (... in keys))
+        wanted, order = [], []
+        for length, index in zip(self.shape, cast("list[int | slice]", keys), strict=True):
+            items = range(length)[index]
+            items = items if isinstance(items, range) else range(items, items + 1)
+            direction = 1 if items.step > 0 else -1
+            wanted.append(items[::direction])
+            order.append(slice(None, None, direction) if isinstance(index, slice) else 0)
+        return self._fetch(wanted, None)[tuple(order)]
+
+    # Python would otherwise iterate over it with a fetch for each row.
+    __iter__ = None
+
+    def _fetch(self, wanted: Sequence[range], land: float | None) -> Array:
+        """The items with these ascending indices on each axis."""
+        land = input.no_data(self.dtype) if land is None else land
+        shape, grid = [len(items) for items in wanted], self.grid
+        has_gaps = len(grid.partitions) < prod(grid.tiles)
+        whole = np.full(shape, land, self.dtype) if has_gaps else np.empty(shape, self.dtype)
+        parts = {}
+        for partition in grid.partitions:
+            spans = zip(wanted, self.index(partition), strict=True)
+            box = (slice(bisect_left(it, s.start), bisect_left(it, s.stop)) for it, s in spans)
+            if (part := whole[tuple(box)]).size:
+                parts[partition] = part
+        indices = [
+            (it.start, it.stop, it.step) for it in wanted if 0 < whole.size < prod(self.shape)
+        ]
+        stalls.note(self._job._native, stalls.AS_A_FETCH)
+        pieces = self._job._native.fetch(self._handle, [*parts], indices)
         for partition, data in pieces:
-            if whole[self.index(partition)].tobytes() != data:
+            parts[partition][...] = np.frombuffer(data, self.dtype).reshape(parts[partition].shape)
+        for partition, data in pieces if "faces" in self._layout.kinds else ():
+            if parts[partition].tobytes() != data:
                 raise BadInput(
                     f"tile {partition} and the next hold different values of `{self.name}` on the "
                     "faces between them; a kernel must compute all of its tile's faces"
                 )
+        if grid._land is not None and whole.size:
+            index = tuple(slice(it.start, it.stop, it.step) for it in wanted)
+            np.putmask(whole, self._layout.land(grid._land)[index], land)
+        return whole
 
     def read(
         self,
@@ -273,7 +309,7 @@ class LocalField(Field):
         wanted = None if partitions is None else sorted(set(partitions))
         shape = (-1,) if self.shape is None else self.shape
         stalls.note(self._job._native, stalls.AS_A_FETCH)
-        pieces = self._job._native.fetch(self._handle, wanted)
+        pieces = self._job._native.fetch(self._handle, wanted, [])
         return {at: np.frombuffer(data, self.dtype).reshape(shape).copy() for at, data in pieces}
 
 
@@ -294,6 +330,10 @@ class Messages(Field):
             raise BadInput(f"send `{self.name}` with write(), or receive it with halo()")
         else:
             super()._bind(launch, use)
+
+
+def _is_basic_index(key: object) -> bool:
+    return isinstance(key, int | np.integer | slice | EllipsisType) and not isinstance(key, bool)
 
 
 def items(tile: Array) -> Array:

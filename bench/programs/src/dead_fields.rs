@@ -18,7 +18,7 @@ pub fn dead_fields(calls: &[Call]) -> BTreeSet<(Iteration, FieldId)> {
     let mut dead = BTreeSet::new();
     for call in calls.iter().rev() {
         iteration -= u64::from(ends(call));
-        fetched.extend(if let Call::Fetch(field, ..) = call { Some(*field) } else { None });
+        fetched.extend(if let Call::Fetch(it, _) = call { Some(it.field) } else { None });
         for (launch, is_skippable) in launches(call).into_iter().rev() {
             // A launch that overwrites a subset reads nothing, and leaves the rest as it was.
             // One that a break skips leaves everything.

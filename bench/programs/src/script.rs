@@ -14,7 +14,7 @@ pub enum Call {
     /// Waits for a value, which must be this.
     Read(ValueId, Scalar),
     /// Waits for room, and fetches a field, which must be this.
-    Fetch(FieldId, Option<Vec<PartitionId>>, Pieces),
+    Fetch(Selection, Pieces),
     /// Waits until everything is committed; after `Finish`, until the job has ended.
     Wait,
 }
@@ -54,9 +54,9 @@ impl Backend for Recorder {
         self.reference.read(value).inspect(|&scalar| self.note(Call::Read(value, scalar)))
     }
 
-    fn fetch(&mut self, field: FieldId, partitions: Option<Vec<PartitionId>>) -> Result<Pieces> {
-        let pieces = self.reference.fetch(field, partitions.clone())?;
-        self.note(Call::Fetch(field, partitions, pieces.clone()));
+    fn fetch(&mut self, selection: Selection) -> Result<Pieces> {
+        let pieces = self.reference.fetch(selection.clone())?;
+        self.note(Call::Fetch(selection, pieces.clone()));
         Ok(pieces)
     }
 

@@ -18,7 +18,7 @@ fn features(call: &Call) -> Vec<&'static str> {
         Op::Record(_) => "history",
     };
     let Call::Issue(statement) = call else {
-        return vec![if matches!(call, Call::Fetch(_, Some(_), _)) {
+        return vec![if matches!(call, Call::Fetch(it, _) if it.partitions.is_some()) {
             "partial fetch"
         } else {
             "wait"

@@ -55,11 +55,7 @@ pub(crate) fn cpus() -> Vec<usize> {
 
 /// How much state each of this many workers can hold.
 pub(crate) fn state_bytes_each(workers: u32) -> u64 {
-    let system = rustix::system::sysinfo();
-    let installed = system.totalram * u64::from(system.mem_unit);
-    let memory =
-        stencil_forensics::cgroup::memory_limit().map_or(installed, |limit| limit.min(installed));
-    memory / 100 * STATE_PERCENT / u64::from(workers.max(1))
+    stencil_forensics::cgroup::memory_limit() / 100 * STATE_PERCENT / u64::from(workers.max(1))
 }
 
 /// Raises the limit on open files, and checks that it allows `needed`.

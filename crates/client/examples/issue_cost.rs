@@ -37,7 +37,7 @@ impl Backend for Instantly {
         Ok(Scalar::default())
     }
 
-    fn fetch(&mut self, _: FieldId, _: Option<Vec<PartitionId>>) -> Result<Pieces> {
+    fn fetch(&mut self, _: Selection) -> Result<Pieces> {
         Ok(Pieces::new())
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use stencil_model::{FieldId, PartitionId, Pieces, Scalar, Statement, ValueId};
+use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_protocol::JobId;
 use stencil_protocol::client::Past;
 use stencil_protocol::client::Resources;
@@ -26,8 +26,8 @@ pub trait Backend: Send {
     /// Waits for a value of a block that has been issued.
     fn read(&mut self, value: ValueId) -> Result<Scalar>;
 
-    /// Waits for `field` as the statements so far leave it, in `partitions` (ascending) or in all.
-    fn fetch(&mut self, field: FieldId, partitions: Option<Vec<PartitionId>>) -> Result<Pieces>;
+    /// Waits for the selected items, as the statements so far leave them.
+    fn fetch(&mut self, selection: Selection) -> Result<Pieces>;
 
     /// Waits until every statement is committed, and after `Finish` until the job has ended.
     fn wait(&mut self) -> Result<()>;

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use stencil_model::{Failure, ModelError, PartitionId};
-use stencil_protocol::client::{PIECE_BYTES_MAX, Refusal, RetryKey};
+use stencil_model::{Failure, ModelError};
+use stencil_protocol::client::{Refusal, RetryKey};
 
 /// The result of any call in this crate.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -136,10 +136,6 @@ pub enum Misuse {
         crate::STATEMENT_BYTES_MAX
     )]
     TooLarge { what: String, bytes: u64 },
-    #[error(
-        "`{field}` in partition {partition} takes {bytes} bytes, and at most {PIECE_BYTES_MAX} can be fetched; use more partitions, or write it to a file"
-    )]
-    TooLargeToFetch { field: String, partition: PartitionId, bytes: usize },
     #[error("a job has one resumable loop; declare the state of its longest loop only")]
     SecondResumableLoop,
     #[error("a restart point belongs in a resumable loop; begin one first")]

@@ -77,9 +77,9 @@ impl Backend for ReferenceBackend {
         Ok(self.reference.values()[value.index()])
     }
 
-    fn fetch(&mut self, field: FieldId, partitions: Option<Vec<PartitionId>>) -> Result<Pieces> {
+    fn fetch(&mut self, selection: Selection) -> Result<Pieces> {
         self.wait()?;
-        Ok(self.reference.fetch(field, partitions.as_deref())?)
+        Ok(self.reference.fetch(&selection)?)
     }
 
     fn wait(&mut self) -> Result<()> {

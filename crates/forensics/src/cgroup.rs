@@ -5,9 +5,12 @@ use std::path::{Path, PathBuf};
 
 const MOUNT: &str = "/sys/fs/cgroup";
 
-/// The tightest limit on this process's memory, in bytes, if it has one.
-pub fn memory_limit() -> Option<u64> {
-    tightest_limit(own_files(&["memory.max", "memory.high", "memory.limit_in_bytes"]))
+/// The memory that this process may use, in bytes: the machine's, or the tightest limit of its groups.
+pub fn memory_limit() -> u64 {
+    let system = rustix::system::sysinfo();
+    let installed = system.totalram * u64::from(system.mem_unit);
+    let limit = tightest_limit(own_files(&["memory.max", "memory.high", "memory.limit_in_bytes"]));
+    limit.map_or(installed, |limit| limit.min(installed))
 }
 
 /// The files with these names in this process's group and its ancestors, nearest first. Many do

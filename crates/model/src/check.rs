@@ -31,6 +31,7 @@ impl Structure {
                     point.args.len() == point.handles.len() && point.args.iter().all(is_made);
                 require(holds, || ModelError::Malformed("a restart point names unknown values"))
             }
+            Statement::Fetched(Answer::Withheld { selection, .. }) => self.check_fetch(selection),
             Statement::Fetched(_) | Statement::Import { .. } | Statement::Finish => Ok(()),
         }
     }
@@ -43,6 +44,17 @@ impl Structure {
     /// Checks that `partition` is in the job.
     pub fn check_partition(&self, partition: PartitionId) -> Checked {
         require(self.partitions().contains(&partition), || ModelError::UnknownPartition(partition))
+    }
+
+    /// Checks what a fetch asks for.
+    pub fn check_fetch(&self, Selection { field, partitions, indices }: &Selection) -> Checked {
+        self.check_field(*field)?;
+        let partitions = partitions.as_deref().unwrap_or_default();
+        let sorted = partitions.is_sorted_by(|a, b| a < b);
+        require(sorted, || ModelError::Malformed("partitions are not in ascending order"))?;
+        let has_steps = indices.iter().all(|it| it.step > 0);
+        require(has_steps, || ModelError::Malformed("indices have a step of zero"))?;
+        partitions.iter().try_for_each(|&partition| self.check_partition(partition))
     }
 
     /// Checks a change before it is applied.

@@ -28,6 +28,7 @@ mod statement;
 mod structure;
 mod tile;
 mod tiled;
+mod transfer;
 
 pub use buffer::{Buffer, SharedMemory};
 pub use coast::Coast;
@@ -49,3 +50,4 @@ pub use statement::*;
 pub use structure::{Change, CostHint, Edge, Edit, Structure};
 pub use tile::{Rectangle, Tile};
 pub use tiled::{Axis, Orientation, Tiled};
+pub use transfer::{Indices, Pieces, Selection, Slice};

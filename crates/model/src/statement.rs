@@ -4,12 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Arithmetic, Change, Channel, FieldId, Iteration, KernelId, PartitionId, Reduce, Register,
-    Scalar, SetId, ValueId,
+    Arithmetic, Change, Channel, FieldId, Iteration, KernelId, Pieces, Reduce, Register, Scalar,
+    Selection, SetId, ValueId,
 };
-
-/// One field's value in some partitions, in ascending order. Tiles come without their margins.
-pub type Pieces = Vec<(PartitionId, Bytes)>;
 
 /// One entry in a job's stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,9 +17,8 @@ pub enum Statement {
     Upload(FieldId, Pieces),
     /// Runs launches.
     Block(Block),
-    /// Records part of what the driver fetched here, for a driver that is run again. It changes
-    /// nothing.
-    Fetched(AnswerChunk),
+    /// Records what the driver fetched here, for a driver that is run again. It changes nothing.
+    Fetched(Answer),
     /// Ends the job.
     Finish,
     /// Records the driver's own variables, so that a driver that is run again can begin here. It
@@ -37,15 +33,20 @@ pub enum Statement {
     },
 }
 
-/// A consecutive part of the encoded answer to one fetch.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AnswerChunk {
-    /// Whether it begins an answer. An earlier answer that lacks its last chunk is then void.
-    pub is_first: bool,
-    /// Whether it ends the answer.
-    pub is_last: bool,
-    /// Its part of the encoding.
-    pub bytes: Bytes,
+/// The answer to one fetch, encoded as entries of the job's record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The entries themselves.
+    Included(Bytes),
+    /// They are too large for the log, so the driver sends them to the stores in the background.
+    Withheld {
+        /// What was fetched.
+        selection: Selection,
+        /// The size of the entries.
+        bytes: u64,
+        /// Their hash, with which the answer is compared if it must be fetched again.
+        digest: u64,
+    },
 }
 
 /// A driver's own variables, as they are between two blocks.

@@ -9,7 +9,7 @@
 
 use bytes::{Buf, Bytes};
 use stencil_model::{
-    AnswerChunk, Arg, Change, FieldId, Fingerprint, PartitionId, Pieces, Scalar, Statement,
+    Arg, Change, FieldId, Fingerprint, PartitionId, Pieces, Scalar, Selection, Slice, Statement,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,6 +21,8 @@ pub const DIVERGED: &str = "this driver diverged from its job's record";
 
 const HEADER_BYTES: usize = 13;
 const SCALAR_BYTES: usize = 9;
+/// Keeps the entries of an answer far below the 4 GiB that their headers can describe.
+const PARTS_PER_ENTRY: usize = 64;
 
 /// What sort of statement an entry stands for. The numbers are its tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +31,8 @@ pub enum Kind {
     /// The declaration of a field or a topology. The word is its digest.
     Declaration = b'D',
     /// The declaration of code, a kernel or a subset, which drivers make when they first need it. It is
-    /// never compared: the fingerprints of the blocks that use it stand for it.
+    /// never compared: the fingerprints of the blocks that use it stand for it. Since drivers
+    /// pass over such entries, they also serve as [`padding`].
     OnDemand = b'K',
     /// A change of partitions or edges. The word is its digest.
     Edit = b'E',
@@ -39,7 +42,8 @@ pub enum Kind {
     Block = b'B',
     /// The same for a block that ends an iteration.
     Iteration = b'I',
-    /// A chunk of a fetch's answer. Bit 0 of the word marks the first, and bit 1 the last.
+    /// A chunk of a fetch's answer. Bit 0 of the word marks the first, and bit 1 the last. The other
+    /// bits are the [digest](indices_digest) of the fetch's indices.
     Answer = b'A',
     /// A restart point. The bytes are its scalars.
     RestartPoint = b'R',
@@ -101,13 +105,11 @@ pub struct Entry {
 pub struct Unreadable;
 
 impl Entry {
-    /// The entry of a statement whose args are all literals, and which made these values.
+    /// The entry of a statement whose args are all literals, and which made these values. A fetch
+    /// has [several](answer_parts) instead.
     pub fn new(statement: &Statement, values: impl Iterator<Item = Scalar>) -> Self {
         let literal = |arg: &Arg| if let Arg::Literal(it) = *arg { it } else { Scalar::default() };
         let (word, bytes) = match statement {
-            Statement::Fetched(AnswerChunk { is_first, is_last, bytes }) => {
-                (u64::from(*is_first) | u64::from(*is_last) << 1, bytes.clone())
-            }
             Statement::RestartPoint(point) => (0, encode_scalars(point.args.iter().map(literal))),
             _ => (Self::word_of(statement), encode_scalars(values)),
         };
@@ -127,11 +129,10 @@ impl Entry {
         }
     }
 
-    /// How many bytes this statement's entry will take.
+    /// How many bytes the entry of this statement will take, if it is no fetch.
     pub fn len_for(statement: &Statement) -> u64 {
         let bytes = match statement {
             Statement::Block(block) => block.body.registers as usize * SCALAR_BYTES,
-            Statement::Fetched(chunk) => chunk.bytes.len(),
             Statement::RestartPoint(point) => point.args.len() * SCALAR_BYTES,
             _ => 0,
         };
@@ -140,10 +141,7 @@ impl Entry {
 
     /// What comes before its bytes in the record.
     pub fn header(&self) -> [u8; HEADER_BYTES] {
-        let mut header = [self.kind as u8; HEADER_BYTES];
-        header[1..9].copy_from_slice(&self.word.to_le_bytes());
-        header[9..].copy_from_slice(&(self.bytes.len() as u32).to_le_bytes());
-        header
+        header(self.kind, self.word, self.bytes.len())
     }
 
     /// Takes the first entry off `buffer`, or leaves the buffer alone if the entry is not whole yet.
@@ -195,21 +193,53 @@ pub fn decode_scalars(bytes: &[u8]) -> impl ExactSizeIterator<Item = Scalar> {
     })
 }
 
-/// The answer to a fetch: the field (4 bytes), and then for each piece its partition (4), its length
-/// (4) and its bytes.
-pub fn encode_answer(field: FieldId, pieces: &Pieces) -> Bytes {
-    let len = 4 + pieces.iter().map(|(_, piece)| 8 + piece.len()).sum::<usize>();
-    let mut bytes = Vec::with_capacity(len);
-    bytes.extend(field.0.to_le_bytes());
-    for (partition, piece) in pieces {
-        bytes.extend(partition.0.to_le_bytes());
-        bytes.extend((piece.len() as u32).to_le_bytes());
-        bytes.extend_from_slice(piece);
-    }
-    bytes.into()
+fn header(kind: Kind, word: u64, len: usize) -> [u8; HEADER_BYTES] {
+    let mut header = [kind as u8; HEADER_BYTES];
+    header[1..9].copy_from_slice(&word.to_le_bytes());
+    header[9..].copy_from_slice(&(len as u32).to_le_bytes());
+    header
 }
 
-/// The reverse of [`encode_answer`].
+/// An entry that fills the record from `offset` to the end of a page.
+pub fn padding(offset: u64, page_bytes: u64) -> Bytes {
+    let len = (padded_end(offset, page_bytes) - offset) as usize - HEADER_BYTES;
+    [&header(Kind::OnDemand, 0, len)[..], &vec![0; len]].concat().into()
+}
+
+/// Where the [`padding`] from `offset` ends.
+pub fn padded_end(offset: u64, page_bytes: u64) -> u64 {
+    (offset + HEADER_BYTES as u64).next_multiple_of(page_bytes)
+}
+
+/// Tells fetches of different items apart. It is zero for whole pieces, and its two lowest bits are.
+pub fn indices_digest(Selection { indices, .. }: &Selection) -> u64 {
+    let encoded = postcard::to_stdvec(indices).expect("indices can be encoded");
+    if indices.is_empty() { 0 } else { xxh3_64(&encoded) << 2 }
+}
+
+/// The entries that record a fetch, in parts that share the memory of `pieces`.
+///
+/// The bytes of the entries, joined, are the *answer*: the field (4 bytes), and then for each slice
+/// its partition (4), its length (4) and its bytes.
+pub fn answer_parts(selection: &Selection, pieces: &Pieces) -> Vec<Bytes> {
+    let numbers =
+        |numbers: &[u32]| Bytes::from_iter(numbers.iter().flat_map(|it| it.to_le_bytes()));
+    let mut answer = vec![numbers(&[selection.field.0])];
+    for Slice { partition, bytes, .. } in pieces.iter().cloned().flat_map(Slice::split) {
+        answer.extend([numbers(&[partition.0, bytes.len() as u32]), bytes]);
+    }
+    let (last, digest) = ((answer.len() - 1) / PARTS_PER_ENTRY, indices_digest(selection));
+    let mut parts = Vec::new();
+    for (index, chunk) in answer.chunks(PARTS_PER_ENTRY).enumerate() {
+        let word = u64::from(index == 0) | u64::from(index == last) << 1 | digest;
+        let len = chunk.iter().map(Bytes::len).sum();
+        parts.push(Bytes::copy_from_slice(&header(Kind::Answer, word, len)));
+        parts.extend_from_slice(chunk);
+    }
+    parts
+}
+
+/// Reads an [answer](answer_parts).
 pub fn decode_answer(mut bytes: Bytes) -> Result<(FieldId, Pieces), Unreadable> {
     let number = |bytes: &mut Bytes| bytes.try_get_u32_le().map_err(|_| Unreadable);
     let (field, mut pieces) = (FieldId(number(&mut bytes)?), Pieces::new());
@@ -220,5 +250,5 @@ pub fn decode_answer(mut bytes: Bytes) -> Result<(FieldId, Pieces), Unreadable> 
         }
         pieces.push((partition, bytes.split_to(len)));
     }
-    Ok((field, pieces))
+    Ok((field, Slice::join(pieces)))
 }

@@ -109,7 +109,9 @@ type Fields<'py> = Vec<(String, Vec<(u32, Bound<'py, PyBytes>)>)>;
 
 fn pieces<'py>(py: Python<'py>, job: &Reference, fields: &[FieldId]) -> Fields<'py> {
     let named = |&field: &FieldId| {
-        let pieces = job.fetch(field, None).expect("its statement was checked");
+        let pieces = job
+            .fetch(&stencil_model::Selection::whole(field, None))
+            .expect("its statement was checked");
         let pieces = pieces.iter().map(|(id, piece)| (id.0, PyBytes::new(py, piece)));
         (job.structure().schema().field(field).name.clone(), pieces.collect())
     };

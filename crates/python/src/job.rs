@@ -10,8 +10,8 @@ use pyo3::types::PyBytes;
 use stencil_client::{self as client, KernelRef, Monitor, bar};
 use stencil_kernels::Loader;
 use stencil_model::{
-    Axis, CHECKSUM_KERNEL, CodeHash, Edit, Fold, Grid, Iteration, KernelSource, KernelSpec, Land,
-    Layout, Orientation, PartitionId, Reduce, Registry, Tiled,
+    Axis, CHECKSUM_KERNEL, CodeHash, Edit, Fold, Grid, Indices, Iteration, KernelSource,
+    KernelSpec, Land, Layout, Orientation, PartitionId, Reduce, Registry, Tiled,
 };
 
 use crate::convert::*;
@@ -428,14 +428,15 @@ impl Job {
         py: Python<'py>,
         field: Field,
         some: Option<Vec<u32>>,
+        indices: Vec<(usize, usize, usize)>,
     ) -> PyResult<Pieces<'py>> {
         let (first, last) =
             some.iter().flatten().fold((u32::MAX, 0), |(a, b), &id| (a.min(id), b.max(id)));
         self.checksum(py, field, some.as_ref().map(|_| (first, last)))?;
-        let pieces = self.call(py, |job| match some {
-            Some(some) => job.fetch_from(field.0, &partitions(some)),
-            None => job.fetch(field.0),
-        })?;
+        let indices =
+            indices.into_iter().map(|(start, end, step)| Indices { range: start..end, step });
+        let pieces =
+            self.call(py, |job| job.fetch_items(field.0, some.map(partitions), indices.collect()))?;
         Ok(pieces.into_iter().map(|(id, piece)| (id.0, PyBytes::new(py, &piece))).collect())
     }
 

@@ -71,20 +71,15 @@ impl Reference {
         &self.structure
     }
 
-    /// `field` as it is now, in `partitions` or else in all.
-    pub fn fetch(
-        &self,
-        field: FieldId,
-        partitions: Option<&[PartitionId]>,
-    ) -> Result<Pieces, ModelError> {
-        self.structure.check_field(field)?;
+    /// The selected items as they are now.
+    pub fn fetch(&self, selection: &Selection) -> Result<Pieces, ModelError> {
+        self.structure.check_fetch(selection)?;
         let all = || self.partitions.keys().copied().collect();
         let piece = |id| {
-            self.structure.check_partition(id)?;
-            let stored = &self.partitions[&id].fields[field.index()];
-            Ok((id, self.structure.schema().piece(field, id, stored)))
+            let stored = &self.partitions[&id].fields[selection.field.index()];
+            (id, selection.read(self.structure.schema(), id, stored))
         };
-        partitions.map_or_else(all, <[_]>::to_vec).into_iter().map(piece).collect()
+        Ok(selection.partitions.clone().unwrap_or_else(all).into_iter().map(piece).collect())
     }
 
     /// Every value made so far, by [`ValueId`].

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::MutexGuard;
-use stencil_model::{FieldId, PartitionId, Pieces, Scalar, Statement, ValueId};
+use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_net::Connection;
 use stencil_protocol::JobId;
 use stencil_protocol::client::{Opened, Outcome, Past, Refusal, Request};
@@ -39,6 +39,7 @@ impl Remote {
     pub fn start(cluster: &Cluster, open: Request, opened: Opened, connection: Connection) -> Self {
         let Request::Open(_, spec) = &open else { unreachable!("only Open opens a job") };
         let (name, link) = (spec.name.clone(), Arc::new(Link::default()));
+        link.session.lock().set_memory_limit(stencil_forensics::cgroup::memory_limit());
         link.session.lock().on_opened(opened.past);
         let run = link.clone().run(
             cluster.controllers.clone(),
@@ -119,9 +120,9 @@ impl Backend for Remote {
         self.wait_for(|session| session.await_value(value))
     }
 
-    fn fetch(&mut self, field: FieldId, partitions: Option<Vec<PartitionId>>) -> Result<Pieces> {
+    fn fetch(&mut self, selection: Selection) -> Result<Pieces> {
         self.wait_for(|session| session.has_room().then_some(()))?;
-        self.link.session.lock().fetch(field, partitions);
+        self.link.session.lock().fetch(selection);
         self.wait_for(Session::fetched)
     }
 

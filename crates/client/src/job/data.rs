@@ -1,11 +1,12 @@
 //! The calls that move data between the driver and the workers.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use stencil_model::{FieldId, ModelError, PartitionId, Pieces, Statement};
-use stencil_protocol::client::PIECE_BYTES_MAX;
+use stencil_model::{Indices, ModelError, PartitionId, Pieces, Selection, Statement};
 
 use super::check_size;
-use crate::{Error, FieldRef, Job, Misuse, Result};
+use crate::{Error, FieldRef, Job, Result};
 
 /// An upload is split into statements of about this size, so that the log never stalls on one.
 const UPLOAD_BYTES: usize = 1 << 20;
@@ -55,45 +56,38 @@ impl Job {
 
     /// Waits for `field` in every partition, in ascending order. Tiles come without their margins.
     pub fn fetch(&mut self, field: FieldRef) -> Result<Pieces> {
-        self.fetch_some(field, None)
+        self.fetch_items(field, None, Vec::new())
     }
 
     /// Like [`Job::fetch`], for some partitions.
     pub fn fetch_from(&mut self, field: FieldRef, partitions: &[PartitionId]) -> Result<Pieces> {
-        partitions.iter().try_for_each(|&id| self.structure.check_partition(id))?;
-        let mut partitions = partitions.to_vec();
-        partitions.sort();
-        partitions.dedup();
-        self.fetch_some(field, Some(partitions))
+        self.fetch_items(field, Some(partitions.to_vec()), Vec::new())
     }
 
-    fn fetch_some(&mut self, field: FieldRef, some: Option<Vec<PartitionId>>) -> Result<Pieces> {
+    /// Like [`Job::fetch_from`], for only those items of each tile that have these global indices.
+    pub fn fetch_items(
+        &mut self,
+        field: FieldRef,
+        partitions: Option<Vec<PartitionId>>,
+        indices: Vec<Indices>,
+    ) -> Result<Pieces> {
         let field = field.id_in(self.owner)?;
+        let partitions = partitions.map(|some| Vec::from_iter(BTreeSet::from_iter(some)));
+        let selection = Selection { field, partitions, indices };
+        self.structure.check_fetch(&selection)?;
         self.scratch.check_read(self.structure.schema(), field, None)?;
         let all = || self.structure.partitions().iter().copied().collect();
-        let wanted = some.clone().unwrap_or_else(all);
-        wanted.iter().try_for_each(|&partition| self.check_fetch(field, partition))?;
+        let wanted = selection.partitions.clone().unwrap_or_else(all);
         self.cut("fetch")?;
         if wanted.is_empty() {
             return Ok(Pieces::new());
         }
         self.make_room()?;
         self.check_recorded_fetch(field)?;
-        let pieces = self.backend()?.fetch(field, some)?;
+        let pieces = self.backend()?.fetch(selection)?;
         if !pieces.iter().map(|(id, _)| id).eq(&wanted) {
             return Err(Error::Protocol("a fetch returned other partitions than it named".into()));
         }
         Ok(pieces)
-    }
-
-    fn check_fetch(&self, field: FieldId, partition: PartitionId) -> Result<(), Misuse> {
-        let schema = self.structure.schema();
-        match schema.piece_bytes(field, partition) {
-            Some(bytes) if bytes > PIECE_BYTES_MAX => {
-                let field = schema.field(field).name.clone();
-                Err(Misuse::TooLargeToFetch { field, partition, bytes })
-            }
-            _ => Ok(()),
-        }
     }
 }

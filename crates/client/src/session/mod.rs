@@ -7,11 +7,17 @@ mod stream;
 #[cfg(test)]
 mod tests;
 mod values;
+mod withheld;
 
 use std::sync::Arc;
 
-use stencil_model::{FieldId, Iteration, PartitionId, Pieces, Scalar, Statement, ValueId};
-use stencil_protocol::client::{FromDriver, Outcome, Past, Progress, Refusal, Resources, ToDriver};
+use stencil_model::{
+    Answer, Iteration, Pieces, Scalar, Selection, Slice, Statement, StatementId, ValueId,
+};
+use stencil_protocol::client::{
+    Fetch, FromDriver, Outcome, Past, Progress, Refusal, Resources, ToDriver,
+};
+use stencil_protocol::record::answer_parts;
 use stencil_protocol::status::Traffic;
 
 use self::fetch::Fetcher;
@@ -20,6 +26,13 @@ use self::replay::{Replay, Stop};
 pub use self::stream::RUN_AHEAD_BYTES_MAX;
 use self::stream::Stream;
 use self::values::Values;
+use self::withheld::WithheldPages;
+
+/// Answers that wait to be stored may take one part in this many of the driver's memory.
+const WITHHELD_MEMORY_PARTS: u64 = 5;
+
+const OTHER_ANSWER: &str = "a fetch that was repeated for a new driver gave another answer, so a \
+    kernel that writes its field is not deterministic";
 
 /// Why a session is over.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,7 +53,16 @@ pub enum End {
 #[derive(Debug, Default)]
 pub struct Session {
     stream: Stream,
-    fetcher: Fetcher,
+    /// The fetch that is under way.
+    fetcher: Option<Fetcher>,
+    /// The answer to the driver's last fetch, until the driver takes it.
+    answer: Option<Pieces>,
+    /// The same, until another statement follows. So a job's final results never enter the record.
+    unrecorded: Option<(Selection, Pieces)>,
+    withheld: WithheldPages,
+    memory_limit: Option<u64>,
+    /// Whether the leader wants no more statements for now.
+    is_leader_full: bool,
     values: Values,
     record: RecordCopy,
     /// The page of the record that the leader has asked for.
@@ -75,17 +97,25 @@ struct Sent {
 }
 
 impl Session {
+    /// Says how much memory the driver may use.
+    pub fn set_memory_limit(&mut self, bytes: u64) {
+        self.memory_limit = Some(bytes);
+    }
+
     /// A connection has opened the job. Only the first one's `past` counts.
     pub fn on_opened(&mut self, past: Arc<Past>) {
         if self.past.is_none() {
             (self.stream, self.next_value) = (Stream::starting_at(past.logged), past.end.value);
             self.record = RecordCopy::new(&past);
+            self.withheld = WithheldPages::new(past.record_page_bytes, &past.withheld);
+            self.fetch_next_lost();
             (self.replay, self.past) = (Replay::new(&past), Some(past));
         }
         self.replay.iter_mut().for_each(Replay::restart);
         self.sent = Some(Sent::default());
         self.stream.rewind();
-        self.fetcher.restart();
+        self.withheld.rewind();
+        self.fetcher.iter_mut().for_each(Fetcher::restart);
     }
 
     /// The connection is gone.
@@ -98,9 +128,7 @@ impl Session {
         match message {
             ToDriver::Notice(notice) => return Some(notice),
             ToDriver::Progress(progress) => self.on_progress(progress),
-            ToDriver::Fetched { after: at, pieces, is_last } => {
-                self.fetcher.on_part(at, pieces, is_last)
-            }
+            ToDriver::Fetched { after, slices, is_last } => self.on_part(after, slices, is_last),
             ToDriver::Traffic(traffic) => (self.is_counting, self.traffic) = (false, Some(traffic)),
             ToDriver::Resources(resources) => self.resources = Some(resources),
             ToDriver::Refused(refusal) => self.close(End::Refused(refusal)),
@@ -110,7 +138,8 @@ impl Session {
                 self.replaying(|replay, _| replay.on_bytes(offset, &bytes));
             }
             ToDriver::Ended(Outcome::Finished) if self.replay.is_some() => {
-                self.has_job_finished = true
+                self.has_job_finished = true;
+                self.on_pages_stored(u64::MAX);
             }
             ToDriver::Ended(outcome) => self.close(End::Job(outcome)),
         }
@@ -152,13 +181,19 @@ impl Session {
         if self.is_counting && first_time(&mut sent.count) {
             return Some(FromDriver::AskTraffic);
         }
-        if self.stream.unsent() == 0 { self.fetcher.poll() } else { None }
+        let fetcher = self.fetcher.as_mut().filter(|_| self.stream.unsent() == 0);
+        fetcher.and_then(Fetcher::poll).or_else(|| {
+            let (number, bytes) = self.withheld.take_due()?;
+            self.record.add_page_end(number, &bytes);
+            Some(FromDriver::Page { number, bytes })
+        })
     }
 
     /// Whether the leader should hear at once that parts of a fetch or of the record have come,
-    /// or has asked for a page.
+    /// or has asked for a page or has room for one.
     pub fn owes_receipt(&self) -> bool {
-        self.fetcher.owes_receipt()
+        self.fetcher.as_ref().is_some_and(Fetcher::has_news)
+            || self.withheld.due().is_some()
             || self.wanted_page.is_some()
             || self.replay.as_ref().is_some_and(Replay::wants_bytes)
     }
@@ -170,8 +205,13 @@ impl Session {
 
     /// Whether the driver may issue this many small statements.
     pub fn has_room_for(&self, statements: u64) -> bool {
+        let allowed = self.memory_limit.unwrap_or(u64::MAX) / WITHHELD_MEMORY_PARTS;
+        // The leader pauses its storing at each new answer, so a driver that has to wait waits for a while.
+        let withheld_max = if statements > 1 { allowed - allowed / 16 } else { allowed };
         self.stream.has_room_for(statements)
-            && !self.fetcher.is_waiting()
+            && self.fetcher.is_none()
+            && !self.is_leader_full
+            && self.withheld.bytes() < withheld_max
             && self.replay.as_ref().is_none_or(Replay::is_ready)
     }
 
@@ -187,19 +227,19 @@ impl Session {
         self.stream.push(statement);
     }
 
-    /// Asks for `field` as the statements so far leave it. [`Self::fetched`] will have the answer.
-    pub fn fetch(&mut self, field: FieldId, partitions: Option<Vec<PartitionId>>) {
+    /// Asks for items as the statements so far leave them. [`Self::fetched`] will have the answer.
+    pub fn fetch(&mut self, selection: Selection) {
         if self.replay.is_some() {
-            let answer = self.replaying(|replay, _| replay.fetch(field, partitions.as_deref()));
-            return answer.into_iter().for_each(|answer| self.fetcher.set_answer(answer));
+            return self.answer = self.replaying(|replay, _| replay.fetch(&selection));
         }
         self.record_fetch();
-        self.fetcher.ask(self.stream.issued(), field, partitions);
+        self.answer = None;
+        self.fetcher = Some(Fetcher::new(Fetch { after: self.stream.issued(), selection }));
     }
 
     /// Takes the answer to the last fetch, once it is whole.
     pub fn fetched(&mut self) -> Option<Pieces> {
-        self.fetcher.take_answer()
+        self.answer.take()
     }
 
     /// Asks for the leader's counts. [`Self::traffic`] will have them.
@@ -313,8 +353,50 @@ impl Session {
         self.end.as_ref()
     }
 
+    fn on_part(&mut self, after: StatementId, slices: Vec<Slice>, is_last: bool) {
+        let Some(fetcher) = self.fetcher.as_mut().filter(|it| it.after() == after) else { return };
+        fetcher.on_part(slices);
+        let Some((fetch, pieces)) = self.fetcher.take_if(|_| is_last).map(Fetcher::finish) else {
+            return;
+        };
+        if self.withheld.next_lost().is_none() {
+            self.unrecorded = Some((fetch.selection, pieces.clone()));
+            self.answer = Some(pieces);
+        } else if self.withheld.on_fetched_again(&pieces) {
+            self.fetch_next_lost();
+        } else {
+            self.fail(OTHER_ANSWER.into());
+        }
+    }
+
+    /// The driver has no room until every lost answer has come, so it has no fetch of its own.
+    fn fetch_next_lost(&mut self) {
+        self.fetcher = self.withheld.next_lost().map(|lost| Fetcher::new(lost.fetch.clone()));
+    }
+
+    /// The last pages that an earlier driver sent may be stored after this one has opened the job.
+    fn on_pages_stored(&mut self, end: u64) {
+        let awaited = |this: &Self| this.withheld.next_lost().map(|lost| lost.fetch.after);
+        let before = awaited(self);
+        self.withheld.on_stored(end);
+        if awaited(self) != before {
+            self.fetch_next_lost();
+        }
+    }
+
+    /// Issues the statement that records the last fetch. All before it are committed, since the leader
+    /// completes no fetch sooner.
     fn record_fetch(&mut self) {
-        self.fetcher.take_record().into_iter().for_each(|chunk| self.stream.push(chunk));
+        assert!(self.fetcher.is_none(), "a driver must wait for room before it goes on");
+        let Some((selection, pieces)) = self.unrecorded.take() else { return };
+        let parts = answer_parts(&selection, &pieces);
+        let bytes = parts.iter().map(|part| part.len() as u64).sum();
+        let answer = if bytes > self.past().record_page_bytes {
+            Answer::Withheld { selection, bytes, digest: self.withheld.push(parts) }
+        } else {
+            Answer::Included(parts.concat().into())
+        };
+        self.stream.push(Statement::Fetched(answer));
     }
 
     /// Moves the replay on, and ends it or the session if that follows.
@@ -336,7 +418,7 @@ impl Session {
     }
 
     fn on_progress(&mut self, progress: Progress) {
-        let Progress { accepted, committed, iterations, first_value, values, cores } = progress;
+        let Progress { accepted, committed, iterations, first_value, values, .. } = progress;
         if !values.is_empty() {
             let Some(known) = self.next_value.0.checked_sub(first_value.0) else {
                 return self.close(End::Broken(format!("values before {first_value} are missing")));
@@ -349,9 +431,14 @@ impl Session {
             self.values.extend(self.next_value, new.iter().copied());
             self.next_value.0 += new.len() as u64;
         }
-        self.stream
-            .acknowledge(accepted, committed, |it| self.record.on_committed(it, &self.values));
+        self.stream.acknowledge(accepted, committed, |statement| {
+            if let Statement::Fetched(Answer::Withheld { .. }) = statement {
+                self.withheld.on_committed(self.record.end());
+            }
+            self.record.on_committed(statement, &self.values);
+        });
+        self.on_pages_stored(progress.withheld_page);
         self.iterations = self.iterations.max(iterations);
-        self.cores = cores;
+        (self.cores, self.is_leader_full) = (progress.cores, progress.is_full);
     }
 }

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use stencil_model::{Statement, ValueId};
+use stencil_model::{Answer, Statement, ValueId};
 use stencil_protocol::client::Past;
-use stencil_protocol::record::Entry;
+use stencil_protocol::record::{Entry, padded_end};
 
 use super::values::Values;
 
@@ -54,6 +54,14 @@ impl RecordCopy {
 
     /// Adds the entry that the controllers have made for the driver's next committed statement.
     pub fn on_committed(&mut self, mut statement: Statement, values: &Values) {
+        match &statement {
+            Statement::Fetched(Answer::Included(entries)) => return self.append(entries),
+            // Its pages are added as they are sent.
+            Statement::Fetched(Answer::Withheld { bytes, .. }) => {
+                return self.end = padded_end(self.end + bytes, self.page_bytes);
+            }
+            _ => {}
+        }
         values.fill_in(statement.args_mut());
         let first = self.next_value.0;
         if let Statement::Block(block) = &statement {
@@ -61,10 +69,8 @@ impl RecordCopy {
         }
         let made = (first..self.next_value.0).map(|id| values.get(ValueId(id)).unwrap_or_default());
         let (entry, start) = (Entry::new(&statement, made), self.end);
-        for part in [&entry.header()[..], &entry.bytes] {
-            self.add(self.end, part);
-            self.end += part.len() as u64;
-        }
+        self.append(&entry.header());
+        self.append(&entry.bytes);
         // The next checkpoint makes the pages between two restart points unnecessary.
         if matches!(statement, Statement::RestartPoint(_)) && self.page_bytes > 0 {
             let setup = *self.last_setup_page.get_or_insert(self.end / self.page_bytes);
@@ -72,9 +78,24 @@ impl RecordCopy {
         }
     }
 
+    /// Where the entries of the driver's committed statements end.
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    /// Takes the last bytes of a page.
+    pub fn add_page_end(&mut self, number: u64, bytes: &[u8]) {
+        self.add((number + 1) * self.page_bytes - bytes.len() as u64, bytes);
+    }
+
     /// The page with this number, if the copy has all of it.
     pub fn page(&self, number: u64) -> Option<Bytes> {
         let page = self.pages.get(&number).filter(|page| page.len() as u64 == self.page_bytes)?;
         Some(Bytes::copy_from_slice(page))
+    }
+
+    fn append(&mut self, bytes: &[u8]) {
+        self.add(self.end, bytes);
+        self.end += bytes.len() as u64;
     }
 }

@@ -13,9 +13,9 @@
 //! describe steps that the workers never ran.
 
 use bytes::{Bytes, BytesMut};
-use stencil_model::{FieldId, Iteration, PartitionId, Pieces, Scalar, Statement, ValueId};
+use stencil_model::{Iteration, Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_protocol::client::{Bookmark, FromDriver, Past};
-use stencil_protocol::record::{DIVERGED, Entry, Kind, Unreadable, decode_answer};
+use stencil_protocol::record::{DIVERGED, Entry, Kind, Unreadable, decode_answer, indices_digest};
 
 use super::values::Values;
 
@@ -197,12 +197,13 @@ impl Replay {
     }
 
     /// The recorded answer to the driver's fetch.
-    pub fn fetch(&mut self, field: FieldId, some: Option<&[PartitionId]>) -> Result<Pieces, Stop> {
+    pub fn fetch(&mut self, selection: &Selection) -> Result<Pieces, Stop> {
         if self.next.as_ref().is_some_and(|entry| entry.kind == Kind::Finish) {
             return Err(Stop::Finished);
         }
-        let (recorded, pieces) = decode_answer(self.take(Kind::Answer)?.bytes)?;
-        if recorded != field
+        let Entry { word, bytes, .. } = self.take(Kind::Answer)?;
+        let ((field, pieces), some) = (decode_answer(bytes)?, selection.partitions.as_ref());
+        if (field, word & !3) != (selection.field, indices_digest(selection))
             || some.is_some_and(|some| !some.iter().eq(pieces.iter().map(|it| &it.0)))
         {
             return Err(self.diverged("it fetches something else"));
@@ -278,7 +279,7 @@ impl Replay {
             Kind::Upload if is_lenient => {
                 lenient.uploads = lenient.uploads.wrapping_add(entry.word)
             }
-            // An answer whose last chunk never came is void. The driver then fetches it afresh.
+            // An export of an earlier release may hold an answer without its last chunk, which is void.
             Kind::Answer => {
                 if entry.word & 1 != 0 {
                     self.answer.clear();

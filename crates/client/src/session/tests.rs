@@ -1,11 +1,25 @@
 use bytes::Bytes;
-use stencil_model::{AnswerChunk, Arg, Block, Body, Fingerprint, StatementId};
-use stencil_protocol::client::{Bookmark, RUN_AHEAD_MAX};
-use stencil_protocol::record::{Entry, encode_answer};
+use stencil_model::{Arg, Block, Body, FieldId, Fingerprint, Indices, PartitionId};
+use stencil_protocol::client::{Bookmark, PAGES_AHEAD_MAX, RUN_AHEAD_MAX, WithheldAnswer};
+use stencil_protocol::record::{Entry, padded_end};
 
 use super::*;
 
 const FIELD: FieldId = FieldId(0);
+const PAGE: u64 = 1000;
+
+fn all() -> Selection {
+    Selection::whole(FIELD, None)
+}
+
+fn fetch_after(statements: u64) -> FromDriver {
+    FromDriver::Fetch(Fetch { after: StatementId(statements), selection: all() })
+}
+
+fn part(after: u64, pieces: Pieces, is_last: bool) -> ToDriver {
+    let slices = pieces.into_iter().flat_map(Slice::split).collect();
+    ToDriver::Fetched { after: StatementId(after), slices, is_last }
+}
 
 /// A block that makes one value.
 fn block() -> Statement {
@@ -14,7 +28,7 @@ fn block() -> Statement {
 
 fn opened(blocks: u64) -> Session {
     let mut session = Session::default();
-    session.on_opened(Arc::default());
+    session.on_opened(Arc::new(Past { record_page_bytes: PAGE, ..Past::default() }));
     (0..blocks).for_each(|_| session.issue(block()));
     session
 }
@@ -24,6 +38,10 @@ fn opened(blocks: u64) -> Session {
 fn run_again(statements: &[Statement]) -> Session {
     let (mut record, mut values) = (Vec::new(), (10_u64..).map(Scalar::from));
     for statement in statements {
+        if let Statement::Fetched(Answer::Included(entries)) = statement {
+            record.extend(entries);
+            continue;
+        }
         let made = usize::from(matches!(statement, Statement::Block(_)));
         let entry = Entry::new(statement, values.by_ref().take(made));
         record.extend(entry.header().iter().chain(&entry.bytes));
@@ -41,7 +59,9 @@ fn run_again(statements: &[Statement]) -> Session {
 }
 
 fn answer(pieces: &Pieces, is_last: bool) -> Statement {
-    Statement::Fetched(AnswerChunk { is_first: true, is_last, bytes: encode_answer(FIELD, pieces) })
+    let mut entry = answer_parts(&all(), pieces).concat();
+    entry[1] = if is_last { 3 } else { 1 };
+    Statement::Fetched(Answer::Included(entry.into()))
 }
 
 fn sent(session: &mut Session) -> Vec<FromDriver> {
@@ -55,7 +75,7 @@ fn hear(session: &mut Session, accepted: u64, committed: u64, first: u64, values
         iterations: Iteration(committed),
         first_value: ValueId(first),
         values: values.iter().map(|&value| value.into()).collect(),
-        cores: 1,
+        ..Progress::default()
     }));
 }
 
@@ -70,7 +90,7 @@ fn a_new_connection_gets_only_what_was_not_accepted() {
     sent(&mut session);
     hear(&mut session, 3, 2, 0, &[10, 11]);
     session.on_closed();
-    session.fetch(FIELD, None);
+    session.fetch(all());
     assert_eq!(sent(&mut session), []);
 
     session.on_opened(Arc::new(Past { logged: StatementId(4), ..Past::default() }));
@@ -78,7 +98,7 @@ fn a_new_connection_gets_only_what_was_not_accepted() {
         FromDriver::Watch(ValueId(2)),
         FromDriver::Issue(StatementId(3), vec![block(); 2]),
         FromDriver::AskTraffic,
-        FromDriver::Fetch { after: StatementId(5), field: FIELD, partitions: None },
+        fetch_after(5),
     ];
     assert_eq!(sent(&mut session), expected);
     assert!(!session.is_catching_up(), "what it logged itself is nobody else's");
@@ -127,14 +147,11 @@ fn a_recorded_fetch_is_answered_here_unless_its_last_chunk_is_missing() {
     let [void, whole] = ["void", "whole"].map(|text| vec![piece(0, text)]);
     let mut session =
         run_again(&[answer(&void, false), answer(&whole, true), block(), answer(&void, false)]);
-    session.fetch(FIELD, None);
+    session.fetch(all());
     assert_eq!(session.fetched(), Some(whole));
     session.issue(block());
-    session.fetch(FIELD, None);
-    assert_eq!(
-        sent(&mut session),
-        [FromDriver::Fetch { after: StatementId(4), field: FIELD, partitions: None }]
-    );
+    session.fetch(all());
+    assert_eq!(sent(&mut session), [fetch_after(4)]);
 }
 
 #[test]
@@ -180,25 +197,13 @@ fn run_ahead_is_bounded_in_statements_and_in_bytes() {
 fn a_fetch_is_assembled_and_recorded_unless_the_finish_follows() {
     for (next, is_recorded) in [(block(), true), (Statement::Finish, false)] {
         let (mut session, at) = (opened(1), StatementId(1));
-        session.fetch(FIELD, None);
+        session.fetch(all());
         sent(&mut session);
-        session.on_message(ToDriver::Fetched {
-            after: at,
-            pieces: vec![piece(2, "c"), piece(0, "a")],
-            is_last: false,
-        });
-        session.on_message(ToDriver::Fetched {
-            after: StatementId(0),
-            pieces: vec![piece(7, "stale")],
-            is_last: true,
-        });
+        session.on_message(part(1, vec![piece(2, "c"), piece(0, "a")], false));
+        session.on_message(part(0, vec![piece(7, "stale")], true));
         assert!(session.fetched().is_none() && !session.has_room());
         assert_eq!(sent(&mut session), [FromDriver::Taken(1)]);
-        session.on_message(ToDriver::Fetched {
-            after: at,
-            pieces: vec![piece(1, "b"), piece(2, "c")],
-            is_last: true,
-        });
+        session.on_message(part(1, vec![piece(1, "b"), piece(2, "c")], true));
         let whole = vec![piece(0, "a"), piece(1, "b"), piece(2, "c")];
         assert_eq!(session.fetched(), Some(whole.clone()));
 
@@ -230,4 +235,78 @@ fn each_leader_is_told_once_which_value_the_driver_waits_for() {
         assert_eq!(sent(&mut session), []);
         session.on_opened(Arc::default());
     }
+}
+
+#[test]
+fn a_driver_that_is_run_again_must_fetch_the_same_items() {
+    let mut session = run_again(&[answer(&vec![piece(0, "a")], true), block()]);
+    session.fetch(Selection { indices: vec![Indices { range: 0..1, step: 1 }], ..all() });
+    assert!(matches!(session.end(), Some(End::Refused(Refusal::Invalid(_)))));
+}
+
+fn hear_stored(session: &mut Session, committed: u64, withheld_page: u64) {
+    let (accepted, committed) = (StatementId(committed), StatementId(committed));
+    let progress = Progress { accepted, committed, withheld_page, ..Progress::default() };
+    session.on_message(ToDriver::Progress(progress));
+}
+
+/// The numbers and the joined bytes of the pages that the session has to send.
+fn pages(session: &mut Session) -> (Vec<u64>, Vec<u8>) {
+    let page = |message| match message {
+        FromDriver::Page { number, bytes } => Some((number, bytes)),
+        _ => None,
+    };
+    let (numbers, pages): (_, Vec<_>) = sent(session).into_iter().filter_map(page).unzip();
+    (numbers, pages.concat())
+}
+
+#[test]
+fn a_large_answer_is_sent_in_pages_and_holds_the_driver_back_only_beyond_its_memory() {
+    let (mut session, large) = (opened(0), vec![piece(0, vec![7; 19 * PAGE as usize])]);
+    session.set_memory_limit(10 * PAGE * WITHHELD_MEMORY_PARTS);
+    session.fetch(all());
+    session.on_message(part(0, large.clone(), true));
+    session.issue(Statement::Block(Block::default()));
+    let entries = answer_parts(&all(), &large).concat();
+    let digest = xxhash_rust::xxh3::xxh3_64(&entries);
+    let withheld = Answer::Withheld { selection: all(), bytes: entries.len() as u64, digest };
+    let FromDriver::Issue(_, statements) = sent(&mut session).remove(1) else { panic!() };
+    assert_eq!(statements[0], Statement::Fetched(withheld));
+
+    hear_stored(&mut session, 1, 0);
+    assert!(!session.has_room());
+    let (numbers, mut bytes) = pages(&mut session);
+    assert!(numbers.into_iter().eq(0..PAGES_AHEAD_MAX));
+    hear_stored(&mut session, 1, 12);
+    assert!(session.has_room());
+    bytes.extend(pages(&mut session).1);
+    assert_eq!((&bytes[..entries.len()], bytes.len() as u64), (&entries[..], 20 * PAGE));
+
+    session.on_opened(Arc::default());
+    assert!(pages(&mut session).0.into_iter().eq(12..20), "a new leader has none of them");
+}
+
+#[test]
+fn a_new_driver_fetches_lost_answers_again_unless_they_are_stored_first() {
+    let large = vec![piece(0, vec![7; PAGE as usize])];
+    let bytes = answer_parts(&all(), &large).concat().len() as u64;
+    let lost = |after, start| WithheldAnswer {
+        fetch: Fetch { after: StatementId(after), selection: all() },
+        place: start..padded_end(start + bytes, PAGE),
+        digest: withheld::digest_of(&answer_parts(&all(), &large)),
+    };
+    let withheld = vec![lost(1, 100), lost(3, 2100), lost(5, 4100)];
+    let mut session = Session::default();
+    session.on_opened(Arc::new(Past { record_page_bytes: PAGE, withheld, ..Past::default() }));
+    assert_eq!(sent(&mut session)[1..], [fetch_after(1)]);
+    hear_stored(&mut session, 0, 2);
+    session.on_message(part(1, vec![piece(0, "stale")], true));
+    assert_eq!(sent(&mut session), [fetch_after(3)]);
+    session.on_message(part(3, large, true));
+    let (numbers, sent_bytes) = pages(&mut session);
+    assert_eq!((numbers, sent_bytes.len()), (vec![2, 3], 1900));
+    assert!(!session.has_room() && session.fetched().is_none());
+
+    session.on_message(part(5, vec![piece(0, vec![8; PAGE as usize])], true));
+    assert_eq!(sent(&mut session), [FromDriver::Fail(OTHER_ANSWER.into())]);
 }

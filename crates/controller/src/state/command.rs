@@ -5,11 +5,9 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Copysets;
-use stencil_model::{
-    Failure, FieldId, Iteration, PartitionId, Place, Scalar, Statement, StatementId, ValueId,
-};
+use stencil_model::{Failure, Iteration, Place, Scalar, Statement, StatementId, ValueId};
 use stencil_placement::Rearrangement;
-use stencil_protocol::client::{Refusal, Request, RetryKey};
+use stencil_protocol::client::{Fetch, Refusal, Request, RetryKey};
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
 
@@ -163,6 +161,8 @@ pub enum JobOp {
     Imported,
     /// The pages of the record below this number are in the stores, or are skipped.
     PagesStored(u64),
+    /// There are too few machines for this page of a withheld answer, so the controllers keep it.
+    PageSupplied(u64, bytes::Bytes),
     /// The first and the last page of the record that neither a machine nor the driver has, if any.
     PagesLost(Option<std::ops::RangeInclusive<u64>>),
 }
@@ -206,17 +206,6 @@ pub struct Horizon {
     pub grant_blocks: u32,
     /// The most blocks that may be granted and not committed.
     pub ahead_blocks: u32,
-}
-
-/// A driver's wish to read a field.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fetch {
-    /// How many statements come before it.
-    pub after: StatementId,
-    /// The field.
-    pub field: FieldId,
-    /// The partitions, or else all.
-    pub partitions: Option<Vec<PartitionId>>,
 }
 
 /// A change of placement, as it is logged. Applying it gives each rank its own patch.

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{Failure, ModelError, Statement, StatementId, Structure};
-use stencil_protocol::client::{JobSpec, Past, Refusal, RetryKey};
+use stencil_protocol::client::{Fetch, JobSpec, Past, Refusal, RetryKey};
 
-use super::{Applying, Effect, Fetch, Job};
+use super::{Applying, Effect, Job};
 
 /// The run of the driver that has the job.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -24,6 +24,18 @@ impl Job {
         self.driver.is_some_and(|driver| driver.inherited == self.history.head.statement)
     }
 
+    /// The first fetch whose withheld answer went with an earlier driver. The job must be rolled back
+    /// if it has passed that fetch, and waits there until the present driver has stored the answer.
+    pub fn lost_fetch(&self) -> Option<StatementId> {
+        let after = self.history.record.withheld().front()?.fetch.after;
+        self.driver.is_none_or(|driver| after < driver.inherited).then_some(after)
+    }
+
+    /// Whether an answer before `mark` is still withheld. No checkpoint there can be acknowledged.
+    pub fn has_withheld_answer_before(&self, mark: StatementId) -> bool {
+        self.history.record.withheld().front().is_some_and(|answer| answer.fetch.after < mark)
+    }
+
     /// What its driver must catch up with.
     pub fn past(&self) -> Past {
         if !self.is_driver_catching_up() {
@@ -40,6 +52,7 @@ impl Job {
             first_point: history.first_point(),
             newest_point: history.newest_point(),
             origin: self.exports.origin.clone(),
+            withheld: history.record.withheld().clone().into(),
         }
     }
 
@@ -83,36 +96,34 @@ impl Job {
         };
         for statement in statements.into_iter().skip(repeats as usize) {
             self.run.fetch = None;
+            let is_answer = matches!(statement, Statement::Fetched(_));
             if let Err(error) = self.history.append(statement) {
                 return self.fail(Failure::Invalid(error.to_string()), cx);
+            }
+            // An answer changes nothing, and follows statements that are all committed.
+            if is_answer {
+                self.committed = self.history.head;
             }
         }
     }
 
-    /// The sequencer orders the fetch once it has caught up with the driver.
+    /// The sequencer orders the fetch once it is there.
     pub(super) fn want_fetch(&mut self, key: RetryKey, fetch: Fetch, cx: &mut Applying) {
-        if !self.is_driven_by(key) {
+        let Some(driver) = self.driver.filter(|driver| driver.key == key) else { return };
+        let checked = if fetch.after == self.history.head.statement {
+            self.history.head_structure.check_fetch(&fetch.selection)
+        } else if self.history.record.withheld().iter().any(|answer| answer.fetch == fetch) {
+            Ok(())
+        } else if fetch.after < driver.inherited {
+            // The answer has just been stored after all, as the driver is about to hear.
             return;
-        }
-        let unchanged = self.history.unchanged_from..=self.history.head.statement;
-        let checked = match unchanged.contains(&fetch.after) {
-            true => self.check_fetch(&fetch),
-            false => Err(ModelError::Malformed("a fetch is not at the end of the statements")),
+        } else {
+            Err(ModelError::Malformed("a fetch is not at the end of the statements"))
         };
         match checked {
             Ok(()) => self.run.fetch = Some(fetch),
             Err(error) => self.turn_away(key, error.to_string(), cx),
         }
-    }
-
-    fn check_fetch(&self, fetch: &Fetch) -> Result<(), ModelError> {
-        let structure = &self.history.head_structure;
-        let partitions = fetch.partitions.as_deref().unwrap_or_default();
-        if !partitions.is_sorted_by(|a, b| a < b) {
-            return Err(ModelError::Malformed("partitions are not in ascending order"));
-        }
-        structure.check_field(fetch.field)?;
-        partitions.iter().try_for_each(|&partition| structure.check_partition(partition))
     }
 
     fn turn_away(&self, key: RetryKey, why: String, cx: &mut Applying) {

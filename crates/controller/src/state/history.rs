@@ -11,9 +11,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Arg, Iteration, ModelError, Scalar, Statement, StatementId, Structure, ValueId,
+    Answer, Arg, Iteration, ModelError, Scalar, Statement, StatementId, Structure, ValueId,
 };
-use stencil_protocol::client::{Bookmark, LoggedPoint, RUN_AHEAD_MAX};
+use stencil_protocol::client::{Bookmark, Fetch, LoggedPoint, RUN_AHEAD_MAX};
 use stencil_protocol::record::Entry;
 
 use super::record::Record;
@@ -83,14 +83,10 @@ pub(crate) struct History {
     pub head_structure: Arc<Structure>,
     /// Whether the last statement is `Finish`.
     pub finished: bool,
-    /// Every statement from here on leaves the data as it is.
-    pub unchanged_from: StatementId,
     /// The logged values that a statement after the base, or one yet to come, may name.
     pub values: Rope<Scalar>,
     pub record: Record,
     statements: Rope<Kept>,
-    /// The bytes of the `Fetched` statements that are not committed yet. No rollback needs them.
-    answers: VecDeque<Bytes>,
     /// The earlier bases whose values are still kept, the oldest first.
     earlier_bases: VecDeque<(StatementId, ValueId)>,
     /// Where the first restart point ends.
@@ -144,10 +140,10 @@ impl History {
                 "an old value was named, and not given as a literal",
             ));
         }
-        let entry_len = Entry::len_for(&statement);
-        if let Statement::Fetched(chunk) = &mut statement {
-            self.answers.push_back(std::mem::take(&mut chunk.bytes));
-        }
+        let entry_len = match &mut statement {
+            Statement::Fetched(answer) => self.record_answer(answer)?,
+            statement => Entry::len_for(statement),
+        };
         let bytes = postcard::to_stdvec(&statement).expect("every statement can be encoded");
         let is_change = matches!(statement, Statement::Change(_));
         let (before, kept) =
@@ -155,7 +151,6 @@ impl History {
         self.head = before.after(&statement, &kept);
         self.statements.push(kept);
         match statement {
-            Statement::Fetched(_) => return Ok(()),
             Statement::RestartPoint(_) => {
                 self.first_point.get_or_insert(self.head.bookmark());
                 self.points.push_back(before);
@@ -166,9 +161,8 @@ impl History {
             }
             Statement::Change(change) => Arc::make_mut(&mut self.head_structure).apply(&change),
             Statement::Finish => self.finished = true,
-            Statement::Upload(..) | Statement::Block(_) => {}
+            Statement::Upload(..) | Statement::Block(_) | Statement::Fetched(_) => {}
         }
-        self.unchanged_from = self.head.statement;
         Ok(())
     }
 
@@ -186,9 +180,6 @@ impl History {
             && let Some((mut statement, next)) = self.read(mark)
         {
             self.fill_in(statement.args_mut());
-            if let Statement::Fetched(chunk) = &mut statement {
-                chunk.bytes = self.answers.pop_front().unwrap_or_default();
-            }
             let values =
                 self.values.iter_from(mark.value.0).take(next.value.index() - mark.value.index());
             self.record.push(&Entry::new(&statement, values.copied()));
@@ -286,11 +277,9 @@ impl History {
         self.head_structure = self.advanced(self.base_structure.clone(), mark);
         self.statements.truncate(mark.statement.0);
         self.values.truncate(mark.value.0);
-        self.answers.clear();
         self.points.retain(|point| point.statement < mark.statement);
         self.first_point.take_if(|first| first.record > mark.record);
         self.import.take_if(|import| import.start >= mark.statement);
-        self.unchanged_from = self.unchanged_from.min(mark.statement);
         (self.head, self.finished) = (mark, false);
     }
 
@@ -301,6 +290,23 @@ impl History {
         values.forget_before(values.end().saturating_sub(1 << 20));
         let record = if keeps_record { self.record } else { Record::default() };
         Self { head: self.head, base: self.head, values, record, ..Self::default() }
+    }
+
+    /// Moves an answer into the record, since no rollback needs it. Returns its length there.
+    fn record_answer(&mut self, answer: &mut Answer) -> Result<u64, ModelError> {
+        if self.record.len() != self.head.record {
+            return Err(ModelError::Malformed("a fetch was recorded before it could be answered"));
+        }
+        match answer {
+            Answer::Included(entries) => self.record.extend(&std::mem::take(entries)),
+            Answer::Withheld { selection, bytes, digest } => {
+                let fetch = Fetch { after: self.head.statement, selection: selection.clone() };
+                if !self.record.withhold(fetch, *bytes, *digest) {
+                    return Err(ModelError::Malformed("an answer is too large to record"));
+                }
+            }
+        }
+        Ok(self.record.len() - self.head.record)
     }
 
     fn point_at(&self, mark: Mark) -> Option<LoggedPoint> {

@@ -200,6 +200,7 @@ impl Job {
             JobOp::ExportDue => self.want_periodic_export(cx),
             JobOp::Imported => self.end_import(cx),
             JobOp::PagesStored(end) => self.history.record.drop_pages(end),
+            JobOp::PageSupplied(number, page) => self.history.record.supply(number, page),
             JobOp::PagesLost(pages) => self.set_lost_pages(pages, cx),
         }
     }

@@ -30,7 +30,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use command::{
-    Acknowledgement, Advance, Ask, AttemptOp, Command, Fetch, Horizon, JobOp, Op, PlannedPatch,
+    Acknowledgement, Advance, Ask, AttemptOp, Command, Horizon, JobOp, Op, PlannedPatch,
     Quarantine, QuarantineEnd, Rollback,
 };
 pub(crate) use command::{Applying, Effect};

@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{Iteration, Schema, Structure, ValueId};
+use stencil_protocol::client::Fetch;
 use stencil_protocol::worker::{Entry, Grant, Order};
 use stencil_protocol::{Assignment, Epoch, Position, RankId};
 use stencil_template::{Cache, CurrentHalos, Template};
 
+use super::Horizon;
 use super::allocation::Rank;
 use super::checkpoints::CheckpointPosition;
 use super::history::Mark;
-use super::{Fetch, Horizon};
 
 /// The state of one attempt. A rollback replaces all of it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

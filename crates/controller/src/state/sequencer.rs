@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stencil_checkpoint::binding_cap_ms;
-use stencil_model::{Arg, Block, Change, FieldId, PartitionId, Pieces, Statement, ValueId};
+use stencil_model::{
+    Arg, Block, Change, FieldId, PartitionId, Pieces, Selection, Statement, ValueId,
+};
 use stencil_protocol::RankId;
 use stencil_protocol::worker::{Instance, Order, Plan};
 use stencil_template::{Lookup, Template};
@@ -38,9 +40,7 @@ impl Job {
         {
             self.drop_committed(cx);
         }
-        if self.run.sequenced == self.history.head {
-            self.order_fetch(cx);
-        }
+        self.order_fetch(cx);
         self.drop_committed(cx);
     }
 
@@ -56,12 +56,16 @@ impl Job {
         self.run.batches.push_back(Arc::new(batch));
     }
 
+    fn is_paused(&self) -> bool {
+        self.is_paused_for_export() || self.lost_fetch() == Some(self.run.sequenced.statement)
+    }
+
     /// How many blocks the next batch may have, or `None` if it must wait.
     fn next_batch_blocks(&self) -> Option<u64> {
         let (run, head) = (&self.run, self.history.head);
         let full = run.sequenced.bytes - run.committed_mark.bytes >= AHEAD_BYTES
             || run.batches.len() >= AHEAD_BATCHES;
-        if run.sequenced == head || full || self.outcome.is_some() || self.is_paused_for_export() {
+        if run.sequenced == head || full || self.outcome.is_some() || self.is_paused() {
             return None;
         }
         let horizon = self.horizon();
@@ -96,7 +100,7 @@ impl Job {
             if next.blocks - start.blocks == blocks_max
                 || next.statement.0 - start.statement.0 == BATCH_STATEMENTS
                 || next.bytes - start.bytes >= BATCH_BYTES
-                || self.is_paused_for_export()
+                || self.is_paused()
             {
                 break;
             }
@@ -181,11 +185,12 @@ impl Job {
     }
 
     fn order_fetch(&mut self, cx: &mut Applying) {
-        let Some(fetch) = self.run.fetch.take() else { return };
+        let here = self.run.sequenced.statement;
+        let Some(fetch) = self.run.fetch.take_if(|fetch| fetch.after == here) else { return };
         if !self.run.placed {
             self.place(cx);
         }
-        let shares: Vec<_> = match fetch.partitions.clone() {
+        let shares: Vec<_> = match fetch.selection.partitions.clone() {
             Some(partitions) => {
                 self.by_owner(partitions, |&p| p).into_iter().map(|(m, p)| (m, Some(p))).collect()
             }
@@ -193,7 +198,11 @@ impl Job {
         };
         let ranks: BTreeSet<_> = shares.iter().map(|share| share.0).collect();
         let mut batch = self.open_batch();
-        let orders = shares.into_iter().map(|(m, share)| (m, Order::Fetch(fetch.field, share)));
+        let Selection { field, indices, .. } = &fetch.selection;
+        let orders = shares.into_iter().map(|(rank, partitions)| {
+            let share = Selection { field: *field, partitions, indices: indices.clone() };
+            (rank, Order::Fetch(Box::new(share)))
+        });
         batch.push_private(self.placement.epoch(), orders);
         cx.effects.push(Effect::Fetching { job: self.id, fetch, position: batch.from, ranks });
         self.close_batch(batch);

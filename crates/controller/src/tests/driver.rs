@@ -131,8 +131,8 @@ impl Driver {
                     }
                     self.progress = progress;
                 }
-                ToDriver::Fetched { pieces, is_last: last, .. } => {
-                    self.fetched.extend(pieces.iter().map(|piece| piece.0));
+                ToDriver::Fetched { slices, is_last: last, .. } => {
+                    self.fetched.extend(slices.iter().map(|slice| slice.partition));
                     self.fetches_done += u32::from(last);
                 }
                 ToDriver::Record(_, bytes) => self.record.extend(bytes),

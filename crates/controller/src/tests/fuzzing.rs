@@ -171,11 +171,10 @@ mod seeded {
     #[test]
     fn no_client_can_cause_a_panic() {
         let others = [
-            Step::Say(FromDriver::Fetch {
+            Step::Say(FromDriver::Fetch(stencil_protocol::client::Fetch {
                 after: StatementId(9),
-                field: FieldId(0),
-                partitions: Some(vec![PartitionId(1)]),
-            }),
+                selection: Selection::whole(FieldId(0), Some(vec![PartitionId(1)])),
+            })),
             Step::Say(FromDriver::Watch(ValueId(1))),
             Step::Say(FromDriver::Fail("why".into())),
         ];

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stencil_model::{Change, Edit, FieldId, PartitionId, Statement, ValueId};
-use stencil_protocol::client::{FromDriver, Moves, Request, RetryKey};
+use stencil_model::{Change, Edit, FieldId, PartitionId, Selection, Statement, ValueId};
+use stencil_protocol::client::{Fetch, FromDriver, Moves, Request, RetryKey};
 use stencil_protocol::node::FromNode;
 use stencil_protocol::worker::{FromWorker, Loads, PartitionLoad, Report, WorkerFault};
 use stencil_protocol::{JobId, Position, RankId};
@@ -61,11 +61,10 @@ fn meddle(world: &mut World, driver: &mut Driver, dice: u64) {
             driver.issue(world, vec![mangle(&pick(statements, dice), dice)]);
         }
         (2, _) => {
-            let fetch = FromDriver::Fetch {
+            let fetch = FromDriver::Fetch(Fetch {
                 after: driver.next(),
-                field: FieldId(0),
-                partitions: Some(vec![PartitionId(1)]),
-            };
+                selection: Selection::whole(FieldId(0), Some(vec![PartitionId(1)])),
+            });
             let messages = vec![fetch, FromDriver::Issue(driver.next(), Vec::new())];
             world.controller.on_driver(driver.conn, mangle(&pick(messages, dice), dice));
         }
@@ -86,7 +85,7 @@ fn meddle(world: &mut World, driver: &mut Driver, dice: u64) {
                 FromWorker::Fetched {
                     assignment,
                     position: done,
-                    pieces: Vec::new(),
+                    slices: Vec::new(),
                     is_last: true,
                 },
             ];

@@ -1,8 +1,8 @@
 //! Statements, grants and fetches, with no faults but a driver's.
 
 use bytes::Bytes;
-use stencil_model::{AnswerChunk, Arg, Failure, FieldId, PartitionId, Statement};
-use stencil_protocol::client::{FromDriver, Outcome, Refusal};
+use stencil_model::{Answer, Arg, Failure, FieldId, PartitionId, Selection, Statement};
+use stencil_protocol::client::{Fetch, FromDriver, Outcome, Refusal};
 use stencil_protocol::node::FromNode;
 use stencil_protocol::record::{Entry, Kind};
 use stencil_protocol::status::EventKind;
@@ -117,7 +117,10 @@ fn a_fetch_is_ordered_again_after_a_rollback() {
     world.stall_worker(1);
     driver.say(
         &mut world,
-        FromDriver::Fetch { after: driver.next(), field: FieldId(0), partitions: None },
+        FromDriver::Fetch(Fetch {
+            after: driver.next(),
+            selection: Selection::whole(FieldId(0), None),
+        }),
     );
     assert_eq!((driver.fetched.len(), driver.fetches_done), (16, 0));
     world.kill_worker(1, Vec::new());
@@ -137,7 +140,8 @@ fn an_invalid_statement_fails_the_job() {
 #[test]
 fn a_driver_that_is_run_again_is_fed_the_record() {
     let (mut world, mut first) = running(3, |_| ());
-    let chunk = AnswerChunk { is_first: true, is_last: true, bytes: Bytes::from_static(&[1; 8]) };
+    let entry = Entry { kind: Kind::Answer, word: 3, bytes: Bytes::from_static(&[1; 8]) };
+    let chunk = Answer::Included([&entry.header()[..], &entry.bytes].concat().into());
     first.issue(&mut world, vec![Statement::Fetched(chunk.clone())]);
     first.run(&mut world, 2000);
 
@@ -150,7 +154,7 @@ fn a_driver_that_is_run_again_is_fed_the_record() {
     assert!(kinds.eq(first.issued.iter().map(Kind::of)));
     let of_kind = |kind| entries.iter().filter(move |entry| entry.kind == kind);
     assert!(of_kind(Kind::Iteration).flat_map(Entry::scalars).map(|it| it.u64()).eq(0..175));
-    assert!(of_kind(Kind::Answer).map(|entry| &entry.bytes).eq([&chunk.bytes]));
+    assert!(of_kind(Kind::Answer).map(|entry| &entry.bytes).eq([&entry.bytes]));
 
     world.sent.clear();
     second.iterate(&mut world, 75);

@@ -1,12 +1,12 @@
 //! What a driver and the leader stream to each other once the job is open.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    FieldId, Iteration, PartitionId, Pieces, RestartPoint, Scalar, Statement, StatementId,
-    Structure, ValueId,
+    Iteration, RestartPoint, Scalar, Selection, Slice, Statement, StatementId, Structure, ValueId,
 };
 
 use super::{Outcome, Refusal};
@@ -17,8 +17,29 @@ use crate::*;
 /// How many statements a driver may have sent beyond those that are committed.
 pub const RUN_AHEAD_MAX: u64 = 8192;
 
-/// The most that can be fetched from one partition. It travels in one frame, with a few small ones.
-pub const PIECE_BYTES_MAX: usize = 250 << 20;
+/// How many pages of its [withheld answers](WithheldAnswer) a driver may send, from
+/// [`Progress::withheld_page`] on.
+pub const PAGES_AHEAD_MAX: u64 = 16;
+
+/// A driver's wish to read a field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    /// How many statements come before it.
+    pub after: StatementId,
+    /// What it reads.
+    pub selection: Selection,
+}
+
+/// A part of the [record](crate::record) that only the driver which fetched it has, until it is stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WithheldAnswer {
+    /// The fetch that gave it.
+    pub fetch: Fetch,
+    /// Its bytes in the record. They are padded, so that they end with a page.
+    pub place: Range<u64>,
+    /// Their hash, without the padding.
+    pub digest: u64,
+}
 
 /// What a driver learns when it opens a job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +84,8 @@ pub struct Past {
     pub newest_point: Option<LoggedPoint>,
     /// The export that the job was resumed from.
     pub origin: Option<Arc<Origin>>,
+    /// The answers that earlier drivers took with them. The job waits at each until it is stored.
+    pub withheld: Vec<WithheldAnswer>,
 }
 
 /// A restart point, and the job as it was there.
@@ -94,17 +117,10 @@ pub enum FromDriver {
     /// Statements from this id on, with no gap. Those already logged are ignored. An arg may name a
     /// value only if that was made by one of the last [`RUN_AHEAD_MAX`] statements.
     Issue(StatementId, Vec<Statement>),
-    /// Read a field, in these partitions (ascending) or else in all, as it is after this many
-    /// statements. The driver issues nothing more until it has the answer, and then issues
-    /// [`Statement::Fetched`] before anything else but `Finish`.
-    Fetch {
-        /// How many statements come before it.
-        after: StatementId,
-        /// The field.
-        field: FieldId,
-        /// Ascending, or `None` for all.
-        partitions: Option<Vec<PartitionId>>,
-    },
+    /// Read a field after the last statement. The driver issues nothing more until it has the answer,
+    /// and then issues [`Statement::Fetched`] before anything else but `Finish`. A driver that is run
+    /// again also repeats the fetches of [`Past::withheld`].
+    Fetch(Fetch),
     /// Fail the job, since its driver has.
     Fail(String),
     /// Answer with [`ToDriver::Traffic`].
@@ -123,11 +139,11 @@ pub enum FromDriver {
         /// The value.
         value: ValueId,
     },
-    /// The answer to [`ToDriver::WantPage`].
+    /// The answer to [`ToDriver::WantPage`], or a page of a [`WithheldAnswer`].
     Page {
         /// The page's number.
         number: u64,
-        /// All of its bytes.
+        /// All of its bytes, but for those that come before a withheld answer.
         bytes: Bytes,
     },
 }
@@ -138,12 +154,12 @@ pub enum ToDriver {
     /// Sent on every change, and at least once a [heartbeat](crate::Timeouts::heartbeat_ms).
     Progress(Progress),
     /// Part of the answer to the fetch after this many statements, and whether it is the last part.
-    /// Parts come in any order, and after a rollback a partition may come twice.
+    /// Parts come in any order, and after a rollback a slice may come twice.
     Fetched {
         /// How many statements came before the fetch.
         after: StatementId,
         /// The data.
-        pieces: Pieces,
+        slices: Vec<Slice>,
         /// Whether this completes the answer.
         is_last: bool,
     },
@@ -174,7 +190,7 @@ pub struct Resources {
     pub round_trip_us: u32,
 }
 
-/// How far a job has come. All of it is in the log, so none of it is ever taken back.
+/// How far a job has come. Its counts are in the log, so none of them is ever taken back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// How many statements are in the log.
@@ -189,4 +205,8 @@ pub struct Progress {
     pub values: Vec<Scalar>,
     /// The worker cores that the job holds, spares included.
     pub cores: u32,
+    /// The first page of the record that the cluster may still need from the driver.
+    pub withheld_page: u64,
+    /// Whether the driver should issue nothing, since the controllers hold too much of what it has.
+    pub is_full: bool,
 }

@@ -5,7 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Arg, Declaration, FieldId, Iteration, PartitionId, Pieces, Schema, ValueId};
+use stencil_model::{
+    Arg, Declaration, FieldId, Iteration, PartitionId, Pieces, Schema, Selection, ValueId,
+};
 use stencil_placement::SharePatch;
 use stencil_template::{Fixup, Halos, Template, TemplateId};
 
@@ -117,8 +119,8 @@ pub enum Order {
     Instantiate(Instance),
     /// Overwrite a field in these of the worker's partitions.
     Upload(FieldId, Pieces),
-    /// Answer with [`super::FromWorker::Offer`], for these partitions (ascending) or else for all.
-    Fetch(FieldId, Option<Vec<PartitionId>>),
+    /// Answer with [`super::FromWorker::Offer`]. The selection names only the worker's partitions.
+    Fetch(Box<Selection>),
     /// Change the share.
     Patch(Box<Patch>),
     /// Save the worker's partitions.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Failure, Iteration, KernelId, PartitionId, Pieces, Place, Scalar, ValueId};
+use stencil_model::{Failure, Iteration, KernelId, PartitionId, Place, Scalar, Slice, ValueId};
 
 use crate::trace::Trace;
 use crate::*;
@@ -24,7 +24,7 @@ pub enum FromWorker {
         /// The fetch's place among the orders.
         position: Position,
         /// The data.
-        pieces: Pieces,
+        slices: Vec<Slice>,
         /// Whether this completes the answer.
         is_last: bool,
     },

@@ -10,7 +10,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use stencil_model::{
-    Buffer, Channel, FieldId, Iteration, Launch, PartitionId, Pieces, SetId, ValueId, id_type,
+    Buffer, Channel, FieldId, Iteration, Launch, PartitionId, Pieces, Selection, SetId, ValueId,
+    id_type,
 };
 use stencil_placement::{Reroute, Routes};
 use stencil_protocol::worker::ShardWrite;
@@ -113,8 +114,7 @@ pub enum Mark {
 }
 
 pub struct Fetch {
-    pub field: FieldId,
-    pub wanted: Option<Vec<PartitionId>>,
+    pub selection: Selection,
     pub found: Vec<(PartitionId, Arc<Buffer>)>,
 }
 

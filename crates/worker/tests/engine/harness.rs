@@ -145,13 +145,15 @@ impl Harness {
 
     /// Finishes what is granted, and returns `FIELD` in each partition.
     pub fn fetch(&mut self) -> Vec<u64> {
-        self.grant(vec![Order::Fetch(FIELD, None)]);
+        self.grant(vec![Order::Fetch(Selection::whole(FIELD, None).into())]);
         self.settle();
         let mut pieces = Pieces::new();
         for worker in &mut self.workers {
             while let Some(message) = worker.told.pop() {
                 match message {
-                    FromWorker::Fetched { pieces: part, .. } => pieces.extend(part),
+                    FromWorker::Fetched { slices, .. } => {
+                        pieces.extend(slices.into_iter().map(|it| (it.partition, it.bytes)))
+                    }
                     FromWorker::Offer { assignment, position, .. } => {
                         worker.engine.on_leader(ToWorker::Pull(assignment, position));
                         worker.work();

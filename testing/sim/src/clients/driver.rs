@@ -278,8 +278,8 @@ impl Driver {
             }
             Some(_) if !session.has_room() => return false,
             Some(Call::Issue(statement)) => session.issue(statement.clone()),
-            Some(Call::Fetch(field, partitions, _)) => {
-                session.fetch(*field, partitions.clone());
+            Some(Call::Fetch(selection, _)) => {
+                session.fetch(selection.clone());
                 self.is_fetching = true;
                 return false;
             }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use stencil_model::{Dtype, Grid, Registry};
+use stencil_model::{Dtype, Grid, PartitionId, Registry};
+use stencil_sim::with_restart_points;
 
 use crate::*;
 
@@ -77,4 +78,94 @@ fn a_fetch_outlives_a_fault_between_its_parts() {
         fault(&mut world);
         assert_eq!(conclude(world)["a job finishes"], 1);
     }
+}
+
+const ROUNDS: u64 = 12;
+
+/// A job that fetches 24 pages of new data in each iteration, on disks that are slow to take them.
+/// It has run until its third iteration is committed.
+fn withholding_job(seed: u64, has_restart_points: bool, spec: JobSpec) -> World {
+    let calls = stencil_programs::record(Arc::new(Registry::default()), |mut job| {
+        job.grid(Grid::new(&[12]))?;
+        let field = job.array("large", Dtype::U8, &[8192])?;
+        for round in 0..ROUNDS as u32 {
+            let piece = |id| (PartitionId(id), vec![(round * 12 + id) as u8; 8192]);
+            job.upload(field, (0..12).map(piece))?;
+            job.fetch(field)?;
+            job.end_iteration()?;
+        }
+        job.finish()
+    });
+    let calls = calls.unwrap();
+    let calls = if has_restart_points { with_restart_points(calls, 2) } else { calls };
+    let mut world = World::new(Setup { sync_time: 40 * MS, ..setup(seed, 4) });
+    world.run_for(5 * SECOND);
+    world.add_job(JobSpec { record_page_bytes: 4096, ..spec }, calls, false);
+    world.hold(NAME, true);
+    wait(&mut world, |moment| match moment {
+        Moment::Event(it) if it.kind == EventKind::Committed && it.iteration.0 >= 3 => Some(()),
+        _ => None,
+    });
+    world
+}
+
+fn kill_the_driver(world: &mut World) {
+    world.kill(world.pids(Role::Driver)[0]);
+    world.forget_hold(NAME);
+}
+
+/// Kills the driver just after it has recorded a fetch, and waits for the rollback that this costs.
+fn lose_an_answer(world: &mut World) {
+    kill_the_driver(world);
+    let EventKind::Resumed { reason, .. } = wait_for_event(world, is_resumed).kind else {
+        panic!()
+    };
+    assert!(reason.contains("fetch again"), "{reason}");
+}
+
+#[test]
+fn answers_that_die_with_their_driver_are_fetched_again() {
+    let faults: [fn(&mut World); 5] = [
+        |_| (),
+        kill_a_worker,
+        kill_the_driver,
+        |world| world.power_cycle(leader_host(world), SECOND),
+        |world| world.power_cycle(world.machine_hosts()[0], SECOND),
+    ];
+    for (seed, fault) in (0..40).zip(faults.into_iter().cycle()) {
+        let mut world = withholding_job(seed, seed % 2 == 0, spec(NAME));
+        lose_an_answer(&mut world);
+        world.run_for(seed * 15 * MS);
+        fault(&mut world);
+        // The last driver reads what the others have stored.
+        assert!(world.run_until(120 * SECOND, |world| world.has_reached_hold(NAME)));
+        kill_the_driver(&mut world);
+        assert_eq!(conclude(world)["a job finishes"], 1);
+    }
+}
+
+#[test]
+fn withheld_answers_outlive_a_leader_with_no_rollback() {
+    let mut world = withholding_job(0, false, spec(NAME));
+    let leader = leader_host(&world);
+    world.power_cycle(leader, SECOND);
+    assert!(world.run_until(120 * SECOND, |world| world.has_reached_hold(NAME)));
+    world.run_for(20 * SECOND);
+    kill_the_driver(&mut world);
+    assert!(world.run_until(120 * SECOND, |world| world.has_reached_hold(NAME)));
+    assert!(!has_rolled_back(&world));
+    assert_eq!(conclude(world)["a job finishes"], 1);
+}
+
+#[test]
+fn a_job_whose_paused_driver_withholds_an_answer_saves_nothing_beyond_it_and_is_suspended() {
+    let mut world =
+        withholding_job(0, false, JobSpec { work_lost_max_ms: Some(5000), ..spec(NAME) });
+    let driver = world.pids(Role::Driver)[0];
+    world.pause(driver);
+    let suspended = wait_for_event(&mut world, |kind| matches!(kind, EventKind::Suspended { .. }));
+    let is_beyond = |event: &Event| is_saved(&event.kind) && event.iteration >= suspended.iteration;
+    assert!(!world.events(JOB).iter().any(is_beyond));
+    world.resume(driver);
+    assert_eq!(conclude(world)["a job finishes"], 1);
 }

@@ -157,18 +157,27 @@ impl Checkpointer {
     }
 
     /// Whether all ranks have passed the pending checkpoint's order, and the orders before it are
-    /// committed or can be with its acknowledgement.
-    pub fn is_reached(&mut self, job: &Job, ranks: &Ranks, now_ms: u64) -> bool {
+    /// committed or can be with its acknowledgement, and no answer before it is withheld.
+    pub fn is_reached(
+        &mut self,
+        job: &Job,
+        ranks: &Ranks,
+        expects_answers: bool,
+        now_ms: u64,
+    ) -> bool {
         let (Some(pending), Some(schedule)) = (&job.run.pending, &mut self.schedule) else {
             return false;
         };
         let is_committed = pending.until <= job.run.committed;
         let is_passed = is_committed || pending.until <= ranks.finished();
         // An export cannot wait out a long kernel. It takes the saved checkpoint once this one fails.
-        if !is_passed && !job.export_needs_checkpoint() {
+        let awaits_kernel = !is_passed && !job.export_needs_checkpoint();
+        // Waiting for withheld answers is no failure, so the cap on lost work stays in force.
+        let lacks_answers = job.has_withheld_answer_before(pending.mark.statement);
+        if awaits_kernel || (lacks_answers && expects_answers) {
             schedule.on_unreached(now_ms);
         }
-        is_committed || (is_passed && schedule.is_held())
+        !lacks_answers && (is_committed || (is_passed && schedule.is_held()))
     }
 
     /// Moves the pending checkpoint along. Returns the evidence for it once that is complete, and the

@@ -1,11 +1,12 @@
 //! Moves a job's record to the machines' stores, and keeps it whole there.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use stencil_checkpoint::Inventory;
 use stencil_checkpoint::pages::{PageWriter, missing_pages};
-use stencil_protocol::client::ToDriver;
+use stencil_checkpoint::{COPIES, Inventory};
+use stencil_protocol::client::{PAGES_AHEAD_MAX, ToDriver};
 
 use crate::ConnId;
 use crate::leader::{Clock, Output, Proposal, Registry};
@@ -14,6 +15,10 @@ use crate::state::{Job, JobOp};
 /// While fewer than three machines are up, the controllers keep this much of the record themselves.
 /// Beyond that, they trust the machines that there are.
 const UNDER_REPLICATED_BYTES: u64 = 16 << 20;
+
+/// Withheld answers are stored once the driver has made no other for this long, or once a checkpoint
+/// waits for them. Each fetch waits for the log, whose disks may also be the stores'.
+const QUIET_MS: u64 = 250;
 
 /// Looking for every stored page costs O(pages).
 const CENSUS_EVERY_MS: u64 = 1000;
@@ -24,6 +29,10 @@ const CENSUS_EVERY_MS: u64 = 1000;
 /// driver's copy of the page, or else logs the loss.
 #[derive(Default)]
 pub struct RecordKeeper {
+    /// The pages that the driver has completed with parts of its withheld answers, by number.
+    completed: BTreeMap<u64, Bytes>,
+    /// Where the newest withheld answer ends, and when it came.
+    newest_answer: (u64, u64),
     writer: PageWriter,
     /// The latest proposal to say that pages are stored.
     stored: Proposal,
@@ -74,23 +83,39 @@ impl RecordKeeper {
         out: &mut Output,
     ) {
         let record = &job.history.record;
-        if record.waiting_bytes() == 0 || job.outcome.is_some() {
+        let (waiting, skipped) = (record.waiting_pages(), job.manifest.skipped_pages());
+        let (first, withheld) = (waiting.start, record.first_withheld_page());
+        self.completed = self.completed.split_off(&withheld);
+        if let Some(answer) =
+            record.withheld().back().filter(|it| it.place.end != self.newest_answer.0)
+        {
+            self.newest_answer = (answer.place.end, now_ms);
+        }
+        let is_busy = now_ms < self.newest_answer.1 + QUIET_MS && job.run.pending.is_none();
+        if waiting.is_empty() || is_busy || job.outcome.is_some() {
             return;
         }
-        let (first, skipped) = (record.stored_pages(), job.manifest.skipped_pages());
+        let is_crowded = (waiting.end - first) * record.page_bytes() > UNDER_REPLICATED_BYTES;
         let end = if skipped.contains(&first) {
             skipped.end
         } else {
-            let pages = record.waiting_pages().take_while(|(number, _)| !skipped.contains(number));
-            let pages = pages.map(|(number, bytes)| (job.manifest.page(number), bytes));
+            let pages =
+                waiting.take_while(|number| !skipped.contains(number)).map_while(|number| {
+                    let page = record.whole_page(number).or(self.completed.get(&number));
+                    Some((job.manifest.page(number), page?))
+                });
             let storing = self.writer.poll(pages, inventory, now_ms);
             registry.tell_nodes(out, storing.orders);
-            let is_crowded = record.waiting_bytes() > UNDER_REPLICATED_BYTES;
             first + if is_crowded { storing.placed } else { storing.safe }
         };
-        if end > first && out.is_applied(self.stored) {
-            self.stored = out.propose_for_job(job, JobOp::PagesStored(end));
-        }
+        let has_too_few = registry.node_conns().len() < COPIES;
+        let op = match self.completed.get(&withheld) {
+            _ if !out.is_applied(self.stored) => return,
+            _ if end > first => JobOp::PagesStored(end),
+            Some(page) if has_too_few && !is_crowded => JobOp::PageSupplied(withheld, page.clone()),
+            _ => return,
+        };
+        self.stored = out.propose_for_job(job, op);
     }
 
     /// What to tell the driver if the stores have failed to take a page in time, and not caught up since.
@@ -127,11 +152,18 @@ impl RecordKeeper {
         }
     }
 
-    /// Takes the driver's copy of a page.
-    pub fn on_copy(&mut self, job: &Job, number: u64, bytes: Bytes) {
-        let is_whole = bytes.len() as u64 == job.history.record.page_bytes();
-        if is_whole && self.missing.is_some_and(|(missing, _)| missing == number) {
-            self.copy = Some(bytes);
+    /// Takes what the controllers lack of a page, from the driver.
+    pub fn on_copy(&mut self, job: &Job, number: u64, rest: &[u8]) {
+        let record = &job.history.record;
+        let page = Bytes::from([record.page(number), rest].concat());
+        let (first, end) = (record.first_withheld_page(), record.waiting_pages().end);
+        if page.len() as u64 != record.page_bytes() {
+            return;
+        }
+        if self.missing.is_some_and(|(missing, _)| missing == number) {
+            self.copy = Some(page);
+        } else if (first..end.min(first + PAGES_AHEAD_MAX)).contains(&number) {
+            self.completed.insert(number, page);
         }
     }
 

@@ -32,7 +32,7 @@ impl Leader {
             return self.hang_up(state, conn);
         }
         match message {
-            FromDriver::Page { number, bytes } => led.record.on_copy(job, number, bytes),
+            FromDriver::Page { number, bytes } => led.record.on_copy(job, number, &bytes),
             FromDriver::AskTraffic => {
                 out.tell_driver(conn, ToDriver::Traffic(led.traffic(job, out)))
             }

@@ -145,7 +145,11 @@ impl Leader {
             }
             return;
         };
-        let may_save = checkpoints.is_reached(job, ranks, now.ms) && !led.record.is_in_doubt(job);
+        // An export cannot wait for a driver to return.
+        let expects_answers = led.record.why_late().is_none()
+            && (led.driver.conn().is_some() || !job.export_needs_checkpoint());
+        let may_save = checkpoints.is_reached(job, ranks, expects_answers, now.ms)
+            && !led.record.is_in_doubt(job);
         match checkpoints.poll(job, may_save, inventory, registry, now, out) {
             Ok(None) => {}
             Ok(Some(safety)) => {
@@ -185,6 +189,10 @@ impl Leader {
         let (inventory, fetch) = (&self.inventory, driver.fetching().and_then(|it| it.awaited()));
         recovery.probe_if_stalled(job, ranks, fetch, inventory, now, out);
         recovery.review_eviction(state, job, ranks, &self.health, inventory, now);
+        if job.lost_fetch().is_some_and(|after| after < job.run.sequenced.statement) {
+            ranks
+                .raise("its new driver must fetch again what the last one had yet to store".into());
+        }
         // The first text stands until the job gets further, so that a driver hears it once.
         let setbacks = job.setbacks();
         if setbacks.is_none() || notices.get(Topic::Setbacks).is_none() {

@@ -64,10 +64,10 @@ impl Leader {
                     led.committer.on_values(job, report.values);
                 }
             }
-            FromWorker::Fetched { position, pieces, is_last, .. } => {
+            FromWorker::Fetched { position, slices, is_last, .. } => {
                 led.recovery.on_fetched();
                 if let Some(fetching) = led.driver.fetching() {
-                    fetching.on_part(rank, position, pieces, is_last, out);
+                    fetching.on_part(rank, position, slices, is_last, out);
                 }
             }
             FromWorker::Offer { position, bytes, .. } => {

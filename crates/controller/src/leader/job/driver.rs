@@ -13,7 +13,7 @@ use super::fetch::Fetching;
 use super::reading::Reading;
 use super::{Notices, Ranks, Topic};
 use crate::leader::{Clock, Output, Proposal, Registry, limits};
-use crate::state::{Fetch, Job, JobOp};
+use crate::state::{Job, JobOp};
 use crate::{Action, ConnId, State, TICK_MS};
 
 /// Reading stops while this much of a driver's input is not yet logged, or not yet committed.
@@ -21,6 +21,8 @@ const UNLOGGED_BYTES_MAX: usize = 32 << 20;
 const UNCOMMITTED_BYTES_MAX: u64 = 256 << 20;
 /// It also stops once this much of the record is in the controllers, and not yet in the stores.
 const UNSTORED_RECORD_BYTES_MAX: u64 = 64 << 20;
+/// A driver that ignores being told of those limits is no longer read beyond this.
+const TRUSTED_BYTES_MAX: u64 = 2 << 30;
 const VALUES_PER_MESSAGE: usize = 1 << 16;
 
 /// The leader's side of a job's driver, whether or not that is connected.
@@ -49,11 +51,13 @@ struct Session {
     issued: (StatementId, Vec<Statement>),
     /// Proposed statements, with their size.
     unlogged: VecDeque<(Proposal, usize)>,
-    /// What was last sent: how many statements were accepted and committed, and the cores.
-    told: Option<(StatementId, StatementId, u32)>,
+    /// What was last sent, without its values.
+    told: Option<Progress>,
     told_ms: u64,
     told_resources: bool,
     told_end: bool,
+    /// Whether the controllers hold too much of what it has issued.
+    is_full: bool,
     throttled: bool,
 }
 
@@ -148,10 +152,7 @@ impl Driver {
                     session.issued = (first, statements);
                 }
             }
-            FromDriver::Fetch { after, field, partitions } => {
-                session.fetch =
-                    Some(Fetching::new(session.conn, Fetch { after, field, partitions }));
-            }
+            FromDriver::Fetch(fetch) => session.fetch = Some(Fetching::new(session.conn, fetch)),
             FromDriver::Taken(parts) => session.fetch.iter_mut().for_each(|f| f.on_taken(parts)),
             FromDriver::ReadRecord(offset) => {
                 session.reading = Some(Reading::new(session.conn, offset, now_ms));
@@ -176,11 +177,15 @@ impl Driver {
         let Some(session) = &mut self.session else { return };
         while session.unlogged.pop_front_if(|issue| out.is_applied(issue.0)).is_some() {}
         let (head, record) = (job.history.head, &job.history.record);
-        let unstored = head.record.saturating_sub(record.stored_pages() * record.page_bytes());
+        let unstored = record.waiting_bytes() + head.record.saturating_sub(record.len());
+        // A driver that is catching up adds nothing, and must be heard asking for the record.
+        session.is_full = is_history_full
+            || (unstored > UNSTORED_RECORD_BYTES_MAX && !job.is_driver_catching_up());
+        // Room may depend on the driver's withheld pages, so it is then trusted to hold itself back.
+        let is_trusted =
+            !record.withheld().is_empty() && job.history.bytes() + unstored < TRUSTED_BYTES_MAX;
         let full = session.unlogged.iter().map(|issue| issue.1).sum::<usize>() > UNLOGGED_BYTES_MAX
-            || is_history_full
-            // A driver that is catching up adds nothing, and must be heard asking for the record.
-            || (unstored > UNSTORED_RECORD_BYTES_MAX && !job.is_driver_catching_up())
+            || (session.is_full && !is_trusted)
             || head.bytes - job.committed.bytes > UNCOMMITTED_BYTES_MAX
             || head.statement.0 - job.committed.statement.0 > 2 * RUN_AHEAD_MAX;
         let full = full && job.outcome.is_none();
@@ -270,18 +275,25 @@ impl Driver {
             let resources = registry.resources(job.allocation.staying().map(|(_, worker)| worker));
             out.tell_driver(session.conn, ToDriver::Resources(resources));
         }
-        let news = (job.history.head.statement, job.committed.statement, job.allocation.cores);
-        let mut due = session.told.replace(news) != Some(news)
+        let news = Progress {
+            accepted: job.history.head.statement,
+            committed: job.committed.statement,
+            iterations: job.committed.iteration,
+            cores: job.allocation.cores,
+            withheld_page: job.history.record.first_withheld_page(),
+            is_full: session.is_full,
+            ..Progress::default()
+        };
+        let mut due = session.told.replace(news.clone()).as_ref() != Some(&news)
             || now.ms >= session.told_ms + now.timeouts.heartbeat_ms() - TICK_MS;
         while due {
             let values = job.history.values.iter_from(next_value.0).take(VALUES_PER_MESSAGE);
             let (first_value, values) = (*next_value, values.copied().collect::<Vec<_>>());
             next_value.0 += values.len() as u64;
             (due, session.told_ms) = (values.len() == VALUES_PER_MESSAGE, now.ms);
-            let ((accepted, committed, cores), iterations) = (news, job.committed.iteration);
             // A statement counts as committed only once the driver has its values.
-            let committed = if due { StatementId(0) } else { committed };
-            let progress = Progress { accepted, committed, iterations, first_value, values, cores };
+            let committed = if due { StatementId(0) } else { news.committed };
+            let progress = Progress { committed, first_value, values, ..news };
             out.tell_driver(session.conn, ToDriver::Progress(progress));
         }
         if let Some(outcome) = &job.outcome

@@ -102,6 +102,12 @@ impl DriverAbsence {
         if !self.wants_checkpoint(job) && job.saved.as_ref().is_none_or(|it| !it.is_provisional) {
             return Some(format!("iteration {iteration} is saved"));
         }
+        if !job.history.record.withheld().is_empty() {
+            return Some(format!(
+                "data that it had fetched was not stored yet, so the job will repeat its work from \
+                 iteration {iteration}"
+            ));
+        }
         // Unsaved work can be done again, but that is worth it only if the workers are wanted.
         let is_queued =
             |other: &Job| !other.started && !other.is_suspended && other.driver.is_some();

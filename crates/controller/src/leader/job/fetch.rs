@@ -4,17 +4,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use stencil_model::Pieces;
-use stencil_protocol::client::{RetryKey, ToDriver};
+use stencil_model::Slice;
+use stencil_protocol::client::{Fetch, RetryKey, ToDriver};
 use stencil_protocol::worker::ToWorker;
 use stencil_protocol::{Position, RankId};
 
 use super::Ranks;
 use crate::ConnId;
 use crate::leader::Output;
-use crate::state::{AttemptOp, Fetch, Job};
+use crate::state::{AttemptOp, Job};
 
-/// The most that may be pulled and not yet taken by the driver. A larger part travels alone.
+/// The most that may be pulled and not yet taken by the driver.
 const WINDOW_BYTES: u64 = 32 << 20;
 
 /// A fetch that is not answered yet.
@@ -61,9 +61,12 @@ impl Fetching {
                 self.stage = Stage::Proposed;
             }
             Stage::Wanted | Stage::Proposed => {}
-            // As in the reference run, a failure before the fetch comes first.
-            Stage::Ordered(it) if it.owing.is_empty() && job.committed.statement >= after => {
-                let last = ToDriver::Fetched { after, pieces: Vec::new(), is_last: true };
+            // As in the reference run, a failure before the fetch comes first. So does the
+            // comparison of a replay with the record.
+            Stage::Ordered(it)
+                if it.owing.is_empty() && job.run.committed_mark.statement >= after =>
+            {
+                let last = ToDriver::Fetched { after, slices: Vec::new(), is_last: true };
                 out.tell_driver(self.conn, last);
                 return true;
             }
@@ -100,7 +103,7 @@ impl Fetching {
         &mut self,
         rank: RankId,
         position: Position,
-        pieces: Pieces,
+        slices: Vec<Slice>,
         is_last: bool,
         out: &mut Output,
     ) {
@@ -109,9 +112,9 @@ impl Fetching {
         if is_last {
             gathering.owing.remove(&rank);
         }
-        if !pieces.is_empty() {
-            self.untaken.push_back(pieces.iter().map(|piece| piece.1.len() as u64).sum());
-            let part = ToDriver::Fetched { after: self.fetch.after, pieces, is_last: false };
+        if !slices.is_empty() {
+            self.untaken.push_back(slices.iter().map(|slice| slice.bytes.len() as u64).sum());
+            let part = ToDriver::Fetched { after: self.fetch.after, slices, is_last: false };
             out.tell_driver(self.conn, part);
         }
     }

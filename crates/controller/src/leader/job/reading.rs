@@ -39,6 +39,11 @@ impl Reading {
         } else if let Some(bytes) = record.read(self.offset) {
             out.tell_driver(self.conn, ToDriver::Record(self.offset, bytes));
             return true;
+        } else if self.offset / record.page_bytes() >= record.stored_pages()
+            && job.outcome.is_none()
+        {
+            // The driver is fetching this answer again.
+            self.reachable_ms = now.ms;
         } else if let Some(order) = self.reader.poll(self.page(job), inventory, now.ms) {
             self.reachable_ms = now.ms;
             registry.tell_nodes(out, [order]);

@@ -3,30 +3,35 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use stencil_model::{Buffer, Failure, FieldId, PartitionId, Pieces};
+use stencil_model::{Buffer, PartitionId, Schema, Selection, Slice};
 use stencil_protocol::Position;
-use stencil_protocol::client::PIECE_BYTES_MAX;
-use stencil_protocol::worker::{FromWorker, WorkerFault};
+use stencil_protocol::worker::FromWorker;
 
 use super::Run;
 use crate::engine::tape::Fetch;
 
-/// A part ends with the partition that brings it to this size.
+/// A part ends with the slice that brings it to this size.
 const PART_BYTES: usize = 1 << 20;
 
 /// What has yet to be pulled of the latest fetch. A kernel that writes the field gets a copy.
 pub struct Answer {
     position: Position,
-    field: FieldId,
+    selection: Selection,
+    /// The slices that come next, and the fields from which the others will be cut.
+    slices: VecDeque<Slice>,
     rest: VecDeque<(PartitionId, Arc<Buffer>)>,
 }
 
 impl Answer {
-    /// How many partitions the next part has, and how many bytes at most.
-    fn next_part(&self) -> (usize, usize) {
+    /// Cuts the slices of the next part, and returns their number and size.
+    fn next_part(&mut self, schema: &Schema) -> (usize, usize) {
         let (mut count, mut bytes) = (0, 0);
-        while let Some((_, stored)) = self.rest.get(count).filter(|_| bytes < PART_BYTES) {
-            (count, bytes) = (count + 1, bytes + stored.len());
+        while bytes < PART_BYTES {
+            if let Some((id, stored)) = self.rest.pop_front_if(|_| count == self.slices.len()) {
+                self.slices.extend(Slice::split((id, self.selection.read(schema, id, &stored))));
+            }
+            let Some(slice) = self.slices.get(count) else { break };
+            (count, bytes) = (count + 1, bytes + slice.bytes.len());
         }
         (count, bytes)
     }
@@ -36,54 +41,35 @@ impl Run {
     pub(super) fn answer_fetch(
         &mut self,
         position: Position,
-        Fetch { field, mut found, .. }: Fetch,
+        Fetch { selection, mut found }: Fetch,
     ) {
-        self.answer = None;
-        if found.is_empty() {
-            return self.tell(FromWorker::Fetched {
-                assignment: self.assignment(),
-                position,
-                pieces: Vec::new(),
-                is_last: true,
-            });
-        }
         found.sort_unstable_by_key(|&(id, _)| id);
-        self.offer(Answer { position, field, rest: found.into() });
+        self.offer(Answer { position, selection, slices: VecDeque::new(), rest: found.into() });
     }
 
     pub fn on_pull(&mut self, position: Position) {
         let Some(mut answer) = self.answer.take_if(|answer| answer.position == position) else {
             return;
         };
-        let (schema, field, (count, _)) = (&self.context.schema, answer.field, answer.next_part());
-        let part =
-            answer.rest.drain(..count).map(|(id, data)| (id, schema.piece(field, id, &data)));
-        let (part, is_last): (Pieces, _) = (part.collect(), answer.rest.is_empty());
-        // The client has refused the others, but cannot know how long a list is.
-        if let Some((id, piece)) = part.iter().find(|(_, piece)| piece.len() > PIECE_BYTES_MAX) {
-            let (name, bytes) = (&schema.field(field).name, piece.len());
-            return self.halt(WorkerFault::Failed(Failure::Invalid(format!(
-                "`{name}` in partition {id} takes {bytes} bytes, and at most {PIECE_BYTES_MAX} \
-                 can be fetched; use more partitions, or let a kernel write it to a file"
-            ))));
-        }
-        self.tell(FromWorker::Fetched {
-            assignment: self.assignment(),
-            position,
-            pieces: part,
-            is_last,
-        });
+        let (assignment, (count, _)) = (self.assignment(), answer.next_part(&self.context.schema));
+        let slices = answer.slices.drain(..count).collect();
+        let is_last = answer.slices.is_empty() && answer.rest.is_empty();
+        self.tell(FromWorker::Fetched { assignment, position, slices, is_last });
         if !is_last {
             self.offer(answer);
         }
     }
 
-    fn offer(&mut self, answer: Answer) {
+    fn offer(&mut self, mut answer: Answer) {
+        let (position, (count, bytes)) = (answer.position, answer.next_part(&self.context.schema));
+        self.answer = Some(answer);
+        if count == 0 {
+            return self.on_pull(position);
+        }
         self.tell(FromWorker::Offer {
             assignment: self.assignment(),
-            position: answer.position,
-            bytes: answer.next_part().1 as u64,
+            position,
+            bytes: bytes as u64,
         });
-        self.answer = Some(answer);
     }
 }

@@ -194,8 +194,11 @@ impl Run {
                 }
             }
             Order::Upload(field, pieces) => _ = self.push(Work::Upload(field, pieces)),
-            Order::Fetch(field, wanted) => {
-                self.push(Work::Fetch(Box::new(Fetch { field, wanted, found: Vec::new() })));
+            Order::Fetch(selection) => {
+                self.push(Work::Fetch(Box::new(Fetch {
+                    selection: *selection,
+                    found: Vec::new(),
+                })));
             }
             Order::Patch(patch) => self.unroll_patch(*patch),
             Order::Checkpoint(write) => {

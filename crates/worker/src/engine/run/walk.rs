@@ -1,6 +1,6 @@
 //! Moves one partition along the tape until it has to wait.
 
-use stencil_model::{Halo, PartitionId};
+use stencil_model::{Halo, PartitionId, Selection};
 
 use super::Run;
 use super::slot::State;
@@ -147,8 +147,9 @@ impl Run {
                 }
             }
             Work::Fetch(fetch) => {
-                if fetch.wanted.as_ref().is_none_or(|wanted| wanted.binary_search(&id).is_ok()) {
-                    fetch.found.push((id, partition.snapshot(fetch.field, schema)));
+                let Selection { field, partitions, .. } = &fetch.selection;
+                if partitions.as_ref().is_none_or(|wanted| wanted.binary_search(&id).is_ok()) {
+                    fetch.found.push((id, partition.snapshot(*field, schema)));
                 }
             }
             Work::Checkpoint(shard) => {
