@@ -308,11 +308,11 @@ def test_pages_that_every_machine_has_lost_are_stored_again_from_the_driver(tmp_
         # The second driver has only read the pages that the first one wrote.
         for _ in range(2):
             driver, since = start_fetcher(cluster, tmp_path), cluster.job("job").get("iteration", 0)
-            wait_for(lambda: len(pages(cluster)) == 12)
+            wait_for(lambda: len(pages(cluster)) == 15)
             wait_for(lambda: (cluster.job("job")["checkpoint"] or 0) > since + 100)  # noqa: B023
             for page in pages(cluster):
                 os.remove(page)
-            wait_for(lambda: len(pages(cluster)) == 12)
+            wait_for(lambda: len(pages(cluster)) == 15)
             driver.kill()
         export(cluster, "job", tmp_path / "exports")
         (tmp_path / "stop").touch()
@@ -323,7 +323,7 @@ def test_pages_that_every_machine_has_lost_are_stored_again_from_the_driver(tmp_
 def test_no_checkpoint_counts_as_saved_while_the_record_is_lost(tmp_path):
     with Cluster(tmp_path / "cluster", machines=3, cores=1) as cluster:
         driver = start_fetcher(cluster, tmp_path)
-        wait_for(lambda: len(pages(cluster)) == 12 and cluster.job("job")["checkpoint"])
+        wait_for(lambda: len(pages(cluster)) == 15 and cluster.job("job")["checkpoint"])
         driver.kill()
         for page in pages(cluster):
             os.remove(page)
