@@ -17,6 +17,7 @@ from stencil import _native
 from stencil._lints.carried import is_temporary
 from stencil._lints.rebinding import Bindings
 from stencil.errors import BadInput, Error
+from stencil.fields import Field
 from stencil.values import Value, Variable, Vector, operand
 
 _HISTORY_LIMIT = 1000
@@ -46,7 +47,7 @@ class _Scope:
         self._done: _native.Value | float | None = None
 
     def _begin(self) -> None:
-        self._bindings = Bindings(sys._getframe(2), Value, is_loop=isinstance(self, Loop))
+        self._bindings = Bindings(sys._getframe(2), Value, Field, is_loop=isinstance(self, Loop))
         # The next scope need not copy the same large arrays again.
         self._copies[:] = self._bindings.copies
         self._number = self._job.begin_repeat()

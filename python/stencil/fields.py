@@ -8,25 +8,21 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from math import prod
 from types import EllipsisType
-from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, TypeAlias, cast
+from typing import Any, NamedTuple, NoReturn, TypeAlias, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
 from stencil._driver import venue
-from stencil._driver.core import JobCore
+from stencil._driver.core import GridCore, JobCore, TopologyCore
 from stencil._io import input
 from stencil._io.axes import Labels
 from stencil._io.layout import Layout
 from stencil._lints import stalls
 from stencil.errors import BadInput
 from stencil.task import WHOLE_TASK, Array, List, converted, unmasked
-
-if TYPE_CHECKING:
-    from stencil.launches import Argument
-    from stencil.topologies import Grid, Topology
-    from stencil.values import Value
+from stencil.values import Value
 
 _DTYPES = ("bool", "uint8", "int32", "uint32", "int64", "uint64", "float32", "float64")
 _Index: TypeAlias = int | slice | EllipsisType
@@ -37,7 +33,7 @@ class Use(NamedTuple):
 
     field: Field
     writes: bool
-    through: Topology | None
+    through: TopologyCore | None
     is_output: bool = False
     is_padded: bool = False
 
@@ -57,7 +53,7 @@ class Field:
     """One mutable object in every partition. As an argument of a launch it is read-only."""
 
     _handle: _native.Field
-    _topology: Topology | None = None
+    _topology: TopologyCore | None = None
 
     def __init__(self, job: JobCore, name: str, dtype: DTypeLike) -> None:
         self._job = job
@@ -108,7 +104,7 @@ class TiledField(Field):
 
     def __init__(
         self,
-        grid: Grid,
+        grid: GridCore,
         name: str,
         dtype: DTypeLike,
         layout: Layout,
@@ -255,7 +251,7 @@ class TiledField(Field):
                 tiles = {each: self.index(each) for each in self.grid.partitions}
                 source.compare_here(at, tiles, total)
 
-    def map_overlap(self, function: Callable[..., Array], *arguments: Argument) -> None:
+    def map_overlap(self, function: Callable[..., Array], *arguments: Any) -> None:
         """Replaces each tile by `function(padded_tile, *arguments)`.
 
         The result has the tile's shape, or else the padded shape, and is then trimmed.
@@ -266,15 +262,15 @@ class TiledField(Field):
 
     def sum(self) -> Value:
         """The exact sum of its items at sea, as a `Value`. A sum of floats is rounded once."""
-        return cast("Value", self._job.launch(items, self, reduce="sum"))
+        return cast(Value, self._job.launch(items, self, reduce="sum"))
 
     def min(self) -> Value:
         """Its least item, as a `Value`."""
-        return cast("Value", self._job.launch(items, self, reduce="min"))
+        return cast(Value, self._job.launch(items, self, reduce="min"))
 
     def max(self) -> Value:
         """Its greatest item, as a `Value`."""
-        return cast("Value", self._job.launch(items, self, reduce="max"))
+        return cast(Value, self._job.launch(items, self, reduce="max"))
 
 
 class LocalField(Field):
@@ -316,9 +312,9 @@ class LocalField(Field):
 class Messages(Field):
     """An outbox in each partition. Send with `write`, and receive with `halo`."""
 
-    _topology: Topology
+    _topology: TopologyCore
 
-    def __init__(self, topology: Topology, name: str, dtype: DTypeLike) -> None:
+    def __init__(self, topology: TopologyCore, name: str, dtype: DTypeLike) -> None:
         super().__init__(topology._job, name, dtype)
         self._topology = topology
         self._handle = self._job._native.messages(name)

@@ -10,11 +10,12 @@ from dataclasses import dataclass
 from functools import lru_cache, partial
 from numbers import Integral, Number
 from types import FunctionType, MethodType
-from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
 from stencil import _native
+from stencil._driver.core import TopologyCore
 from stencil._shipping import files
 from stencil._shipping.snapshots import Shipper, Snapshot
 from stencil.draws import Draws, Form
@@ -22,10 +23,8 @@ from stencil.errors import BadInput
 from stencil.fields import Adapted, Field, LocalField, TiledField, Use
 from stencil.library import NativeKernel, Setup
 from stencil.task import WHOLE_TASK, Array, TaskMark, unmasked
+from stencil.topologies import Subset
 from stencil.values import ITEMS_MAX, Bins, Value, Vector, operand
-
-if TYPE_CHECKING:
-    from stencil.topologies import Subset, Topology
 
 Kernel: TypeAlias = Callable[..., Any] | NativeKernel
 """A Python function, a Numba function, or a function in a `Library`."""
@@ -77,7 +76,7 @@ def padded(field: Field | Use) -> Use:
     return use._replace(is_padded=True)
 
 
-def halo(field: Field | Use, through: Topology | None = None) -> Use:
+def halo(field: Field | Use, through: TopologyCore | None = None) -> Use:
     """Gives the kernel what its neighbours hold of `field`, as it was before the launch.
 
     A tiled field arrives padded with them, and with zeros for land and beyond closed edges, unless

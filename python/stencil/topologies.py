@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
-from stencil._driver.core import JobCore
+from stencil._driver.core import GridCore, JobCore, TopologyCore
 from stencil._io.axes import Axes, Labels
 from stencil._io.layout import Layout, shifted
 from stencil._io.tiling import Tiling
@@ -30,23 +30,15 @@ class Subset:
         self._handle = job._native.subset(list(partitions))
 
 
-class Topology:
+class Topology(TopologyCore):
     """A grid or a graph."""
-
-    _job: JobCore
-    _handle: _native.Topology
-
-    @cached_property
-    def _neighbours(self) -> _native.Topology:
-        """The topology through which messages and whole arrays go."""
-        return self._handle
 
     def messages(self, name: str, dtype: DTypeLike = np.float64) -> Messages:
         """Declares outboxes, for messages of any length between neighbours."""
         return Messages(self, name, dtype)
 
 
-class Grid(Topology):
+class Grid(Topology, GridCore):
     """Cells, split into tiles that are the job's partitions. `Job.grid` makes one."""
 
     def __init__(
@@ -107,18 +99,6 @@ class Grid(Topology):
                     "a subset"
                 )
 
-    def _conflict(self, other: Grid, does_reduce: bool) -> str | None:
-        """Why one launch cannot take fields of both grids, and what to do about it."""
-        if difference := self._axes.conflict(other._axes):
-            return f"{difference}; declare the grids with their dims and coords in one order"
-        lands = [grid._land for grid in (self, other) if grid._land is not None]
-        if does_reduce and len(lands) == 2 and not np.array_equal(lands[0], lands[1]):
-            return (
-                "have different masks, so it is not known which land to leave out; write the "
-                "terms to a field, and reduce that in a launch of its own"
-            )
-        return None
-
     def _split_mask(self, mask: ArrayLike | None) -> tuple[list[bool], Array | None, Array | None]:
         """Whether each tile is needed; the land, if there is any; and the part of it that holds
         no ghost cells, if the grid has those."""
@@ -170,18 +150,6 @@ class Grid(Topology):
         by_cell = given.shape == self.shape
         parts = ((p, given[self.index(p)] if by_cell else given.flat[p]) for p in self.partitions)
         self._job._native.hint_costs([(tile, float(np.nansum(part))) for tile, part in parts])
-
-    @property
-    def partitions(self) -> list[int]:
-        """The tiles that are in the job. A tile's id is its row-major index."""
-        count = prod(self.tiles)
-        return [partition for partition in self._job.partitions if partition < count]
-
-    def index(self, partition: int) -> tuple[slice, ...]:
-        """A tile's place in a global array."""
-        if not 0 <= partition < prod(self.tiles):
-            raise BadInput(f"a grid of {self.tiles} tiles has no tile {partition}")
-        return self._tiling.index(partition)
 
     def field(
         self,

@@ -5,6 +5,8 @@ use std::io::ErrorKind;
 use std::net::{TcpListener, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
+use tokio::runtime::{Builder, Runtime};
+
 use crate::{Error, Result};
 
 /// The share of memory that holds state. A checkpoint in progress can take as much again.
@@ -14,6 +16,12 @@ const STATE_PERCENT: u64 = 45;
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The user is told about a wait once it has lasted this long.
 const RELEASE_NOTICE_DELAY: Duration = Duration::from_secs(1);
+
+/// An event loop that runs on the calling thread.
+pub(crate) fn runtime() -> Result<Runtime> {
+    let runtime = Builder::new_current_thread().enable_all().build();
+    runtime.map_err(|error| Error::failed(format!("cannot start an event loop: {error}")))
+}
 
 /// Waits while `what` is held, in case its holder is a dying predecessor. A role that gave up at
 /// once would not be started again, since its error says that the input is wrong. Returns whether

@@ -59,7 +59,7 @@ pub use backend::{Backend, Interrupt};
 pub use cluster::{Cluster, Events, Key, Status, job_spec};
 pub use error::{Error, Exit, Misuse, Result};
 pub use handle::{FieldRef, KernelRef, Scope, SubsetRef, TopologyRef, Value, Variable};
-pub use job::{DriverState, History, Job, STATEMENT_BYTES_MAX, TilingBasis};
+pub use job::{DriverState, History, Job, TilingBasis};
 pub use launch::{Captured, Launch, Param};
 pub use monitor::{Monitor, Progress};
 pub use reference::ReferenceBackend;
@@ -67,3 +67,6 @@ pub use session::{End, RUN_AHEAD_BYTES_MAX, Session};
 pub use stencil_model as model;
 pub use stencil_protocol as protocol;
 pub use stencil_protocol::words;
+
+/// The most that one statement may carry, since each must fit in one entry of the controllers' log.
+pub const STATEMENT_BYTES_MAX: usize = 40 << 20;

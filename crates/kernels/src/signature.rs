@@ -5,7 +5,8 @@ use stencil_model::{
     Distribution, Dtype, FieldId, KernelError, KernelSpec, Link, Task, TopologyId,
 };
 
-use crate::view::AXES_MAX;
+/// The most axes that a kernel's argument can have.
+pub const AXES_MAX: usize = 8;
 
 /// One argument. Each `index` is into the launch's list of that kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,10 +2,7 @@
 
 use stencil_model::{Buffer, Distribution, Dtype, FieldId, KernelError, Layout, Task, Tiled};
 
-use crate::Argument;
-
-/// The most axes that a kernel's argument can have.
-pub const AXES_MAX: usize = 8;
+use crate::signature::{AXES_MAX, Argument};
 
 /// Every type, in the order of its discriminant and of `stencil_dtype`, which has no booleans.
 pub const DTYPES: [Dtype; 8] = [

@@ -8,30 +8,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::tls::{Credentials, Settings};
+use crate::tls::{Credentials, Role, Settings};
 
 const FILE_VERSION: u32 = 1;
 /// A real file is about 2 KiB.
 const FILE_BYTES_MAX: u64 = 64 << 10;
-
-/// What the holder of an [`Access`] may do. It is part of the certificate, so it cannot be edited.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// A controller, node or worker: may listen, and may open any service.
-    Cluster,
-    /// A user's program: may only open [`Service::Client`](crate::Service::Client).
-    Client,
-}
-
-impl Role {
-    /// The name of this role's access file in a cluster's folder.
-    pub fn file_name(self) -> &'static str {
-        match self {
-            Self::Cluster => "cluster.access",
-            Self::Client => "client.access",
-        }
-    }
-}
 
 /// Why an access file could not be made or read.
 #[derive(Debug, thiserror::Error)]

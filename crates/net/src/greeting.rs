@@ -3,7 +3,7 @@
 //! The layout is the same in both directions and must never change, so that any two releases
 //! can tell each other's version.
 
-use crate::{Error, Role};
+use crate::{Error, Role, Service};
 
 /// It changes with the shape of any message, once `make formats` has been run. Versions have no order.
 pub const PROTOCOL_VERSION: u32 = stencil_formats::WIRE.wrapping_add(FRAMING);
@@ -17,38 +17,6 @@ const FORBIDDEN: u8 = 2;
 
 /// The magic word, a service or a verdict, and the version.
 pub(crate) type Greeting = [u8; 12];
-
-/// What a dialer wants to talk about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Service {
-    /// Consensus among controllers.
-    Raft = 1,
-    /// A client to a controller. The only service open to [`Role::Client`].
-    Client = 2,
-    /// A worker to a controller.
-    Worker = 3,
-    /// A node to a controller.
-    Node = 4,
-    /// To a node's checkpoint store.
-    Store = 5,
-    /// A worker to another worker.
-    Peer = 7,
-    /// A node to a controller, as a witness for its log.
-    Witness = 8,
-}
-
-impl Service {
-    /// Every service.
-    pub const ALL: [Self; 7] = [
-        Self::Raft,
-        Self::Client,
-        Self::Worker,
-        Self::Node,
-        Self::Store,
-        Self::Peer,
-        Self::Witness,
-    ];
-}
 
 /// The dialer's greeting.
 pub(crate) fn request(service: Service) -> Greeting {

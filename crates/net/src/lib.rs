@@ -30,19 +30,22 @@ mod listener;
 mod mesh;
 mod outbox;
 mod read_ahead;
+mod service;
 mod socket;
 #[cfg(test)]
 mod tests;
 mod tls;
 
-pub use access::{Access, AccessError, Role};
+pub use access::{Access, AccessError};
 pub use connection::Connection;
 pub use error::Error;
 pub use frame::{DEFAULT_FRAME_LIMIT, Frame};
-pub use greeting::{PROTOCOL_VERSION, Service};
+pub use greeting::PROTOCOL_VERSION;
 pub use halves::{Receiver, Sender};
 pub use handshake::{CONNECT_TIMEOUT, connect, connect_within};
 pub use listener::Listener;
 pub use mesh::{Event, Link, LinkTimeouts, MESH_FRAME_LIMIT, Mesh};
 pub use outbox::Outbox;
+pub use service::Service;
 pub use socket::raise_file_limit;
+pub use tls::Role;

@@ -19,10 +19,27 @@ use rustls::time_provider::TimeProvider;
 use rustls::{AlertDescription, ClientConfig, CommonState, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
-use crate::Role;
-
 const CLUSTER_NAME: &str = "cluster.stencil.invalid";
 const CLIENT_NAME: &str = "client.stencil.invalid";
+
+/// What the holder of an [`Access`](crate::Access) may do. It is part of the certificate, so it cannot be edited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// A controller, node or worker: may listen, and may open any service.
+    Cluster,
+    /// A user's program: may only open [`Service::Client`](crate::Service::Client).
+    Client,
+}
+
+impl Role {
+    /// The name of this role's access file in a cluster's folder.
+    pub fn file_name(self) -> &'static str {
+        match self {
+            Self::Cluster => "cluster.access",
+            Self::Client => "client.access",
+        }
+    }
+}
 
 /// What one role needs to authenticate, as PEM text.
 #[derive(Clone, Serialize, Deserialize)]

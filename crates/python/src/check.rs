@@ -12,7 +12,7 @@ use stencil_model::{
 use stencil_reference::{Observer, Reference, Saved, Schedule};
 
 use crate::convert::{BadInput, number};
-use crate::job::start_threads;
+use crate::start_threads;
 
 /// How many statements the isolated run holds back at most, as a cluster's run-ahead is bounded too.
 const HELD_STATEMENTS_MAX: usize = 10_000;

@@ -78,7 +78,7 @@ impl Job {
 impl Job {
     #[staticmethod]
     fn reference(name: &str) -> Self {
-        start_threads(0);
+        crate::start_threads(0);
         let loader = Arc::new(Loader::for_reference(Registry::default()));
         Self::new(name, client::Job::reference(loader))
     }
@@ -458,12 +458,6 @@ impl Job {
         });
         Ok(())
     }
-}
-
-/// Starts the threads of reference runs, unless an earlier job has: `count`, or for 0 one for each core.
-pub fn start_threads(count: usize) {
-    // As much stack as a worker's threads have, since Fortran puts whole arrays there.
-    _ = rayon::ThreadPoolBuilder::new().num_threads(count).stack_size(64 << 20).build_global();
 }
 
 fn driver_state(data: &[u8], scalars: &[Object<'_>]) -> PyResult<client::DriverState> {

@@ -36,3 +36,9 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(platform::reset_float_modes, module)?)?;
     module.add_function(wrap_pyfunction!(command::main, module)?)
 }
+
+/// Starts the threads of reference runs, unless an earlier job has: `count`, or for 0 one for each core.
+fn start_threads(count: usize) {
+    // As much stack as a worker's threads have, since Fortran puts whole arrays there.
+    _ = rayon::ThreadPoolBuilder::new().num_threads(count).stack_size(64 << 20).build_global();
+}

@@ -1,10 +1,20 @@
-"""What the parts of a job need of it, so that none of them imports `Job`, which imports them."""
+"""What fields and outputs need of jobs and grids. Those make them, so they cannot import those."""
+
+from __future__ import annotations
 
 from collections.abc import Callable
-from typing import Any
+from functools import cached_property
+from math import prod
+from typing import Any, Self
 
+import numpy as np
+
+from stencil import _native
+from stencil._io.axes import Axes
+from stencil._io.tiling import Tiling
 from stencil._native import Cluster, Job
 from stencil.errors import BadInput
+from stencil.task import Array
 
 
 class JobCore:
@@ -54,3 +64,50 @@ class JobCore:
             for output in self._outputs:
                 output._before_edit()
         self._native.edit(gone, remove, add, new)
+
+
+class TopologyCore:
+    """The base of grids and graphs, which is all that fields need of them."""
+
+    _job: JobCore
+    _handle: _native.Topology
+
+    @cached_property
+    def _neighbours(self) -> _native.Topology:
+        """The topology through which messages and whole arrays go."""
+        return self._handle
+
+
+class GridCore(TopologyCore):
+    """The base of `Grid`: where its tiles and its land are."""
+
+    shape: tuple[int, ...]
+    tiles: tuple[int, ...]
+    field: Callable[..., Any]
+    _tiling: Tiling
+    _axes: Axes
+    _land: Array | None
+
+    @property
+    def partitions(self) -> list[int]:
+        """The tiles that are in the job. A tile's id is its row-major index."""
+        count = prod(self.tiles)
+        return [partition for partition in self._job.partitions if partition < count]
+
+    def index(self, partition: int) -> tuple[slice, ...]:
+        """A tile's place in a global array."""
+        if not 0 <= partition < prod(self.tiles):
+            raise BadInput(f"a grid of {self.tiles} tiles has no tile {partition}")
+        return self._tiling.index(partition)
+
+    def _conflict(self, other: Self, does_reduce: bool) -> str | None:
+        """Why one launch cannot take fields of both grids, and what to do about it."""
+        if difference := self._axes.conflict(other._axes):
+            return f"{difference}; declare the grids with their dims and coords in one order"
+        lands = [grid._land for grid in (self, other) if grid._land is not None]
+        if does_reduce and len(lands) == 2 and not np.array_equal(lands[0], lands[1]):
+            return (
+                "have different masks, so it is not known which land to leave out; write the "
+                "terms to a field, and reduce that in a launch of its own"
+            )
+        return None

@@ -36,7 +36,6 @@ from stencil._capture.introspect import ABSENT, is_flat, root
 from stencil._capture.origin import PACKAGE_FOLDER, is_users_file
 from stencil._lints import bytecode
 from stencil.errors import BadInput
-from stencil.fields import Field
 
 _HOLD_ARRAYS = ("pandas.core", "pandas.Series", "pandas.DataFrame", "xarray.core", "scipy.sparse")
 """The beginnings of the names of libraries' classes whose arrays are watched."""
@@ -60,8 +59,10 @@ class _Place(NamedTuple):
 class Bindings:
     """The state that the `with` block which `frame` is entering can reach."""
 
-    def __init__(self, frame: FrameType, value_class: type, is_loop: bool) -> None:
-        self._value_class, self._is_loop = value_class, is_loop
+    def __init__(
+        self, frame: FrameType, value_class: type, field_class: type, is_loop: bool
+    ) -> None:
+        self._value_class, self._field_class, self._is_loop = value_class, field_class, is_loop
         self._package = frame.f_globals.get("__name__", "").partition(".")[0]
         self._names = bytecode.Names()
         self._places: list[_Place] = []
@@ -93,7 +94,7 @@ class Bindings:
                 continue
             return (
                 f"`{place.label}` changes inside a repeat loop, but the loop's body runs only once "
-                f"in Python, so later rounds would not see the change; {_fix(before)}"
+                f"in Python, so later rounds would not see the change; {self._fix(before)}"
             )
         return None
 
@@ -114,7 +115,7 @@ class Bindings:
             where = "after a break_if" if self._is_loop else "inside a branch"
             return (
                 f"`{place.label}` changes {where}, but Python runs those lines even if the "
-                f"workers skip them; {_fix(before)}"
+                f"workers skip them; {self._fix(before)}"
             )
         return None
 
@@ -131,7 +132,7 @@ class Bindings:
             is_count = type(now) is int or (isinstance(now, Number) and has_default)
             return place.name is None and is_count
         if before is None:
-            return isinstance(now, Number | Field | self._value_class)
+            return isinstance(now, Number | self._field_class | self._value_class)
         return True
 
     def _add_block(self, frame: FrameType) -> None:
@@ -250,14 +251,13 @@ class Bindings:
             self._names.read_first.add(".get")
         self._pending += [(label, part) for part in _parts(thing) if type(part) not in _IMMUTABLE]
 
-
-def _fix(before: Any) -> str:
-    if isinstance(before, Field):
-        return "exchange the fields' contents with job.swap(a, b), and leave the names alone"
-    return (
-        "make it a job.variable(...) before the block and change that with += or .set(), or "
-        "change it outside the block"
-    )
+    def _fix(self, before: Any) -> str:
+        if isinstance(before, self._field_class):
+            return "exchange the fields' contents with job.swap(a, b), and leave the names alone"
+        return (
+            "make it a job.variable(...) before the block and change that with += or .set(), or "
+            "change it outside the block"
+        )
 
 
 def alias(variable: Any, was_set: bool) -> str | None:

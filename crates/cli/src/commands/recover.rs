@@ -6,7 +6,7 @@ use serde_json::json;
 use stencil_net::{Access, Role};
 
 use crate::data_folder::DataFolder;
-use crate::roles::runtime;
+use crate::host::runtime;
 use crate::{ClusterArg, Context, Error, Result};
 
 #[derive(clap::Args)]

@@ -6,7 +6,7 @@ use serde_json::json;
 use stencil_net::{Access, Role, Service, connect};
 use stencil_protocol::client::{Refusal, Reply, Request};
 
-use crate::{ClusterArg, Context, Error, Result, address, roles};
+use crate::{ClusterArg, Context, Error, Result, address, host};
 
 /// Longer than the leader gives the newcomer to copy the log.
 const TIMEOUT: Duration = Duration::from_secs(90);
@@ -28,7 +28,7 @@ pub(crate) fn run(Args { old, new, cluster }: Args, context: &Context) -> Result
     let leader = cluster.connect()?.status()?.leader;
     let leader = leader.ok_or_else(|| Error::refused(Refusal::NotLeader(None)))?;
     let request = Request::ReplaceController(old.clone(), new.clone());
-    let reply = roles::runtime()?.block_on(async {
+    let reply = host::runtime()?.block_on(async {
         let mut connection =
             connect(&leader, &access, Service::Client).await.map_err(Error::refused)?;
         connection.send(&request).await.map_err(Error::unknown)?;

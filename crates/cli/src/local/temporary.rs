@@ -59,7 +59,7 @@ impl Drop for TemporaryCluster {
 
 /// The keeper process.
 pub(crate) fn keep(program: &Program, shape: &Shape) -> Result<()> {
-    let runtime = crate::roles::runtime()?;
+    let runtime = crate::host::runtime()?;
     let _inside = runtime.enter();
     let catch = |kind| signal(kind).map_err(Error::failed);
     let (mut terminate, mut hang_up) =

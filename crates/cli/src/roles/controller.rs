@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use stencil_controller::{Config, ServeError};
 
-use super::{Common, runtime};
+use super::Common;
 use crate::{Error, Result, address, host};
 
 /// Enough for a small cluster. It takes two more for each node, and one for each worker and client.
@@ -43,7 +43,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         timeouts: cluster.timeouts,
         trust_disk: args.trust_disk,
     };
-    runtime()?.block_on(stencil_controller::serve(config)).map_err(|error| match error {
+    host::runtime()?.block_on(stencil_controller::serve(config)).map_err(|error| match error {
         ServeError::Listen(_, error) => Error::bad_input(error),
         ServeError::Open(_) | ServeError::Decode(_) => Error::bad_input(error),
         _ => Error::failed(error),

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use stencil_net::{Access, Role, Service, connect_within};
 use stencil_protocol::{MachineName, Timeouts};
-use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 
 use crate::data_folder::DataFolder;
@@ -66,7 +65,7 @@ impl Common {
         // A wrong access file must be found now, before the folder is marked with that file's
         // cluster.
         if !DataFolder::is_claimed(&self.data) {
-            runtime()?.block_on(probe(cluster))?;
+            host::runtime()?.block_on(probe(cluster))?;
         }
         let data = DataFolder::claim(&self.data, role, cluster.access.cluster_id())?;
         logging::to_folder(&data.path, role, !self.quiet)?;
@@ -94,11 +93,6 @@ async fn probe(cluster: &ClusterSettings) -> Result<()> {
         }
     }
     verdict
-}
-
-pub(crate) fn runtime() -> Result<Runtime> {
-    let runtime = Builder::new_current_thread().enable_all().build();
-    runtime.map_err(|error| Error::failed(format!("cannot start an event loop: {error}")))
 }
 
 fn machine_name(text: &str) -> std::result::Result<String, &'static str> {

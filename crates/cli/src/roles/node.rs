@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use stencil_consensus::{WitnessConfig, serve_witness};
 use stencil_node::Config;
 
-use super::{Common, runtime};
+use super::Common;
 use crate::{Context, Error, Result, address, host};
 
 const FILES_MIN: u64 = 256;
@@ -79,7 +79,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         controllers: config.controllers.clone(),
         access: config.access.clone(),
     };
-    let runtime = runtime()?;
+    let runtime = host::runtime()?;
     runtime.spawn(serve_witness(witness));
     runtime.block_on(stencil_node::serve(config)).map_err(Error::bad_input)
 }

@@ -9,8 +9,7 @@ use stencil_node::{Scoreboard, Supervised};
 use stencil_protocol::JobId;
 use stencil_worker::{Config, TaskObserver};
 
-use super::runtime;
-use crate::{Context, Error, Result, logging, timeouts};
+use crate::{Context, Error, Result, host, logging, timeouts};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -54,5 +53,5 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         leader,
         observer: Arc::new(Observer(scoreboard)),
     };
-    runtime()?.block_on(stencil_worker::serve(config)).map_err(Error::failed)
+    host::runtime()?.block_on(stencil_worker::serve(config)).map_err(Error::failed)
 }

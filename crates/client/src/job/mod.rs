@@ -19,6 +19,7 @@ mod tiling;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use stencil_model::{CodeHash, Iteration, KernelLoader, Statement, Structure};
 use stencil_protocol::JobId;
 use stencil_protocol::status::Traffic;
@@ -26,15 +27,20 @@ use stencil_protocol::status::Traffic;
 use self::block::OpenBlock;
 use self::fingerprint::Fingerprinter;
 use self::import::Import;
-pub use self::restart::DriverState;
 pub use self::scopes::History;
 use self::scratch::ScratchFields;
 pub use self::tiling::TilingBasis;
 use crate::handle::Owner;
-use crate::{Backend, Interrupt, Misuse, Monitor, ReferenceBackend, Result};
+use crate::{Backend, Interrupt, Misuse, Monitor, Param, ReferenceBackend, Result};
 
-/// The most that one statement may carry, since each must fit in one entry of the controllers' log.
-pub const STATEMENT_BYTES_MAX: usize = 40 << 20;
+/// All that a driver carries from one iteration to the next, besides the job's fields.
+#[derive(Clone, Debug, Default)]
+pub struct DriverState {
+    /// Its own variables, in a form of its choosing.
+    pub data: Bytes,
+    /// The values that it holds, whether or not it has read them. [`Job::peek`] gives a variable's.
+    pub scalars: Vec<Param>,
+}
 
 /// A job and its driver. See the [crate] for an example.
 ///
@@ -239,6 +245,6 @@ impl Drop for Job {
 }
 
 fn check_size(bytes: u64, what: impl FnOnce() -> String) -> Result<(), Misuse> {
-    let fits = bytes <= STATEMENT_BYTES_MAX as u64;
+    let fits = bytes <= crate::STATEMENT_BYTES_MAX as u64;
     if fits { Ok(()) } else { Err(Misuse::TooLarge { what: what(), bytes }) }
 }

@@ -1,21 +1,11 @@
 //! Restart points: how a driver that is run again skips the iterations that are done.
 
-use bytes::Bytes;
 use stencil_model::{Arg, RestartPoint, Statement, Structure};
 use stencil_protocol::client::{LoggedPoint, Refusal};
 use stencil_protocol::record::DIVERGED;
 
 use super::check_size;
-use crate::{Job, Misuse, Param, Result, Value};
-
-/// All that a driver carries from one iteration to the next, besides the job's fields.
-#[derive(Clone, Debug, Default)]
-pub struct DriverState {
-    /// Its own variables, in a form of its choosing.
-    pub data: Bytes,
-    /// The values that it holds, whether or not it has read them. [`Job::peek`] gives a variable's.
-    pub scalars: Vec<Param>,
-}
+use crate::{DriverState, Job, Misuse, Param, Result, Value};
 
 impl Job {
     /// Begins the job's resumable loop, of which there can be one. Call it after setting the job up,

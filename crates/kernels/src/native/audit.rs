@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use stencil_forensics::backtrace::KNOWN_CAUSE;
 use stencil_model::{Accumulator, Buffer, KernelError, Task};
 
+use super::Callable;
 use super::instance::{Image, Instance, Voice};
-use super::library::Callable;
 use super::setup::Progress;
 
 /// Unloading does not free what a library has allocated. After this many such leaks, the copy for

@@ -15,8 +15,9 @@ use stencil_model::{
 };
 
 use super::stops;
+use crate::signature::AXES_MAX;
 use crate::signature::{Argument, Signature, readers};
-use crate::view::{AXES_MAX, DTYPES, View, dtype_name};
+use crate::view::{DTYPES, View, dtype_name};
 
 /// `STENCIL_INTERFACE_VERSION`. Each version only adds calls, so older libraries still work.
 pub const INTERFACE_VERSION: c_int = 3;

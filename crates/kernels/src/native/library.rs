@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Once;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::ThreadId;
 
 use crossbeam_utils::CachePadded;
@@ -11,37 +11,18 @@ use parking_lot::Mutex;
 use stencil_model::{KernelError, Task};
 use thread_local::ThreadLocal;
 
-use super::NativeConfig;
 use super::audit::{self, Auditors};
 use super::bundle::Bundle;
 use super::context::Environment;
 use super::instance::{Function, Image, Instance, Voice};
 use super::setup::{Progress, Setups};
 use super::statics::Statics;
-use crate::{Role, Signature};
+use super::{Callable, NativeConfig};
+use crate::Role;
 
 const NOT_A_SETUP_CALL: &str = "it sets its library's variables, but other copies of the library cannot \
     repeat it. That takes a launch with numbers alone, on all partitions and outside `repeat`, and a \
     job may make only so many. Pass what changes from step to step to the kernels that use it";
-
-/// A kernel, and what its tasks have in common.
-pub struct Callable {
-    function: Function,
-    pub signature: Signature,
-    pub environment: Environment,
-    pub setups: Setups,
-    is_setup: bool,
-    /// The greatest n for which some instance's nth task of this kernel has been audited. Only the
-    /// first instance to reach each n is audited, so a worker's cores do not queue for the auditor.
-    audited: AtomicU64,
-    first_task: Once,
-}
-
-impl Callable {
-    pub fn run(&self, instance: &mut Instance, task: &mut Task<'_>) -> Result<(), KernelError> {
-        instance.run(self.function, &self.signature, self.environment, task)
-    }
-}
 
 /// An instance that runs tasks for the job.
 struct Pooled {

@@ -18,8 +18,8 @@ mod statics;
 mod stops;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Once};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -29,8 +29,10 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use self::bundle::Bundle;
 pub use self::context::DriverContext;
 use self::context::Environment;
-use self::library::{Callable, Library};
+use self::instance::{Function, Instance};
+use self::library::Library;
 pub use self::setup::SetupCall;
+use self::setup::Setups;
 use crate::{Role, Signature};
 
 /// Nothing stops C from writing to an input, and hashing inputs costs as much as a small kernel.
@@ -84,6 +86,25 @@ impl Libraries {
         loaded.insert(hash, library.clone());
         let callable = library.find(&spec.name, config, environment)?;
         Ok(NativeKernel { name: spec.name.clone(), library, callable, role, checked: 0.into() })
+    }
+}
+
+/// A kernel, and what its tasks have in common.
+struct Callable {
+    function: Function,
+    signature: Signature,
+    environment: Environment,
+    setups: Setups,
+    is_setup: bool,
+    /// The greatest n for which some instance's nth task of this kernel has been audited. Only the
+    /// first instance to reach each n is audited, so a worker's cores do not queue for the auditor.
+    audited: AtomicU64,
+    first_task: Once,
+}
+
+impl Callable {
+    fn run(&self, instance: &mut Instance, task: &mut Task<'_>) -> Result<(), KernelError> {
+        instance.run(self.function, &self.signature, self.environment, task)
     }
 }
 

@@ -32,7 +32,7 @@ const FRUITLESS_MAX: u32 = 5;
 const STREAM_LIFETIMES: u32 = 20;
 
 pub(super) struct MeshConnections {
-    board: Arc<MeshState>,
+    state: Arc<MeshState>,
     all: BTreeMap<Token, MeshConnection>,
     /// By the link's token.
     routes: BTreeMap<Token, Route>,
@@ -63,15 +63,15 @@ impl Route {
 }
 
 impl MeshConnections {
-    pub fn new(board: Arc<MeshState>) -> Self {
+    pub fn new(state: Arc<MeshState>) -> Self {
         let (all, routes, dials, streams, timeouts) = Default::default();
-        Self { board, all, routes, dials, streams, timeouts }
+        Self { state, all, routes, dials, streams, timeouts }
     }
 
     /// Dials for a link. Returns the new connection, which needs a deadline.
     pub fn dial(&mut self, link: Token) -> Option<Token> {
-        let link = self.board.find(link).filter(|link| !link.is_broken())?;
-        let (token, route) = (self.board.new_token(), self.routes.entry(link.token).or_default());
+        let link = self.state.find(link).filter(|link| !link.is_broken())?;
+        let (token, route) = (self.state.new_token(), self.routes.entry(link.token).or_default());
         let deadline = route.allowance.on_dial(Instant::now(), self.timeouts);
         route.connection = Some(token);
         let socket = TcpStream::connect(link.addr()).map_err(Error::from);
@@ -144,12 +144,12 @@ impl MeshConnections {
         // just to free its memory.
         let timeout = if link.is_some() { self.timeouts.silence } else { socket::SILENCE_MAX };
         let ours = link.map(|link| Introduction {
-            mesh: self.board.id,
+            mesh: self.state.id,
             number: link.token.0 as u64,
             has_link: false,
         });
-        let opening = Opening::new(&self.board.access, ours)?;
-        let wire = Wire::new(socket, self.board.registry.clone(), token)?;
+        let opening = Opening::new(&self.state.access, ours)?;
+        let wire = Wire::new(socket, self.state.registry.clone(), token)?;
         wire.set_timeout(timeout)?;
         self.all.insert(token, MeshConnection::new(wire, addr, link.cloned(), opening, open_by));
         Ok(())
@@ -163,7 +163,7 @@ impl MeshConnections {
     ) -> Result<(), Error> {
         let Some(connection) = self.all.get_mut(&token) else { return Ok(()) };
         let answer = |theirs: Introduction| Introduction {
-            mesh: self.board.id,
+            mesh: self.state.id,
             number: self.streams.received(theirs.mesh, theirs.number),
             has_link: self.routes.values().any(|route| route.is_connected_to(theirs.mesh)),
         };
@@ -197,7 +197,7 @@ impl MeshConnections {
         route.received = received;
         // The peer's connection may have died unnoticed. So a link whose last connections delivered
         // nothing uses the one that it has dialled.
-        let may_share = route.fruitless <= 1 && (has_link || peer < self.board.id);
+        let may_share = route.fruitless <= 1 && (has_link || peer < self.state.id);
         let shared = self.all.iter().rev().filter(|_| may_share).find(|(_, other)| {
             other.peer() == Some(peer) && matches!(other.purpose, Purpose::Spare)
         });

@@ -10,7 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use stencil_model::Buffer;
 
 use super::MESH_FRAME_LIMIT;
-use super::mesh_state::{MeshState, Notice};
+use super::notices::{Notice, Notices};
 use super::outbound::Outbound;
 use super::queue::{ATTACHMENT_BYTES, FRAME_OVERHEAD_BYTES, Queue};
 use super::wire::Wire;
@@ -30,7 +30,7 @@ const BACKLOG_BYTES_MAX: usize = 4 * MESH_FRAME_LIMIT;
 pub struct Link {
     pub(super) token: Token,
     addr: SocketAddr,
-    board: Arc<MeshState>,
+    notices: Arc<Notices>,
     queue: Mutex<Queue>,
     backlog: AtomicUsize,
     /// Calls of `drive` not yet served. The thread that raises this from zero serves them all.
@@ -43,11 +43,11 @@ pub struct Link {
 }
 
 impl Link {
-    pub(super) fn new(addr: SocketAddr, board: Arc<MeshState>) -> Self {
+    pub(super) fn new(token: Token, addr: SocketAddr, notices: Arc<Notices>) -> Self {
         Self {
-            token: board.new_token(),
+            token,
             addr,
-            board,
+            notices,
             queue: Mutex::default(),
             backlog: AtomicUsize::new(0),
             requests: AtomicUsize::new(0),
@@ -137,7 +137,7 @@ impl Link {
             }
             _ => tracing::warn!(peer = %self.addr, %error, "link broke"),
         }
-        self.board.notify(Notice::Failed(self.token));
+        self.notices.post(Notice::Failed(self.token));
     }
 
     /// Returns whether the link was still unbroken.
@@ -146,7 +146,7 @@ impl Link {
         *self.queue.lock() = Queue::default();
         self.drive();
         if !was_broken {
-            self.board.notify(Notice::Ended(self.token));
+            self.notices.post(Notice::Ended(self.token));
         }
         !was_broken
     }

@@ -10,30 +10,21 @@ use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
 
 use super::Link;
+use super::notices::{Notice, Notices};
 use super::opening::MeshId;
 use crate::Access;
 
 pub(super) const WAKER: Token = Token(0);
 pub(super) const LISTENER: Token = Token(1);
 
-/// What other threads tell the polling thread about a link. A link sends each notice at most once.
-pub(super) enum Notice {
-    /// The link is new, and needs a connection.
-    Made(Token),
-    /// The link has failed or been closed, and no longer needs a connection.
-    Ended(Token),
-    Failed(Token),
-}
-
 pub(super) struct MeshState {
     pub access: Access,
     pub registry: Arc<Registry>,
     pub id: MeshId,
-    waker: Waker,
+    pub notices: Arc<Notices>,
     /// Tokens are never reused, so a late event for a closed socket finds nothing.
     next_token: AtomicUsize,
     links: Mutex<Links>,
-    notices: Mutex<Vec<Notice>>,
 }
 
 #[derive(Default)]
@@ -50,10 +41,9 @@ impl MeshState {
             access,
             registry: Arc::new(registry.try_clone()?),
             id: MeshId::random()?,
-            waker: Waker::new(registry, WAKER)?,
+            notices: Arc::new(Notices::new(Waker::new(registry, WAKER)?)),
             next_token: AtomicUsize::new(LISTENER.0 + 1),
             links: Mutex::default(),
-            notices: Mutex::default(),
         })
     }
 
@@ -61,15 +51,15 @@ impl MeshState {
         Token(self.next_token.fetch_add(1, Relaxed))
     }
 
-    pub fn link(self: &Arc<Self>, addr: SocketAddr) -> Arc<Link> {
+    pub fn link(&self, addr: SocketAddr) -> Arc<Link> {
         let mut links = self.links.lock();
         if let Some(link) = links.by_addr.get(&addr).filter(|link| !link.is_broken()) {
             return link.clone();
         }
-        let link = Arc::new(Link::new(addr, self.clone()));
+        let link = Arc::new(Link::new(self.new_token(), addr, self.notices.clone()));
         links.by_token.insert(link.token, link.clone());
         links.by_addr.insert(addr, link.clone());
-        self.notify(Notice::Made(link.token));
+        self.notices.post(Notice::Made(link.token));
         link
     }
 
@@ -88,18 +78,5 @@ impl MeshState {
 
     pub fn forget_all(&self) -> impl Iterator<Item = Arc<Link>> {
         std::mem::take(&mut *self.links.lock()).by_token.into_values()
-    }
-
-    pub fn notify(&self, notice: Notice) {
-        self.notices.lock().push(notice);
-        self.wake();
-    }
-
-    pub fn take_notices(&self) -> Vec<Notice> {
-        std::mem::take(&mut self.notices.lock())
-    }
-
-    pub fn wake(&self) {
-        self.waker.wake().expect("writing to our own eventfd cannot fail");
     }
 }

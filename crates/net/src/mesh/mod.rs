@@ -14,6 +14,7 @@ mod connections;
 pub(crate) mod inbound;
 mod link;
 mod mesh_state;
+mod notices;
 pub(crate) mod opening;
 mod outbound;
 mod poller;
@@ -91,7 +92,7 @@ pub enum Event<'a> {
 /// ```
 pub struct Mesh {
     local_addr: SocketAddr,
-    board: Arc<MeshState>,
+    state: Arc<MeshState>,
     poller: Mutex<Poller>,
 }
 
@@ -105,9 +106,9 @@ impl Mesh {
             socket::listen(addr).map_err(|cause| Error::Bind { addr: addr.to_string(), cause })?;
         let local_addr = listener.local_addr()?;
         let poll = mio::Poll::new()?;
-        let board = Arc::new(MeshState::new(poll.registry(), access.clone())?);
-        let poller = Mutex::new(Poller::new(poll, listener, board.clone())?);
-        Ok(Self { local_addr, board, poller })
+        let state = Arc::new(MeshState::new(poll.registry(), access.clone())?);
+        let poller = Mutex::new(Poller::new(poll, listener, state.clone())?);
+        Ok(Self { local_addr, state, poller })
     }
 
     /// Replaces the default timeouts.
@@ -123,13 +124,13 @@ impl Mesh {
     /// The link to the mesh at `addr`. If there is none, or it is broken, this starts to dial a new
     /// one without waiting. It takes a lock, so keep the result rather than asking for each frame.
     pub fn link(&self, addr: SocketAddr) -> Arc<Link> {
-        self.board.link(addr)
+        self.state.link(addr)
     }
 
     /// Drops a link for all who hold it, **abandoning its backlog**. It counts as broken from now
     /// on, but no [`Event::Broken`] follows, even if it had already failed.
     pub fn close(&self, link: &Link) {
-        self.board.forget(link.token);
+        self.state.forget(link.token);
         link.close();
     }
 
@@ -165,13 +166,13 @@ impl Mesh {
 
     /// Makes the poll that is waiting return, or the next one if none is.
     pub fn wake(&self) {
-        self.board.wake();
+        self.state.notices.wake();
     }
 }
 
 impl Drop for Mesh {
     fn drop(&mut self) {
-        for link in self.board.forget_all() {
+        for link in self.state.forget_all() {
             link.close();
         }
     }

@@ -10,7 +10,8 @@ use mio::{Events, Interest, Poll, Token};
 
 use super::Event;
 use super::connections::MeshConnections;
-use super::mesh_state::{LISTENER, MeshState, Notice, WAKER};
+use super::mesh_state::{LISTENER, MeshState, WAKER};
+use super::notices::Notice;
 
 /// The most sockets served, and the most accepted, in one poll.
 const BATCH_MAX: usize = 64;
@@ -27,7 +28,7 @@ pub(super) struct Poller {
 }
 
 struct Sockets {
-    board: Arc<MeshState>,
+    state: Arc<MeshState>,
     listener: TcpListener,
     /// When to accept again, if dialers may be waiting that no event will announce.
     accept_at: Option<Instant>,
@@ -41,12 +42,12 @@ impl Poller {
     pub fn new(
         poll: Poll,
         listener: std::net::TcpListener,
-        board: Arc<MeshState>,
+        state: Arc<MeshState>,
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        let (connections, deadlines) = (MeshConnections::new(board.clone()), VecDeque::new());
-        let sockets = Sockets { board, listener, accept_at: None, connections, deadlines };
+        let (connections, deadlines) = (MeshConnections::new(state.clone()), VecDeque::new());
+        let sockets = Sockets { state, listener, accept_at: None, connections, deadlines };
         Ok(Self { poll, events: Events::with_capacity(BATCH_MAX), sockets })
     }
 
@@ -79,12 +80,12 @@ impl Poller {
 
 impl Sockets {
     fn read_notices(&mut self, on_event: &mut impl FnMut(Event<'_>)) {
-        for notice in self.board.take_notices() {
+        for notice in self.state.notices.take() {
             match notice {
                 Notice::Made(token) => self.dial(token),
                 Notice::Ended(token) => self.connections.on_link_ended(token),
                 Notice::Failed(token) => {
-                    if let Some(link) = self.board.forget(token) {
+                    if let Some(link) = self.state.forget(token) {
                         on_event(Event::Broken(link.addr()));
                     }
                 }
@@ -106,7 +107,7 @@ impl Sockets {
                     if self.deadlines.len() >= HANDSHAKES_MAX {
                         self.expire_oldest(true, on_event);
                     }
-                    let token = self.board.new_token();
+                    let token = self.state.new_token();
                     self.connections.accept(token, socket, peer);
                     self.start_deadline(token);
                 }
