@@ -29,7 +29,10 @@ impl Bar {
     /// Shows that this many iterations are committed.
     pub fn set(&self, iterations: u64) {
         let is_first = self.0.position() == 0 && iterations > 0;
-        self.0.set_position(iterations);
+        // Drawing it again at no progress would erase the prompt of a kernel's debugger.
+        if iterations != self.0.position() {
+            self.0.set_position(iterations);
+        }
         if is_first {
             // Time in the queue, or an earlier driver's work, says nothing about the rate.
             self.0.reset_eta();

@@ -5,6 +5,7 @@
 //! with the worker. Either kind takes the positional arguments that its [`Signature`] lists.
 
 pub mod checksum;
+pub mod debug;
 pub mod float_modes;
 mod native;
 mod platform;

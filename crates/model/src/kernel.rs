@@ -79,7 +79,6 @@ impl Task<'_> {
         }
         self.clear_outputs();
         let outcome = catch_unwind(AssertUnwindSafe(|| kernel.run(self))).map_err(panic_message);
-        outcome.flatten().map_err(KernelError::shortened)?;
         for (&field, buffer) in self.launch.writes.iter().zip(&*self.writes) {
             let bytes = match self.part.filter(|_| !self.is_in_place) {
                 None => self.schema.stored_bytes(field, self.partition),
@@ -90,7 +89,23 @@ impl Task<'_> {
                 return Err(format!("it resized the array `{name}`; declare that as a list").into());
             }
         }
+        let outcome = outcome.flatten().and_then(|()| self.check_terms());
+        outcome.map_err(|error| self.with_non_finite(error).shortened())
+    }
+
+    /// Fails if the kernel has contributed a term that a reduction cannot take.
+    pub fn check_terms(&self) -> Result<(), KernelError> {
         self.reductions.iter().try_for_each(Accumulator::check)
+    }
+
+    /// Adds a line for each of the task's fields that holds a NaN or an infinity.
+    fn with_non_finite(&self, mut error: KernelError) -> KernelError {
+        let fields = self.launch.reads.iter().chain(&self.launch.writes).zip(self.stored());
+        for (&field, stored) in fields.filter(|_| !error.is_machine_unlike) {
+            let found = self.first_non_finite(field, stored, None);
+            error.message.extend(found.map(|found| format!("\n{found}")));
+        }
+        error
     }
 
     /// The stream that the parameters at `index` and the next name: a seed and a stream's number.
@@ -145,6 +160,15 @@ impl<F: Fn(&mut Task<'_>) -> Result<(), KernelError> + Send + Sync> Kernel for F
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
         self(task)
     }
+}
+
+/// Asks that a job's tasks be watched, so that those which go wrong can be run again alone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Debugging {
+    /// Where their inputs are saved. Every machine reaches it under this path.
+    pub folder: String,
+    /// Tasks that have crashed a worker. These are saved before they run.
+    pub suspects: Vec<Place>,
 }
 
 /// Turns a declared kernel into one that runs.

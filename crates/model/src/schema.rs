@@ -27,6 +27,17 @@ pub enum Layout {
     Messages,
 }
 
+impl Layout {
+    /// The type of its items. A mailbox has none.
+    pub fn dtype(&self) -> Option<Dtype> {
+        match *self {
+            Self::List(dtype) | Self::Array { dtype, .. } => Some(dtype),
+            Self::Tiled(ref tiled) => Some(tiled.dtype),
+            Self::Messages => None,
+        }
+    }
+}
+
 /// One mutable object in every partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Field {

@@ -14,7 +14,7 @@ pub(crate) type Region = PerAxis<Range<usize>>;
 const BLANK: u8 = u8::MAX;
 
 /// Some cells of a grid, by their global indices.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Rectangle {
     /// The index of the first cell.
     pub origin: PerAxis<usize>,

@@ -9,9 +9,10 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use stencil_client::{self as client, KernelRef, Monitor, bar};
 use stencil_kernels::Loader;
+use stencil_kernels::debug::DebugLoader;
 use stencil_model::{
-    Axis, CHECKSUM_KERNEL, CodeHash, Edit, Fold, Grid, Indices, Iteration, KernelSource,
-    KernelSpec, Land, Layout, Orientation, PartitionId, Reduce, Registry, Tiled,
+    Axis, CHECKSUM_KERNEL, CodeHash, Debugging, Edit, Fold, Grid, Indices, Iteration, KernelLoader,
+    KernelSource, KernelSpec, Land, Layout, Orientation, PartitionId, Reduce, Registry, Tiled,
 };
 
 use crate::convert::*;
@@ -79,7 +80,12 @@ impl Job {
     #[staticmethod]
     fn reference(name: &str) -> Self {
         crate::start_threads(0);
-        let loader = Arc::new(Loader::for_reference(Registry::default()));
+        let mut loader: Arc<dyn KernelLoader> =
+            Arc::new(Loader::for_reference(Registry::default()));
+        if let Ok(folder) = std::env::var("STENCIL_DEBUG_FOLDER") {
+            let debugging = Debugging { folder, suspects: Vec::new() };
+            loader = Arc::new(DebugLoader { inner: loader, debugging });
+        }
         Self::new(name, client::Job::reference(loader))
     }
 

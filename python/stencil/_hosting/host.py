@@ -8,7 +8,9 @@ import os
 import signal
 import sys
 import traceback
+from bdb import BdbQuit
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -17,6 +19,7 @@ from stencil import _native
 from stencil._capture.log_records import Sender
 from stencil._capture.origin import PACKAGE_FOLDER
 from stencil._capture.platform import UnlikeMachine
+from stencil._hosting import debugger
 from stencil._hosting.land import at_sea
 from stencil._hosting.loading import Kernels, Loaded
 from stencil.errors import BadInput
@@ -46,7 +49,9 @@ class Labelled(io.TextIOBase):
 
 
 def serve(host: _native.Host, printer: Labelled) -> None:
-    kernels = Kernels(host)
+    is_stepped = "STENCIL_STEP_INTO_KERNEL" in os.environ
+    kernels = debugger.SteppedKernels(host) if is_stepped else Kernels(host)
+    sys.breakpointhook = partial(debugger.stop, kernels)
     while True:
         answer(host, host.next(), kernels, printer)
 
@@ -65,6 +70,8 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
         host.done(terms(result, arguments, bins, host), outputs)
     except UnlikeMachine as unlike:
         host.unlike(unlike.difference, unlike.variables)
+    except BdbQuit:
+        host.failed("its debugger was quit, or has no input")
     except BadInput as mistake:
         host.failed(str(mistake))
     except BaseException as error:

@@ -4,6 +4,7 @@
 mod bench;
 mod completions;
 mod dashboard;
+mod debug;
 mod drain;
 mod events;
 mod export;
@@ -71,6 +72,8 @@ pub(crate) enum Command {
     Dashboard(dashboard::Args),
     /// Record a job's tasks for a while, in a file that Perfetto opens
     Trace(trace::Args),
+    /// Run one saved task again in this process, under pdb or gdb
+    Debug(debug::Args),
     /// End a job, or free a failed one's checkpoint
     Cancel(requests::ForJob),
     /// Take up a failed job again, from its last checkpoint
@@ -128,6 +131,7 @@ impl Command {
             Self::Logs(args) => logs::run(args, context),
             Self::Dashboard(args) => dashboard::run(args, context),
             Self::Trace(args) => trace::run(args, context),
+            Self::Debug(args) => debug::run(args, context),
             Self::Retry(args) => requests::retry(args, context),
             Self::Cancel(args) => requests::cancel(args, context),
             Self::Move(args) => requests::move_partitions(args, context),

@@ -8,6 +8,7 @@ use std::process::Command;
 use stencil_client::Cluster;
 use stencil_kernels::python::interpreter;
 
+use super::debug::DebugArg;
 use super::options::DriverGraceArg;
 use super::resume::{ResumeArg, resume_from};
 use crate::{Context, Error, Result, Target};
@@ -23,7 +24,7 @@ pub(crate) struct Args {
     #[arg(long)]
     name: Option<String>,
     /// Run a small case several times, with no cluster, and report a breach of the kernel contract
-    #[arg(long, conflicts_with_all = ["cluster", "reference", "Shape", "resume_from"])]
+    #[arg(long, conflicts_with_all = ["cluster", "reference", "Shape", "resume_from", "debug"])]
     check: bool,
     /// Where the relative paths of input and output start
     #[arg(long, hide = true)]
@@ -34,6 +35,8 @@ pub(crate) struct Args {
     grace: DriverGraceArg,
     #[command(flatten)]
     resume: ResumeArg,
+    #[command(flatten)]
+    debug: DebugArg,
     /// Given to the script
     #[arg(last = true, value_name = "ARGS")]
     args: Vec<OsString>,
@@ -62,6 +65,7 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
     };
     python.arg(&args.script).args(&args.args);
     python.envs(args.name.map(|name| ("STENCIL_JOB", name)));
+    python.envs(args.debug.prepare()?.map(|folder| ("STENCIL_DEBUG_FOLDER", folder)));
     python.envs(args.submitted_from.map(|folder| ("STENCIL_SUBMITTED_FROM", folder)));
     python
         .envs(args.grace.driver_grace.map(|seconds| ("STENCIL_DRIVER_GRACE", seconds.to_string())));

@@ -5,6 +5,7 @@ use std::path::{Component, Path, PathBuf};
 use stencil_client::job_spec;
 use stencil_protocol::node::Driver;
 
+use super::debug::DebugArg;
 use super::options::DriverGraceArg;
 use super::requests::KeyArg;
 use super::resume::ResumeArg;
@@ -47,6 +48,8 @@ pub(crate) struct Args {
     #[command(flatten)]
     resume: ResumeArg,
     #[command(flatten)]
+    debug: DebugArg,
+    #[command(flatten)]
     key: KeyArg,
     /// The script's arguments, or a command. `stencil` there means the cluster's own program
     #[arg(last = true, value_name = "ARGS")]
@@ -71,6 +74,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let mut spec = job_spec(&name);
     (spec.workers, spec.spares) = (args.workers, args.spares);
     spec.driver_grace_ms = args.grace.ms();
+    spec.debug_folder = args.debug.prepare()?;
     let cluster = args.cluster.connect()?;
     args.resume.prepare(&cluster, &name, context)?;
     let accepted = format!("Submitted {name}. Follow it with `stencil wait` or `stencil logs`.");

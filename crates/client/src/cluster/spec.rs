@@ -17,6 +17,7 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         balance: true,
         placement: Default::default(),
         driver_grace_ms: None,
+        debug_folder: None,
         record_page_bytes: stencil_protocol::record::PAGE_BYTES,
         submission: None,
     }
@@ -27,7 +28,8 @@ pub(super) fn with_environment(spec: JobSpec) -> JobSpec {
     let submission = spec.submission.clone().or_else(|| submission(&spec.name));
     let grace_s = || std::env::var("STENCIL_DRIVER_GRACE").ok()?.parse::<f64>().ok();
     let driver_grace_ms = spec.driver_grace_ms.or_else(|| Some((grace_s()? * 1e3) as u64));
-    JobSpec { submission, driver_grace_ms, ..spec }
+    let debug_folder = spec.debug_folder.clone().or(std::env::var("STENCIL_DEBUG_FOLDER").ok());
+    JobSpec { submission, driver_grace_ms, debug_folder, ..spec }
 }
 
 /// The job that a node started this process for, and that node's machine, if the job has this name.

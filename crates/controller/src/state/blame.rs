@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Failure, Place, StatementId};
+use stencil_model::{Debugging, Failure, Place, StatementId};
 use stencil_protocol::Attempt;
 
 use super::{Applying, Job};
@@ -43,6 +43,12 @@ impl Job {
     /// Whether a worker has ended while it ran one of these before.
     pub fn has_crashed_at(&self, places: &[Place]) -> bool {
         places.iter().any(|place| self.blame.crashes.contains_key(place))
+    }
+
+    /// Which tasks its workers are to save, if it is being debugged.
+    pub fn debugging(&self) -> Option<Debugging> {
+        let folder = self.spec.debug_folder.clone()?;
+        Some(Debugging { folder, suspects: self.blame.crashes.keys().cloned().collect() })
     }
 
     pub(super) fn count_crash(&mut self, places: Vec<Place>, how: String, cx: &Applying) {

@@ -71,6 +71,10 @@ impl Job {
                 placement: spec.placement,
                 driver_grace_ms: asked.driver_grace_ms.or(spec.driver_grace_ms),
                 record_page_bytes: asked.record_page_bytes,
+                // A retried job is debugged only if its new driver asks for that again.
+                debug_folder: spec
+                    .debug_folder
+                    .or(self.submitted.as_ref().and(asked.debug_folder.clone())),
                 name: spec.name,
                 submission: None,
             };

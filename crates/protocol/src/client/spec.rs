@@ -60,6 +60,8 @@ pub struct JobSpec {
     /// How long the driver may be gone or frozen before the job saves a checkpoint and releases its
     /// workers. If `None`, [`DRIVER_GRACE_DEFAULT_MS`].
     pub driver_grace_ms: Option<u64>,
+    /// Where to save the tasks that go wrong, if the job is being debugged.
+    pub debug_folder: Option<String>,
     /// The size of the pages in which its [record](crate::record) moves to the machines' stores.
     pub record_page_bytes: u32,
     /// For a driver that the cluster runs, the job that it was started for, and where. It can open

@@ -68,6 +68,8 @@ pub struct Join {
     pub templates: Vec<Arc<Template>>,
     /// Where to find the data of the partitions that its first patch brings.
     pub restore: Vec<PackRead>,
+    /// Which tasks to save, if the job is being debugged.
+    pub debugging: Option<stencil_model::Debugging>,
 }
 
 /// Part of a saved checkpoint to read.

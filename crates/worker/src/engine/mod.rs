@@ -290,7 +290,10 @@ impl Engine {
             .inspect(|(_, loader)| loader.close());
         let fresh =
             || (assignment.job, self.loader.for_job().unwrap_or_else(|| self.loader.clone()));
-        let loader = self.job_loader.get_or_insert_with(fresh).1.clone();
+        let mut loader = self.job_loader.get_or_insert_with(fresh).1.clone();
+        if let Some(debugging) = join.debugging.clone() {
+            loader = Arc::new(stencil_kernels::debug::DebugLoader { inner: loader, debugging });
+        }
         let mut run = Box::new(Run::new(join, self.wiring, self.info.cores, loader));
         for frame in self.waiting_room.admit(assignment) {
             if let Some((header, payload)) = frame::decode(&frame) {

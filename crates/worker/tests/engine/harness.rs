@@ -84,6 +84,7 @@ impl Harness {
             let (assignment, schema) =
                 (self.assignment(rank.index()), self.structure.schema().clone());
             let join = Join {
+                debugging: None,
                 assignment,
                 position: Position(0),
                 schema,

@@ -295,7 +295,8 @@ impl Ranks {
         self.held_back.remove(&id);
         let (schema, templates) = (joining.schema.clone(), joining.templates.clone());
         let (assignment, position) = (job.assignment(id), batch.from);
-        let join = Box::new(Join { assignment, position, schema, templates, restore });
+        let debugging = job.debugging();
+        let join = Box::new(Join { assignment, position, schema, templates, restore, debugging });
         self.tell(id, ToWorker::Join(join), out);
         self.views.entry(id).and_modify(|view| view.granted = view.conn.map(|_| position));
     }

@@ -76,7 +76,7 @@ pub struct Run {
 
 impl Run {
     pub fn new(join: Join, serial: u64, cores: u32, loader: Arc<dyn KernelLoader>) -> Self {
-        let Join { assignment, position, schema, templates, restore } = join;
+        let Join { assignment, position, schema, templates, restore, .. } = join;
         let restores = !restore.is_empty();
         Self {
             context: Arc::new(Context::new(assignment, serial, schema, loader)),
