@@ -16,6 +16,7 @@ from numpy.typing import ArrayLike, DTypeLike
 from stencil import _native
 from stencil._driver import venue
 from stencil._driver.core import GridCore, JobCore, TopologyCore
+from stencil._driver.notebook import Described
 from stencil._io import input
 from stencil._io.axes import Labels
 from stencil._io.layout import Layout
@@ -49,7 +50,7 @@ class Adapted:
         return self.adapter(self.function, *arguments)
 
 
-class Field:
+class Field(Described):
     """One mutable object in every partition. As an argument of a launch it is read-only."""
 
     _handle: _native.Field
@@ -65,8 +66,8 @@ class Field:
             raise BadInput(f"`{name}` cannot hold {self.dtype}; use one of {', '.join(_DTYPES)}")
         job._fields.setdefault(name, self)
 
-    def __repr__(self) -> str:
-        return f"<{type(self).__name__} {self.name}: {self.dtype}>"
+    def _facts(self) -> dict[str, object]:
+        return {"name": self.name, "dtype": self.dtype.name, "shape": getattr(self, "shape", None)}
 
     def __reduce__(self) -> NoReturn:
         raise TypeError(f"it uses the field `{self.name}` from outside; pass it as an argument")
@@ -129,6 +130,10 @@ class TiledField(Field):
             (layout.halo, layout.has_ghosts, is_on_far_face, layout.is_vector),
         )
         self._sources: dict[tuple[str, str, bool], input.Source] = {}
+
+    def _facts(self) -> dict[str, object]:
+        dims, size = self._dims or self.grid._axes.dims, prod(self.shape) * self.dtype.itemsize
+        return super()._facts() | {"dims": dims, "tiles": self.grid.tiles, "bytes": size}
 
     def _bind(self, launch: _native.Launch, use: Use) -> None:
         if use.through is None:

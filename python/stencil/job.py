@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
 from stencil._capture import log_records
-from stencil._driver import unfinished, venue
+from stencil._driver import notebook, unfinished, venue
 from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
 from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
@@ -105,6 +105,7 @@ class Job(JobCore):
         self._axes: dict[tuple[int, ...], Axes] = {}  # Grids of one shape share them.
         self._loop_copies: builtins.list[Any] = []
         self._is_open = True
+        self._state, self._follower = "running", notebook.follower(self)
         unfinished.add(self)
         stalls.begin_job()
 
@@ -116,6 +117,15 @@ class Job(JobCore):
             self.finish()
         else:
             self._leave(error)
+
+    def _facts(self) -> dict[str, object]:
+        facts = {"name": self.name, "state": self._state, "iterations": self.committed}
+        return facts | {"partitions": len(self.partitions), "fields": [*self._fields]}
+
+    def _repr_html_(self) -> str:
+        done, expected, _ = self._native.progress()
+        bar = f'<progress value="{done}" max="{expected}"></progress> {done:,} of {expected or 0:,}'
+        return super()._repr_html_() + (bar if expected and done <= expected else "")
 
     def grid(
         self,
@@ -364,11 +374,7 @@ class Job(JobCore):
             self._native.expect(self.iteration + count)
         for step in itertools.count() if count is None else range(count):
             yield step
-            self._native.end_iteration()
-
-    def end_iteration(self) -> None:
-        """Ends an iteration, in a loop that does not use `steps`. Progress counts these."""
-        self._native.end_iteration()
+            self.end_iteration()
 
     def output(
         self,
@@ -409,11 +415,11 @@ class Job(JobCore):
     def _leave(self, error: BaseException | None) -> None:
         if not self._is_open:
             return
-        self._is_open = False
+        self._is_open, interrupted = False, isinstance(error, KeyboardInterrupt)
+        self._state = "finished" if error is None else "cancelled" if interrupted else "failed"
         unfinished.discard(self)
         self._launcher.close()
         self._loop_copies.clear()
-        interrupted = isinstance(error, KeyboardInterrupt)
         try:
             blamed = error is not None and not interrupted
             self._native.leave(

@@ -371,4 +371,4 @@ def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) 
                 warnings.warn(f"{obstacle}. {consequence}", stacklevel=2)
             pacer.on_point(step, began_s)
         yield step
-        native.end_iteration()
+        job.end_iteration()

@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
 from stencil._driver.core import GridCore, JobCore, TopologyCore
+from stencil._driver.notebook import Described
 from stencil._io.axes import Axes, Labels
 from stencil._io.layout import Layout, shifted
 from stencil._io.tiling import Tiling
@@ -30,8 +31,11 @@ class Subset:
         self._handle = job._native.subset(list(partitions))
 
 
-class Topology(TopologyCore):
+class Topology(TopologyCore, Described):
     """A grid or a graph."""
+
+    def _facts(self) -> dict[str, object]:
+        return {"partitions": len(self._job.partitions)}
 
     def messages(self, name: str, dtype: DTypeLike = np.float64) -> Messages:
         """Declares outboxes, for messages of any length between neighbours."""
@@ -86,6 +90,10 @@ class Grid(Topology, GridCore):
         if self._has_spare_diagonals:
             return self._job._native.without_corners(self._handle)
         return self._handle
+
+    def _facts(self) -> dict[str, object]:
+        facts = {"shape": self.shape, "dims": self._axes.dims, "tiles": self.tiles}
+        return facts | {"partitions": len(self.partitions), "halo": self.halo}
 
     def _check_against_job(self, sea: list[bool]) -> None:
         """A mask cannot drop a partition, and must not flood the land of an earlier grid."""

@@ -13,16 +13,17 @@ import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
 from stencil import _native
+from stencil._driver.notebook import Described
 from stencil._lints import stalls
 from stencil._lints.rebinding import alias
-from stencil.errors import BadInput
+from stencil.errors import BadInput, Error
 from stencil.task import Array
 
 ITEMS_MAX = 10_000
 """The most bins of a reduction, or items of an array in a launch. Each goes through the log."""
 
 
-class Value:
+class Value(Described):
     """A number that the workers will have: a boolean, an exact integer, or a float.
 
     Passing it to a launch, comparing it or computing with it costs the driver no wait. Nor do
@@ -114,6 +115,13 @@ class Value:
 
     def __str__(self) -> str:
         return str(self._number())
+
+    def _facts(self) -> dict[str, object]:
+        """Like `str`, this waits. Inside a `repeat` block it cannot, and says so."""
+        try:
+            return {"number": self._job.read(self._operand())[0]}
+        except Error as error:
+            return {"unknown": str(error)}
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("it uses a value from outside; pass the value as an argument")
@@ -320,7 +328,7 @@ class Bins:
             raise BadInput(f"a reduction has from 1 to {ITEMS_MAX:,} bins, not {self.count!r}")
 
 
-class Vector(NDArrayOperatorsMixin):
+class Vector(NDArrayOperatorsMixin, Described):
     """A row of values, such as the result of a reduction with `Bins`.
 
     Indexing it, and computing with it item by item, wait only where they would for a `Value`.
@@ -344,6 +352,9 @@ class Vector(NDArrayOperatorsMixin):
 
     def __str__(self) -> str:
         return str(self.fetch())
+
+    def _facts(self) -> dict[str, object]:
+        return {"length": len(self)}
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Array:
         return np.asarray(self.fetch(), dtype)

@@ -74,7 +74,10 @@ def test_land_and_halos_are_not_blamed(venue):
 
     sea = np.ones((8, 8), bool)
     sea[1, 1] = False
-    with pytest.raises(stencil.JobFailed, match="no reason") as failure, stencil.Job(**venue) as job:
+    with (
+        pytest.raises(stencil.JobFailed, match="no reason") as failure,
+        stencil.Job(**venue) as job,
+    ):
         grid = job.grid((8, 8), (2, 2), mask=sea, star=True)
         u, v = (grid.field(name, np.where(sea, 1, np.nan)) for name in "uv")
         job.launch(fail, halo(u), v)
@@ -100,7 +103,9 @@ def test_the_task_that_made_the_first_nan_runs_again_on_its_inputs(where, tmp_pa
     assert "`t` is NaN at [lat=" in plain and "--debug" in plain and not folder.exists()
 
     errors = run("run", model, *where, "--debug", "--", tiles, code=1, cwd=tmp_path)[1]
-    assert re.search(r"`heat` in partition \d+ at iteration 40, `t` is NaN at .lat=15, lon=21", errors)
+    assert re.search(
+        r"`heat` in partition \d+ at iteration 40, `t` is NaN at .lat=15, lon=21", errors
+    )
     assert f"stencil debug {folder}/failed.task" in errors
     assert sorted(os.listdir(folder)) == ["failed.task", "nan-in-t.task"]
 
@@ -122,7 +127,9 @@ def saved():
     return any(it["name"] == "retried" and (it["checkpoint"] or 0) > 10 for it in jobs)
 
 with stencil"""
-    text = MODEL.replace("\nwith stencil", saved).replace("        if step ==", slow + "        if step ==")
+    text = MODEL.replace("\nwith stencil", saved).replace(
+        "        if step ==", slow + "        if step =="
+    )
     model = script(tmp_path, text)
     cluster.run("run", model, "--name=retried", code=1)
     cluster.run("retry", "retried")
@@ -190,7 +197,9 @@ def test_breakpoint_stops_in_each_task_of_the_reference_run(tmp_path):
     typed = ["p 'first', task.partition", "continue", "p 'second', float(u[0, 0])", "continue"]
     printed = debug("run", script(tmp_path, STOPS), "--reference", typed=typed)
     assert "('first', 0)" in printed and "('second', 3.0)" in printed and "sum 32.0" in printed
-    assert "debugger was quit" in debug("run", tmp_path / "model.py", "--reference", typed=[], code=1)
+    assert "debugger was quit" in debug(
+        "run", tmp_path / "model.py", "--reference", typed=[], code=1
+    )
 
 
 def test_breakpoint_on_a_cluster_says_what_to_do(cluster, tmp_path):

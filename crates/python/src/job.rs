@@ -114,9 +114,10 @@ impl Job {
         Ok(self.driver()?.job.is_in_loop())
     }
 
-    /// Unlike most methods, this may be called from any thread.
-    fn committed(&self) -> u64 {
-        self.monitor.progress().iterations.0
+    /// The committed and the expected iterations, and whether the job has ended. Any thread may ask.
+    fn progress(&self) -> (u64, Option<u64>, bool) {
+        let progress = self.monitor.progress();
+        (progress.iterations.0, progress.expected.map(|it| it.0), progress.ended)
     }
 
     fn expect(&self, iterations: u64) {

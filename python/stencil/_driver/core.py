@@ -10,6 +10,7 @@ from typing import Any, Self
 import numpy as np
 
 from stencil import _native
+from stencil._driver.notebook import Described, Follower
 from stencil._io.axes import Axes
 from stencil._io.tiling import Tiling
 from stencil._native import Cluster, Job
@@ -17,7 +18,7 @@ from stencil.errors import BadInput
 from stencil.task import Array
 
 
-class JobCore:
+class JobCore(Described):
     """The base of `Job`. Its fields, grids and outputs register here, and ask how far it is."""
 
     name: str
@@ -27,6 +28,7 @@ class JobCore:
     _launcher: Any
     _recorder: Any
     """Follows the job in a run of `stencil run --check`, and is None otherwise."""
+    _follower: Follower | None
     _fields: dict[str, Any]
     _grids: list[Any]
     _outputs: list[Any]
@@ -46,7 +48,7 @@ class JobCore:
     @property
     def committed(self) -> int:
         """How many iterations every worker has finished. It never falls."""
-        return self._native.committed()
+        return self._native.progress()[0]
 
     @property
     def is_catching_up(self) -> bool:
@@ -56,6 +58,12 @@ class JobCore:
     def wait(self) -> None:
         """Waits until the workers have done everything so far."""
         self._native.wait()
+
+    def end_iteration(self) -> None:
+        """Ends an iteration, in a loop that does not use `steps`. Progress counts these."""
+        self._native.end_iteration()
+        if self._follower:
+            self._follower.on_iteration()
 
     def _edit(self, gone: Any, remove: Any, add: Any, new: Any) -> None:
         if min((*remove, *add, *(min(edge[1:]) for edge in gone + new)), default=0) < 0:
