@@ -1,7 +1,7 @@
 STENCIL := target/release/stencil
 PYTHON_SOURCES := python testing/faults/src crates/dashboard/tests examples bench
 
-.PHONY: audit clean demo formats test test-quick debug-build lint test-rust test-planted test-slurm toolchain test-python test-python-under test-dashboard chromium fuzz python gfortran network-tools
+.PHONY: gdb audit clean demo formats test test-quick debug-build lint test-rust test-planted test-slurm toolchain test-python test-python-under test-dashboard chromium fuzz python gfortran network-tools
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
@@ -36,7 +36,7 @@ formats: toolchain
 test-rust: toolchain network-tools
 	cargo test --workspace --locked --no-fail-fast
 
-test-python: python
+test-python: python gdb
 	.venv/bin/ruff format --check $(PYTHON_SOURCES)
 	.venv/bin/ruff check $(PYTHON_SOURCES)
 	.venv/bin/mypy
@@ -46,7 +46,7 @@ test-python: python
 
 # Runs the package's tests under another interpreter, as in `make test-python-under PYTHON=python3.13`.
 test-python-under: OTHER = target/venv-$(shell $(PYTHON) -c 'import sys; print(sys.implementation.cache_tag)')
-test-python-under: toolchain gfortran
+test-python-under: toolchain gfortran gdb
 	@test -n "$(PYTHON)" || { echo "Name the interpreter: make $@ PYTHON=python3.13"; exit 1; }
 	$(PYTHON) -m venv $(OTHER)
 	$(OTHER)/bin/pip install -q "pip>=25.1"
@@ -77,9 +77,9 @@ network-tools:
 		{ apt-get update -q && apt-get install -qy nftables iproute2; } || \
 		echo "WARNING: install nftables and iproute2, or network cuts go untested"
 
-gfortran:
-	@command -v gfortran >/dev/null || { apt-get update -q && apt-get install -qy gfortran; } || \
-		{ echo "Install gfortran first"; exit 1; }
+gfortran gdb:
+	@command -v $@ >/dev/null || { apt-get update -q && apt-get install -qy $@; } || \
+		{ echo "Install $@ first"; exit 1; }
 
 chromium:
 	@command -v chromium >/dev/null || command -v chromium-browser >/dev/null || \

@@ -12,7 +12,7 @@
 #   STENCIL                the stencil command                  [stencil]
 #   STENCIL_RESTART        where exports go and come from       [./JOBNAME.restart]
 #   STENCIL_EXPORT_EVERY   seconds between further exports      [none]
-#   STENCIL_SCRATCH        a disk that is local to each node    [$TMPDIR, or /tmp]
+#   STENCIL_SCRATCH        a local disk, or else /dev/shm       [$TMPDIR, or /tmp]
 #   STENCIL_NODE_OPTIONS   such as "--workers 2 --memory 40G"   [one worker with every core]
 #   STENCIL_RECOVER        a Slurm job whose stores were kept   [none]
 #

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io::ErrorKind;
 use std::net::{TcpListener, ToSocketAddrs};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tokio::runtime::{Builder, Runtime};
@@ -11,6 +12,10 @@ use crate::{Error, Result};
 
 /// The share of memory that holds state. A checkpoint in progress can take as much again.
 const STATE_PERCENT: u64 = 45;
+/// The share if the store is in memory too. Its three copies of two checkpoints take six times the state.
+const STATE_PERCENT_WITH_STORE: u64 = 11;
+/// What `statfs` calls tmpfs and ramfs.
+const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58F6];
 
 /// A killed process holds its ports and locks until the system has freed all its memory.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -61,9 +66,23 @@ pub(crate) fn cpus() -> Vec<usize> {
     (0..rustix::thread::CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect()
 }
 
-/// How much state each of this many workers can hold.
-pub(crate) fn state_bytes_each(workers: u32) -> u64 {
-    stencil_forensics::cgroup::memory_limit() / 100 * STATE_PERCENT / u64::from(workers.max(1))
+/// What the user must know about `folder`, if its file system is in memory.
+pub(crate) fn memory_warning(folder: &Path) -> Option<String> {
+    let kind = rustix::fs::statfs(folder).ok()?.f_type as u32;
+    MEMORY_FILE_SYSTEMS.contains(&kind).then(|| {
+        format!(
+            "{} is in memory, so its checkpoints and logs will not outlive a power cut or a reboot; \
+             export long jobs regularly. To leave room for checkpoints, fields may by default take \
+             only {STATE_PERCENT_WITH_STORE}% of memory.",
+            folder.display()
+        )
+    })
+}
+
+/// How much state each of this many workers can hold, if their checkpoints are stored in `folder`.
+pub(crate) fn state_bytes_each(workers: u32, folder: &Path) -> u64 {
+    let percent = memory_warning(folder).map_or(STATE_PERCENT, |_| STATE_PERCENT_WITH_STORE);
+    stencil_forensics::cgroup::memory_limit() / 100 * percent / u64::from(workers.max(1))
 }
 
 /// Raises the limit on open files, and checks that it allows `needed`.

@@ -56,6 +56,7 @@ pub(crate) fn up(args: Args, context: &Context) -> Result<()> {
             "Running processes keep their timeouts. To change them, run `stencil down` first.",
         );
     }
+    crate::host::memory_warning(folder).inspect(|warning| context.note(warning));
     if machines.len() < MACHINES_FOR_CHECKPOINTS {
         context.note("With fewer than 3 machines, no checkpoint can be saved.");
     }

@@ -103,14 +103,14 @@ impl Layout {
         self.machines.iter().map(|machine| machine.workers).sum()
     }
 
-    pub(super) fn parts(&self) -> Vec<Part> {
+    pub(super) fn parts(&self, cluster: &Path) -> Vec<Part> {
         let controller = |(index, address)| Part {
             role: "controller",
             name: format!("c{index}"),
             options: vec![format!("--advertise={address}")],
             cpus: Vec::new(),
         };
-        let memory = host::state_bytes_each(self.workers());
+        let memory = host::state_bytes_each(self.workers(), cluster);
         // Stand-in machines that fill the host each get CPUs of their own, as real ones have.
         let cores: u32 = self.machines.iter().map(|machine| machine.workers * machine.cores).sum();
         let cpus = Some(host::cpus()).filter(|cpus| cpus.len() == cores as usize);

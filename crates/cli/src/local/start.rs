@@ -83,7 +83,7 @@ struct Startup<'a> {
 impl Startup<'_> {
     fn until_ready(&mut self, layout: &Layout, mut census: Census) -> Result<()> {
         let client = Cluster::connect(&self.cluster)?.with_timeout(Duration::ZERO);
-        let parts = layout.parts();
+        let parts = layout.parts(&self.cluster);
         let (mut fewest, mut progressed) = (usize::MAX, Instant::now());
         loop {
             let round = Instant::now();

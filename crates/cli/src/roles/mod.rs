@@ -69,6 +69,8 @@ impl Common {
         }
         let data = DataFolder::claim(&self.data, role, cluster.access.cluster_id())?;
         logging::to_folder(&data.path, role, !self.quiet)?;
+        // Even a quiet process says this.
+        host::memory_warning(&data.path).inspect(|warning| eprintln!("warning: {warning}"));
         Ok(data)
     }
 }

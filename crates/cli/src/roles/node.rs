@@ -28,7 +28,8 @@ pub(crate) struct Args {
     /// as the machine, each core keeps to one CPU, at a priority below the network's
     #[arg(long)]
     no_pin: bool,
-    /// The most state that each worker may hold, such as 16G [default: an even share of 45% of all]
+    /// The most state that each worker may hold, such as 16G [default: an even share of 45% of all,
+    /// or of 11% if --data is in memory]
     #[arg(long, value_name = "SIZE", value_parser = host::parse_bytes)]
     memory: Option<u64>,
     /// The interface to listen on [default: every one, unless the cluster is on loopback]
@@ -67,7 +68,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         workers,
         cores,
         cpus: if args.no_pin || !fills_machine { Vec::new() } else { cpus },
-        memory_bytes: args.memory.unwrap_or_else(|| host::state_bytes_each(workers)),
+        memory_bytes: args.memory.unwrap_or_else(|| host::state_bytes_each(workers, &data.path)),
         listen,
         advertise,
         first_port: args.ports.map(|ports| first_port(ports, listen, args.workers)).transpose()?,

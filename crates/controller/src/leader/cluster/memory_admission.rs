@@ -93,7 +93,7 @@ fn refusal(declared: Footprint, workers: &[WorkerInfo]) -> Failure {
         "its fields take {} in {} of {} each, and its {} may hold {}, at most {} each; {fix}, or \
          declare smaller fields. A worker may hold what `stencil node --memory` says, which by \
          default is its share of 45% of the machine's or control group's memory, since a checkpoint \
-         can take as much again",
+         can take as much again, or of 11% if the checkpoints are stored in memory too",
         size(declared.bytes),
         count(declared.partitions, "partition"),
         size(each),
