@@ -1,7 +1,7 @@
 STENCIL := target/release/stencil
-PYTHON_SOURCES := python testing/faults/src crates/dashboard/tests examples bench
+PYTHON_SOURCES := python testing/faults/src crates/dashboard/tests examples bench docs/site
 
-.PHONY: gdb audit clean demo formats test test-quick debug-build lint test-rust test-planted test-slurm toolchain test-python test-python-under test-dashboard chromium fuzz python gfortran network-tools
+.PHONY: g++ gdb docs wheel test-wheel audit clean demo formats test test-quick debug-build lint test-rust test-planted test-slurm toolchain test-python test-python-under test-dashboard chromium fuzz python gfortran network-tools
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
@@ -9,8 +9,10 @@ demo: toolchain
 	$(STENCIL) bench ocean --grid 16x12 --steps $$((8 * $$(nproc))) --checkpoint-every 2 --check
 
 # The debug build takes several gigabytes, so it is deleted after a pass, unless KEEP_BUILD is set.
-test: lint test-rust test-python test-dashboard test-planted
-	$(if $(KEEP_BUILD),,cargo clean --profile dev && rm -rf target/maturin python/stencil/*.so)
+# The last two targets mostly compile, and use no clock, so they run side by side.
+test: lint test-rust test-python test-dashboard
+	$(MAKE) --jobs 2 --output-sync=target --keep-going test-planted test-wheel
+	$(if $(KEEP_BUILD),,cargo clean --profile dev && rm -rf target/maturin target/wheel python/stencil/*.so)
 
 # Unit tests, the simulator's scenarios, and jobs on small real clusters. It needs only Rust.
 test-quick: toolchain
@@ -23,7 +25,7 @@ audit: toolchain
 	cargo deny --locked check
 
 clean:
-	rm -rf target .venv .mypy_cache .pytest_cache .ruff_cache python/stencil/*.so
+	rm -rf target dist .venv .mypy_cache .pytest_cache .ruff_cache python/stencil/*.so
 
 lint: toolchain
 	cargo fmt --all --check
@@ -57,6 +59,28 @@ test-python-under: toolchain gfortran gdb
 test-dashboard: debug-build chromium .venv/ready
 	.venv/bin/pytest -q crates/dashboard/tests
 
+# Builds dist/*.whl, which needs no Rust and runs on any Linux with glibc 2.28 or later.
+# Zig links it against that old C library. Its own unwinder cannot pass through a kernel's C++
+# frames, as `stencil_fail` must, so the wheel uses the system's instead (journal/wheel-and-site.md).
+wheel: toolchain target/wheel/tools/ready
+	rm -f dist/*.whl
+	. target/wheel/tools/bin/activate && CARGO_TARGET_DIR=target/wheel CARGO_PROFILE_RELEASE_DEBUG=false \
+		maturin build --release --locked --zig --compatibility manylinux_2_28 --out dist -- \
+		-C link-arg="$$(cc -print-file-name=libgcc_s.so.1)"
+
+target/wheel/tools/ready: pyproject.toml
+	python3 -m venv $(@D)
+	$(@D)/bin/pip install -q "pip>=25.1"
+	$(@D)/bin/pip install -q --group wheel
+	touch $@
+
+test-wheel: wheel .venv/ready g++
+	.venv/bin/pytest -q python/wheel_tests
+
+# Builds the site in target/site. That runs the tutorial, so it needs the package.
+docs: python
+	.venv/bin/mkdocs build --strict
+
 # Makes target/debug/stencil as `test-rust` does. Any other selection of crates would compile it again.
 debug-build: toolchain
 	cargo test --workspace --locked --no-run --quiet
@@ -77,7 +101,7 @@ network-tools:
 		{ apt-get update -q && apt-get install -qy nftables iproute2; } || \
 		echo "WARNING: install nftables and iproute2, or network cuts go untested"
 
-gfortran gdb:
+gfortran g++ gdb:
 	@command -v $@ >/dev/null || { apt-get update -q && apt-get install -qy $@; } || \
 		{ echo "Install $@ first"; exit 1; }
 
