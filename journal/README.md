@@ -89,6 +89,9 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [authentication.md](authentication.md): two certificates, no host names, no clock; default curves made handshakes five times slower.
 - [formats.md](formats.md): versions are hashes of listings of the types, since nobody raised them by hand.
+- [blow-ups.md](blow-ups.md): a second run saves the task that made the first NaN, failed or crashed, for a debugger.
+- [notebooks.md](notebooks.md): an interrupt stops the work and keeps the job, because the driver stays only a second ahead.
+- [wheel-and-site.md](wheel-and-site.md): Zig links the portable wheel, and its unwinder broke C++ kernels; MkDocs builds the site.
 - [dashboard.md](dashboard.md): a client that asks only while somebody looks, and what that costs.
 - [lost-time.md](lost-time.md): the leader accounts for every core-second by subtraction; two baselines that misled.
 
