@@ -1,11 +1,11 @@
-"""What the fragments of Python in the documents take for granted. `test_documents.py` runs them."""
+"""Runs `fragment.py`, a piece of a document, with the fields and kernels that it assumes."""
 
 import types
 from dataclasses import dataclass
+from importlib import import_module
+from pathlib import Path
 
-import jax
 import numpy as np
-import xarray
 
 import stencil
 from stencil import halo, out, write
@@ -33,17 +33,18 @@ class Parameters:
     rate: float
 
 
-def names(job):
+def names(job, text):
     """The names that a fragment may use. This also writes the files that it may read."""
-    forcing = xarray.DataArray(np.ones((10, *SHAPE)), dims=("time", "lat", "lon"))
-    forcing.to_dataset(name="u10").to_netcdf("forcing.nc")
-    with open("physics.f90", "w") as file:
-        file.write(FORTRAN)
+    if "forcing.nc" in text:
+        forcing = {"u10": (("time", "lat", "lon"), np.ones((10, *SHAPE)))}
+        import_module("xarray").Dataset(forcing).to_netcdf("forcing.nc")
+    Path("physics.f90").write_text(FORTRAN)
 
     grid = job.grid(SHAPE, (2, 2), dims=("lat", "lon"))
     fields = "u v p rhs old new saved salt heat"
     return {
-        **{it.__name__: it for it in (jax, stencil, xarray, halo, out, write, Parameters)},
+        **{it.__name__: it for it in (stencil, halo, out, write, Parameters)},
+        **{name: import_module(name) for name in ("jax", "xarray") if f"{name}." in text},
         **{name: grid.field(name, 1.0) for name in fields.split()},
         **dict.fromkeys(["advect", "advance", "copy", "diffuse", "find_flux"], nothing),
         **dict.fromkeys(["mix_columns", "nudge", "spawn", "stir"], nothing),
@@ -57,7 +58,12 @@ def names(job):
         "dz": np.ones(3),
         "volume": 2.0,
         "target": 1.0,
-        "dt": 2.0,
+        "dt": job.variable(2.0) if "job.when" in text else 2.0,
         "dt_max": 1.0,
         "radiation": types.SimpleNamespace(read_tables=nothing),
     }
+
+
+with stencil.Job() as job:
+    text = Path("fragment.py").read_text()
+    exec(compile(text, "fragment.py", "exec"), names(job, text) | {"__name__": "__main__"})

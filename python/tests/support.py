@@ -17,7 +17,7 @@ def start(*words, **options):
         signal.signal(signal.SIGINT, signal.SIG_DFL)
 
     line = [sys.executable, "-m", "stencil", *map(str, words)]
-    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "encoding": "utf-8"}
     return subprocess.Popen(line, preexec_fn=hear_interrupts, **pipes, **options)
 
 

@@ -16,7 +16,6 @@ import textwrap
 from functools import cache
 from pathlib import Path
 
-import fragments
 import pytest
 from support import HERE, run
 
@@ -67,17 +66,12 @@ def test_scripts_and_sessions(document, cluster, tmp_path):
 
 
 @pytest.mark.parametrize(("document", "block"), [*each_fragment()])
-def test_fragments(document, block, job, tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    names = fragments.names(job)
-    if "job.when" in block[1]:
-        names["dt"] = job.variable(names["dt"])
+def test_fragments(document, block, where, tmp_path):
     for wrapper in [it for it in blocks(document, "fortran") if it.end() < block.start()][-1:]:
-        Path("wrappers.f90").write_text(wrapper[1])
+        (tmp_path / "wrappers.f90").write_text(wrapper[1])
     text = re.sub(r"job\.steps\([\d_]+", f"job.steps({STEPS_MAX}", block[1])
-    Path("fragment.py").write_text(text)
-    exec(compile(text, tmp_path / "fragment.py", "exec"), names | {"__name__": "__main__"})
-    job.wait()
+    (tmp_path / "fragment.py").write_text(text)
+    run("run", HERE / "fragments.py", *where, cwd=tmp_path)
 
 
 @pytest.mark.parametrize(("header", "file"), [("stencil.h", "a.c"), ("stencil.F90", "a.f90")])

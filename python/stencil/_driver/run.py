@@ -13,7 +13,9 @@ from stencil.errors import Error
 
 INTERRUPTED = 130
 DEAF_AFTER_S = 1.0
-DEBUG_ADVICE = "With --debug, this task and the first to make a NaN are saved for a debugger."
+DEBUG_ADVICE = (
+    "hint: --debug saves the task that fails, and the first to make a NaN, for a debugger"
+)
 
 
 def main() -> int:
@@ -23,15 +25,14 @@ def main() -> int:
     sys.path.insert(0, os.path.dirname(script))
     if os.environ.get("STENCIL_REFERENCE"):
         exit_if_deaf_to_interrupt()
-    is_debugged = "STENCIL_DEBUG_FOLDER" in os.environ
     try:
         run(script)
     except KeyboardInterrupt:
         return INTERRUPTED
     except Error as error:
-        print(f"error: {error}", file=sys.stderr)
-        if str(error).startswith("kernel `") and not is_debugged:
+        if str(error).startswith("kernel `") and "STENCIL_DEBUG_FOLDER" not in os.environ:
             print(DEBUG_ADVICE, file=sys.stderr)
+        print(f"error: {error}", file=sys.stderr)
         if error.exit_code == 2:
             print_users_frames(error)
         return error.exit_code
