@@ -14,6 +14,7 @@ A cell ends when its work does, so an error shows in the cell that caused it, an
 
 What cannot be bounded is a task that never returns, or a loop that ends no iterations. So a second interrupt cancels the job.
 
-**Cost.** COSTS
+**Cost.** Real, on 8 CPUs of a busy host, three runs each in turn (`bench/python/watching_cost.py`). Steps that took 2.8-4.6 ms in a script took 3.2-4.0 ms in a notebook.
+Steps of 0.124-0.137 ms took 0.138-0.148, which is 4-13% more.
 
 Showing a value waits for it, as printing it does. A `repr` that said "pending" would have been what nearly every cell showed.

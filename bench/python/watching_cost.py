@@ -46,7 +46,9 @@ def step_ms(setting, driver, folder):
     if setting == "notebook":
         notebook = nbformat.v4.new_notebook(cells=[nbformat.v4.new_code_cell(driver)])
         NotebookClient(notebook).execute(cwd=folder)
-        return next(float(it.text) for it in notebook.cells[0].outputs if it.get("name") == "stdout")
+        return next(
+            float(it.text) for it in notebook.cells[0].outputs if it.get("name") == "stdout"
+        )
     Path(folder, "driver.py").write_text(driver)
     options = ["--debug"] if setting == "debug" else []
     command = [sys.executable, "-m", "stencil", "run", "driver.py", *options]

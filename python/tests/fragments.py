@@ -1,16 +1,18 @@
 """Runs `fragment.py`, a piece of a document, with the fields and kernels that it assumes."""
 
+import ast
 import types
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from importlib import import_module
 from pathlib import Path
 
 import numpy as np
 
 import stencil
-from stencil import halo, out, write
 
-SHAPE = (12, 16)
+SHAPE, LEVELS = (24, 32), 3
 FORTRAN = """
 subroutine my_old_subroutine(nx, ny, u, new, dt)
   integer :: nx, ny
@@ -33,37 +35,65 @@ class Parameters:
     rate: float
 
 
-def names(job, text):
-    """The names that a fragment may use. This also writes the files that it may read."""
-    if "forcing.nc" in text:
-        forcing = {"u10": (("time", "lat", "lon"), np.ones((10, *SHAPE)))}
-        import_module("xarray").Dataset(forcing).to_netcdf("forcing.nc")
-    Path("physics.f90").write_text(FORTRAN)
+@cache
+def grid():
+    return job.grid(SHAPE, (2, 2), dims=("lat", "lon"))
 
-    grid = job.grid(SHAPE, (2, 2), dims=("lat", "lon"))
-    fields = "u v p rhs old new saved salt heat"
-    return {
-        **{it.__name__: it for it in (stencil, halo, out, write, Parameters)},
-        **{name: import_module(name) for name in ("jax", "xarray") if f"{name}." in text},
-        **{name: grid.field(name, 1.0) for name in fields.split()},
-        **dict.fromkeys(["advect", "advance", "copy", "diffuse", "find_flux"], nothing),
-        **dict.fromkeys(["mix_columns", "nudge", "spawn", "stir"], nothing),
-        **dict.fromkeys(["relax", "residual", "speed"], tiny),
-        "np": np,
-        "job": job,
-        "grid": grid,
-        "shape": SHAPE,
-        "particles": job.list("particles"),
-        "t": grid.field("t", 1.0, extra=(3,)),
-        "dz": np.ones(3),
-        "volume": 2.0,
-        "target": 1.0,
-        "dt": job.variable(2.0) if "job.when" in text else 2.0,
-        "dt_max": 1.0,
-        "radiation": types.SimpleNamespace(read_tables=nothing),
-    }
+
+CONSTANTS = {
+    **dict.fromkeys(["advect", "advance", "copy", "diffuse", "find_flux"], nothing),
+    **dict.fromkeys(["mix_columns", "nudge", "spawn", "stir"], nothing),
+    **dict.fromkeys(["relax", "residual", "speed"], tiny),
+    **dict.fromkeys(["dt", "dt_max", "target", "volume"], 2.0),
+    **dict(zip(["nz", "ny", "nx"], (LEVELS, *SHAPE), strict=True)),
+    "np": np,
+    "shape": SHAPE,
+    "dz": np.ones(LEVELS),
+    "sea": np.ones(SHAPE, bool),
+    "lengths": np.ones(SHAPE),
+    "initial": np.ones((2, LEVELS, *SHAPE)),
+    "Parameters": Parameters,
+    "radiation": types.SimpleNamespace(read_tables=nothing),
+}
+
+
+def assumed(name, text):
+    """What a fragment means by a name that it uses before it assigns to it."""
+    match name:
+        case "u" | "v" | "p" | "rhs" | "old" | "new" | "saved" | "salt" | "heat":
+            return grid().field(name, 1.0)
+        case "t":
+            return grid().field(name, 1.0, extra=(LEVELS,))
+        case "particles":
+            return job.list(name)
+        case "dt" if "job.when" in text:
+            return job.variable(2.0)
+        case "grid":
+            return grid()
+        case "job":
+            return job
+        case "jax" | "stencil" | "xarray":
+            return import_module(name)
+    return getattr(stencil, name) if name in stencil.__all__ else CONSTANTS[name]
+
+
+def names(text):
+    """The names that a fragment assumes. Those that are left out must be built in, or local."""
+    found, assigned = {"__name__": "__main__"}, set()
+    nodes = [it for it in ast.walk(ast.parse(text)) if isinstance(it, ast.Name)]
+    for node in sorted(nodes, key=lambda it: (it.lineno, isinstance(it.ctx, ast.Store))):
+        if isinstance(node.ctx, ast.Store):
+            assigned.add(node.id)
+        elif node.id not in assigned | found.keys():
+            with suppress(KeyError):
+                found[node.id] = assumed(node.id, text)
+    return found
 
 
 with stencil.Job() as job:
     text = Path("fragment.py").read_text()
-    exec(compile(text, "fragment.py", "exec"), names(job, text) | {"__name__": "__main__"})
+    Path("physics.f90").write_text(FORTRAN)
+    if "forcing.nc" in text:
+        forcing = {"u10": (("time", "lat", "lon"), np.ones((10, *SHAPE)))}
+        import_module("xarray").Dataset(forcing).to_netcdf("forcing.nc")
+    exec(compile(text, "fragment.py", "exec"), names(text))

@@ -2,7 +2,9 @@
 
 import os
 import re
+import select
 import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -66,6 +68,19 @@ def test_the_error_names_the_field_and_the_cell(venue, dtype):
         salt = job.grid((10, 12), (2, 2)).field("salt", extra=(4,), dtype=dtype)
         job.launch(spoil, write(salt), stencil.TASK)
         salt.sum()
+
+
+def test_the_cell_follows_the_fields_own_axes(venue):
+    def spoil_a_face(u, task):
+        if task.partition == 3:
+            u[2, 1, -1] = np.inf
+
+    where = r"`u` is inf at \[depth=2, lat=6, lon_face=12\]$"
+    with pytest.raises(stencil.JobFailed, match=where), stencil.Job(**venue) as job:
+        grid = job.grid((10, 12), (2, 2), dims=("lat", "lon"), halo=2)
+        u = grid.field("u", dims=("depth", "lat", "lon"), extra=(4,), staggered="lon")
+        job.launch(spoil_a_face, write(u), stencil.TASK)
+        u.sum()
 
 
 def test_land_and_halos_are_not_blamed(venue):
@@ -200,6 +215,23 @@ def test_breakpoint_stops_in_each_task_of_the_reference_run(tmp_path):
     assert "debugger was quit" in debug(
         "run", tmp_path / "model.py", "--reference", typed=[], code=1
     )
+
+
+def test_on_a_terminal_the_prompt_shows_before_anything_is_typed(tmp_path):
+    ours, theirs = os.openpty()
+    line = [sys.executable, "-m", "stencil", "run", script(tmp_path, STOPS), "--reference"]
+    with subprocess.Popen(line, stdin=theirs, stdout=theirs, stderr=theirs) as driver:
+        try:
+            for awaited, typed in [(b"(Pdb) ", b"continue\n")] * 2 + [(b"sum 32.0", b"")]:
+                shown = b""
+                while awaited not in shown:
+                    assert select.select([ours], [], [], PATIENCE_S)[0], shown
+                    shown += os.read(ours, 4096)
+                os.write(ours, typed)
+        finally:
+            driver.kill()
+            os.close(ours)
+            os.close(theirs)
 
 
 def test_breakpoint_on_a_cluster_says_what_to_do(cluster, tmp_path):

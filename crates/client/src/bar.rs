@@ -19,10 +19,10 @@ const WITHOUT_TOTAL: &str = "{prefix} iteration {human_pos}  {rate}  {elapsed}";
 pub struct Bar(ProgressBar);
 
 impl Bar {
-    /// A bar for the job `name`, which expects `total` iterations.
-    pub fn new(name: &str, total: Option<u64>) -> Self {
+    /// A bar for the job `name`, with no end yet.
+    pub fn new(name: &str) -> Self {
         let bar = Self(ProgressBar::no_length().with_prefix(name.to_owned()));
-        bar.set_total(total);
+        bar.set_total(None);
         bar
     }
 
@@ -73,7 +73,7 @@ pub struct Following {
 /// Shows the progress and notices of the job `name`, from a thread of its own. The log records
 /// of kernels go to `records` instead, if that is given.
 pub fn follow(name: &str, monitor: Monitor, records: Option<File>) -> Following {
-    let bar = Bar::new(name, None);
+    let bar = Bar::new(name);
     let (stop, stopped) = mpsc::sync_channel(1);
     let thread = std::thread::spawn(move || {
         loop {

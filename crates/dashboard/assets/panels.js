@@ -67,12 +67,13 @@ export function showCluster(cluster, chosen) {
   if (cluster.error) return say("alert", `This may be out of date: ${cluster.error}`);
   if (!cluster.leader) return say("alert", "No controller leads, so this may be out of date.");
   say("alert");
+  const { counts } = cluster;
   const facts = [
-    count(cluster.machines, "machine"),
-    count(cluster.workers, "worker"),
-    count(cluster.cores, "core"),
-    cluster.excluded.length && `${count(cluster.excluded.length, "machine")} kept idle`,
-    `${cluster.controllers} of ${count(cluster.controllers + cluster.silent.length, "controller")}`,
+    count(counts.machines, "machine"),
+    count(counts.workers, "worker"),
+    count(counts.cores, "core"),
+    counts.machines_excluded && `${count(counts.machines_excluded, "machine")} kept idle`,
+    `${counts.controllers} of ${count(counts.controllers + counts.controllers_silent, "controller")}`,
     `leader on ${cluster.leader}`,
   ];
   say("cluster", facts.filter(Boolean).join(" · "));

@@ -12,7 +12,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use stencil_client::Status;
-use stencil_client::protocol::status::{JobState, JobStatus, Role};
+use stencil_client::protocol::status::{JobState, JobStatus};
 use stencil_client::words;
 
 use crate::view;
@@ -45,32 +45,16 @@ pub(crate) fn render(status: Status) -> Result<String, Error> {
 
 impl Collector for Scrape {
     fn encode(&self, mut encoder: DescriptorEncoder) -> Result<(), Error> {
-        self.of_cluster(&mut encoder)?;
+        for (name, help, count) in view::counts(&self.0) {
+            family(&mut encoder, name, help, Gauge, [(Labels::new(), count as f64)])?;
+        }
+        let cpu = self.0.leader_cpu.map(|cpu| (Labels::new(), cpu.as_secs_f64()));
+        family(&mut encoder, "leader_cpu_seconds", "Of the leader's process", Counter, cpu)?;
         self.of_jobs(&mut encoder)
     }
 }
 
 impl Scrape {
-    fn of_cluster(&self, out: &mut DescriptorEncoder) -> Result<(), Error> {
-        let status = &self.0;
-        let of = |role| status.processes.iter().filter(move |process| process.role == role);
-        let idle = of(Role::Worker).filter(|worker| worker.job.is_none());
-        for (name, help, value) in [
-            ("has_leader", "Whether a controller leads", status.leader.iter().len()),
-            ("controllers", "Controllers that answer", of(Role::Controller).count()),
-            ("controllers_silent", "Controllers that do not", status.silent.len()),
-            ("machines", "Connected machines", of(Role::Node).count()),
-            ("machines_excluded", "Drained or quarantined", status.excluded.len()),
-            ("workers", "Connected workers", of(Role::Worker).count()),
-            ("workers_idle", "Workers that no job holds", idle.count()),
-            ("cores", "Of connected workers", view::cores(of(Role::Worker)) as usize),
-        ] {
-            family(out, name, help, Gauge, [(Labels::new(), value as f64)])?;
-        }
-        let cpu = status.leader_cpu.map(|cpu| (Labels::new(), cpu.as_secs_f64()));
-        family(out, "leader_cpu_seconds", "Of the leader's process", Counter, cpu)
-    }
-
     fn of_jobs(&self, out: &mut DescriptorEncoder) -> Result<(), Error> {
         // Of jobs that share a name, the last.
         let jobs: BTreeMap<_, _> = self.0.jobs.iter().map(|job| (&job.name, job)).collect();

@@ -3,29 +3,37 @@
 use serde_json::{Value, json};
 use stencil_client::Status;
 use stencil_client::protocol::CoreTime;
-use stencil_client::protocol::status::{Event, EventKind, Process, Role};
+use stencil_client::protocol::status::{Event, EventKind, JobStatus, Role};
 use stencil_client::words;
 
 use crate::feed::{Cached, Record};
 
 pub(crate) fn cluster(cached: &Cached<Status>) -> Value {
     let Some(status) = &cached.value else { return json!({ "error": cached.error, "jobs": [] }) };
-    let of = |role| status.processes.iter().filter(move |process| process.role == role);
-    let jobs = status
-        .jobs
-        .iter()
-        .map(|job| json!({ "name": job.name, "state": words::state(&job.state) }));
+    let job = |job: &JobStatus| json!({ "name": job.name, "state": words::state(&job.state) });
     json!({
         "error": cached.error,
-        "leader": of(Role::Controller).find(|process| process.leader).map(|leader| &leader.machine),
-        "controllers": of(Role::Controller).count(),
-        "silent": status.silent,
-        "machines": of(Role::Node).count(),
-        "workers": of(Role::Worker).count(),
-        "cores": cores(of(Role::Worker)),
-        "excluded": status.excluded,
-        "jobs": jobs.collect::<Value>(),
+        "leader": status.processes.iter().find(|it| it.leader).map(|leader| &leader.machine),
+        "counts": Value::from_iter(counts(status).map(|(name, _, count)| (name, count))),
+        "jobs": status.jobs.iter().map(job).collect::<Value>(),
     })
+}
+
+/// What the cluster has, each with its name and description as a metric.
+pub(crate) fn counts(status: &Status) -> [(&'static str, &'static str, usize); 8] {
+    let of = |role| status.processes.iter().filter(move |process| process.role == role);
+    let idle = of(Role::Worker).filter(|worker| worker.job.is_none());
+    let cores = of(Role::Worker).filter_map(|worker| worker.cores).map(|cores| cores as usize);
+    [
+        ("has_leader", "Whether a controller leads", status.leader.iter().len()),
+        ("controllers", "Controllers that answer", of(Role::Controller).count()),
+        ("controllers_silent", "Controllers that do not", status.silent.len()),
+        ("machines", "Connected machines", of(Role::Node).count()),
+        ("machines_excluded", "Drained or quarantined", status.excluded.len()),
+        ("workers", "Connected workers", of(Role::Worker).count()),
+        ("workers_idle", "Workers that no job holds", idle.count()),
+        ("cores", "Of connected workers", cores.sum()),
+    ]
 }
 
 pub(crate) fn job(cached: &Cached<Record>) -> Value {
@@ -74,10 +82,6 @@ pub(crate) fn map(cached: &Cached<Record>) -> Value {
     let Some(record) = &cached.value else { return Value::Null };
     let shares = record.map.shares.iter().map(|(name, share)| json!([name.to_string(), share]));
     json!({ "version": version(record), "grid": record.map.grid, "shares": shares.collect::<Value>() })
-}
-
-pub(crate) fn cores<'a>(workers: impl Iterator<Item = &'a Process>) -> u64 {
-    workers.filter_map(|worker| worker.cores).map(u64::from).sum()
 }
 
 fn version(record: &Record) -> String {

@@ -31,6 +31,7 @@ PRINT_BYTES_MAX = 4096
 class Labelled(io.TextIOBase):
     """Prints whole lines, each labelled with the task that printed it."""
 
+    encoding, errors = "utf-8", "replace"  # Without these, `input` cannot use a terminal.
     place = ("", 0, 0)
     unfinished = ""
 

@@ -19,7 +19,7 @@ pub(crate) fn run(cluster: &Cluster, name: &str, context: &Context) -> Result<()
             cluster.status_with_leader().ok()?.jobs.into_iter().filter(|job| job.name == name);
         Some(jobs.max_by_key(|job| job.id)?.iterations?.0)
     };
-    let (bar, mut next_look, mut last) = (Bar::new(name, None), Instant::now(), None);
+    let (bar, mut next_look, mut last) = (Bar::new(name), Instant::now(), None);
     let outcome = cluster.wait(name, |event| {
         match event.kind {
             EventKind::Committed => {
