@@ -17,4 +17,5 @@ What cannot be bounded is a task that never returns, or a loop that ends no iter
 **Cost.** Real, on 8 CPUs of a busy host, three runs each in turn (`bench/python/watching_cost.py`). Steps that took 2.8-4.6 ms in a script took 3.2-4.0 ms in a notebook.
 Steps of 0.124-0.137 ms took 0.138-0.148, which is 4-13% more.
 
-Showing a value waits for it, as printing it does. A `repr` that said "pending" would have been what nearly every cell showed.
+A value that a cell shows is waited for, or nearly every cell would show "not read yet". Plain `repr` waited too at first. But loggers and debuggers call that unasked,
+and a wait cuts the block, so a driver that logged on a timer would have diverged from its record.

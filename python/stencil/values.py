@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import operator
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from numbers import Integral, Real
 from typing import Any, NoReturn
@@ -36,12 +37,13 @@ class Value(Described):
     `|`, `+` and `*` are logical, and so is `~`; with an integer, a boolean counts as 0 or 1.
     """
 
-    __slots__ = ("_handle", "_job", "_uses")
+    __slots__ = ("_handle", "_job", "_seen", "_uses")
     __hash__ = None  # type: ignore[assignment]
 
     def __init__(self, job: _native.Job, handle: _native.Value) -> None:
         self._job, self._handle = job, handle
         self._uses = 0
+        self._seen: float | None = None
 
     @staticmethod
     def _from_saved(job: _native.Job, saved: _native.Value | float) -> Value:
@@ -62,7 +64,8 @@ class Value(Described):
         handle = self._operand()
         if self._job.would_stall(handle):
             stalls.note(self._job, advice)
-        return self._job.read(handle)
+        self._seen, has_overflowed = self._job.read(handle)
+        return self._seen, has_overflowed
 
     def _number(self, advice: str = stalls.AS_A_NUMBER) -> float:
         number, has_overflowed = self._read(advice)
@@ -117,11 +120,14 @@ class Value(Described):
         return str(self._number())
 
     def _facts(self) -> dict[str, object]:
-        """Like `str`, this waits. Inside a `repeat` block it cannot, and says so."""
-        try:
-            return {"number": self._job.read(self._operand())[0]}
-        except Error as error:
-            return {"unknown": str(error)}
+        """It does not wait, since loggers and debuggers call `repr` unasked."""
+        return {"number": "not read yet" if self._seen is None else self._seen}
+
+    def _repr_pretty_(self, printer: Any, is_cycle: bool) -> None:
+        """IPython calls this before `_repr_html_`. A value that a cell shows is waited for."""
+        with suppress(Error):
+            float(self)
+        printer.text(repr(self))
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("it uses a value from outside; pass the value as an argument")
@@ -273,7 +279,7 @@ class Variable(Value):
 
     def __init__(self, job: _native.Job, initial: Value | float) -> None:
         self._job, self._variable = job, job.variable(operand(initial))
-        self._uses, self._was_set = 0, False
+        self._uses, self._was_set, self._seen = 0, False, None
 
     def _operand(self) -> _native.Value:
         self._uses += 1
@@ -293,7 +299,7 @@ class Variable(Value):
         if mistake := alias(self, self._was_set):
             raise BadInput(mistake)
         self._job.assign(self._variable, operand(value))
-        self._was_set = True
+        self._was_set, self._seen = True, None
 
     def __iadd__(self, other: Value | float) -> Variable:
         self.set(self + other)

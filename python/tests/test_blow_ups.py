@@ -221,8 +221,9 @@ def test_on_a_terminal_the_prompt_shows_before_anything_is_typed(tmp_path):
     ours, theirs = os.openpty()
     line = [sys.executable, "-m", "stencil", "run", script(tmp_path, STOPS), "--reference"]
     with subprocess.Popen(line, stdin=theirs, stdout=theirs, stderr=theirs) as driver:
+        os.close(theirs)
         try:
-            for awaited, typed in [(b"(Pdb) ", b"continue\n")] * 2 + [(b"sum 32.0", b"")]:
+            for awaited, typed in [(b"(Pdb) ", b"continue\n")] * 2 + [(b"32.0", b"")]:
                 shown = b""
                 while awaited not in shown:
                     assert select.select([ours], [], [], PATIENCE_S)[0], shown
@@ -231,7 +232,6 @@ def test_on_a_terminal_the_prompt_shows_before_anything_is_typed(tmp_path):
         finally:
             driver.kill()
             os.close(ours)
-            os.close(theirs)
 
 
 def test_breakpoint_on_a_cluster_says_what_to_do(cluster, tmp_path):

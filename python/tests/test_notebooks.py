@@ -124,6 +124,17 @@ def test_an_interrupt_stops_the_work_and_leaves_the_job_usable(notebook):
     assert notebook.evaluate("float(u.min())") == cell + 3
 
 
+def test_repr_never_waits(job):
+    variable = job.variable(3)
+    with job.repeat() as loop:
+        variable += 1
+        assert "not read" in repr(variable)
+        loop.until(variable > 5)
+    assert "not read" in repr(variable) and int(variable) == 6 and "6" in repr(variable)
+    variable.set(9)
+    assert "not read" in repr(variable)
+
+
 def test_a_second_interrupt_cancels_a_job_whose_task_does_not_end(notebook, cluster):
     notebook.start("job.launch(count, stencil.write(u), 1e6)\nprint('issued', flush=True)")
     notebook.wait(lambda it: "issued" in it.get("text", ""))

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crate::{
     Accumulator, Buffer, FieldId, Halo, Iteration, KernelError, KernelSource, KernelSpec, Launch,
-    Layout, Link, PartitionId, RandomStream, Rectangle, Scalar, Schema, Tile,
+    Layout, Link, PartitionId, Place, RandomStream, Rectangle, Scalar, Schema, Tile,
 };
 
 /// The name of the built-in kernel that hashes a field before it leaves the job, so that a replay
@@ -86,6 +86,7 @@ impl Task<'_> {
             };
             if bytes.is_some_and(|bytes| bytes != buffer.len()) {
                 let name = &self.schema.field(field).name;
+                outcome.flatten().map_err(KernelError::shortened)?;
                 return Err(format!("it resized the array `{name}`; declare that as a list").into());
             }
         }

@@ -30,20 +30,16 @@ impl Task<'_> {
     /// is tiled, and with the names of its axes if they have any.
     fn index(&self, id: FieldId, nth: usize) -> String {
         let field = self.schema.field(id);
-        let (shape, split) = match &field.layout {
-            Layout::Tiled(tiled) => (&tiled.shape, tiled.split().collect()),
-            Layout::Array { shape, .. } => (shape, Vec::new()),
+        let spans: Vec<_> = match (&field.layout, self.tile(id)) {
+            (Layout::Tiled(tiled), Some(tile)) => tiled.spans(&tile).collect(),
+            (Layout::Array { shape, .. }, _) => shape.iter().map(|&len| 0..len as usize).collect(),
             _ => return nth.to_string(),
         };
-        let (tile, mut rest) = (self.tile(id).unwrap_or_default(), nth);
-        let mut index = vec![String::new(); shape.len()];
-        for axis in (0..shape.len()).rev() {
-            let (origin, extent) = match split.iter().position(|&it| it == axis) {
-                Some(on_grid) => (tile.origin[on_grid], tile.extent[on_grid].max(1)),
-                None => (0, shape[axis] as usize),
-            };
+        let (mut index, mut rest) = (vec![String::new(); spans.len()], nth);
+        for (axis, span) in spans.iter().enumerate().rev() {
             let name = field.dims.get(axis).map_or(String::new(), |name| format!("{name}="));
-            (index[axis], rest) = (format!("{name}{}", origin + rest % extent), rest / extent);
+            index[axis] = format!("{name}{}", span.start + rest % span.len());
+            rest /= span.len();
         }
         index.join(", ")
     }

@@ -1,7 +1,6 @@
 """pdb in a host, on the terminal of the command that started the host."""
 
 import os
-import pdb
 import sys
 from bdb import BdbQuit
 from collections.abc import Sequence
@@ -12,14 +11,10 @@ from stencil._hosting.loading import Kernels, Loaded
 from stencil.errors import BadInput
 
 
-class _Debugger(pdb.Pdb):
-    def canonic(self, filename: str) -> str:
-        """A kernel's source is in `linecache`, under a name that is no path on this machine."""
-        return filename
-
-
 @cache
-def _debugger() -> _Debugger:
+def _debugger() -> Any:
+    import pdb  # Most hosts never need it.
+
     if "STENCIL_WORKER" in os.environ:
         raise BadInput(
             "it called breakpoint(), and a worker has no terminal; run the script with --reference"
@@ -27,8 +22,10 @@ def _debugger() -> _Debugger:
     # A host's own input is the pipe by which it follows its parent.
     os.dup2(os.open(f"/proc/{os.getppid()}/fd/0", os.O_RDONLY), 0)
     sys.stdin = sys.__stdin__
-    debugger = _Debugger(stdout=sys.__stdout__, skip=["stencil.*"], nosigint=True)
+    debugger = pdb.Pdb(stdout=sys.__stdout__, skip=["stencil.*"], nosigint=True)
     debugger.use_rawinput, debugger.quitting = os.isatty(0), False
+    # A kernel's source is in `linecache`, under a name that must not be made into a path.
+    debugger.canonic = str  # type: ignore[assignment]
     return debugger
 
 
