@@ -1,5 +1,13 @@
 //! A worker's total load, and what it says about how long one partition can wait.
 
+use std::time::Duration;
+
+/// About how much a core can keep in its caches.
+const CACHED_BYTES_MAX: u64 = 16 << 20;
+/// A core reads another's cache at about 12 bytes a nanosecond. But a partition that changes cores
+/// displaces another, and both pay (`journal/real-kernels.md`).
+const BYTES_PER_NS: u64 = 4;
+
 /// A partition with less [slack](WorkerLoad::slack) than this is *tight*: it sets the worker's pace.
 pub const TIGHT_SLACK: f32 = 0.6;
 
@@ -32,6 +40,14 @@ impl WorkerLoad {
         let old = std::mem::replace(term, new);
         self.total.iteration_ns = self.total.iteration_ns - old.iteration_ns + new.iteration_ns;
         self.total.state_bytes = self.total.state_bytes - old.state_bytes + new.state_bytes;
+    }
+
+    /// The time that is lost if one of so many `partitions` changes cores. It is nothing if they do
+    /// not fit in the caches.
+    pub fn core_change_cost(&self, partitions: usize) -> Duration {
+        let bytes = self.total.state_bytes;
+        let cached = if bytes <= CACHED_BYTES_MAX * u64::from(self.cores) { bytes } else { 0 };
+        Duration::from_nanos(cached / partitions.max(1) as u64 / BYTES_PER_NS)
     }
 
     /// A partition's time, as a share of what each core would have if the load were shared evenly.

@@ -238,6 +238,16 @@ impl Engine {
         self.run.as_ref().map_or(0, |run| run.ready())
     }
 
+    /// For each of those tasks, the core that last ran its partition.
+    pub(crate) fn homes(&self) -> impl Iterator<Item = usize> {
+        self.run.iter().flat_map(|run| run.homes())
+    }
+
+    /// How much longer a task would take on another core than that one.
+    pub(crate) fn core_change_cost(&self) -> Duration {
+        self.run.as_deref().map_or(Duration::ZERO, Run::core_change_cost)
+    }
+
     /// The assignment, if the worker has one.
     pub fn assignment(&self) -> Option<Assignment> {
         self.run.as_ref().map(|run| run.assignment())

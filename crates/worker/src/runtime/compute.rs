@@ -21,12 +21,23 @@ use crate::engine::Affinity;
 /// Between short tasks, a busy core looks at the network no more often than this.
 const POLL_INTERVAL: Duration = Duration::from_micros(10);
 
-/// How long a core leaves a ready task for the idle core that ran its partition last. That core may
-/// have lost its CPU, so the task then goes to whichever asks.
+/// A core leaves a ready task for the idle core that ran its partition last for this long, and for as
+/// long again as the change of cores would cost. That core may have lost its CPU, so it then takes the task.
 const HEAD_START: Duration = Duration::from_micros(8);
 
 /// A core with more than this queued on a link waits, so a moving partition is never held twice.
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
+
+/// Why a core has stopped spinning.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Waking {
+    /// There may be a task for it.
+    Called,
+    /// A task has waited too long for another core.
+    Impatient,
+    /// It has been idle for long enough to sleep.
+    Drowsy,
+}
 
 struct Thread<'a> {
     shared: &'a Arc<Shared>,
@@ -41,6 +52,8 @@ struct Thread<'a> {
     polled: Instant,
     /// When its last task ended.
     idle_since: Instant,
+    /// Since when, while it has been idle, a task has been left for some core.
+    left_since: Option<Instant>,
     spin_policy: SpinPolicy,
 }
 
@@ -55,6 +68,7 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
         unflushed: Unflushed::default(),
         polled: Instant::now(),
         idle_since: Instant::now(),
+        left_since: None,
         spin_policy: SpinPolicy::new(),
     };
     let mut state = shared.lock();
@@ -84,12 +98,12 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
 impl<'a> Thread<'a> {
     /// Waits until `batch` has a task.
     fn take_tasks(&mut self, mut state: MutexGuard<'a, State>, batch: &mut Batch) {
-        let (mut is_awake, mut has_left_task) = (true, false);
+        let mut waking = Waking::Called;
+        self.left_since = None;
         loop {
             let State { engine, is_spinning, .. } = &mut *state;
-            let idle = if has_left_task { &[][..] } else { is_spinning };
+            let idle = if waking == Waking::Called { &is_spinning[..] } else { &[] };
             let started = batch.refill(engine, Affinity { core: self.index, idle });
-            has_left_task = !started && engine.ready() > 0;
             self.shared.dispatch(&mut state, &mut self.unflushed);
             let now = Instant::now();
             if started {
@@ -101,54 +115,51 @@ impl<'a> Thread<'a> {
                 self.shared.unlock_and_wake(state);
                 return self.unflushed.flush();
             }
-            if is_awake || has_left_task || !self.unflushed.is_empty() {
-                state.spinning += 1;
+            if waking != Waking::Drowsy || !self.unflushed.is_empty() {
                 state.is_spinning[self.index] = true;
                 self.spin_policy.begin(now, state.tight_task_ended);
+                let patience = HEAD_START + state.engine.core_change_cost();
                 drop(state);
                 let mail;
-                if has_left_task {
-                    has_left_task = self.give_head_start(now);
-                }
-                (is_awake, mail) = if has_left_task { (true, None) } else { self.spin(now) };
+                (waking, mail) = self.spin(now, patience);
                 state = self.shared.lock_with(mail);
-                state.spinning -= 1;
                 state.is_spinning[self.index] = false;
             } else if state.listening {
                 self.shared.sleep(&mut state);
-                is_awake = true;
+                waking = Waking::Called;
             } else {
                 state.listening = true;
                 drop(state);
                 state = self.shared.lock_with(self.shared.collect(true));
-                (state.listening, is_awake) = (false, true);
+                (state.listening, waking) = (false, Waking::Called);
             }
         }
     }
 
-    /// Lets other cores take the ready tasks. Returns whether one is left, which it then claims.
-    fn give_head_start(&mut self, since: Instant) -> bool {
+    /// Watches the engine and the network for a while. A task that is left for another core is taken
+    /// after `patience`.
+    fn spin(
+        &mut self,
+        mut now: Instant,
+        patience: Duration,
+    ) -> (Waking, Option<MutexGuard<'a, Mail>>) {
         self.unflushed.flush();
-        while since.elapsed() < HEAD_START {
-            std::hint::spin_loop();
-        }
-        self.shared.claim_task()
-    }
-
-    /// Watches the engine and the network for a while. Returns whether that found anything.
-    fn spin(&mut self, mut now: Instant) -> (bool, Option<MutexGuard<'a, Mail>>) {
-        self.unflushed.flush();
-        while !self.shared.claim_task() {
-            if !self.spin_policy.goes_on(now, self.shared.is_resting()) {
-                return (false, None);
+        loop {
+            let is_left = self.shared.calls.is_any_called();
+            self.left_since = is_left.then(|| self.left_since.unwrap_or(now));
+            if self.left_since.take_if(|since| now - *since >= patience).is_some() {
+                return (Waking::Impatient, None);
+            } else if self.shared.calls.answer(self.index) {
+                return (Waking::Called, None);
+            } else if !self.spin_policy.goes_on(now, self.shared.is_resting()) {
+                return (Waking::Drowsy, None);
             }
             if let Some(mail) = self.shared.collect(false) {
-                return (true, Some(mail));
+                return (Waking::Called, Some(mail));
             }
             now = Instant::now();
             self.polled = now;
         }
-        (true, None)
     }
 
     fn look_for_mail(&mut self) -> Option<MutexGuard<'a, Mail>> {

@@ -4,6 +4,7 @@
 //! tasks, as MPI ranks do, so a halo never waits for another thread to be scheduled.
 
 mod batch;
+mod calls;
 mod coalesce;
 mod compute;
 mod grant_wait;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
@@ -13,6 +13,7 @@ use stencil_protocol::Assignment;
 use stencil_protocol::worker::FromWorker;
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::calls::Calls;
 use super::coalesce::Coalescer;
 use super::links::{Links, Unflushed};
 use super::mail::Mail;
@@ -26,8 +27,7 @@ pub struct Shared {
     state: Mutex<State>,
     /// Where idle cores sleep, all but the one that waits on the network.
     idle: Condvar,
-    /// A copy of [`Engine::ready`], for idle cores to watch without the lock.
-    ready: CachePadded<AtomicUsize>,
+    pub calls: CachePadded<Calls>,
     /// Whether [`Engine::assignment`] is one. Only the leader's messages change that.
     is_assigned: CachePadded<AtomicBool>,
     /// Whether idle cores should soon sleep, since the host stalls a machine that is always awake.
@@ -44,9 +44,7 @@ pub struct State {
     pub engine: Engine,
     /// The current session. It needs no bound, since the worker only ever answers the leader.
     pub to_leader: Option<UnboundedSender<FromWorker>>,
-    /// Idle cores that are awake, and will see a ready task by themselves.
-    pub spinning: usize,
-    /// Which cores those are.
+    /// By core, whether it is idle and awake, and so will see a ready task by itself.
     pub is_spinning: Vec<bool>,
     /// Whether an idle core is asleep on the network.
     pub listening: bool,
@@ -74,7 +72,6 @@ impl Shared {
         let state = State {
             engine,
             to_leader: None,
-            spinning: 0,
             is_spinning: vec![false; cores],
             listening: false,
             tight_task_ended: None,
@@ -85,7 +82,7 @@ impl Shared {
         Arc::new(Self {
             state: Mutex::new(state),
             idle: Condvar::new(),
-            ready: CachePadded::default(),
+            calls: CachePadded::default(),
             is_assigned: CachePadded::default(),
             is_resting: AtomicBool::new(false),
             running: (0..cores).map(|_| AtomicU32::new(u32::MAX).into()).collect(),
@@ -137,17 +134,15 @@ impl Shared {
                 }
             }
         }
-        let ready = state.engine.ready();
-        if self.ready.load(Ordering::Relaxed) != ready {
-            self.ready.store(ready, Ordering::Relaxed);
-        }
+        self.calls.publish(&state.engine, &state.is_spinning);
     }
 
     /// Unlocks, and wakes one core if there is a task for it or no idle core watches the network.
     /// That core does the same in its turn.
     pub fn unlock_and_wake(&self, state: MutexGuard<'_, State>) {
-        let (has_work, listening) = (state.engine.ready() > state.spinning, state.listening);
-        let unwatched = state.spinning == 0 && !listening;
+        let spinning = state.is_spinning.iter().filter(|&&is_spinning| is_spinning).count();
+        let (has_work, listening) = (state.engine.ready() > spinning, state.listening);
+        let unwatched = spinning == 0 && !listening;
         drop(state);
         if (has_work || unwatched) && !self.idle.notify_one() && listening {
             self.mesh.wake();
@@ -167,12 +162,6 @@ impl Shared {
     /// tasks that only wait their turn in a batch.
     pub fn is_running(&self, partition: PartitionId) -> bool {
         self.running.iter().any(|running| running.load(Ordering::Relaxed) == partition.0)
-    }
-
-    /// Whether there is a ready task that no other idle core is on its way to.
-    pub fn claim_task(&self) -> bool {
-        let one_fewer = |ready: usize| ready.checked_sub(1);
-        self.ready.fetch_update(Ordering::Relaxed, Ordering::Relaxed, one_fewer).is_ok()
     }
 
     /// The link to `address`, unless `assignment` has been given up.

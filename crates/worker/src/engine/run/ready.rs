@@ -101,6 +101,11 @@ impl ReadyQueue {
         chosen.map(|task| task.id)
     }
 
+    /// For each task, the core that last ran its partition.
+    pub fn homes(&self) -> impl Iterator<Item = usize> {
+        self.heap.iter().filter_map(|task| task.0.last_core)
+    }
+
     fn pop_for(&mut self, Affinity { core, idle }: Affinity) -> Option<Urgency> {
         let mut chosen: Option<Urgency> = None;
         while let Some(Reverse(next)) = self.heap.peek()

@@ -16,6 +16,14 @@ impl Run {
         if self.halted { 0 } else { self.ready.len() }
     }
 
+    pub fn homes(&self) -> impl Iterator<Item = usize> {
+        self.ready.homes().filter(|_| !self.halted)
+    }
+
+    pub fn core_change_cost(&self) -> Duration {
+        self.worker_load.core_change_cost(self.slots.len())
+    }
+
     pub fn start(&mut self, core: &mut Core, affinity: Option<Affinity>) -> bool {
         assert!(!self.halted, "a run that has stopped has no ready tasks");
         let Some(id) = self.ready.pop(affinity) else { return false };
