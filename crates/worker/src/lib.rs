@@ -8,5 +8,5 @@ mod runtime;
 
 #[cfg(any(test, fuzzing))]
 pub use engine::fuzzing;
-pub use engine::{Action, Affinity, Core, Engine, ShardData, TaskKind};
+pub use engine::{Action, Affinity, Core, Engine, Restored, ShardData, TaskKind};
 pub use runtime::{Batch, BatchedTask, Config, StartError, TaskObserver, serve};

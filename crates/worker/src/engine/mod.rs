@@ -15,6 +15,7 @@ mod partition_transfer;
 mod run;
 mod splitting;
 mod tape;
+mod task_kind;
 mod values;
 mod waiting_room;
 
@@ -29,15 +30,19 @@ use stencil_protocol::worker::{
 };
 use stencil_protocol::{Assignment, CheckpointId, JobId, PackId, Term};
 
-pub use self::core::{Core, TaskKind};
+pub use self::core::Core;
 use self::frame::Payload;
 use self::kernel_history::Abandoned;
 pub use self::run::Affinity;
 use self::run::Run;
+pub use self::task_kind::TaskKind;
 use self::waiting_room::WaitingRoom;
 
 /// A shard's fields as they were at a checkpoint. A kernel that writes one gets a copy first.
 pub type ShardData = Vec<(FieldId, Vec<(PartitionId, Arc<Buffer>)>)>;
+
+/// The fields that were read from a checkpoint, or else a pack that could not be read.
+pub type Restored = Result<Vec<(PartitionId, FieldId, Buffer)>, PackId>;
 
 /// What the engine needs done. Those of one kind must be done in order.
 #[derive(Debug)]
@@ -181,11 +186,7 @@ impl Engine {
     }
 
     /// Takes the outcome of an [`Action::Restore`].
-    pub fn on_restored(
-        &mut self,
-        assignment: Assignment,
-        read: Result<Vec<(PartitionId, FieldId, Buffer)>, PackId>,
-    ) {
+    pub fn on_restored(&mut self, assignment: Assignment, read: Restored) {
         self.in_assignment(assignment, |run| run.on_restored(read));
     }
 

@@ -18,9 +18,6 @@ use super::spin_policy::SpinPolicy;
 use crate::Core;
 use crate::engine::Affinity;
 
-/// Between short tasks, a busy core looks at the network no more often than this.
-const POLL_INTERVAL: Duration = Duration::from_micros(10);
-
 /// A core leaves a ready task for the idle core that ran its partition last for this long, and for as
 /// long again as the change of cores would cost. That core may have lost its CPU, so it then takes the task.
 const HEAD_START: Duration = Duration::from_micros(8);
@@ -49,7 +46,6 @@ struct Thread<'a> {
     /// The workers that the current batch has sent to.
     fed: Vec<SocketAddr>,
     unflushed: Unflushed,
-    polled: Instant,
     /// When its last task ended.
     idle_since: Instant,
     /// Since when, while it has been idle, a task has been left for some core.
@@ -66,7 +62,6 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
         wiring: 0,
         fed: Vec::new(),
         unflushed: Unflushed::default(),
-        polled: Instant::now(),
         idle_since: Instant::now(),
         left_since: None,
         spin_policy: SpinPolicy::new(),
@@ -86,7 +81,7 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
                 thread.spin_policy.on_task_ended(slack);
             }
         }
-        state = shared.lock_with(thread.look_for_mail());
+        state = shared.lock_with(shared.collect(false));
         state.coalescer.on_ended(index, due.expect("a batch has a task"), thread.fed.drain(..));
         if owns_cpu && is_tight {
             state.tight_task_ended = Some(thread.idle_since);
@@ -158,16 +153,7 @@ impl<'a> Thread<'a> {
                 return (Waking::Called, Some(mail));
             }
             now = Instant::now();
-            self.polled = now;
         }
-    }
-
-    fn look_for_mail(&mut self) -> Option<MutexGuard<'a, Mail>> {
-        if self.idle_since - self.polled < POLL_INTERVAL {
-            return None;
-        }
-        self.polled = self.idle_since;
-        self.shared.collect(false)
     }
 
     /// Runs a task and queues its halos. Returns how long that took.
@@ -179,8 +165,9 @@ impl<'a> Thread<'a> {
         }
         if let (Some(assignment), Some((kernel, partition, iteration))) = (assignment, core.place())
         {
-            self.shared.note_running(self.index, partition);
+            self.shared.activity.begin(self.index, assignment.job, partition);
             self.observer.begin(self.index, assignment.job, kernel, partition, iteration);
+            self.shared.tracer.begin(self.index, assignment.job, kernel, partition, iteration);
         }
         let began = Instant::now();
         core.execute(|address, header, payload| {
@@ -195,7 +182,9 @@ impl<'a> Thread<'a> {
             }
         });
         let ended = Instant::now();
+        self.shared.tracer.end(self.index);
         self.observer.end(self.index);
+        self.shared.activity.end(self.index);
         core.set_waited(began - std::mem::replace(&mut self.idle_since, ended));
         ended - began
     }

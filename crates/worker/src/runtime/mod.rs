@@ -3,15 +3,14 @@
 //! One lock guards the engine. The threads that compute also drive the network between their
 //! tasks, as MPI ranks do, so a halo never waits for another thread to be scheduled.
 
+mod activity;
+mod backstop;
 mod batch;
 mod calls;
 mod coalesce;
 mod compute;
-mod grant_wait;
 mod links;
 mod mail;
-mod overstay;
-mod pauses;
 mod pin;
 mod report_pace;
 mod session;
@@ -26,7 +25,7 @@ use std::time::Duration;
 
 use stencil_model::{Iteration, KernelLoader, PartitionId};
 use stencil_net::{Access, LinkTimeouts, Mesh};
-use stencil_protocol::worker::{FromWorker, WorkerInfo};
+use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{Incarnation, JobId, WorkerName};
 use tokio::sync::watch;
 
@@ -34,9 +33,6 @@ pub use self::batch::{Batch, BatchedTask};
 use self::shared::Shared;
 use self::transfers::Transfers;
 use crate::Engine;
-
-/// How often the network is reconciled while every core is inside a long kernel.
-const BACKSTOP_INTERVAL: Duration = Duration::from_millis(25);
 
 /// How to run a worker.
 pub struct Config {
@@ -94,26 +90,16 @@ pub enum StartError {
 
 /// Runs a worker for as long as the process lives, or until `config.leader` is closed.
 pub async fn serve(config: Config) -> Result<(), StartError> {
-    let Config { name, incarnation, cores, memory_bytes, access, observer, .. } = config;
+    let Config { name, incarnation, cores, memory_bytes, access, timeouts, .. } = config;
     let mut mesh = Mesh::bind(config.listen, &access)?;
     mesh.set_timeouts(LinkTimeouts {
-        silence: Duration::from_millis(config.timeouts.link_ms()),
-        reconnect: Duration::from_millis(config.timeouts.link_reconnect_ms()),
+        silence: Duration::from_millis(timeouts.link_ms()),
+        reconnect: Duration::from_millis(timeouts.link_reconnect_ms()),
     });
     let address = SocketAddr::new(config.advertise, mesh.local_addr().port());
     let info = WorkerInfo { name, incarnation, address, cores, memory_bytes };
-    let shared = Shared::new(
-        Engine::new(info, config.loader),
-        cores as usize,
-        mesh,
-        Transfers::new(access.clone(), config.timeouts, cores as usize)?,
-    );
-    let observer = Arc::new(overstay::Cores::new(
-        cores,
-        Duration::from_millis(config.timeouts.failure_ms()),
-        observer,
-    ));
-    let tracer = Arc::new(tracer::Tracer::new(observer.clone()));
+    let transfers = Transfers::new(access.clone(), timeouts, cores as usize)?;
+    let shared = Shared::new(Engine::new(info, config.loader), cores as usize, mesh, transfers);
     let pins = pin::Pins::new();
     if !config.cpus.is_empty() {
         let (pins, shared) = (pins.clone(), shared.clone());
@@ -122,30 +108,16 @@ pub async fn serve(config: Config) -> Result<(), StartError> {
         })?;
     }
     for index in 0..cores as usize {
-        let (shared, observer, pins) = (shared.clone(), tracer.clone(), pins.clone());
+        let (shared, observer, pins) = (shared.clone(), config.observer.clone(), pins.clone());
         let cpu = config.cpus.get(index).copied();
         spawn(format!("core-{index}"), move || {
             cpu.into_iter().for_each(|cpu| pins.pin(cpu));
             compute::run(&shared, index, cpu.is_some(), &*observer)
         })?;
     }
-    let reconciled = shared.clone();
-    // Shorter pauses make a machine slow rather than absent, which is for the balancer.
-    let pause_min_ms = config.timeouts.heartbeat_ms();
-    spawn("backstop".to_owned(), move || {
-        let meter = pauses::PauseMeter::for_this_thread();
-        let mut overstaying = None;
-        loop {
-            let ms = meter.sleep(BACKSTOP_INTERVAL).as_millis() as u64;
-            if ms >= pause_min_ms {
-                reconciled.tell_leader(FromWorker::Paused { ms });
-            }
-            reconciled.poll_network();
-            let assigned = reconciled.lock().engine.assignment().map(|assignment| assignment.job);
-            overstaying = observer.evict(assigned, overstaying);
-        }
-    })?;
-    session::follow_leader(&shared, &tracer, &access, config.leader).await;
+    let watched = shared.clone();
+    spawn("backstop".to_owned(), move || backstop::run(&watched, timeouts))?;
+    session::follow_leader(&shared, &access, config.leader).await;
     Ok(())
 }
 

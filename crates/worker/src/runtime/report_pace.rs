@@ -1,4 +1,5 @@
-//! Lets the reports of quick grants share a packet (`journal/quiet-control.md`).
+//! Times one session's grants and reports: how long the worker has had nothing granted, and how
+//! long a report may wait to share a packet (`journal/quiet-control.md`).
 
 use std::time::{Duration, Instant};
 
@@ -12,21 +13,34 @@ const ORDERS_LEFT_MIN: u64 = 256;
 const SHARE_OF_TIME_LEFT: f64 = 0.125;
 const PAUSE_MAX: Duration = Duration::from_millis(40);
 
-/// Decides how long a session may stay silent after it has sent a report.
 #[derive(Default)]
 pub struct ReportPace {
     granted: Position,
     /// The last report that was sent, and when.
     reported: Option<(Position, Instant)>,
+    /// When the worker finished its last grant, unless another has come.
+    ungranted_since: Option<Instant>,
+    ungranted: Duration,
 }
 
 impl ReportPace {
     pub fn on_received(&mut self, message: &ToWorker) {
         match message {
-            ToWorker::Grant(grant) => self.granted = grant.until,
+            ToWorker::Grant(grant) => {
+                self.granted = grant.until;
+                self.ungranted +=
+                    self.ungranted_since.take().map_or(Duration::ZERO, |at| at.elapsed());
+            }
             ToWorker::Join(_) | ToWorker::Leave(_) => *self = Self::default(),
             _ => {}
         }
+    }
+
+    /// The worker is reporting the orders before `done`. Returns how long it has had nothing granted
+    /// since its last report.
+    pub fn on_report(&mut self, done: Position) -> Duration {
+        self.ungranted_since = (self.granted == done && done > Position(0)).then(Instant::now);
+        std::mem::take(&mut self.ungranted)
     }
 
     /// Notes that the orders before `done` were reported. Returns how long the next report can wait.
@@ -47,7 +61,7 @@ mod tests {
     #[test]
     fn reports_wait_only_while_much_work_is_left() {
         let (mut pace, start) =
-            (ReportPace { granted: Position(1000), reported: None }, Instant::now());
+            (ReportPace { granted: Position(1000), ..ReportPace::default() }, Instant::now());
         let mut report = |done| pace.on_sent(Position(done), start + Duration::from_millis(done));
         assert_eq!(report(8), None);
         assert_eq!(report(16), Some(PAUSE_MAX));

@@ -8,10 +8,8 @@ use stencil_net::{Access, Error, Frame, Receiver, Sender, Service};
 use stencil_protocol::worker::{FromWorker, ToWorker};
 use tokio::sync::{mpsc, watch};
 
-use super::grant_wait::GrantWait;
 use super::report_pace::ReportPace;
 use super::shared::Shared;
-use super::tracer::Tracer;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const PRINTED_WAIT_MAX_MS: u32 = 50;
@@ -19,104 +17,121 @@ const PRINTED_WAIT_MAX_MS: u32 = 50;
 /// Returns when `leader` is closed.
 pub async fn follow_leader(
     shared: &Arc<Shared>,
-    tracer: &Tracer,
     access: &Access,
     mut leader: watch::Receiver<Option<String>>,
 ) {
     loop {
-        // Whoever wanted a trace has lost the way to it.
-        tracer.stop();
+        // A trace can be delivered only in the session that asked for it.
+        shared.tracer.stop();
         let address = leader.borrow_and_update().clone();
+        let session = async {
+            let Some(address) = address else { return std::future::pending().await };
+            if let Err(error) =
+                (Session { shared, access, pace: Mutex::default() }).run(&address).await
+            {
+                tracing::debug!(address, %error, "the session with a controller ended");
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        };
         tokio::select! {
             changed = leader.changed() => if changed.is_err() { return },
-            () = keep_session(shared, tracer, access, address) => {}
+            () = session => {}
         }
     }
 }
 
-async fn keep_session(
-    shared: &Arc<Shared>,
-    tracer: &Tracer,
-    access: &Access,
-    address: Option<String>,
-) {
-    let Some(address) = address else { return std::future::pending().await };
-    if let Err(error) = session(shared, tracer, access, &address).await {
-        tracing::debug!(address, %error, "the session with a controller ended");
-    }
-    tokio::time::sleep(RETRY_DELAY).await;
+struct Session<'a> {
+    shared: &'a Arc<Shared>,
+    access: &'a Access,
+    pace: Mutex<ReportPace>,
 }
 
-async fn session(
-    shared: &Arc<Shared>,
-    tracer: &Tracer,
-    access: &Access,
-    address: &str,
-) -> Result<(), Error> {
-    let connection = stencil_net::connect(address, access, Service::Worker).await?;
-    let round_trip = connection.least_round_trip();
-    let (sender, receiver) = connection.split();
-    let (to_leader, outgoing) = mpsc::unbounded_channel();
-    shared.with(|state| {
-        let mut message = state.engine.hello();
-        if let FromWorker::Hello(hello) = &mut message {
-            hello.round_trip_us = round_trip.as_micros() as u32;
-        }
-        drop(to_leader.send(message));
-        state.to_leader = Some(to_leader);
-    });
-    let (grant_wait, pace) = Default::default();
-    tokio::select! {
-        ended = write(sender, outgoing, shared, &grant_wait, &pace) => ended,
-        ended = read(receiver, shared, tracer, access, &grant_wait, &pace) => ended,
-        () = tracer.deliver(shared) => Ok(()),
-    }
-}
-
-async fn write(
-    mut sender: Sender,
-    mut outgoing: mpsc::UnboundedReceiver<FromWorker>,
-    shared: &Shared,
-    grant_wait: &Mutex<GrantWait>,
-    pace: &Mutex<ReportPace>,
-) -> Result<(), Error> {
-    const BATCH_MAX: usize = 1024;
-    let mut batch = Vec::new();
-    while outgoing.recv_many(&mut batch, BATCH_MAX).await > 0 {
-        let_printed_text_go_first().await;
-        let reported = match batch.last() {
-            Some(FromWorker::Report(report)) => Some(report.done),
-            _ => None,
-        };
-        for mut message in batch.drain(..) {
-            complete(&mut message, shared, grant_wait);
-            sender.queue(Frame::encode(&message)?)?;
-        }
-        sender.flush().await?;
-        let pause = reported.and_then(|done| pace.lock().on_sent(done, Instant::now()));
-        if let Some(pause) = pause {
-            tokio::time::sleep(pause).await;
+impl Session<'_> {
+    async fn run(&self, address: &str) -> Result<(), Error> {
+        let connection = stencil_net::connect(address, self.access, Service::Worker).await?;
+        let round_trip_us = connection.least_round_trip().as_micros() as u32;
+        let (sender, receiver) = connection.split();
+        let (to_leader, outgoing) = mpsc::unbounded_channel();
+        self.shared.with(|state| {
+            let mut message = state.engine.hello();
+            if let FromWorker::Hello(hello) = &mut message {
+                hello.round_trip_us = round_trip_us;
+            }
+            drop(to_leader.send(message));
+            state.to_leader = Some(to_leader);
+        });
+        tokio::select! {
+            ended = self.write(sender, outgoing) => ended,
+            ended = self.read(receiver) => ended,
+            () = self.deliver_traces() => Ok(()),
         }
     }
-    Ok(())
-}
 
-/// Fills in what the engine cannot know, since it has neither clocks nor sockets.
-fn complete(message: &mut FromWorker, shared: &Shared, grant_wait: &Mutex<GrantWait>) {
-    match message {
-        FromWorker::Report(report) => {
-            report.ungranted_us = grant_wait.lock().on_report(report.done).as_micros() as u64;
+    async fn write(
+        &self,
+        mut sender: Sender,
+        mut outgoing: mpsc::UnboundedReceiver<FromWorker>,
+    ) -> Result<(), Error> {
+        const BATCH_MAX: usize = 1024;
+        let mut batch = Vec::new();
+        while outgoing.recv_many(&mut batch, BATCH_MAX).await > 0 {
+            let_printed_text_go_first().await;
+            let reported = match batch.last() {
+                Some(FromWorker::Report(report)) => Some(report.done),
+                _ => None,
+            };
+            for mut message in batch.drain(..) {
+                self.complete(&mut message);
+                sender.queue(Frame::encode(&message)?)?;
+            }
+            sender.flush().await?;
+            let pause = reported.and_then(|done| self.pace.lock().on_sent(done, Instant::now()));
+            if let Some(pause) = pause {
+                tokio::time::sleep(pause).await;
+            }
         }
-        FromWorker::Loads(_, loads) => {
-            loads.resident_bytes = stencil_forensics::family::resident_bytes(std::process::id());
+        Ok(())
+    }
+
+    /// Fills in what the engine cannot know, since it has neither clocks nor sockets.
+    fn complete(&self, message: &mut FromWorker) {
+        match message {
+            FromWorker::Report(report) => {
+                report.ungranted_us = self.pace.lock().on_report(report.done).as_micros() as u64;
+            }
+            FromWorker::ProbeReply(_, reply) => {
+                // One large frame on a slow link is progress too.
+                reply.unsent_bytes = self.shared.unsent_bytes();
+                let is_running = |partition| self.shared.activity.is_running(partition);
+                reply.running.retain(|task| task.place.partition.is_some_and(is_running));
+            }
+            FromWorker::Loads(_, loads) => {
+                loads.resident_bytes =
+                    stencil_forensics::family::resident_bytes(std::process::id());
+            }
+            _ => {}
         }
-        FromWorker::ProbeReply(_, probe_reply) => {
-            // One large frame on a slow link is progress too.
-            probe_reply.unsent_bytes = shared.unsent_bytes();
-            let is_running = |partition| shared.is_running(partition);
-            probe_reply.running.retain(|task| task.place.partition.is_some_and(is_running));
+    }
+
+    async fn read(&self, mut receiver: Receiver) -> Result<(), Error> {
+        loop {
+            let message = receiver.recv().await?;
+            self.pace.lock().on_received(&message);
+            if let ToWorker::Trace { job, trace, window, tasks_max } = message {
+                self.shared.tracer.start(job, trace, window, tasks_max);
+            }
+            if let ToWorker::TestLink { address } = message {
+                tokio::spawn(test_link(self.shared.clone(), self.access.clone(), address));
+            }
+            self.shared.with(|state| state.engine.on_leader(message));
         }
-        _ => {}
+    }
+
+    async fn deliver_traces(&self) {
+        loop {
+            let (number, trace) = self.shared.tracer.next_trace(|| self.shared.job()).await;
+            self.shared.tell_leader(FromWorker::Traced(number, Box::new(trace)));
+        }
     }
 }
 
@@ -128,28 +143,6 @@ async fn let_printed_text_go_first() {
             return;
         }
         tokio::time::sleep(Duration::from_millis(1)).await;
-    }
-}
-
-async fn read(
-    mut receiver: Receiver,
-    shared: &Arc<Shared>,
-    tracer: &Tracer,
-    access: &Access,
-    grant_wait: &Mutex<GrantWait>,
-    pace: &Mutex<ReportPace>,
-) -> Result<(), Error> {
-    loop {
-        let message = receiver.recv().await?;
-        grant_wait.lock().on_received(&message);
-        pace.lock().on_received(&message);
-        if let ToWorker::Trace { job, trace: number, window, tasks_max: spans_max } = message {
-            tracer.start(job, number, window, spans_max);
-        }
-        if let ToWorker::TestLink { address } = message {
-            tokio::spawn(test_link(shared.clone(), access.clone(), address));
-        }
-        shared.with(|state| state.engine.on_leader(message));
     }
 }
 

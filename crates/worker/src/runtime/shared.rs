@@ -2,21 +2,22 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use stencil_model::PartitionId;
 use stencil_net::{Link, Mesh};
-use stencil_protocol::Assignment;
 use stencil_protocol::worker::FromWorker;
+use stencil_protocol::{Assignment, JobId};
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::activity::Activity;
 use super::calls::Calls;
 use super::coalesce::Coalescer;
 use super::links::{Links, Unflushed};
 use super::mail::Mail;
+use super::tracer::Tracer;
 use super::transfers::Transfers;
 use crate::{Action, Engine};
 
@@ -32,8 +33,8 @@ pub struct Shared {
     is_assigned: CachePadded<AtomicBool>,
     /// Whether idle cores should soon sleep, since the host stalls a machine that is always awake.
     is_resting: AtomicBool,
-    /// By core, the partition of its latest kernel.
-    running: Vec<CachePadded<AtomicU32>>,
+    pub activity: Activity,
+    pub tracer: Tracer,
     mail: CachePadded<Mutex<Mail>>,
     mesh: Mesh,
 }
@@ -85,7 +86,8 @@ impl Shared {
             calls: CachePadded::default(),
             is_assigned: CachePadded::default(),
             is_resting: AtomicBool::new(false),
-            running: (0..cores).map(|_| AtomicU32::new(u32::MAX).into()).collect(),
+            activity: Activity::new(cores),
+            tracer: Tracer::default(),
             mail: CachePadded::default(),
             mesh,
         })
@@ -123,10 +125,16 @@ impl Shared {
                 }
                 Action::Redial(address) => state.links.close(&self.mesh, address),
                 Action::Save { assignment, write, data } => {
-                    state.transfers.save(self, assignment, write, data)
+                    let (shared, id) = (self.clone(), write.checkpoint);
+                    state.transfers.save(assignment.job, write, data, move |why| {
+                        shared.with(|state| state.engine.on_not_saved(assignment, id, why))
+                    })
                 }
                 Action::Restore(assignment, reads) => {
-                    state.transfers.restore(self, assignment, reads)
+                    let shared = self.clone();
+                    state.transfers.restore(reads, move |read| {
+                        shared.with(|state| state.engine.on_restored(assignment, read))
+                    })
                 }
                 Action::Vacate { keep_saving } => {
                     state.links.close_all(&self.mesh);
@@ -153,15 +161,9 @@ impl Shared {
         self.idle.wait(state);
     }
 
-    /// Notes that a core is about to run a kernel in this partition.
-    pub fn note_running(&self, core: usize, partition: PartitionId) {
-        self.running[core].store(partition.0, Ordering::Relaxed);
-    }
-
-    /// Whether some core's latest kernel is this partition's. The engine also counts as running the
-    /// tasks that only wait their turn in a batch.
-    pub fn is_running(&self, partition: PartitionId) -> bool {
-        self.running.iter().any(|running| running.load(Ordering::Relaxed) == partition.0)
+    /// The job of the worker's assignment, if it has one.
+    pub fn job(&self) -> Option<JobId> {
+        self.lock().engine.assignment().map(|assignment| assignment.job)
     }
 
     /// The link to `address`, unless `assignment` has been given up.

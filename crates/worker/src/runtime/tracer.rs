@@ -1,6 +1,5 @@
 //! Records tasks for a window that the leader asks for. Otherwise a task pays for two loads.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -9,19 +8,15 @@ use rustc_hash::FxHashMap;
 use stencil_model::{Iteration, PartitionId};
 use stencil_protocol::JobId;
 use stencil_protocol::trace::{Span, Trace, Window};
-use stencil_protocol::worker::FromWorker;
 use tokio::sync::Notify;
-
-use super::TaskObserver;
-use super::shared::Shared;
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
+#[derive(Default)]
 pub struct Tracer {
     is_on: AtomicBool,
     recording: Mutex<Option<Recording>>,
     started: Notify,
-    next: Arc<dyn TaskObserver>,
 }
 
 struct Recording {
@@ -35,10 +30,6 @@ struct Recording {
 }
 
 impl Tracer {
-    pub fn new(next: Arc<dyn TaskObserver>) -> Self {
-        Self { is_on: false.into(), recording: Mutex::new(None), started: Notify::new(), next }
-    }
-
     /// Replaces any recording. With no room for spans, it only ends that one.
     pub fn start(&self, job: JobId, number: u64, window: Window, spans_max: u32) {
         let (spans_max, running, trace) = (spans_max as usize, <_>::default(), <_>::default());
@@ -63,19 +54,44 @@ impl Tracer {
         Some((recording.number, recording.trace))
     }
 
-    /// Sends each trace to the leader once it is over. It never returns.
-    pub async fn deliver(&self, shared: &Arc<Shared>) {
+    /// Waits until a recording is over, and returns it with its number. It ends early if the worker
+    /// is no longer `assigned` to its job.
+    pub async fn next_trace(&self, assigned: impl Fn() -> Option<JobId>) -> (u64, Trace) {
         loop {
             self.started.notified().await;
             while self.is_on.load(Relaxed) {
                 tokio::time::sleep(LOOK_EVERY).await;
-                let assigned = shared.lock().engine.assignment().map(|assignment| assignment.job);
+                let assigned = assigned();
                 let is_over = self.recording.lock().as_ref().is_some_and(|r| r.is_over(assigned));
-                if is_over && let Some((number, trace)) = self.stop() {
-                    let to_leader = shared.lock().to_leader.clone();
-                    to_leader.map(|to| to.send(FromWorker::Traced(number, Box::new(trace))));
+                if is_over && let Some(finished) = self.stop() {
+                    return finished;
                 }
             }
+        }
+    }
+
+    pub fn begin(
+        &self,
+        core: usize,
+        job: JobId,
+        name: &str,
+        partition: PartitionId,
+        at: Iteration,
+    ) {
+        if self.is_on.load(Relaxed)
+            && let Some(recording) = &mut *self.recording.lock()
+            && job == recording.job
+            && (recording.opened.is_some() || at >= recording.window.from)
+        {
+            recording.begin(core, name, partition, at);
+        }
+    }
+
+    pub fn end(&self, core: usize) {
+        if self.is_on.load(Relaxed)
+            && let Some(recording) = &mut *self.recording.lock()
+        {
+            recording.end(core);
         }
     }
 }
@@ -117,34 +133,5 @@ impl Recording {
             let duration_ns = self.open().elapsed().as_nanos() as u64 - span.start_ns;
             self.trace.spans.push(Span { duration_ns, ..span });
         }
-    }
-}
-
-impl TaskObserver for Tracer {
-    fn begin(
-        &self,
-        core: usize,
-        job: JobId,
-        kernel: &str,
-        partition: PartitionId,
-        iteration: Iteration,
-    ) {
-        self.next.begin(core, job, kernel, partition, iteration);
-        if self.is_on.load(Relaxed)
-            && let Some(recording) = &mut *self.recording.lock()
-            && job == recording.job
-            && (recording.opened.is_some() || iteration >= recording.window.from)
-        {
-            recording.begin(core, kernel, partition, iteration);
-        }
-    }
-
-    fn end(&self, core: usize) {
-        if self.is_on.load(Relaxed)
-            && let Some(recording) = &mut *self.recording.lock()
-        {
-            recording.end(core);
-        }
-        self.next.end(core);
     }
 }

@@ -1,15 +1,13 @@
 //! Writes and reads checkpoints in the background.
 
-use std::sync::Arc;
-
+use stencil_checkpoint::{read_packs, write_shard};
 use stencil_net::Access;
 use stencil_protocol::worker::{PackRead, ShardWrite};
-use stencil_protocol::{Assignment, Timeouts};
+use stencil_protocol::{JobId, Timeouts};
 use tokio::runtime::{Builder, Handle};
 use tokio::task::AbortHandle;
 
-use super::shared::Shared;
-use crate::ShardData;
+use crate::{Restored, ShardData};
 
 const RESTORE_THREADS_MAX: usize = 4;
 
@@ -43,34 +41,25 @@ impl Transfers {
 
     pub fn save(
         &mut self,
-        shared: &Arc<Shared>,
-        assignment: Assignment,
+        job: JobId,
         write: ShardWrite,
         data: ShardData,
+        on_failure: impl FnOnce(String) + Send + 'static,
     ) {
-        let (shared, access, timeouts) = (shared.clone(), self.access.clone(), self.timeouts);
+        let (access, timeouts) = (self.access.clone(), self.timeouts);
         // The controller orders a checkpoint only when the one before is saved or given up.
         self.cancel(false);
         let save = self.saving.spawn(async move {
-            if let Err(error) =
-                stencil_checkpoint::write_shard(&access, timeouts, assignment.job, &write, data)
-                    .await
-            {
-                shared.with(|state| {
-                    state.engine.on_not_saved(assignment, write.checkpoint, error.to_string())
-                });
-            }
+            let outcome = write_shard(&access, timeouts, job, &write, data).await;
+            outcome.unwrap_or_else(|error| on_failure(error.to_string()))
         });
         self.save = Some(save.abort_handle());
     }
 
-    pub fn restore(&mut self, shared: &Arc<Shared>, assignment: Assignment, reads: Vec<PackRead>) {
-        let (shared, access, timeouts) = (shared.clone(), self.access.clone(), self.timeouts);
-        let restore = self.restoring.spawn(async move {
-            let read = stencil_checkpoint::read_packs(&access, timeouts, &reads).await;
-            shared.with(|state| state.engine.on_restored(assignment, read));
-        });
-        self.restore = Some(restore.abort_handle());
+    pub fn restore(&mut self, reads: Vec<PackRead>, then: impl FnOnce(Restored) + Send + 'static) {
+        let (access, timeouts) = (self.access.clone(), self.timeouts);
+        let restore = async move { then(read_packs(&access, timeouts, &reads).await) };
+        self.restore = Some(self.restoring.spawn(restore).abort_handle());
     }
 
     pub fn cancel(&mut self, keep_saving: bool) {

@@ -24,7 +24,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use stencil_model::{Buffer, FieldId, Halo, KernelLoader, PartitionId};
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, Grant, Join, WorkerFault};
-use stencil_protocol::{Assignment, PackId, Position, RankId, Tick};
+use stencil_protocol::{Assignment, Position, RankId, Tick};
 
 use self::fetch::Answer;
 pub use self::ready::Affinity;
@@ -41,7 +41,7 @@ use super::load::WorkerLoad;
 use super::splitting::HaloLateness;
 use super::tape::{Stamp, Tape};
 use super::values::Values;
-use super::{Action, Core};
+use super::{Action, Core, Restored};
 
 pub struct Run {
     context: Arc<Context>,
@@ -179,7 +179,7 @@ impl Run {
         }
     }
 
-    pub fn on_restored(&mut self, read: Result<Vec<(PartitionId, FieldId, Buffer)>, PackId>) {
+    pub fn on_restored(&mut self, read: Restored) {
         match read {
             Err(pack) => self.halt(WorkerFault::Unreadable(pack)),
             Ok(pieces) => {
