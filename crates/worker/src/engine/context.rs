@@ -4,8 +4,14 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
-use stencil_model::{CodeHash, Declaration, Kernel, KernelError, KernelId, KernelLoader, Schema};
+use stencil_model::{
+    CodeHash, Declaration, Iteration, Kernel, KernelError, KernelId, KernelLoader, PartitionId,
+    Place, Schema,
+};
+use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::{Assignment, Position, RankId};
+
+use super::tape::Stamp;
 
 type Loaded = OnceLock<Result<Arc<dyn Kernel>, KernelError>>;
 
@@ -79,8 +85,23 @@ impl Context {
         self.kernels[id.index()].get()?.as_ref().ok()?.band_bytes()
     }
 
-    /// The assignment of another rank of this attempt.
-    pub fn assignment_of(&self, rank: RankId) -> Assignment {
-        Assignment { rank, ..self.assignment }
+    /// The header of a frame for another rank of this attempt.
+    pub fn header(
+        &self,
+        rank: RankId,
+        Stamp { epoch, tick, .. }: Stamp,
+        content: Content,
+    ) -> Header {
+        Header { to: Assignment { rank, ..self.assignment }, tick, epoch, content }
+    }
+
+    /// Names a task, or a whole launch, for a message.
+    pub fn place(
+        &self,
+        kernel: KernelId,
+        partition: Option<PartitionId>,
+        iteration: Iteration,
+    ) -> Place {
+        Place { kernel: self.schema.kernel(kernel).name.clone(), partition, iteration }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
     Buffer, Channel, FieldId, Halo, Launch, Link, PartitionId, RectangleChecks, Schema, SetId,
-    StoredLand, TopologyId, halo, messages,
+    Side, StoredLand, TopologyId, halo, messages,
 };
 use stencil_placement::{Reroute, Routes};
 use stencil_protocol::{Attempt, RankId, Tick};
@@ -39,8 +39,8 @@ pub struct Partition {
     pub is_white: bool,
     pub checks: RectangleChecks,
     routes: Routes,
-    /// The part of `routes` that the latest patch added.
-    new_routes: Routes,
+    /// The links that the latest patch added, in ascending order.
+    new_links: Vec<(TopologyId, (Side, PartitionId))>,
     /// The other ranks that hold its neighbours, in ascending order.
     peers: Vec<RankId>,
 }
@@ -200,16 +200,18 @@ impl Partition {
     /// The links that take part in `exchange`, and the owners at their far ends. For a subset those
     /// are the links with a member at either end, and data flows over them only to members.
     pub fn links(&self, exchange: Exchange) -> (Cow<'_, [Link]>, Cow<'_, [RankId]>) {
-        let routes = if exchange.new_links_only { &self.new_routes } else { &self.routes };
-        let (links, owners) = in_topology(routes, exchange.channel.topology);
-        if exchange.readers.is_none() {
+        let Exchange { channel: Channel { topology, .. }, readers, new_links_only } = exchange;
+        let (links, owners) = in_topology(&self.routes, topology);
+        if readers.is_none() && !new_links_only {
             return (links.into(), owners.into());
         }
-        let reads = self.is_member(self.id, exchange.readers);
+        let reads = self.is_member(self.id, readers);
         let narrowed = links.iter().zip(owners).filter_map(|(&link, &owner)| {
-            let is_read = self.is_member(link.neighbour, exchange.readers);
+            let is_read = self.is_member(link.neighbour, readers);
+            let is_due =
+                !new_links_only || self.new_links.binary_search(&(topology, link.key())).is_ok();
             let (sends, receives) = (link.sends && is_read, link.receives && reads);
-            (reads || is_read).then_some((Link { sends, receives, ..link }, owner))
+            (is_due && (reads || is_read)).then_some((Link { sends, receives, ..link }, owner))
         });
         let (links, owners): (Vec<_>, Vec<_>) = narrowed.unzip();
         (links.into(), owners.into())
@@ -227,20 +229,12 @@ impl Partition {
 
     /// Sets the routes after a change of graph, noting which links are new.
     pub fn relink(&mut self, routes: Routes, here: RankId) {
-        let mut new = Routes::default();
-        for (topology, (links, owners)) in routes.links.iter().zip(&routes.owners).enumerate() {
-            let (old, _) = in_topology(&self.routes, TopologyId(topology as u32));
-            let is_new = |link: &Link| find_link(old, link.key()) != Some(link);
-            let (links, owners) = links
-                .iter()
-                .zip(owners)
-                .filter(|(link, _)| is_new(link))
-                .map(|(l, o)| (*l, *o))
-                .unzip();
-            new.links.push(links);
-            new.owners.push(owners);
+        self.new_links.clear();
+        for (topology, links) in (0..).map(TopologyId).zip(&routes.links) {
+            let (old, _) = in_topology(&self.routes, topology);
+            let new = links.iter().filter(|link| find_link(old, link.key()) != Some(link));
+            self.new_links.extend(new.map(|link| (topology, link.key())));
         }
-        self.new_routes = new;
         self.route(routes, here);
     }
 
@@ -276,7 +270,7 @@ impl Partition {
     }
 
     pub fn forget_new_links(&mut self) {
-        self.new_routes = Routes::default();
+        self.new_links.clear();
     }
 
     /// Notes that halos of `field` cut before `tick` are stale.
@@ -313,9 +307,9 @@ impl Partition {
         };
         held.preparation = Preparation::None;
         if exchange.new_links_only {
-            let has =
-                |routes, key| find_link(in_topology(routes, channel.topology).0, key).is_some();
-            held.halos.retain(|h| has(&self.routes, h.key()) && !has(&self.new_routes, h.key()));
+            let (links, _) = in_topology(&self.routes, channel.topology);
+            let is_new = |key| self.new_links.binary_search(&(channel.topology, key)).is_ok();
+            held.halos.retain(|halo| find_link(links, halo.key()).is_some() && !is_new(halo.key()));
             held.halos.append(&mut halos);
             held.halos.sort_unstable_by_key(Halo::key);
         } else {
@@ -352,6 +346,6 @@ fn in_topology(routes: &Routes, topology: TopologyId) -> (&[Link], &[RankId]) {
     }
 }
 
-fn find_link(links: &[Link], key: (stencil_model::Side, PartitionId)) -> Option<&Link> {
+fn find_link(links: &[Link], key: (Side, PartitionId)) -> Option<&Link> {
     links.binary_search_by_key(&key, Link::key).ok().map(|index| &links[index])
 }

@@ -105,8 +105,6 @@ pub struct Exchange {
 pub enum Mark {
     /// Arriving partitions join the tape here, so the patch is not reported until they have come.
     Arrivals,
-    /// A loop goes round again.
-    Round,
     /// A block ends with these values, which this worker reports.
     Values(ValueId, SmallVec<[Cell; 2]>),
     /// A grant ends.

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use stencil_model::{
     Accumulator, Buffer, Halo, Iteration, KernelId, Launch, PartitionId, Place, Scalar,
 };
-use stencil_protocol::peer::{Content, Header};
+use stencil_protocol::peer::Content;
 use stencil_protocol::worker::WorkerFault;
 use stencil_protocol::{Assignment, RankId};
 
@@ -142,9 +142,8 @@ impl Core {
             panic!("a core was told to execute without a task");
         };
         let mut header = std::mem::take(&mut self.header);
-        let mut post = |to: RankId, Stamp { epoch, tick, .. }, content, payload: &mut Buffer| {
-            let assignment = context.assignment_of(to);
-            frame::encode(&Header { to: assignment, tick, epoch, content }, &mut header);
+        let mut post = |to: RankId, stamp, content, payload: &mut Buffer| {
+            frame::encode(&context.header(to, stamp, content), &mut header);
             send(context.addresses[&to], &header, payload);
         };
         if let TaskKind::Departure { to } = self.kind {
@@ -285,7 +284,6 @@ impl Core {
 impl Bound {
     #[cold]
     fn place(&self, context: &Context, partition: PartitionId) -> Place {
-        let kernel = context.schema.kernel(self.launch.kernel).name.clone();
-        Place { kernel, partition: Some(partition), iteration: self.iteration }
+        context.place(self.launch.kernel, Some(partition), self.iteration)
     }
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use stencil_model::{PartitionId, Place};
+use stencil_model::PartitionId;
 use stencil_protocol::worker::{
     Cause, FromWorker, KernelHistory, Loads, PartitionLoad, RunningTask, Wait,
 };
@@ -36,11 +36,12 @@ impl Run {
         let exchanges_per_mille = (exchanges * 1e3) as u32;
         let loads =
             Loads { partitions, exchanges_per_mille, exchange_bytes, kernels, resident_bytes: 0 };
-        self.tell(FromWorker::Loads(self.assignment(), loads));
+        self.outbox.tell(|assignment| FromWorker::Loads(assignment, loads));
     }
 
     pub fn tell_waits(&mut self) {
-        self.tell(FromWorker::Waits(self.assignment(), self.waits()));
+        let waits = self.waits();
+        self.outbox.tell(|assignment| FromWorker::Waits(assignment, waits));
     }
 
     /// Whether it will get further without another message.
@@ -56,8 +57,7 @@ impl Run {
             let step = self.tape.get(cursor)?;
             let Work::Launch(launch, _) = &step.work else { return None };
             let (kernel, iteration, tick) = (launch.kernel, step.iteration, step.stamp.tick);
-            let name = self.context.schema.kernel(kernel).name.clone();
-            let place = Place { kernel: name, partition: Some(id), iteration };
+            let place = self.context.place(kernel, Some(id), iteration);
             let has_history = self.kernel_histories.has_history(kernel, tick);
             Some(RunningTask { place, kernel, tick, has_history })
         });
@@ -82,8 +82,7 @@ impl Run {
     fn own_wait(&self) -> Wait {
         let (tick, iteration) = (self.unroller.stamp.tick, self.unroller.iteration);
         let wait = |cause| Wait { tick, iteration, partition: None, kernel: None, cause };
-        let reduction = self.reductions.iter().find_map(|(&tick, r)| Some((tick, r.awaited()?)));
-        match reduction {
+        match self.reductions.awaited() {
             _ if self.restored.is_none() => wait(Cause::Restore),
             Some((tick, rank)) => Wait { tick, ..wait(Cause::Reduction(rank)) },
             None => wait(Cause::Grant),
@@ -102,20 +101,13 @@ impl Run {
                 (next.cursor, Cause::Move(next.arrival.from?))
             }
             State::Receiving(stamp, _) => {
-                let Work::Receive(exchange, _) = self.tape.get(here?.cursor)?.work else {
-                    return None;
-                };
+                let cursor = here?.cursor;
+                let Work::Receive(exchange, _) = self.tape.get(cursor)?.work else { return None };
                 let (links, owners) = here?.links(exchange);
                 let missing = slot.inbox.first_missing(stamp, &links)?;
                 let field = self.context.schema.field(exchange.channel.field).name.clone();
-                (
-                    here?.cursor,
-                    Cause::Halo {
-                        field,
-                        partition: links[missing].neighbour,
-                        rank: owners[missing],
-                    },
-                )
+                let (partition, rank) = (links[missing].neighbour, owners[missing]);
+                (cursor, Cause::Halo { field, partition, rank })
             }
         };
         let TapeStep { stamp, iteration, .. } = *self.tape.get(cursor)?;

@@ -7,14 +7,14 @@ use stencil_model::{Buffer, PartitionId, Schema, Selection, Slice};
 use stencil_protocol::Position;
 use stencil_protocol::worker::FromWorker;
 
-use super::Run;
+use super::outbox::Outbox;
 use crate::engine::tape::Fetch;
 
 /// A part ends with the slice that brings it to this size.
 const PART_BYTES: usize = 1 << 20;
 
 /// What has yet to be pulled of the latest fetch. A kernel that writes the field gets a copy.
-pub struct Answer {
+struct Answer {
     position: Position,
     selection: Selection,
     /// The slices that come next, and the fields from which the others will be cut.
@@ -37,39 +37,36 @@ impl Answer {
     }
 }
 
-impl Run {
-    pub(super) fn answer_fetch(
-        &mut self,
-        position: Position,
-        Fetch { selection, mut found }: Fetch,
-    ) {
+/// A worker answers one fetch at a time.
+#[derive(Default)]
+pub struct Fetches(Option<Answer>);
+
+impl Fetches {
+    /// Begins to answer the fetch at `position`, which every partition has passed.
+    pub fn answer(&mut self, position: Position, fetch: Fetch, schema: &Schema, out: &mut Outbox) {
+        let Fetch { selection, mut found } = fetch;
         found.sort_unstable_by_key(|&(id, _)| id);
-        self.offer(Answer { position, selection, slices: VecDeque::new(), rest: found.into() });
+        let answer = Answer { position, selection, slices: VecDeque::new(), rest: found.into() };
+        self.offer(answer, schema, out);
     }
 
-    pub fn on_pull(&mut self, position: Position) {
-        let Some(mut answer) = self.answer.take_if(|answer| answer.position == position) else {
-            return;
-        };
-        let (assignment, (count, _)) = (self.assignment(), answer.next_part(&self.context.schema));
+    pub fn on_pull(&mut self, position: Position, schema: &Schema, out: &mut Outbox) {
+        let Some(mut answer) = self.0.take_if(|answer| answer.position == position) else { return };
+        let (count, _) = answer.next_part(schema);
         let slices = answer.slices.drain(..count).collect();
         let is_last = answer.slices.is_empty() && answer.rest.is_empty();
-        self.tell(FromWorker::Fetched { assignment, position, slices, is_last });
+        out.tell(|assignment| FromWorker::Fetched { assignment, position, slices, is_last });
         if !is_last {
-            self.offer(answer);
+            self.offer(answer, schema, out);
         }
     }
 
-    fn offer(&mut self, mut answer: Answer) {
-        let (position, (count, bytes)) = (answer.position, answer.next_part(&self.context.schema));
-        self.answer = Some(answer);
+    fn offer(&mut self, mut answer: Answer, schema: &Schema, out: &mut Outbox) {
+        let (position, (count, bytes)) = (answer.position, answer.next_part(schema));
+        self.0 = Some(answer);
         if count == 0 {
-            return self.on_pull(position);
+            return self.on_pull(position, schema, out);
         }
-        self.tell(FromWorker::Offer {
-            assignment: self.assignment(),
-            position,
-            bytes: bytes as u64,
-        });
+        out.tell(|assignment| FromWorker::Offer { assignment, position, bytes: bytes as u64 });
     }
 }

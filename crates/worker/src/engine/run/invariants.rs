@@ -6,7 +6,7 @@ use crate::engine::load::Load;
 
 impl Run {
     pub fn check_invariants(&self) {
-        if self.halted {
+        if self.outbox.is_halted() {
             return;
         }
         let slots = || self.slots.values();

@@ -1,45 +1,47 @@
 //! One worker's part in one attempt. A rollback drops it whole and makes another.
 //!
 //! Grants are [unrolled](unroll) onto the tape; partitions [walk] it until they need a core, which
-//! [`tasks`] gives them; steps that all have passed are [retired](retire), which makes the reports.
+//! [`tasks`] gives them; steps that all have passed are retired, which moves the [`watermark`].
 
 mod audiences;
 mod explain;
 mod fetch;
 mod invariants;
 mod moves;
+mod outbox;
 mod ready;
 mod reduce;
-mod retire;
 mod slot;
 mod tasks;
 mod unroll;
 mod walk;
+mod watermark;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use stencil_model::{Buffer, FieldId, Halo, KernelLoader, PartitionId};
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::worker::{FromWorker, Grant, Join, WorkerFault};
-use stencil_protocol::{Assignment, Position, RankId, Tick};
+use stencil_protocol::worker::{Grant, Join, WorkerFault};
+use stencil_protocol::{Assignment, Position, RankId};
 
-use self::fetch::Answer;
+use self::fetch::Fetches;
+use self::outbox::Outbox;
 pub use self::ready::Affinity;
 use self::ready::ReadyQueue;
-use self::reduce::Reduction;
-use self::retire::Watermark;
+use self::reduce::{Partials, Reductions};
 use self::slot::Slot;
 use self::unroll::Unroller;
+use self::watermark::Watermark;
 use super::context::Context;
 use super::frame::Payload;
 use super::inbox::Pool;
 use super::kernel_history::KernelHistories;
 use super::load::WorkerLoad;
 use super::splitting::HaloLateness;
-use super::tape::{Stamp, Tape};
+use super::tape::{Mark, Stamp, Tape, TapeStep, Work};
 use super::values::Values;
 use super::{Action, Core, Restored};
 
@@ -57,27 +59,28 @@ pub struct Run {
     idle: FxHashSet<PartitionId>,
     /// Partitions that may be able to walk on. Empty between calls.
     woken: Vec<PartitionId>,
-    reductions: BTreeMap<Tick, Reduction>,
+    reductions: Reductions,
     pool: Pool,
     worker_load: WorkerLoad,
     lateness: HaloLateness,
     kernel_histories: KernelHistories,
     watermark: Watermark,
-    answer: Option<Answer>,
+    fetches: Fetches,
     /// `None` until the checkpoint has been read; then what partitions have not yet claimed of it.
     restored: Option<BTreeMap<PartitionId, Vec<(FieldId, Buffer)>>>,
     /// Where links have broken.
     broken: BTreeSet<SocketAddr>,
-    faults: Vec<WorkerFault>,
-    /// Whether a fault has stopped the run for good.
-    halted: bool,
-    actions: VecDeque<Action>,
+    outbox: Outbox,
 }
 
 impl Run {
     pub fn new(join: Join, serial: u64, cores: u32, loader: Arc<dyn KernelLoader>) -> Self {
         let Join { assignment, position, schema, templates, restore, .. } = join;
-        let restores = !restore.is_empty();
+        let (mut outbox, restored) =
+            (Outbox::new(assignment), restore.is_empty().then(BTreeMap::new));
+        if restored.is_none() {
+            outbox.push(Action::Restore(assignment, restore));
+        }
         Self {
             context: Arc::new(Context::new(assignment, serial, schema, loader)),
             unroller: Unroller::new(position, templates),
@@ -88,18 +91,16 @@ impl Run {
             parked: Vec::new(),
             idle: FxHashSet::default(),
             woken: Vec::new(),
-            reductions: BTreeMap::new(),
+            reductions: Reductions::default(),
             pool: Pool::default(),
             worker_load: WorkerLoad::new(cores),
             lateness: HaloLateness::default(),
             kernel_histories: KernelHistories::default(),
             watermark: Watermark::new(position),
-            answer: None,
-            restored: (!restores).then(BTreeMap::new),
+            fetches: Fetches::default(),
+            restored,
             broken: BTreeSet::new(),
-            faults: Vec::new(),
-            halted: false,
-            actions: restores.then_some(Action::Restore(assignment, restore)).into_iter().collect(),
+            outbox,
         }
     }
 
@@ -123,16 +124,13 @@ impl Run {
     }
 
     pub fn poll(&mut self) -> Option<Action> {
-        self.actions.pop_front()
+        self.outbox.pop()
     }
 
     pub fn on_grant(&mut self, grant: Grant) {
         if grant.from > self.granted() {
-            return self.inconsistent(format!(
-                "a grant skips from {} to {}",
-                self.granted(),
-                grant.from
-            ));
+            let why = format!("a grant skips from {} to {}", self.granted(), grant.from);
+            return self.outbox.inconsistent(why);
         }
         self.watermark.forget_values_below(grant.values_logged);
         self.unroller.accept(grant);
@@ -141,7 +139,7 @@ impl Run {
 
     /// Takes a frame that is addressed to this assignment.
     pub fn on_peer(&mut self, Header { to, tick, epoch, content }: Header, payload: Payload) {
-        if self.halted || tick.position < self.watermark.done {
+        if self.outbox.is_halted() || tick.position < self.watermark.done() {
             return;
         }
         let stamp = Stamp { attempt: to.attempt, epoch, tick };
@@ -150,8 +148,16 @@ impl Run {
                 let data = payload.into_buffer(self.pool.buffer());
                 self.deliver(to, stamp, Halo { side, from, data });
             }
-            Content::Partials(child, partials) => self.on_partials(stamp, child, partials),
-            Content::Totals(totals) => self.on_totals(stamp, &totals),
+            Content::Partials(child, accumulators) => {
+                // Those for a reduction that is over are repeats.
+                if tick >= self.unroller.stamp.tick || self.reductions.is_open(tick) {
+                    let partials = Partials { child, stamp, accumulators };
+                    self.reductions.on_partials(partials, &self.context, &mut self.outbox)
+                }
+            }
+            Content::Totals(totals) => {
+                self.reductions.on_totals(stamp, &totals, &self.context, &mut self.outbox)
+            }
             Content::Piece { partition: id, field, offset } => {
                 self.incoming_partition(id, stamp).add_piece(field, offset, &payload)
             }
@@ -164,7 +170,7 @@ impl Run {
         // A worker that left and came back has the same address and a higher number.
         let peer = self.context.addresses.iter().rev().find(|&(_, &other)| other == address);
         if let Some((&rank, _)) = peer {
-            self.complain(WorkerFault::LinkBroken(rank));
+            self.outbox.complain(WorkerFault::LinkBroken(rank));
         }
         self.broken.insert(address);
     }
@@ -174,14 +180,16 @@ impl Run {
         for (rank, address) in ranks {
             if !self.context.addresses.contains_key(&rank) {
                 Arc::make_mut(&mut self.context).addresses.insert(rank, address);
-                self.actions.extend(self.broken.take(&address).map(Action::Redial));
+                if self.broken.remove(&address) {
+                    self.outbox.push(Action::Redial(address));
+                }
             }
         }
     }
 
     pub fn on_restored(&mut self, read: Restored) {
         match read {
-            Err(pack) => self.halt(WorkerFault::Unreadable(pack)),
+            Err(pack) => self.outbox.halt(WorkerFault::Unreadable(pack)),
             Ok(pieces) => {
                 let restored = self.restored.get_or_insert_default();
                 for (partition, field, buffer) in pieces {
@@ -192,48 +200,62 @@ impl Run {
         }
     }
 
-    /// Says again all that an earlier leader may have taken with it.
+    pub fn on_pull(&mut self, position: Position) {
+        self.fetches.on_pull(position, &self.context.schema, &mut self.outbox);
+    }
+
+    /// Repeats all that an earlier leader may have failed to log.
     pub fn repeat_to_new_leader(&mut self) {
-        self.actions.retain(|action| !matches!(action, Action::Tell(FromWorker::Report(_))));
-        self.report_again();
-        for fault in self.faults.clone() {
-            self.tell(FromWorker::WorkerFault(self.assignment(), fault));
-        }
+        self.outbox.drop_reports();
+        self.watermark.report_again(self.worker_load.total(), &mut self.outbox);
+        self.outbox.repeat_faults();
     }
 
     /// Does all that can be done without a core or a message.
     fn advance(&mut self) {
-        while !self.halted {
-            while let Some(id) = self.woken.pop() {
+        while !self.outbox.is_halted() {
+            if self.reductions.take_has_finished() {
+                self.values.settle();
+                self.woken.append(&mut self.parked);
+            }
+            if let Some(id) = self.woken.pop() {
                 self.walk(id, false);
+                continue;
             }
             self.retire();
-            if !self.unroll() && self.woken.is_empty() {
+            if !self.unroll() {
                 return;
             }
         }
     }
 
-    fn tell(&mut self, message: FromWorker) {
-        self.actions.push_back(Action::Tell(message));
-    }
-
-    fn complain(&mut self, fault: WorkerFault) {
-        if !self.faults.contains(&fault) {
-            tracing::warn!(assignment = ?self.assignment(), ?fault);
-            self.faults.push(fault.clone());
-            self.tell(FromWorker::WorkerFault(self.assignment(), fault));
+    /// Takes finished steps off the tape. A launch stays until its reductions are back, so by a
+    /// block's end all its values are known.
+    fn retire(&mut self) {
+        while let Some(step) = self.tape.front()
+            && step.remaining == 0
+            && !(step.reduces() && self.reductions.is_open(step.stamp.tick))
+            && let Some(TapeStep { stamp, busy, work, .. }) = self.tape.pop()
+        {
+            self.watermark.add_busy(busy);
+            match work {
+                Work::Mark(Mark::Values(first, cells)) => self.watermark.add_values(first, &cells),
+                Work::Mark(Mark::Granted(until)) => {
+                    self.context.drop_discarded(until);
+                    self.watermark.advance(until, self.worker_load.total(), &mut self.outbox);
+                }
+                Work::Fetch(fetch) => {
+                    let (position, schema) = (stamp.tick.position, &self.context.schema);
+                    self.fetches.answer(position, *fetch, schema, &mut self.outbox)
+                }
+                Work::Checkpoint(shard) => {
+                    let (write, mut data) = *shard;
+                    data.iter_mut()
+                        .for_each(|(_, pieces)| pieces.sort_unstable_by_key(|&(id, _)| id));
+                    self.outbox.push(Action::Save { assignment: self.assignment(), write, data });
+                }
+                _ => {}
+            }
         }
-    }
-
-    fn halt(&mut self, fault: WorkerFault) {
-        if !std::mem::replace(&mut self.halted, true) {
-            self.complain(fault);
-        }
-    }
-
-    /// Stopping and recovering beats a wrong bit.
-    fn inconsistent(&mut self, why: String) {
-        self.halt(WorkerFault::Inconsistent(why));
     }
 }

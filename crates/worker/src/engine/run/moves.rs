@@ -67,7 +67,7 @@ impl Run {
         if self.incoming_partition(id, stamp).close(closing) {
             self.admit(id);
         } else {
-            self.inconsistent(format!("partition {id} arrived damaged"));
+            self.outbox.inconsistent(format!("partition {id} arrived damaged"));
         }
     }
 
@@ -99,7 +99,9 @@ impl Run {
             (Box::new(Partition::new(id, next.cursor)), self.context.assignment.rank);
         if let Some(index) = incoming_partition_for(&next) {
             if slot.incoming_partitions.swap_remove(index).1.open(&mut partition).is_none() {
-                return self.inconsistent(format!("partition {id} arrived with data missing"));
+                return self
+                    .outbox
+                    .inconsistent(format!("partition {id} arrived with data missing"));
             }
             partition.route(next.arrival.routes, here);
         } else {

@@ -1,30 +1,45 @@
 //! All-reduce among the workers: partial results go up a tree, and totals come down it.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use stencil_model::{Accumulator, Iteration, Launch, Place, Scalar, Schema};
+use stencil_model::{Accumulator, Iteration, KernelId, Scalar};
 use stencil_placement::Branch;
-use stencil_protocol::peer::{Content, Header};
+use stencil_protocol::peer::Content;
 use stencil_protocol::worker::WorkerFault;
 use stencil_protocol::{RankId, Tick};
 
-use super::Run;
-use crate::engine::tape::Stamp;
+use super::outbox::Outbox;
+use crate::engine::context::Context;
+use crate::engine::tape::{Stamp, TapeStep, Work};
 use crate::engine::values::Cell;
 use crate::engine::{Action, frame};
 
+/// The reductions whose totals this worker does not know yet, by the tick of their launch.
+#[derive(Default)]
+pub struct Reductions {
+    by_tick: BTreeMap<Tick, Reduction>,
+    has_finished: bool,
+}
+
 /// The reductions of one launch, on one worker.
 #[derive(Default)]
-pub struct Reduction {
+struct Reduction {
     /// From children, which may be ahead of this worker's tape.
-    partials: Vec<(RankId, Stamp, Vec<Accumulator>)>,
+    partials: Vec<Partials>,
     open: Option<Open>,
+}
+
+/// The terms of a child's whole subtree.
+pub struct Partials {
+    pub child: RankId,
+    pub stamp: Stamp,
+    pub accumulators: Vec<Accumulator>,
 }
 
 struct Open {
     stamp: Stamp,
     iteration: Iteration,
-    launch: Arc<Launch>,
+    kernel: KernelId,
     parent: Option<RankId>,
     children: Vec<RankId>,
     accumulators: Vec<Accumulator>,
@@ -39,16 +54,9 @@ enum Awaits {
     Parent,
 }
 
-impl Open {
-    fn place(&self, schema: &Schema) -> Place {
-        let kernel = schema.kernel(self.launch.kernel).name.clone();
-        Place { kernel, partition: None, iteration: self.iteration }
-    }
-}
-
 impl Reduction {
     /// The other rank that it waits for, if any.
-    pub fn awaited(&self) -> Option<RankId> {
+    fn awaited(&self) -> Option<RankId> {
         let open = self.open.as_ref()?;
         match open.awaits {
             Awaits::Tasks => None,
@@ -58,127 +66,121 @@ impl Reduction {
     }
 
     fn has_heard(&self, child: RankId) -> bool {
-        self.partials.iter().any(|&(other, ..)| other == child)
+        self.partials.iter().any(|partials| partials.child == child)
     }
 }
 
-impl Run {
-    /// Begins the reductions of the launch that was just unrolled.
-    pub(super) fn open_reduction(
-        &mut self,
-        stamp: Stamp,
-        launch: &Arc<Launch>,
-        results: Vec<Cell>,
-    ) {
-        let Branch::Inside { parent, children } = self.unroller.branch.clone() else {
-            unreachable!("only a rank of the tree unrolls blocks");
+impl Reductions {
+    /// Begins the reductions of a launch that has just been unrolled.
+    pub fn open(&mut self, step: &TapeStep, branch: &Branch, results: Vec<Cell>) {
+        let (Work::Launch(launch, _), Branch::Inside { parent, children }) = (&step.work, branch)
+        else {
+            unreachable!("only a rank of the tree unrolls launches");
         };
-        self.reductions.entry(stamp.tick).or_default().open = Some(Open {
-            stamp,
-            iteration: self.unroller.iteration,
-            launch: launch.clone(),
-            parent,
-            children,
-            accumulators: launch
-                .reductions
-                .iter()
-                .map(|&(reduce, _)| Accumulator::new(reduce))
-                .collect(),
+        let accumulators = launch.reductions.iter().map(|&(reduce, _)| Accumulator::new(reduce));
+        self.by_tick.entry(step.stamp.tick).or_default().open = Some(Open {
+            stamp: step.stamp,
+            iteration: step.iteration,
+            kernel: launch.kernel,
+            parent: *parent,
+            children: children.clone(),
+            accumulators: accumulators.collect(),
             results,
             awaits: Awaits::Tasks,
         });
     }
 
+    pub fn is_open(&self, tick: Tick) -> bool {
+        self.by_tick.contains_key(&tick)
+    }
+
+    /// Whether any totals have become known since the last call.
+    pub fn take_has_finished(&mut self) -> bool {
+        std::mem::take(&mut self.has_finished)
+    }
+
+    /// The first reduction that waits for another rank, and that rank.
+    pub fn awaited(&self) -> Option<(Tick, RankId)> {
+        self.by_tick.iter().find_map(|(&tick, reduction)| Some((tick, reduction.awaited()?)))
+    }
+
     /// Takes one task's terms.
-    pub(super) fn contribute(&mut self, tick: Tick, terms: &[Accumulator]) {
-        if !terms.is_empty()
-            && let Some(open) = self.open_mut(tick)
-        {
+    pub fn contribute(&mut self, tick: Tick, terms: &[Accumulator]) {
+        if let Some(open) = self.open_mut(tick) {
             merge(&mut open.accumulators, terms);
         }
     }
 
-    pub(super) fn on_all_contributed(&mut self, tick: Tick) {
+    pub fn on_all_contributed(&mut self, tick: Tick, context: &Context, outbox: &mut Outbox) {
         if let Some(open) = self.open_mut(tick) {
             open.awaits = Awaits::Children;
-            self.pass_up(tick);
+            self.pass_up(tick, context, outbox);
         }
     }
 
-    pub(super) fn on_partials(&mut self, stamp: Stamp, child: RankId, partials: Vec<Accumulator>) {
-        let is_over =
-            stamp.tick < self.unroller.stamp.tick && !self.reductions.contains_key(&stamp.tick);
-        if is_over {
-            return;
-        }
-        let reduction = self.reductions.entry(stamp.tick).or_default();
-        if !reduction.has_heard(child) {
-            reduction.partials.push((child, stamp, partials));
-            self.pass_up(stamp.tick);
+    pub fn on_partials(&mut self, partials: Partials, context: &Context, outbox: &mut Outbox) {
+        let tick = partials.stamp.tick;
+        let reduction = self.by_tick.entry(tick).or_default();
+        if !reduction.has_heard(partials.child) {
+            reduction.partials.push(partials);
+            self.pass_up(tick, context, outbox);
         }
     }
 
-    pub(super) fn on_totals(&mut self, stamp: Stamp, totals: &[Scalar]) {
-        let Some(open) = self.reductions.remove(&stamp.tick).and_then(|r| r.open) else { return };
-        if open.stamp != stamp
-            || open.awaits != Awaits::Parent
-            || open.results.len() != totals.len()
-        {
-            return self.inconsistent(format!("unexpected totals came for {stamp:?}"));
+    pub fn on_totals(
+        &mut self,
+        stamp: Stamp,
+        totals: &[Scalar],
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let Some(open) = self.by_tick.remove(&stamp.tick).and_then(|r| r.open) else { return };
+        if (open.stamp, open.awaits, open.results.len()) != (stamp, Awaits::Parent, totals.len()) {
+            return outbox.inconsistent(format!("unexpected totals came for {stamp:?}"));
         }
         for &child in &open.children {
-            self.post(child, stamp, Content::Totals(totals.to_vec()));
+            outbox.push(post(context, child, stamp, Content::Totals(totals.to_vec())));
         }
         open.results.iter().zip(totals).for_each(|(cell, &total)| cell.set(total));
-        self.values.settle();
-        self.woken.append(&mut self.parked);
+        self.has_finished = true;
     }
 
     /// Sends this subtree's result to the parent, once it is whole.
-    fn pass_up(&mut self, tick: Tick) {
-        let Some(reduction) = self.reductions.get_mut(&tick) else { return };
+    fn pass_up(&mut self, tick: Tick, context: &Context, outbox: &mut Outbox) {
+        let Some(reduction) = self.by_tick.get_mut(&tick) else { return };
         let is_whole = reduction.awaited().is_none();
-        let Some(open) =
-            reduction.open.as_mut().filter(|o| is_whole && o.awaits == Awaits::Children)
-        else {
-            return;
-        };
+        let is_due = |open: &&mut Open| is_whole && open.awaits == Awaits::Children;
+        let Some(open) = reduction.open.as_mut().filter(is_due) else { return };
         let stamp = open.stamp;
-        for (child, sent, partials) in &reduction.partials {
+        for Partials { child, stamp: sent, accumulators } in &reduction.partials {
             if *sent != stamp || !open.children.contains(child) {
                 let why = format!("rank {child} sent unexpected partials for {stamp:?}");
-                return self.inconsistent(why);
+                return outbox.inconsistent(why);
             }
-            merge(&mut open.accumulators, partials);
+            merge(&mut open.accumulators, accumulators);
         }
         open.awaits = Awaits::Parent;
         if let Some(parent) = open.parent {
             let accumulators = std::mem::take(&mut open.accumulators);
-            return self.post(
-                parent,
-                stamp,
-                Content::Partials(self.assignment().rank, accumulators),
-            );
+            let content = Content::Partials(context.assignment.rank, accumulators);
+            return outbox.push(post(context, parent, stamp, content));
         }
         match open.accumulators.iter().map(Accumulator::finish).collect::<Result<Vec<_>, _>>() {
-            Ok(totals) => self.on_totals(stamp, &totals),
+            Ok(totals) => self.on_totals(stamp, &totals, context, outbox),
             Err(error) => {
-                let place = open.place(&self.context.schema);
-                self.halt(WorkerFault::Failed(error.at(place)));
+                let place = context.place(open.kernel, None, open.iteration);
+                outbox.halt(WorkerFault::Failed(error.at(place)));
             }
         }
     }
 
     fn open_mut(&mut self, tick: Tick) -> Option<&mut Open> {
-        self.reductions.get_mut(&tick)?.open.as_mut()
+        self.by_tick.get_mut(&tick)?.open.as_mut()
     }
+}
 
-    fn post(&mut self, to: RankId, Stamp { epoch, tick, .. }: Stamp, content: Content) {
-        let header = Header { to: self.context.assignment_of(to), tick, epoch, content };
-
-        let frame = frame::join(&header, &[]);
-        self.actions.push_back(Action::Send(self.context.addresses[&to], frame));
-    }
+fn post(context: &Context, to: RankId, stamp: Stamp, content: Content) -> Action {
+    Action::Send(context.addresses[&to], frame::join(&context.header(to, stamp, content), &[]))
 }
 
 fn merge(into: &mut [Accumulator], from: &[Accumulator]) {

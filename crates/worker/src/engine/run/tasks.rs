@@ -13,11 +13,11 @@ use crate::engine::{Core, TaskKind};
 
 impl Run {
     pub fn ready(&self) -> usize {
-        if self.halted { 0 } else { self.ready.len() }
+        if self.outbox.is_halted() { 0 } else { self.ready.len() }
     }
 
     pub fn homes(&self) -> impl Iterator<Item = usize> {
-        self.ready.homes().filter(|_| !self.halted)
+        self.ready.homes().filter(|_| !self.outbox.is_halted())
     }
 
     pub fn core_change_cost(&self) -> Duration {
@@ -25,7 +25,7 @@ impl Run {
     }
 
     pub fn start(&mut self, core: &mut Core, affinity: Option<Affinity>) -> bool {
-        assert!(!self.halted, "a run that has stopped has no ready tasks");
+        assert!(!self.outbox.is_halted(), "a run that has stopped has no ready tasks");
         let Some(id) = self.ready.pop(affinity) else { return false };
         let slot = self.slots.get_mut(&id).expect("a ready partition has a slot");
         let (State::Ready(kind), Some(mut partition)) = (slot.state, slot.partition.take()) else {
@@ -54,7 +54,7 @@ impl Run {
             unreachable!("only a running partition finishes");
         };
         match core.release() {
-            Err(fault) => return self.halt(fault),
+            Err(fault) => return self.outbox.halt(fault),
             Ok(Some(partition)) => {
                 self.count_time(cursor, core, elapsed);
                 self.take_back(partition, core);
@@ -80,7 +80,7 @@ impl Run {
             );
             for _ in core.launches() {
                 let step = self.tape.get(partition.cursor).expect("a task is at a step");
-                self.contribute(step.stamp.tick, core.reductions());
+                self.reductions.contribute(step.stamp.tick, core.reductions());
                 self.pass(&mut partition);
             }
         }

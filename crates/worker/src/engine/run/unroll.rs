@@ -101,7 +101,7 @@ impl Run {
     /// Returns whether the tape grew.
     pub(super) fn unroll(&mut self) -> bool {
         let end = self.tape.end();
-        while !self.tape.is_full() && !self.halted && self.restored.is_some() {
+        while !self.tape.is_full() && !self.outbox.is_halted() && self.restored.is_some() {
             let went_on = match self.unroller.template.take() {
                 Some(template) => self.unroll_step(template),
                 None => {
@@ -115,10 +115,10 @@ impl Run {
         self.tape.end() != end
     }
 
-    /// Appends a step, and wakes the idle partitions of its audience. Returns that audience's size.
-    pub(super) fn push(&mut self, work: Work) -> u32 {
-        let (Unroller { stamp, iteration, .. }, audience) = (&self.unroller, work.audience());
-        let (stamp, iteration, awake) = (*stamp, *iteration, self.woken.len());
+    /// Appends a step, and wakes the idle partitions of its audience.
+    pub(super) fn push(&mut self, work: Work) {
+        let Unroller { stamp, iteration, .. } = self.unroller;
+        let (audience, awake) = (work.audience(), self.woken.len());
         let partitions = self.unroller.audiences.partitions(audience);
         match audience {
             _ if self.idle.is_empty() => {}
@@ -134,7 +134,6 @@ impl Run {
         // Marks differ from worker to worker, so they must not count.
         self.unroller.stamp.tick.step += u64::from(!matches!(work, Work::Mark(_)));
         self.tape.push(TapeStep { stamp, iteration, remaining, busy: Duration::ZERO, work });
-        remaining
     }
 
     /// Pushes whole exchanges: every send, then every receive.
@@ -171,7 +170,9 @@ impl Run {
 
     fn unroll_entry(&mut self, Entry { position, epoch, order }: Entry) {
         if epoch < self.unroller.stamp.epoch {
-            return self.inconsistent(format!("order {position} goes back to epoch {epoch}"));
+            return self
+                .outbox
+                .inconsistent(format!("order {position} goes back to epoch {epoch}"));
         }
         self.unroller.stamp =
             Stamp { attempt: self.assignment().attempt, epoch, tick: Tick { position, step: 0 } };
@@ -188,17 +189,15 @@ impl Run {
             Order::Instantiate(_) if self.unroller.has_left() => {}
             Order::Instantiate(instance) => {
                 if self.begin_block(instance).is_none() {
-                    self.inconsistent(format!(
+                    self.outbox.inconsistent(format!(
                         "order {position} names an unknown template or value"
                     ));
                 }
             }
-            Order::Upload(field, pieces) => _ = self.push(Work::Upload(field, pieces)),
+            Order::Upload(field, pieces) => self.push(Work::Upload(field, pieces)),
             Order::Fetch(selection) => {
-                self.push(Work::Fetch(Box::new(Fetch {
-                    selection: *selection,
-                    found: Vec::new(),
-                })));
+                let fetch = Fetch { selection: *selection, found: Vec::new() };
+                self.push(Work::Fetch(Box::new(fetch)));
             }
             Order::Patch(patch) => self.unroll_patch(*patch),
             Order::Checkpoint(write) => {
@@ -291,12 +290,16 @@ impl Run {
         for (&(_, register), cell) in launch.reductions.iter().zip(&results) {
             frame.registers[register.index()] = cell.clone();
         }
-        let stamp = self.unroller.stamp;
-        let audience_size = self.push(Work::Launch(launch.clone(), params));
-        if !results.is_empty() {
-            self.open_reduction(stamp, launch, results);
-            if audience_size == 0 {
-                self.on_all_contributed(stamp.tick);
+        let cursor = self.tape.end();
+        self.push(Work::Launch(launch.clone(), params));
+        if let Some(step) = self.tape.get(cursor).filter(|step| step.reduces()) {
+            self.reductions.open(step, &self.unroller.branch, results);
+            if step.remaining == 0 {
+                self.reductions.on_all_contributed(
+                    step.stamp.tick,
+                    &self.context,
+                    &mut self.outbox,
+                );
             }
         }
     }
@@ -312,14 +315,13 @@ impl Run {
         self.unroller.frame.rounds_without_launch += 1;
         let iteration = self.unroller.iteration;
         if rounds >= until.rounds_max {
-            self.halt(WorkerFault::Failed(Failure::NotConverged { iteration, rounds }));
+            self.outbox.halt(WorkerFault::Failed(Failure::NotConverged { iteration, rounds }));
         } else if self.unroller.frame.rounds_without_launch > ROUNDS_WITHOUT_LAUNCH_MAX {
-            self.halt(WorkerFault::Failed(Failure::Invalid(format!(
+            self.outbox.halt(WorkerFault::Failed(Failure::Invalid(format!(
                 "in iteration {iteration}, a loop went round {ROUNDS_WITHOUT_LAUNCH_MAX} times \
                  without launching anything; do that arithmetic in the driver or in a kernel"
             ))));
         }
-        self.push(Work::Mark(Mark::Round));
         true
     }
 

@@ -9,7 +9,7 @@ use crate::engine::inbox::Inbox;
 use crate::engine::load::Load;
 use crate::engine::partition::Partition;
 use crate::engine::splitting::Planner;
-use crate::engine::tape::{Amendment, Stamp, TapeStep, Work};
+use crate::engine::tape::{Amendment, Cursor, Stamp, TapeStep, Work};
 
 /// Why a partition cannot take its next step by itself.
 enum Stop {
@@ -69,7 +69,7 @@ impl Run {
                 self.count_passed(partition.cursor);
                 self.on_departed(id);
             }
-            Stop::Inconsistent(why) => self.inconsistent(format!("partition {id} {why}")),
+            Stop::Inconsistent(why) => self.outbox.inconsistent(format!("partition {id} {why}")),
         }
     }
 
@@ -98,6 +98,15 @@ impl Run {
         }
         self.count_passed(partition.cursor);
         partition.cursor = partition.cursor.next();
+    }
+
+    /// Notes that one more partition has passed the step at `cursor`.
+    pub(super) fn count_passed(&mut self, cursor: Cursor) {
+        let step = self.tape.get_mut(cursor).expect("a step stays until all have passed it");
+        step.remaining -= 1;
+        if step.remaining == 0 && step.reduces() {
+            self.reductions.on_all_contributed(step.stamp.tick, &self.context, &mut self.outbox);
+        }
     }
 
     /// Does what the step at the cursor asks, if that needs no core and no waiting.

@@ -1,0 +1,66 @@
+//! Reports how far the worker has come.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use stencil_model::{Scalar, ValueId};
+use stencil_protocol::Position;
+use stencil_protocol::worker::{FromWorker, Report};
+
+use super::outbox::Outbox;
+use crate::engine::load::Load;
+use crate::engine::values::Cell;
+
+#[derive(Default)]
+pub struct Watermark {
+    done: Position,
+    busy: Duration,
+    unreported: Vec<(ValueId, Scalar)>,
+    /// These have been reported, but to a leader that may yet fail before it logs them.
+    unlogged: VecDeque<(ValueId, Scalar)>,
+}
+
+impl Watermark {
+    pub fn new(done: Position) -> Self {
+        Self { done, ..Self::default() }
+    }
+
+    /// The orders before this are finished.
+    pub fn done(&self) -> Position {
+        self.done
+    }
+
+    pub fn add_busy(&mut self, busy: Duration) {
+        self.busy += busy;
+    }
+
+    /// Keeps a finished block's values, numbered from `first`, for the next report.
+    pub fn add_values(&mut self, first: ValueId, cells: &[Cell]) {
+        let values = cells.iter().map(|cell| cell.get().expect("its reductions are retired"));
+        self.unreported.extend((first.0..).map(ValueId).zip(values));
+    }
+
+    pub fn forget_values_below(&mut self, logged: ValueId) {
+        while self.unlogged.pop_front_if(|(id, _)| *id < logged).is_some() {}
+    }
+
+    /// Reports that the orders before `done` are finished.
+    pub fn advance(&mut self, done: Position, load: Load, outbox: &mut Outbox) {
+        let values = std::mem::take(&mut self.unreported);
+        self.unlogged.extend(&values);
+        self.done = done;
+        self.report(values, load, outbox);
+    }
+
+    pub fn report_again(&self, load: Load, outbox: &mut Outbox) {
+        self.report(self.unlogged.iter().copied().collect(), load, outbox);
+    }
+
+    fn report(&self, values: Vec<(ValueId, Scalar)>, load: Load, outbox: &mut Outbox) {
+        let (done, busy_us, state_bytes) =
+            (self.done, self.busy.as_micros() as u64, load.state_bytes);
+        let report =
+            |assignment| Report { assignment, done, values, busy_us, ungranted_us: 0, state_bytes };
+        outbox.tell(|assignment| FromWorker::Report(report(assignment)));
+    }
+}
