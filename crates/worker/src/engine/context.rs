@@ -15,8 +15,8 @@ use super::tape::Stamp;
 
 type Loaded = OnceLock<Result<Arc<dyn Kernel>, KernelError>>;
 
-/// The latest serves every unfinished step: code is discarded only once earlier steps are done.
-/// A change makes a copy if a core has it.
+/// The newest context is valid for every unfinished step, because declarations only add to it, and
+/// code is discarded only once the earlier steps are done. It is copied if it changes while a core holds it.
 #[derive(Clone)]
 pub struct Context {
     pub assignment: Assignment,

@@ -5,7 +5,7 @@ use stencil_protocol::Position;
 
 use super::tape::Stamp;
 
-/// Sorted by stamp rather than by link, so a halo can arrive before its partition or its link does.
+/// Halos are filed by stamp and not by link, so one can arrive before its partition or its link does.
 /// A neighbour is at most one exchange ahead on each channel, so there are few batches.
 #[derive(Default)]
 pub struct Inbox {
@@ -50,7 +50,7 @@ impl Inbox {
         links.iter().position(|link| halos.iter().all(|halo| halo.key() != link.key()))
     }
 
-    /// Drops repeats of halos from orders that are over.
+    /// Drops halos for orders that the partition has finished. They can only be duplicates.
     pub fn forget_before(&mut self, position: Position) {
         self.batches.retain(|(stamp, _)| stamp.tick.position >= position);
     }

@@ -8,7 +8,7 @@ use stencil_protocol::{Assignment, Tick};
 
 use super::Core;
 
-/// By [`KernelId`], for the kernels that have run in one attempt.
+/// The history of each kernel that has run in one attempt, by [`KernelId`].
 #[derive(Default)]
 pub struct KernelHistories(Vec<Option<Times>>);
 

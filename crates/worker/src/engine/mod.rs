@@ -44,7 +44,7 @@ pub type ShardData = Vec<(FieldId, Vec<(PartitionId, Arc<Buffer>)>)>;
 /// The fields that were read from a checkpoint, or else a pack that could not be read.
 pub type Restored = Result<Vec<(PartitionId, FieldId, Buffer)>, PackId>;
 
-/// What the engine needs done. Those of one kind must be done in order.
+/// What the engine needs done. Actions of one kind must be carried out in order.
 #[derive(Debug)]
 pub enum Action {
     /// Send this to the leader, on the session that the latest [`Engine::hello`] began.
@@ -85,14 +85,15 @@ pub struct Engine {
     job_loader: Option<(stencil_protocol::JobId, Arc<dyn KernelLoader>)>,
     /// The highest term of any leader so far.
     term: Term,
-    /// Whether the current session has been welcomed. Until then nothing is told or obeyed.
+    /// Whether the current session has been welcomed. Until then the engine neither sends the leader
+    /// anything nor obeys it.
     welcomed: bool,
     run: Option<Box<Run>>,
     /// The job whose native code this process has been given.
     dedicated_to: Option<JobId>,
-    /// Rises with each run, and each [`Action::Redial`].
+    /// A count that rises whenever links may have been closed: at each run, and each [`Action::Redial`].
     wiring: u64,
-    /// How many tasks have ended, and frames have come.
+    /// The number of tasks that have ended plus frames that have come, by which a probe sees progress.
     deeds: u64,
     abandoned: Abandoned,
     waiting_room: WaitingRoom,
@@ -212,7 +213,7 @@ impl Engine {
         self.deeds += 1;
         match self.find_run(|run| run.has_started(core)) {
             Some(run) => run.finish(core, elapsed),
-            // The task slept through a rollback. All that it wrote is in the core.
+            // The task began before a rollback. All that it wrote is in the core, and is dropped.
             None => self.abandoned.on_ended(&std::mem::take(core)),
         }
     }

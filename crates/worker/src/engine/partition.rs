@@ -22,7 +22,7 @@ pub struct Partition {
     pub id: PartitionId,
     /// The next step that it takes.
     pub cursor: Cursor,
-    /// Its last task has already made the sends before this.
+    /// The partition's last task has already made the sends that lie before this cursor.
     pub sent_until: Cursor,
     /// By [`FieldId`]; `None`, or missing, while a field is as declared. Shared only with
     /// checkpoints and fetches.
@@ -51,7 +51,8 @@ pub struct CarriedState {
     pub held: Vec<Held>,
     /// The last step that could have written each field, here or in any other partition.
     written: Vec<Option<Tick>>,
-    /// Empty except during a move. Its slot keeps them, so that they can be read during a task.
+    /// This is empty except during a move. At other times the partition's slot keeps its times, so
+    /// that the engine can read them while a core has the partition.
     pub times: PartitionTimes,
 }
 
@@ -217,7 +218,8 @@ impl Partition {
         (links.into(), owners.into())
     }
 
-    /// Sets the routes of a partition that brought the halos of all of them.
+    /// Sets the routes without treating any link as new, as for a partition that has moved here
+    /// with its halos.
     pub fn route(&mut self, routes: Routes, here: RankId) {
         let peers = routes.owners.iter().flatten().copied().filter(|&owner| owner != here);
         self.peers.clear();

@@ -8,12 +8,12 @@ use super::partition::{CarriedState, Partition};
 
 /// Small enough that taking one in does not hold up the receiver's engine.
 const PIECE_BYTES: usize = 256 << 10;
-/// The most memory that is reserved on a peer's word alone.
+/// The most memory that is reserved for a field before its bytes have arrived.
 const RESERVE_BYTES_MAX: u64 = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Closing {
-    /// Of each field; `None` for one that is still as declared.
+    /// The length of each field, or `None` for one that is still as declared.
     lengths: Vec<Option<usize>>,
     carried_state: CarriedState,
 }
@@ -39,7 +39,7 @@ pub fn send(partition: Partition, mut send: impl FnMut(Content, &[u8])) {
     send(Content::PartitionTransfer(id), &closing.expect("carried state can always be encoded"));
 }
 
-/// What has come so far.
+/// The parts of a partition that have arrived so far.
 #[derive(Default)]
 pub struct IncomingPartition {
     fields: Vec<(FieldId, Buffer)>,

@@ -20,7 +20,8 @@ use stencil_protocol::{Attempt, Epoch, Position, RankId, Tick};
 use super::ShardData;
 use super::values::Cell;
 
-/// How far the fastest partition can be ahead of the slowest. It bounds memory in endless loops.
+/// The tape holds at most this many steps, which is how far the fastest partition can be ahead of
+/// the slowest. Without a limit, an endless loop would be unrolled until memory ran out.
 const STEPS_MAX: usize = 512;
 
 id_type! {
@@ -60,7 +61,7 @@ pub enum Work {
     /// Takes the halos of the `Send` with this stamp.
     Receive(Exchange, Stamp),
     Launch(Arc<Launch>, SmallVec<[Cell; 4]>),
-    /// Nothing. The worker acts once every earlier step is retired.
+    /// A partition does nothing here. The worker acts once every earlier step is retired.
     Mark(Mark),
     Upload(FieldId, Pieces),
     Fetch(Box<Fetch>),
@@ -92,7 +93,7 @@ pub enum Audience {
     Everybody,
 }
 
-/// Which halos move.
+/// The halos that one pair of steps sends and receives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Exchange {
     pub channel: Channel,

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use stencil_protocol::Assignment;
 
-/// Only one assignment can be on its way at a time, so more than this are leftovers. An assignment's frames are
-/// few, since its senders soon wait for an answer.
+/// Frames are kept for at most this many assignments. Only one can be on its way at a time, so the
+/// others are stale. Each has few frames, because their senders soon wait for an answer.
 const ASSIGNMENTS_MAX: usize = 8;
 const RETIRED_MAX: usize = 64;
 

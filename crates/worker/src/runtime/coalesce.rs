@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-/// However much slack a partition has, waiting beyond this saves nothing worth having.
+/// However much slack a partition has, its halos wait no longer than this.
 const WAIT_MAX: Duration = Duration::from_millis(2);
 
 /// How long halos may wait, out of their partition's slack. The rest is for the network.
@@ -26,7 +26,7 @@ pub struct Coalescer {
 struct Running {
     /// When the task should end, if there is one and it has run before.
     ends: Option<Instant>,
-    /// To whom it will send then.
+    /// The workers to which it will send then.
     to: Vec<SocketAddr>,
 }
 

@@ -21,7 +21,8 @@ use super::tracer::Tracer;
 use super::transfers::Transfers;
 use crate::{Action, Engine};
 
-/// The lock is held for about a microsecond, and sleeping on it costs fifty.
+/// A thread tries the lock this many times before it sleeps. The lock is held for about a
+/// microsecond, and a sleep costs fifty.
 const LOCK_SPINS: u32 = 2_000;
 
 pub struct Shared {
@@ -146,7 +147,7 @@ impl Shared {
     }
 
     /// Unlocks, and wakes one core if there is a task for it or no idle core watches the network.
-    /// That core does the same in its turn.
+    /// That core wakes the next if one is still needed.
     pub fn unlock_and_wake(&self, state: MutexGuard<'_, State>) {
         let spinning = state.is_spinning.iter().filter(|&&is_spinning| is_spinning).count();
         let (has_work, listening) = (state.engine.ready() > spinning, state.listening);

@@ -204,7 +204,7 @@ impl Core {
         forecast: Forecast,
     ) {
         assert!(self.partition.is_none(), "a core has one task at a time");
-        // Comparing first spares every core a write to the same reference count.
+        // Cloning for every task would have all the cores write to one reference count.
         if !self.context.as_ref().is_some_and(|held| Arc::ptr_eq(held, context)) {
             self.context = Some(context.clone());
         }

@@ -133,7 +133,7 @@ impl Sends {
         };
         let (schema, mut repeated) = (&*context.schema, HaloHash::default());
         for outgoing in self.outgoing(partition) {
-            // Even within this worker, or the job's fate would depend on its placement.
+            // Local halos are limited too, so that whether a job fails never depends on its placement.
             outgoing.check_size(schema)?;
             let was_sent = early.is_some_and(|(until, _, bound)| {
                 outgoing.stamp.tick <= until

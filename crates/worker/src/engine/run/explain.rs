@@ -44,7 +44,7 @@ impl Run {
         self.outbox.tell(|assignment| FromWorker::Waits(assignment, waits));
     }
 
-    /// Whether it will get further without another message.
+    /// Whether the run can make progress without another message.
     pub fn is_busy(&self) -> bool {
         let has_task = |slot: &Slot| matches!(slot.state, State::Running(_) | State::Ready(_));
         self.restored.is_none() || self.slots.values().any(has_task)
@@ -68,7 +68,7 @@ impl Run {
         self.kernel_histories.history()
     }
 
-    /// The hindmost first.
+    /// What the partitions wait for, beginning with those that are furthest behind.
     pub fn waits(&self) -> Vec<Wait> {
         let mut waits: Vec<_> =
             self.slots.iter().filter_map(|(&id, slot)| self.wait_of(id, slot)).collect();

@@ -66,9 +66,9 @@ pub struct Run {
     kernel_histories: KernelHistories,
     watermark: Watermark,
     fetches: Fetches,
-    /// `None` until the checkpoint has been read; then what partitions have not yet claimed of it.
+    /// The checkpoint's fields that no partition has taken yet. It is `None` until they have been read.
     restored: Option<BTreeMap<PartitionId, Vec<(FieldId, Buffer)>>>,
-    /// Where links have broken.
+    /// The addresses to which a link has broken.
     broken: BTreeSet<SocketAddr>,
     outbox: Outbox,
 }
@@ -108,7 +108,7 @@ impl Run {
         self.context.assignment
     }
 
-    /// The end of its grants.
+    /// The position at which its latest grant ends.
     pub fn granted(&self) -> Position {
         self.unroller.granted
     }
@@ -175,8 +175,9 @@ impl Run {
         self.broken.insert(address);
     }
 
-    /// Learns where ranks are. One may listen where an earlier one did, behind a broken link.
-    fn meet(&mut self, ranks: impl IntoIterator<Item = (RankId, SocketAddr)>) {
+    /// Learns the addresses of ranks. If a new rank has the address of a broken link, that link is
+    /// dialled again.
+    fn add_addresses(&mut self, ranks: impl IntoIterator<Item = (RankId, SocketAddr)>) {
         for (rank, address) in ranks {
             if !self.context.addresses.contains_key(&rank) {
                 Arc::make_mut(&mut self.context).addresses.insert(rank, address);

@@ -1,4 +1,5 @@
-//! Patches, and the comings and goings of partitions. Each partition meets a patch at its own pace.
+//! Patches, and the arrivals and departures that they order. Each partition applies a patch when its
+//! own cursor reaches it.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +17,7 @@ use crate::engine::tape::{Amendment, Mark, Stamp, Work};
 impl Run {
     pub(super) fn unroll_patch(&mut self, Patch { share, addresses, refresh }: Patch) {
         let SharePatch { arrivals, departures, mut reroutes, relinks, branch } = share;
-        self.meet(addresses);
+        self.add_addresses(addresses);
         let audiences = &mut self.unroller.audiences;
         relinks.iter().for_each(|(id, routes)| audiences.set(*id, routes));
 
@@ -82,7 +83,8 @@ impl Run {
         }
     }
 
-    /// Lets in a partition that is expected, if its last stay is over and its data has come.
+    /// Puts an expected partition on the tape, once its data has arrived and any earlier departure
+    /// from this worker is complete.
     fn admit(&mut self, id: PartitionId) {
         let Some(slot) = self.slots.get_mut(&id).filter(|slot| slot.state == State::Away) else {
             return;

@@ -1,4 +1,4 @@
-//! Which task goes first (`journal/latency.md`).
+//! The order in which ready tasks are given to cores (`journal/latency.md`).
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -36,7 +36,7 @@ pub struct Affinity<'a> {
     pub idle: &'a [bool],
 }
 
-/// The least goes first.
+/// A task's priority. The fields are compared in order, and the least task goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Urgency {
     /// Sends and moves come before kernels: they are short, and others wait for them.

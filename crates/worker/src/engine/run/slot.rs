@@ -12,8 +12,8 @@ use crate::engine::partition_times::PartitionTimes;
 use crate::engine::partition_transfer::IncomingPartition;
 use crate::engine::tape::{Cursor, Stamp};
 
-/// It outlasts the partition's stay at both ends: halos can come before the partition does, and a
-/// partition can be due back before it has left.
+/// A slot can exist while its partition is on another worker. Halos may arrive before the partition
+/// does, and a later patch may already have ordered a departing partition back.
 #[derive(Default)]
 pub struct Slot {
     pub state: State,
@@ -31,13 +31,15 @@ pub struct Slot {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum State {
+    /// It is on another worker, or on its way here.
     #[default]
     Away,
-    /// It is listed in `woken`.
+    /// It may be able to take another step, and is listed in `woken`.
     Woken,
-    /// It is listed in `parked`.
+    /// It waits for a reduced value, and is listed in `parked`.
     Parked,
-    /// It is listed in `idle`. Its cursor means nothing until a new step wakes it.
+    /// No step on the tape concerns it, and it is listed in `idle`. The next one that does will
+    /// set its cursor.
     Idle,
     /// It waits for this many halos with this stamp.
     Receiving(Stamp, usize),
@@ -47,9 +49,10 @@ pub enum State {
     Running(Cursor),
 }
 
+/// An arrival that a patch has ordered.
 pub struct Expected {
     pub arrival: Arrival,
-    /// The patch.
+    /// The stamp of that patch.
     pub stamp: Stamp,
     /// The step after the patch.
     pub cursor: Cursor,

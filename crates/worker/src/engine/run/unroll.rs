@@ -131,7 +131,7 @@ impl Run {
             slot.state = State::Woken;
         }
         let remaining = partitions.len() as u32;
-        // Marks differ from worker to worker, so they must not count.
+        // A tick must be the same on every worker, and marks are not, so they take no tick.
         self.unroller.stamp.tick.step += u64::from(!matches!(work, Work::Mark(_)));
         self.tape.push(TapeStep { stamp, iteration, remaining, busy: Duration::ZERO, work });
     }

@@ -3,7 +3,8 @@
 //!
 //! With every CPU busy, whatever carries halos through the system has to displace a task. Left to
 //! itself, Linux makes it wait for the next tick, which is longer than a halo can spare. But a core
-//! that gives way to everything is starved by any busy program, so a warden frees it then.
+//! that gives way to everything is starved by any busy program, so a watching thread then lets it use
+//! the other CPUs.
 
 mod rest;
 mod starvation;
