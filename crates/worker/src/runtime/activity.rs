@@ -26,7 +26,7 @@ impl Activity {
         self.0[core].0.store(NO_JOB, Relaxed);
     }
 
-    /// Whether some core's latest kernel is this partition's. The engine also counts as running the
+    /// Whether some core is in this partition's kernel, or ran that last. The engine also counts as running the
     /// tasks that only wait their turn in a batch.
     pub fn is_running(&self, partition: PartitionId) -> bool {
         self.0.iter().any(|core| core.1.load(Relaxed) == partition.0)

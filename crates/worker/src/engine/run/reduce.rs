@@ -106,7 +106,9 @@ impl Reductions {
 
     /// Takes one task's terms.
     pub fn contribute(&mut self, tick: Tick, terms: &[Accumulator]) {
-        if let Some(open) = self.open_mut(tick) {
+        if !terms.is_empty()
+            && let Some(open) = self.open_mut(tick)
+        {
             merge(&mut open.accumulators, terms);
         }
     }
